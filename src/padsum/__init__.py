@@ -1,0 +1,1 @@
+"""Federated training under one-time-pad masks."""
