@@ -1,0 +1,77 @@
+"""The rotating audit log that every role keeps."""
+
+import logging
+import os
+import time
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from padsum.clock import get_monotonic_time
+from padsum.events import AuditRecord, Event
+
+MAX_FILE_BYTES = 32 * 2**20
+MAX_FILE_COUNT = 64
+FILE_PATTERN = "events-*.jsonl"
+
+logger = logging.getLogger(__name__)
+
+
+class AuditLog:
+    """Appends JSON lines to `events-NNNNNNNN.jsonl`, unbuffered so that they survive SIGKILL.
+
+    Each process starts a new file, so a torn line can only be the last one of a file. `max_file_count=None` keeps
+    every file.
+    """
+
+    def __init__(
+        self, directory: Path, max_file_bytes: int = MAX_FILE_BYTES, max_file_count: int | None = MAX_FILE_COUNT
+    ) -> None:
+        self.directory = directory
+        self._max_file_bytes = max_file_bytes
+        self._max_file_count = max_file_count
+        self._encoder = msgspec.json.Encoder()
+        self._descriptor: int | None = None
+        self._file_bytes = 0
+        self._is_failing = False
+
+    def record(self, event: Event) -> None:
+        """Append `event`. A full disk costs the event, and never the daemon."""
+        line = self._encoder.encode(AuditRecord(time.time(), get_monotonic_time(), event)) + b"\n"
+        try:
+            self._append_line(line)
+        except OSError as error:
+            if not self._is_failing:
+                logger.error("audit events are being lost: directory=%s: %s", self.directory, error)
+            self._is_failing = True
+        else:
+            self._is_failing = False
+
+    def record_update(self, round_id: int, vector: Any) -> None:
+        """Discard `vector`: an audit log holds no updates."""
+
+    def close(self) -> None:
+        if self._descriptor is not None:
+            os.close(self._descriptor)
+            self._descriptor = None
+
+    def _append_line(self, line: bytes) -> None:
+        if self._descriptor is None or self._file_bytes >= self._max_file_bytes:
+            self.close()
+            self._descriptor = self._open_next_file()
+            self._file_bytes = 0
+        if os.write(self._descriptor, line) < len(line):
+            os.ftruncate(self._descriptor, self._file_bytes)
+            raise OSError("short write")
+        self._file_bytes += len(line)
+
+    def _open_next_file(self) -> int:
+        self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        paths = sorted(self.directory.glob(FILE_PATTERN))
+        index = int(paths[-1].stem.removeprefix("events-")) + 1 if paths else 0
+        if self._max_file_count is not None:
+            for path in paths[: max(0, len(paths) + 1 - self._max_file_count)]:
+                path.unlink()
+        flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_APPEND
+        return os.open(self.directory / f"events-{index:08d}.jsonl", flags, 0o600)

@@ -1,0 +1,1 @@
+"""The coordinator daemon: hospital sessions, leadership, replication and operator calls."""

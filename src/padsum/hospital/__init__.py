@@ -1,0 +1,1 @@
+"""The hospital daemon and its local state."""

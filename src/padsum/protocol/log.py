@@ -1,0 +1,254 @@
+"""The hash-chained round log: its entries and the state that they add up to."""
+
+from functools import cached_property
+from typing import Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from padsum.protocol.errors import LogError, ProtocolError
+from padsum.protocol.plan import RoundPlan
+from padsum.protocol.roster import Roster, SignedRoster
+from padsum.protocol.signing import Signer, compute_digest, encode_canonically, verify_signature
+from padsum.protocol.task import RoundSummary
+
+JobStatus = Literal["running", "paused", "stopped"]
+
+
+class BaseBody(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class RoundOpened(BaseBody, frozen=True):
+    plan: RoundPlan
+
+
+class RoundClosed(BaseBody, frozen=True):
+    """The blob `masked_sum_digest` is needed only until the round ends."""
+
+    round_id: int
+    plan_hash: bytes
+    participant_ids: tuple[int, ...]
+    masked_sum_digest: bytes
+
+
+class RoundSaved(BaseBody, frozen=True):
+    """With `has_checkpoint`, the serialized model is stored too, as the blob `model_digest`.
+
+    `used_key_bytes` counts the pads of the listed hospitals, and `drawn_key_bytes` those of all contributors.
+    """
+
+    round_id: int
+    participant_ids: tuple[int, ...]
+    closed_round_count: int
+    aggregate_digest: bytes
+    model_digest: bytes
+    has_checkpoint: bool
+    used_key_bytes: int = 0
+    drawn_key_bytes: int = 0
+
+    @property
+    def summary(self) -> RoundSummary:
+        return RoundSummary(self.round_id, len(self.participant_ids), self.closed_round_count)
+
+
+class RoundAbandoned(BaseBody, frozen=True):
+    round_id: int
+    reason: str
+    drawn_key_bytes: int = 0
+
+
+class JobChanged(BaseBody, frozen=True):
+    """Starts, pauses, resumes, updates or stops the job. The serialized model is the blob `model_digest`."""
+
+    status: JobStatus
+    model_digest: bytes
+    is_new_job: bool
+
+
+class RosterChanged(BaseBody, frozen=True):
+    signed_roster: SignedRoster
+
+
+class LogRecovered(BaseBody, frozen=True):
+    """Follows a recovery that may have lost an open round, so later round IDs exceed `round_id_floor`.
+
+    `is_forced` marks an operator's decision to continue although saved rounds may be lost. It abandons the active round
+    and reissues the current model as version `round_id_floor`, so that hospitals never go back to a lower version.
+    Otherwise a closed round stays active.
+    """
+
+    round_id_floor: int
+    is_forced: bool
+
+
+Body = RoundOpened | RoundClosed | RoundSaved | RoundAbandoned | JobChanged | RosterChanged | LogRecovered
+
+
+class Entry(msgspec.Struct, frozen=True, dict=True):
+    """`index` counts from 1. The signature is by `coordinator_id`, over the entry with an empty signature."""
+
+    index: int
+    previous_hash: bytes
+    term: int
+    coordinator_id: int
+    wall_time: float
+    body: Body
+    signature: bytes = b""
+
+    @cached_property
+    def entry_hash(self) -> bytes:
+        return compute_digest(encode_canonically(self))
+
+
+class ModelVersion(msgspec.Struct, frozen=True):
+    """`round_id` is the version that users see. A job change keeps it and raises `entry_index`."""
+
+    round_id: int = 0
+    entry_index: int = 0
+    digest: bytes = b""
+
+    @property
+    def position(self) -> tuple[int, int]:
+        return self.round_id, self.entry_index
+
+
+class LogState(msgspec.Struct, frozen=True):
+    """The result of the entries up to `index`. `plan` is set while a round is active, and `closed_entry` after Close.
+
+    `checkpoint` is the latest version whose model is a blob; the current model follows from the aggregates since.
+    """
+
+    index: int = 0
+    head_hash: bytes = b""
+    last_round_id: int = 0
+    plan: RoundPlan | None = None
+    closed_entry: Entry | None = None
+    version: ModelVersion = ModelVersion()
+    version_entry: Entry | None = None
+    checkpoint: ModelVersion = ModelVersion()
+    job_status: JobStatus | None = None
+    signed_roster: SignedRoster | None = None
+    job_closed_round_count: int = 0
+    saved_round_count: int = 0
+    abandoned_round_count: int = 0
+    update_count: int = 0
+    used_key_bytes: int = 0
+    drawn_key_bytes: int = 0
+    last_included_round_ids: dict[int, int] = {}
+
+
+def get_blob_digests(body: Body) -> tuple[bytes, ...]:
+    """Return the blobs that must be on disk at a majority before `body` is committed."""
+    match body:
+        case RoundClosed():
+            return (body.masked_sum_digest,)
+        case RoundSaved():
+            return (body.aggregate_digest, body.model_digest) if body.has_checkpoint else (body.aggregate_digest,)
+        case JobChanged():
+            return (body.model_digest,)
+        case _:
+            return ()
+
+
+def create_entry(
+    state: LogState, body: Body, term: int, coordinator_id: int, wall_time: float, signer: Signer
+) -> Entry:
+    entry = Entry(state.index + 1, state.head_hash, term, coordinator_id, float(wall_time), body)
+    return replace(entry, signature=signer.sign("entry", entry))
+
+
+def verify_entry(entry: Entry, roster: Roster) -> None:
+    signer_name = f"coordinator_id={entry.coordinator_id}"
+    member = next((member for member in roster.coordinators if member.member_id == entry.coordinator_id), None)
+    if member is None:
+        raise ProtocolError(f"{signer_name} is not in roster version={roster.version}")
+    verify_signature(member.public_key, "entry", replace(entry, signature=b""), entry.signature, signer_name)
+
+
+def apply_entry(state: LogState, entry: Entry) -> LogState:
+    """Return the state after `entry`. Raise LogError if it breaks the hash chain or the order of a round's states."""
+    if entry.index != state.index + 1 or entry.previous_hash != state.head_hash:
+        raise LogError(f"entry index={entry.index} does not extend the log at index={state.index}")
+    state = replace(state, index=entry.index, head_hash=entry.entry_hash)
+    match body := entry.body:
+        case RoundOpened(plan):
+            _require_no_round(state, body)
+            if plan.round_id <= state.last_round_id:
+                raise LogError(f"round_id={plan.round_id} does not exceed last_round_id={state.last_round_id}")
+            return replace(state, last_round_id=plan.round_id, plan=plan)
+        case RoundClosed():
+            _require_round(state, body.round_id)
+            if state.closed_entry is not None:
+                raise LogError(f"round_id={body.round_id} is already closed")
+            return replace(state, closed_entry=entry, job_closed_round_count=state.job_closed_round_count + 1)
+        case RoundSaved():
+            return _apply_saved_round(state, entry, body)
+        case RoundAbandoned():
+            _require_round(state, body.round_id)
+            return replace(_abandon_round(state), drawn_key_bytes=state.drawn_key_bytes + body.drawn_key_bytes)
+        case JobChanged():
+            _require_no_round(state, body)
+            version = ModelVersion(state.version.round_id, entry.index, body.model_digest)
+            return replace(
+                state,
+                version=version,
+                version_entry=entry,
+                checkpoint=version,
+                job_status=body.status,
+                job_closed_round_count=0 if body.is_new_job else state.job_closed_round_count,
+            )
+        case RosterChanged(signed_roster):
+            _require_no_round(state, body)
+            if state.signed_roster is not None and signed_roster.roster.version <= state.signed_roster.roster.version:
+                raise LogError(f"roster version={signed_roster.roster.version} is not newer than the committed one")
+            return replace(state, signed_roster=signed_roster)
+        case LogRecovered():
+            return _apply_recovery(state, entry, body)
+
+
+def _require_no_round(state: LogState, body: Body) -> None:
+    if state.plan is not None:
+        raise LogError(f"{type(body).__name__} cannot be appended while round_id={state.plan.round_id} is active")
+
+
+def _require_round(state: LogState, round_id: int) -> None:
+    if state.plan is None or state.plan.round_id != round_id:
+        raise LogError(f"round_id={round_id} is not active")
+
+
+def _abandon_round(state: LogState) -> LogState:
+    return replace(state, plan=None, closed_entry=None, abandoned_round_count=state.abandoned_round_count + 1)
+
+
+def _apply_saved_round(state: LogState, entry: Entry, body: RoundSaved) -> LogState:
+    _require_round(state, body.round_id)
+    closed = state.closed_entry and state.closed_entry.body
+    if not isinstance(closed, RoundClosed) or closed.participant_ids != body.participant_ids:
+        raise LogError(f"round_id={body.round_id} was not closed with these participant_ids")
+    version = ModelVersion(body.round_id, entry.index, body.model_digest)
+    return replace(
+        state,
+        plan=None,
+        closed_entry=None,
+        version=version,
+        version_entry=entry,
+        checkpoint=version if body.has_checkpoint else state.checkpoint,
+        saved_round_count=state.saved_round_count + 1,
+        update_count=state.update_count + len(body.participant_ids),
+        used_key_bytes=state.used_key_bytes + body.used_key_bytes,
+        drawn_key_bytes=state.drawn_key_bytes + body.drawn_key_bytes,
+        last_included_round_ids=state.last_included_round_ids | dict.fromkeys(body.participant_ids, body.round_id),
+    )
+
+
+def _apply_recovery(state: LogState, entry: Entry, body: LogRecovered) -> LogState:
+    if body.round_id_floor < state.last_round_id:
+        raise LogError(f"round_id_floor={body.round_id_floor} is below last_round_id={state.last_round_id}")
+    state = replace(state, last_round_id=body.round_id_floor)
+    if not body.is_forced:
+        return state
+    if state.plan is not None:
+        state = _abandon_round(state)
+    version = ModelVersion(body.round_id_floor, entry.index, state.version.digest)
+    return replace(state, version=version, version_entry=entry)

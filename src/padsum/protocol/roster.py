@@ -1,0 +1,63 @@
+"""The signed, versioned list of a federation's members."""
+
+from functools import cached_property
+
+import msgspec
+
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.signing import Purpose, Signer, verify_signature
+
+ROSTER_FORMAT_VERSION = 1
+
+
+class Member(msgspec.Struct, frozen=True):
+    member_id: int
+    name: str
+    public_key: bytes
+
+
+class Roster(msgspec.Struct, frozen=True, dict=True):
+    """Hospital IDs are never reused: `next_hospital_id` exceeds every ID that any version has held."""
+
+    federation_name: str
+    version: int
+    hospitals: tuple[Member, ...]
+    coordinators: tuple[Member, ...]
+    next_hospital_id: int
+    format_version: int = ROSTER_FORMAT_VERSION
+
+    @cached_property
+    def hospitals_by_id(self) -> dict[int, Member]:
+        return {member.member_id: member for member in self.hospitals}
+
+    @cached_property
+    def hospital_ids(self) -> frozenset[int]:
+        return frozenset(self.hospitals_by_id)
+
+    def verify_hospital_signature(
+        self, hospital_id: int, purpose: Purpose, statement: object, signature: bytes
+    ) -> None:
+        member = self.hospitals_by_id.get(hospital_id)
+        if member is None:
+            raise ProtocolError(f"hospital_id={hospital_id} is not in roster version={self.version}")
+        verify_signature(member.public_key, purpose, statement, signature, f"hospital_id={hospital_id}")
+
+
+class SignedRoster(msgspec.Struct, frozen=True):
+    """Signed by the federation's authority, whose key no coordinator holds."""
+
+    roster: Roster
+    signature: bytes
+
+
+def sign_roster(roster: Roster, authority: Signer) -> SignedRoster:
+    return SignedRoster(roster, authority.sign("roster", roster))
+
+
+def verify_roster(signed: SignedRoster, authority_public_key: bytes) -> Roster:
+    if signed.roster.format_version != ROSTER_FORMAT_VERSION:
+        raise ProtocolError(
+            f"roster format_version={signed.roster.format_version} is not supported; expected {ROSTER_FORMAT_VERSION}"
+        )
+    verify_signature(authority_public_key, "roster", signed.roster, signed.signature, "the roster authority")
+    return signed.roster

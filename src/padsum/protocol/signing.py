@@ -1,0 +1,46 @@
+"""Digests and Ed25519 signatures. Keys are raw 32-byte strings."""
+
+import hashlib
+from typing import Literal
+
+import msgspec
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+from padsum.protocol.errors import ProtocolError
+
+# The purpose prefixes the signed bytes, so that a signature is valid for one kind of statement only.
+Purpose = Literal["roster", "entry", "manifest", "list"]
+
+encode_canonically = msgspec.msgpack.Encoder(order="deterministic").encode
+
+
+def compute_digest(data: bytes) -> bytes:
+    return hashlib.sha256(data).digest()
+
+
+def _build_signed_bytes(purpose: Purpose, statement: object) -> bytes:
+    return b"padsum " + purpose.encode() + b"\0" + compute_digest(encode_canonically(statement))
+
+
+class Signer:
+    def __init__(self, private_key: bytes) -> None:
+        self._private_key = Ed25519PrivateKey.from_private_bytes(private_key)
+        self.public_key = self._private_key.public_key().public_bytes_raw()
+
+    def sign(self, purpose: Purpose, statement: object) -> bytes:
+        """Sign the canonical MessagePack encoding of `statement`."""
+        return self._private_key.sign(_build_signed_bytes(purpose, statement))
+
+
+def generate_signing_key() -> bytes:
+    return Ed25519PrivateKey.generate().private_bytes_raw()
+
+
+def verify_signature(
+    public_key: bytes, purpose: Purpose, statement: object, signature: bytes, signer_name: str
+) -> None:
+    try:
+        Ed25519PublicKey.from_public_bytes(public_key).verify(signature, _build_signed_bytes(purpose, statement))
+    except InvalidSignature:
+        raise ProtocolError(f"the {purpose} signature of {signer_name} is invalid") from None

@@ -1,0 +1,66 @@
+"""Crash-safe file operations. Every write to a data directory goes through this module."""
+
+import fcntl
+import os
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from padsum.errors import PadsumError
+
+TEMPORARY_SUFFIX = ".tmp"
+
+
+def sync_directory(directory: Path) -> None:
+    """Make the creations, renames and deletions in `directory` durable."""
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def create_directory(directory: Path) -> None:
+    """Durably create `directory` and its missing parents, with owner-only permissions."""
+    if not directory.is_dir():
+        create_directory(directory.parent)
+        directory.mkdir(mode=0o700, exist_ok=True)
+        sync_directory(directory.parent)
+
+
+def write_durably(path: Path, data: bytes) -> None:
+    """Replace `path` atomically with an owner-only file. After a crash it holds the old or the new content."""
+    descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=".", suffix=TEMPORARY_SUFFIX)
+    try:
+        with open(descriptor, "wb") as file:
+            file.write(data)
+            file.flush()
+            os.fsync(descriptor)
+        os.replace(temporary_name, path)
+    except BaseException:
+        Path(temporary_name).unlink(missing_ok=True)
+        raise
+    sync_directory(path.parent)
+
+
+def remove_temporary_files(directory: Path) -> None:
+    """Delete what `write_durably` left in `directory` during a crash. No write may be in progress."""
+    for path in directory.glob(f".*{TEMPORARY_SUFFIX}"):
+        path.unlink()
+
+
+@contextmanager
+def lock_directory(directory: Path) -> Iterator[None]:
+    """Create `directory` and hold an exclusive lock on it. The lock needs no disk space and ends with the process."""
+    create_directory(directory)
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise PadsumError(f"data_directory={directory} is in use by another process") from None
+        remove_temporary_files(directory)
+        yield
+    finally:
+        os.close(descriptor)

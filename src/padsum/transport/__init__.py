@@ -1,0 +1,1 @@
+"""Mutual TLS, framed connections and request/reply calls."""
