@@ -1,0 +1,1 @@
+"""Jobs, models, local training, the privacy defence and quantization."""

@@ -1,0 +1,126 @@
+"""The specification of a training job, which the round log commits as part of the model."""
+
+import math
+from typing import Final, Literal
+
+import msgspec
+
+from padsum.errors import ConfigError
+
+BUILTIN_TRAINER: Final = "builtin"
+NO_BACKBONE: Final = "none"
+MAX_PARAMETER_COUNT: Final = 4_000_000
+MAX_ROUNDS: Final = 100_000_000
+MAX_LABEL_COUNT: Final = 256
+MAX_EPSILON: Final = 1000
+
+OptimizerName = Literal["fedavg", "momentum", "adam"]
+
+
+def check_range(key: str, value: float, minimum: float, maximum: float) -> None:
+    """Raise ConfigError unless `minimum <= value <= maximum`. NaN fails."""
+    if not minimum <= value <= maximum:
+        raise ConfigError(f"{key}={value} is not between {minimum} and {maximum}")
+
+
+class PrivacySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Record-level differential privacy over all rounds of one job."""
+
+    enabled: bool = True
+    epsilon: float = 8.0
+    delta: float = 1e-5
+
+    def __post_init__(self) -> None:
+        check_range("privacy.epsilon", self.epsilon, 0.01, MAX_EPSILON)
+        check_range("privacy.delta", self.delta, 1e-12, 1e-2)
+
+
+class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """`rounds` counts all saved rounds: centering, training and evaluation. docs/training.md explains each field."""
+
+    name: str = "job"
+    rounds: int = 600
+
+    backbone: str = "builtin-v1"
+    feature_count: int = 576
+    labels: tuple[str, ...] = ("pneumonia",)
+
+    trainer: str = BUILTIN_TRAINER
+    trainer_options: dict[str, bool | int | float | str] = {}
+    # The built-in head takes the hidden width that comes closest. A plug-in's initial parameters override it.
+    parameter_count: int = 150_000
+
+    optimizer: OptimizerName = "momentum"
+    learning_rate: float | None = None
+    clip_norm: float = 1.0
+    max_hospital_weight: int = 1000
+    evaluation_interval: int | None = None
+
+    # 4 and 2 bits save 30% and 52% of the key, but each hospital must then add all of the noise itself. Use them only
+    # without privacy; `coordinate_fraction` saves more (journal/compression.md).
+    bits: Literal[8, 4, 2] = 8
+    # Below 1, each round carries this share of the coordinates and costs this share of the key. It is 1 because
+    # learning takes more rounds; lower it when `padsum plan` finds the links too slow (journal/compression.md).
+    coordinate_fraction: float = 1.0
+    # Hides a hospital's mean update even without noise. Off because it has no formal guarantee alone, and needs the
+    # larger local noise with privacy. Turn it on for a job that runs without privacy (journal/leakage-defence.md).
+    control_variates: bool = False
+
+    privacy: PrivacySettings = PrivacySettings()
+
+    def __post_init__(self) -> None:
+        check_range("job.rounds", self.rounds, 1, MAX_ROUNDS)
+        check_range("job.parameter_count", self.parameter_count, 1, MAX_PARAMETER_COUNT)
+        check_range("job.clip_norm", self.clip_norm, 1e-6, 1e6)
+        check_range("job.max_hospital_weight", self.max_hospital_weight, 1, 1_000_000)
+        check_range("job.coordinate_fraction", self.coordinate_fraction, 0.01, 1)
+        if self.learning_rate is not None:
+            check_range("job.learning_rate", self.learning_rate, 1e-9, 1e4)
+        if self.evaluation_interval is not None and self.evaluation_interval != 0:
+            check_range("job.evaluation_interval", self.evaluation_interval, 2, MAX_ROUNDS)
+        if self.control_variates and self.block_count > 1:
+            raise ConfigError(
+                f"job.control_variates=true cannot be combined with coordinate_fraction={self.coordinate_fraction}"
+            )
+        if self.has_data:
+            self._check_data_fields()
+        elif self.has_builtin_head:
+            raise ConfigError(f"job.trainer={self.trainer!r} needs features, but job.backbone={NO_BACKBONE!r}")
+
+    def _check_data_fields(self) -> None:
+        check_range("job.feature_count", self.feature_count, 1, 16_384)
+        check_range("the length of job.labels", len(self.labels), 1, MAX_LABEL_COUNT)
+        if len({label.casefold() for label in self.labels}) < len(self.labels) or not all(self.labels):
+            raise ConfigError(f"job.labels={list(self.labels)} has an empty or repeated name")
+
+    @property
+    def has_data(self) -> bool:
+        return self.backbone != NO_BACKBONE
+
+    @property
+    def has_builtin_head(self) -> bool:
+        return self.trainer == BUILTIN_TRAINER
+
+    @property
+    def block_count(self) -> int:
+        """The number of training rounds that cover every coordinate once."""
+        return math.ceil(1 / self.coordinate_fraction - 1e-9)
+
+    @property
+    def bound(self) -> int:
+        """The largest magnitude of a quantized value in a training round."""
+        return (1 << (self.bits - 1)) - 1
+
+
+def create_vector_job(parameter_count: int, rounds: int = 1_000_000, trainer: str = "vector") -> JobSpec:
+    """Return a job on a plain vector, without data or evaluation. Each hospital passes its own Trainer object."""
+    return JobSpec(
+        name="vector",
+        rounds=rounds,
+        backbone=NO_BACKBONE,
+        feature_count=0,
+        labels=(),
+        trainer=trainer,
+        parameter_count=parameter_count,
+        optimizer="fedavg",
+    )

@@ -1,0 +1,30 @@
+"""The learning settings that each hospital controls."""
+
+from pathlib import Path
+
+import msgspec
+
+from padsum.errors import ConfigError
+from padsum.learning.job import BUILTIN_TRAINER, MAX_EPSILON, PrivacySettings, check_range
+
+
+class LearningSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A hospital refuses a job that names another `trainer` or promises less than `privacy`.
+
+    `data` is an imported data set. `lifetime_epsilon` limits all jobs together, so that a coordinator cannot renew the
+    budget by starting new jobs; the default covers seven jobs at epsilon 8.
+    """
+
+    data: Path | None = None
+    trainer: str = BUILTIN_TRAINER
+    trainer_timeout_s: float = 900.0
+    privacy: PrivacySettings = PrivacySettings()
+    lifetime_epsilon: float = 32.0
+
+    def __post_init__(self) -> None:
+        check_range("learning.trainer_timeout_s", self.trainer_timeout_s, 0.1, 86_400)
+        check_range("learning.lifetime_epsilon", self.lifetime_epsilon, 0.01, MAX_EPSILON)
+        if self.privacy.enabled and self.lifetime_epsilon < self.privacy.epsilon:
+            raise ConfigError(
+                f"learning.lifetime_epsilon={self.lifetime_epsilon} is below privacy.epsilon={self.privacy.epsilon}"
+            )
