@@ -1,0 +1,1 @@
+"""Frozen feature extractors that embed each image once."""

@@ -1,0 +1,41 @@
+"""The backbone interface."""
+
+from typing import Final, Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from padsum.errors import PadsumError
+
+DEFAULT_IMAGE_SIZE: Final = 224
+
+
+class BackboneError(PadsumError):
+    """A backbone cannot be loaded or run."""
+
+
+class Backbone(Protocol):
+    """A frozen function from grayscale images to features. Equal identities mean equal functions."""
+
+    identity: str
+    image_size: int
+    feature_count: int
+
+    def compute_features(self, images: NDArray[np.float32]) -> NDArray[np.float32]:
+        """Map (n, image_size, image_size) values in [0, 1] to (n, feature_count), on one core."""
+
+
+def standardize_rows(rows: NDArray[np.float32]) -> NDArray[np.float32]:
+    """Give each vector along the last axis mean 0 and variance 1. A constant vector becomes zero."""
+    centered = rows - rows.mean(axis=-1, keepdims=True)
+    deviation = np.sqrt(np.mean(np.square(centered), axis=-1, keepdims=True))
+    standardized: NDArray[np.float32] = centered / np.maximum(deviation, np.float32(1e-6))
+    return standardized
+
+
+def embed_images(backbone: Backbone, images: NDArray[np.float32]) -> NDArray[np.float32]:
+    """Return the standardized features that data sets store and that heads receive."""
+    features = backbone.compute_features(images)
+    if not np.isfinite(features).all():
+        raise BackboneError(f"backbone {backbone.identity} returned non-finite features")
+    return standardize_rows(features)

@@ -1,0 +1,1 @@
+"""Embedded data sets: the stored format, import from image files, checks and synthetic data."""

@@ -1,0 +1,1 @@
+"""Example trainers to copy and adapt."""

@@ -1,0 +1,1 @@
+"""User-supplied trainers: loading, process isolation and the Flower adapter."""
