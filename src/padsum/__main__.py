@@ -1,0 +1,3 @@
+from padsum.cli.main import main
+
+main()

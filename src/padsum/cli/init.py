@@ -1,0 +1,52 @@
+"""`padsum init` and `padsum install-etcd`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+
+def provision_bundles(
+    federation_path: Annotated[
+        Path, typer.Argument(metavar="FEDERATION.toml", help="The federation file; see docs/configuration.md.")
+    ],
+    output_directory: Annotated[Path, typer.Option("--output", "-o", metavar="DIR", help="A new or empty directory.")],
+) -> None:
+    """Turn a federation file into one bundle per node: configuration, certificates and a systemd unit.
+
+    The file `hospital_count = 12` alone describes a federation on this machine.
+    """
+    from padsum.config.address import is_loopback
+    from padsum.config.authority import AUTHORITY_DIRECTORY_NAME
+    from padsum.config.enrolment import read_request
+    from padsum.config.federation import load_federation, require_address
+    from padsum.config.provision import provision_federation
+
+    federation = provision_federation(load_federation(federation_path), output_directory)
+    policy = federation.get_policy()
+    print(
+        f"Wrote {output_directory}: hospitals {len(federation.hospitals)}, "
+        f"coordinators {len(federation.coordinators)}, key servers {len(federation.key_servers)}, "
+        f"operators {len(federation.operators)}."
+    )
+    print(f"Policy: collusion_threshold {policy.collusion_threshold}, min_participants {policy.min_participants}.")
+    for hospital_id, spec in enumerate(federation.hospitals):
+        if spec.request is not None:
+            print(f"hospital-{hospital_id} is enrolled with fingerprint {read_request(spec.request).fingerprint}.")
+    if is_loopback(require_address(federation.coordinators[0].address)):
+        print(f"Start it on this machine with: padsum up {output_directory}")
+    else:
+        print("Copy each bundle to its site, and run `padsum doctor BUNDLE` there.")
+        print(f"Keep {output_directory / AUTHORITY_DIRECTORY_NAME} away from the coordinators: it can add hospitals.")
+
+
+def provide_etcd() -> None:
+    """Print the path of etcd. If there is none, install it from conda-forge or Debian first; needs no root access."""
+    from padsum.config.etcd import EtcdNotFoundError, find_etcd, install_etcd
+
+    try:
+        path = find_etcd()
+    except EtcdNotFoundError:
+        typer.echo("etcd was not found; installing it through conda-forge or Debian.", err=True)
+        path = install_etcd()
+    print(f"etcd: {path}")

@@ -1,0 +1,77 @@
+"""Entry point of the `padsum` command."""
+
+import os
+import sys
+from importlib import import_module
+from typing import Annotated
+
+import typer
+
+from padsum.errors import ConfigError, PadsumError
+
+BLAS_THREAD_VARIABLES = ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS")
+
+# (command name, "module in padsum.cli:function or Typer group", help panel)
+COMMANDS: tuple[tuple[str, str, str], ...] = (
+    # Set up
+    ("init", "init:provision_bundles", "Set up"),
+    ("install-etcd", "init:provide_etcd", "Set up"),
+    # Run
+    ("up", "up:start_federation", "Run"),
+    ("coordinator", "nodes:start_coordinator", "Run"),
+    ("hospital", "nodes:start_hospital", "Run"),
+    ("key-server", "nodes:start_key_server", "Run"),
+    # Operate
+    # Use the model
+    # Measure
+)
+
+
+def print_version(requested: bool) -> None:
+    if requested:
+        from importlib.metadata import version
+
+        print(f"padsum {version('padsum')}")
+        raise typer.Exit
+
+
+def handle_global_options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=print_version, is_eager=True, help="Print the version and exit.")
+    ] = False,
+) -> None:
+    """Train one model across hospitals, with every update masked by one-time pads.
+
+    Exit codes: 0 success, 1 failure, 2 wrong usage or configuration, 130 interrupted.
+    """
+
+
+def create_app() -> typer.Typer:
+    app = typer.Typer(
+        name="padsum",
+        callback=handle_global_options,
+        no_args_is_help=True,
+        add_completion=False,
+        # A traceback with local variables could print key bytes or an update.
+        pretty_exceptions_enable=False,
+        rich_markup_mode="markdown",
+    )
+    for name, target, panel in COMMANDS:
+        module_name, _, attribute_name = target.partition(":")
+        command = getattr(import_module(f"padsum.cli.{module_name}"), attribute_name)
+        if isinstance(command, typer.Typer):
+            app.add_typer(command, name=name, no_args_is_help=True, rich_help_panel=panel)
+        else:
+            app.command(name, rich_help_panel=panel)(command)
+    return app
+
+
+def main() -> None:
+    # BLAS reads these variables once, when NumPy is imported.
+    for variable in BLAS_THREAD_VARIABLES:
+        os.environ.setdefault(variable, "1")
+    try:
+        create_app()(prog_name="padsum")
+    except (PadsumError, OSError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        sys.exit(2 if isinstance(error, ConfigError) else 1)

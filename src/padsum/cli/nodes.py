@@ -1,0 +1,52 @@
+"""The commands that run one daemon: `padsum coordinator`, `hospital` and `key-server`."""
+
+from enum import StrEnum
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+
+class LogLevel(StrEnum):
+    DEBUG = "debug"
+    INFO = "info"
+    WARNING = "warning"
+    ERROR = "error"
+
+
+BundleArgument = Annotated[Path, typer.Argument(metavar="BUNDLE", help="The node's directory from `padsum init`.")]
+LogLevelOption = Annotated[
+    LogLevel, typer.Option(envvar="PADSUM_LOG_LEVEL", case_sensitive=False, help="Logs are JSON lines on stderr.")
+]
+
+
+def start_coordinator(bundle_directory: BundleArgument, log_level: LogLevelOption = LogLevel.INFO) -> None:
+    """Run one coordinator replica and its etcd member."""
+    from padsum.config.etcd import find_etcd
+    from padsum.config.nodes import load_coordinator_config
+    from padsum.coordinator.daemon import run_coordinator
+    from padsum.launcher.daemon import run_daemon
+
+    config = load_coordinator_config(bundle_directory)
+    find_etcd(config.etcd.binary)
+    run_daemon(config.name, lambda: run_coordinator(config), log_level)
+
+
+def start_hospital(bundle_directory: BundleArgument, log_level: LogLevelOption = LogLevel.INFO) -> None:
+    """Run one hospital: train, mask and upload. It only dials out."""
+    from padsum.config.nodes import load_hospital_config
+    from padsum.hospital.daemon import run_hospital
+    from padsum.launcher.daemon import run_daemon
+
+    config = load_hospital_config(bundle_directory)
+    run_daemon(config.name, lambda: run_hospital(config), log_level)
+
+
+def start_key_server(bundle_directory: BundleArgument, log_level: LogLevelOption = LogLevel.INFO) -> None:
+    """Run one simulated key server (ETSI GS QKD 014)."""
+    from padsum.config.nodes import load_key_server_config
+    from padsum.key_server.daemon import run_key_server
+    from padsum.launcher.daemon import run_daemon
+
+    config = load_key_server_config(bundle_directory)
+    run_daemon(config.name, lambda: run_key_server(config), log_level)

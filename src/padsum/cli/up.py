@@ -1,0 +1,34 @@
+"""`padsum up`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+POLL_INTERVAL_S = 0.5
+
+
+def start_federation(
+    directory: Annotated[Path, typer.Argument(metavar="DIR", help="The output directory of `padsum init`.")],
+) -> None:
+    """Run every node of a federation on this machine until Ctrl-C, and restart nodes that exit."""
+    import time
+
+    from padsum.config.etcd import find_etcd
+    from padsum.config.nodes import load_coordinator_config
+    from padsum.launcher.cluster import LOG_DIRECTORY_NAME, LocalCluster, list_daemon_names
+    from padsum.launcher.supervisor import Supervisor, interrupt_on_termination
+
+    for name in list_daemon_names(directory):
+        if name.startswith("coordinator-"):
+            find_etcd(load_coordinator_config(directory / name).etcd.binary)
+    interrupt_on_termination()
+    with LocalCluster(directory) as cluster:
+        cluster.start()
+        typer.echo(f"Started {len(cluster.nodes)} nodes. Logs: {directory / LOG_DIRECTORY_NAME}")
+        typer.echo(f"Watch it with: padsum status {directory} --watch. Stop it with Ctrl-C.")
+        supervisor = Supervisor(cluster, typer.echo)
+        while True:
+            time.sleep(POLL_INTERVAL_S)
+            supervisor.restart_exited_nodes()
+            supervisor.start_new_nodes()

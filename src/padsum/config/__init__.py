@@ -1,0 +1,1 @@
+"""The federation file, node configurations, certificates and provisioning."""

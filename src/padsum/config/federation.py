@@ -1,0 +1,247 @@
+"""The federation file, from which `padsum init` derives the configuration of every node."""
+
+from collections import Counter
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Annotated, Any
+
+from msgspec import Meta, Struct, field
+from msgspec.structs import replace
+
+from padsum.config.address import LOOPBACK_HOST, Address, get_listen_address, is_loopback
+from padsum.config.keys import Duration, KeyDevice, KeySettings, KeyShard, KeySupply, compute_shard_boundaries
+from padsum.config.nodes import DEFAULT_MAX_STALENESS_S
+from padsum.config.ports import PortAllocator
+from padsum.config.toml import convert_table, merge_tables, read_table
+from padsum.errors import ConfigError
+from padsum.learning.job import JobSpec
+from padsum.learning.settings import LearningSettings
+from padsum.protocol.policy import Policy, RoundSettings, create_policy
+
+FEDERATION_VERSION = 1
+MAX_HOSPITAL_COUNT = 4096
+COORDINATOR_COUNTS = (3, 5)
+HOSPITALS_PER_KEY_SERVER = 10
+MAX_DEFAULT_KEY_SERVER_COUNT = 8
+
+Label = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,39}\Z")]
+SiteName = Annotated[str, Meta(pattern=r"^[^\x00-\x1f\x7f]{1,100}\Z")]
+
+
+class PolicySpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Omitted values follow from the hospital count at provisioning, and do not change with the membership."""
+
+    collusion_threshold: int | None = None
+    min_participants: int | None = None
+
+
+class CoordinatorSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Without `address`, omitted addresses are free loopback ports. With it, they are the three ports after it.
+
+    Other nodes dial `address` and `etcd_peer_address`; the two listen addresses differ from them behind a proxy.
+    """
+
+    address: Address | None = None
+    listen_address: Address | None = None
+    etcd_peer_address: Address | None = None
+    etcd_peer_listen_address: Address | None = None
+    etcd_client_address: Address | None = None
+    dashboard_address: Address | None = None
+    etcd_binary: Path | None = None
+
+
+class KeyServerSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    address: Address | None = None
+    listen_address: Address | None = None
+
+
+class HospitalSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """With `request`, the site's certificate request, the bundle holds no private key."""
+
+    name: SiteName | None = None
+    request: Path | None = None
+    learning: LearningSettings | None = None
+    key_devices: tuple[KeyDevice, ...] = field(default=(), name="key_device")
+
+
+class Federation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A node's ID is its index in its list. A count above the length of its list adds nodes with default settings."""
+
+    version: int = FEDERATION_VERSION
+    name: Label = "padsum"
+    hospital_count: Annotated[int, Meta(ge=1, le=MAX_HOSPITAL_COUNT)] | None = None
+    coordinator_count: int | None = None
+    key_server_count: Annotated[int, Meta(ge=0, le=MAX_HOSPITAL_COUNT)] | None = None
+    operators: Annotated[tuple[Label, ...], Meta(min_length=1)] = ("admin",)
+    certificate_lifetime_days: Annotated[float, Meta(gt=0, le=3650)] = 365.0
+    max_staleness_s: Duration = DEFAULT_MAX_STALENESS_S
+    policy: PolicySpec = PolicySpec()
+    rounds: RoundSettings = RoundSettings()
+    key: KeySupply = KeySupply()
+    job: JobSpec | None = None
+    learning: LearningSettings = field(default_factory=LearningSettings)
+    coordinators: tuple[CoordinatorSpec, ...] = field(default=(), name="coordinator")
+    key_servers: tuple[KeyServerSpec, ...] = field(default=(), name="key_server")
+    hospitals: tuple[HospitalSpec, ...] = field(default=(), name="hospital")
+
+    def __post_init__(self) -> None:
+        if self.version != FEDERATION_VERSION:
+            raise ValueError(f"version = {self.version} is not supported; expected {FEDERATION_VERSION}")
+        for table_name, count, specs in (
+            ("hospital", self.hospital_count, self.hospitals),
+            ("coordinator", self.coordinator_count, self.coordinators),
+            ("key_server", self.key_server_count, self.key_servers),
+        ):
+            if count is not None and count < len(specs):
+                raise ValueError(f"{table_name}_count = {count} is below the {len(specs)} [[{table_name}]] tables")
+        if not 1 <= self.get_hospital_count() <= MAX_HOSPITAL_COUNT:
+            raise ValueError(f"set hospital_count, or add from 1 to {MAX_HOSPITAL_COUNT} [[hospital]] tables")
+        if self.get_coordinator_count() not in COORDINATOR_COUNTS:
+            raise ValueError(f"coordinator_count = {self.get_coordinator_count()}: expected 3 or 5")
+        _reject_duplicates("operators", list(self.operators))
+        _reject_duplicates("hospital.name", [spec.name for spec in self.hospitals if spec.name])
+        self.get_policy()
+        if self.get_key_server_count():
+            compute_shard_boundaries(self.get_hospital_count(), self.get_key_server_count())
+            if self.key.lifetime_s <= self.rounds.stock_lifetime_s:
+                raise ValueError(
+                    f"key.lifetime_s = {self.key.lifetime_s} must exceed {self.rounds.stock_lifetime_s:g}, "
+                    f"or no key outlives a round of rounds.timeout_s = {self.rounds.timeout_s}"
+                )
+
+    def get_hospital_count(self) -> int:
+        return self.hospital_count or len(self.hospitals)
+
+    def get_coordinator_count(self) -> int:
+        if self.coordinator_count is not None:
+            return self.coordinator_count
+        return len(self.coordinators) or COORDINATOR_COUNTS[0]
+
+    def get_key_server_count(self) -> int:
+        if self.key_server_count is not None:
+            return self.key_server_count
+        default_count = min(self.get_hospital_count() // HOSPITALS_PER_KEY_SERVER, MAX_DEFAULT_KEY_SERVER_COUNT)
+        return len(self.key_servers) or max(default_count, 1)
+
+    def get_policy(self) -> Policy:
+        return create_policy(self.get_hospital_count(), self.policy.collusion_threshold, self.policy.min_participants)
+
+    def get_key_shards(self) -> tuple[KeyShard, ...]:
+        """Needs a resolved federation."""
+        if not self.key_servers:
+            return ()
+        boundaries = compute_shard_boundaries(self.get_hospital_count(), len(self.key_servers))
+        return tuple(
+            KeyShard(key_server_id=index, first_hospital_id=boundaries[index], address=require_address(spec.address))
+            for index, spec in enumerate(self.key_servers)
+        )
+
+    def get_key_settings(self, hospital_id: int, hospital: HospitalSpec) -> KeySettings:
+        """Needs a resolved federation."""
+        try:
+            return KeySettings(
+                shards=self.get_key_shards(),
+                standard_only=self.key.standard_only,
+                lifetime_s=self.key.lifetime_s,
+                max_key_age_s=self.key.lifetime_s - self.rounds.stock_lifetime_s,
+                devices=hospital.key_devices,
+            )
+        except ValueError as error:
+            raise ConfigError(f"hospital[{hospital_id}].key_device: {error}") from None
+
+
+def require_address(address: Address | None) -> Address:
+    if address is None:
+        raise RuntimeError("the federation has not passed through resolve_federation")
+    return address
+
+
+def parse_federation(table: Mapping[str, Any], source: object, base_directory: Path = Path()) -> Federation:
+    """Validate a federation table. Each [hospital.learning] table overrides single keys of [learning]."""
+    default_learning, hospitals = table.get("learning"), table.get("hospital")
+    if isinstance(default_learning, dict) and isinstance(hospitals, list):
+        hospitals = [
+            merge_tables({"learning": default_learning}, hospital) if isinstance(hospital, dict) else hospital
+            for hospital in hospitals
+        ]
+        # [learning] comes first, so that an error in it is reported under its own name.
+        table = {"learning": default_learning, **table, "hospital": hospitals}
+    return convert_table(table, Federation, source, base_directory)
+
+
+def load_federation(path: Path) -> Federation:
+    return parse_federation(read_table(path), path, path.parent)
+
+
+def resolve_federation(federation: Federation, port_allocator: PortAllocator) -> Federation:
+    """Return `federation` with every node listed, and with every address and policy value set."""
+    coordinators = [*federation.coordinators, *[CoordinatorSpec()] * federation.get_coordinator_count()]
+    key_servers = [*federation.key_servers, *[KeyServerSpec()] * federation.get_key_server_count()]
+    hospitals = [*federation.hospitals, *[HospitalSpec()] * federation.get_hospital_count()]
+    policy = federation.get_policy()
+    resolved = replace(
+        federation,
+        key_server_count=federation.get_key_server_count(),
+        policy=PolicySpec(collusion_threshold=policy.collusion_threshold, min_participants=policy.min_participants),
+        coordinators=tuple(
+            resolve_coordinator(spec, port_allocator) for spec in coordinators[: federation.get_coordinator_count()]
+        ),
+        key_servers=tuple(
+            _resolve_key_server(spec, port_allocator) for spec in key_servers[: federation.get_key_server_count()]
+        ),
+        hospitals=tuple(hospitals[: federation.get_hospital_count()]),
+    )
+    _check_addresses(resolved)
+    return resolved
+
+
+def resolve_coordinator(spec: CoordinatorSpec, port_allocator: PortAllocator) -> CoordinatorSpec:
+    address = spec.address or port_allocator.allocate_address()
+    # A listen address on loopback marks a local cluster behind proxies, whose neighbouring ports are not reserved.
+    is_local = spec.address is None or (spec.listen_address or address).host == address.host == LOOPBACK_HOST
+
+    def derive_address(host: str, port_offset: int) -> Address:
+        if is_local:
+            return port_allocator.allocate_address()
+        if address.port + port_offset > 65535:
+            raise ConfigError(f'coordinator.address = "{address}": the three ports after it are needed too')
+        return Address(host, address.port + port_offset)
+
+    etcd_peer_address = spec.etcd_peer_address or derive_address(address.host, 1)
+    return replace(
+        spec,
+        address=address,
+        listen_address=spec.listen_address or get_listen_address(address),
+        etcd_peer_address=etcd_peer_address,
+        etcd_peer_listen_address=spec.etcd_peer_listen_address or get_listen_address(etcd_peer_address),
+        etcd_client_address=spec.etcd_client_address or derive_address(LOOPBACK_HOST, 2),
+        dashboard_address=spec.dashboard_address or derive_address(LOOPBACK_HOST, 3),
+    )
+
+
+def _resolve_key_server(spec: KeyServerSpec, port_allocator: PortAllocator) -> KeyServerSpec:
+    address = spec.address or port_allocator.allocate_address()
+    return KeyServerSpec(address=address, listen_address=spec.listen_address or get_listen_address(address))
+
+
+def _check_addresses(federation: Federation) -> None:
+    """Refuse two servers on one port of one host, and a mix of loopback and remote addresses."""
+    endpoints = [require_address(spec.address) for spec in federation.key_servers]
+    host_local_endpoints = []
+    for spec in federation.coordinators:
+        endpoints += [require_address(spec.address), require_address(spec.etcd_peer_address)]
+        for address in (spec.etcd_client_address, spec.dashboard_address):
+            host_local_endpoints.append(Address(require_address(spec.address).host, require_address(address).port))
+    _reject_duplicates("address", [str(address) for address in endpoints + host_local_endpoints])
+    remote_addresses = [address for address in endpoints if not is_loopback(address)]
+    if remote_addresses and len(remote_addresses) < len(endpoints):
+        raise ConfigError(
+            f'address = "{remote_addresses[0]}" is remote, but other servers have a loopback address or none; '
+            "set address in every [[coordinator]] and [[key_server]] table, or key_server_count = 0 with key devices"
+        )
+
+
+def _reject_duplicates(key: str, values: list[str]) -> None:
+    for value, count in Counter(values).items():
+        if count > 1:
+            raise ConfigError(f'{key} = "{value}" is used {count} times')

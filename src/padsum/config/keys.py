@@ -1,0 +1,123 @@
+"""Where each hospital gets the key of each of its links, and what the simulated key servers generate."""
+
+from bisect import bisect_right
+from pathlib import Path
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from padsum.config.address import Address
+
+NodeId = Annotated[int, Meta(ge=0, le=65535)]
+Duration = Annotated[float, Meta(gt=0, le=365 * 86400)]
+
+
+class KeySupply(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The simulated generator of every link."""
+
+    rate_bytes_per_s: Annotated[float, Meta(gt=0, le=1e10)] = 10_000.0
+    lifetime_s: Duration = 900.0
+    initial_age_s: Annotated[float, Meta(ge=0, le=365 * 86400)] = 0.0
+    # Imitates a device without padsum's extensions: 1,024-bit keys, 128 keys per request, a pool per direction.
+    standard_only: bool = False
+
+    @property
+    def max_key_age_s(self) -> float:
+        """The age above which a standard-only server delivers no key, to either end."""
+        return self.lifetime_s * 2 / 3
+
+
+class KeyShard(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A key server that holds the links whose lower hospital ID is in [first_hospital_id, next shard's first)."""
+
+    key_server_id: NodeId
+    first_hospital_id: NodeId
+    address: Address
+
+
+class KeyDevice(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """An ETSI GS QKD 014 endpoint that replaces the key servers for the links to `peer_ids` (empty: all links)."""
+
+    address: Address
+    peer_ids: tuple[NodeId, ...] = ()
+    # SAE ID of a peer, by its hospital ID. The default is "hospital-<ID>".
+    peer_sae_ids: dict[NodeId, str] = {}
+    standard_only: bool = True
+    # A standard-only device reports no lifetime. Its keys count as `max_key_age_s` old on delivery,
+    # and expire at the age `lifetime_s`.
+    lifetime_s: Duration = 900.0
+    max_key_age_s: Annotated[float, Meta(ge=0)] = 600.0
+    # The device's PKI. The default is the hospital's own credentials.
+    ca_path: Path | None = None
+    certificate_path: Path | None = None
+    key_path: Path | None = None
+
+    def __post_init__(self) -> None:
+        if self.max_key_age_s >= self.lifetime_s:
+            raise ValueError(f"max_key_age_s={self.max_key_age_s} must be below lifetime_s={self.lifetime_s}")
+        if (self.certificate_path is None) != (self.key_path is None):
+            raise ValueError(
+                f"certificate_path={self.certificate_path} and key_path={self.key_path} must be set together"
+            )
+
+    def get_peer_sae_id(self, peer_id: int) -> str:
+        return self.peer_sae_ids.get(peer_id, f"hospital-{peer_id}")
+
+
+class KeySettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A hospital's key sources."""
+
+    shards: tuple[KeyShard, ...] = ()
+    # Properties of the shards, as in KeyDevice.
+    standard_only: bool = False
+    lifetime_s: Duration = 900.0
+    max_key_age_s: Annotated[float, Meta(ge=0)] = 600.0
+    devices: tuple[KeyDevice, ...] = ()
+
+    def __post_init__(self) -> None:
+        first_ids = [shard.first_hospital_id for shard in self.shards]
+        if first_ids and (first_ids[0] != 0 or first_ids != sorted(set(first_ids))):
+            raise ValueError(f"the shards' first_hospital_id values {first_ids} must start at 0 and increase")
+        if self.max_key_age_s >= self.lifetime_s:
+            raise ValueError(f"max_key_age_s={self.max_key_age_s} must be below lifetime_s={self.lifetime_s}")
+        default_device_count = sum(not device.peer_ids for device in self.devices)
+        if default_device_count > 1:
+            raise ValueError(f"{default_device_count} devices have no peer_ids; at most one can serve all links")
+        if not self.shards and not default_device_count:
+            raise ValueError("no key source covers all links: set shards, or add a device without peer_ids")
+        peer_ids = [peer_id for device in self.devices for peer_id in device.peer_ids]
+        if len(peer_ids) != len(set(peer_ids)):
+            raise ValueError(f"the devices' peer_ids {sorted(peer_ids)} name a link twice")
+
+    def get_device(self, hospital_id: int, peer_id: int) -> KeyDevice:
+        """Return the endpoint at which `hospital_id` gets the key of its link to `peer_id`."""
+        for device in sorted(self.devices, key=lambda device: not device.peer_ids):
+            if peer_id in device.peer_ids or not device.peer_ids:
+                return device
+        index = bisect_right(self.shards, min(hospital_id, peer_id), key=lambda shard: shard.first_hospital_id)
+        return KeyDevice(
+            address=self.shards[index - 1].address,
+            standard_only=self.standard_only,
+            lifetime_s=self.lifetime_s,
+            max_key_age_s=self.max_key_age_s,
+        )
+
+
+def compute_shard_boundaries(hospital_count: int, shard_count: int) -> list[int]:
+    """Return each shard's first hospital ID, so that the shards hold nearly equal link counts.
+
+    The last shard has no upper end, so links of hospitals that join later need no new configuration.
+    """
+    if not 1 <= shard_count < hospital_count:
+        raise ValueError(f"key_server_count={shard_count} must be from 1 to hospital_count - 1 = {hospital_count - 1}")
+
+    def count_links_below(hospital_id: int) -> int:
+        return hospital_id * (2 * hospital_count - hospital_id - 1) // 2
+
+    link_count = count_links_below(hospital_count)
+    boundaries = [0]
+    for shard_index in range(1, shard_count):
+        expected_count = link_count * shard_index / shard_count
+        candidates = range(boundaries[-1] + 1, hospital_count - shard_count + shard_index)
+        boundaries.append(min(candidates, key=lambda first_id: abs(count_links_below(first_id) - expected_count)))
+    return boundaries

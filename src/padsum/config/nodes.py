@@ -1,0 +1,266 @@
+"""The configuration of one node, and the layout of its bundle directory."""
+
+from pathlib import Path
+from typing import Annotated, ClassVar, TypeVar
+
+import msgspec
+from msgspec import Meta, Struct, field
+
+from padsum.config.address import Address
+from padsum.config.keys import Duration, KeySettings, KeyShard, KeySupply, NodeId
+from padsum.config.toml import build_table, convert_table, encode_table, read_table
+from padsum.errors import ConfigError
+from padsum.learning.job import JobSpec
+from padsum.learning.settings import LearningSettings
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.policy import Policy, RoundSettings
+from padsum.protocol.roster import Member, Roster, SignedRoster, verify_roster
+from padsum.protocol.signing import Signer
+from padsum.storage import write_durably
+from padsum.transport.tls import Credentials, Identity, Role
+
+BUNDLE_VERSION = 1
+CONFIG_FILE_NAME = "node.toml"
+ROSTER_FILE_NAME = "roster.json"
+SIGNING_KEY_FILE_NAME = "signing.key"
+DASHBOARD_TOKEN_FILE_NAME = "dashboard.token"
+TLS_DIRECTORY_NAME = "tls"
+ETCD_TLS_DIRECTORY_NAME = "etcd-tls"
+DEFAULT_MAX_STALENESS_S = 900.0
+
+
+def get_credentials(tls_directory: Path) -> Credentials:
+    return Credentials(
+        tls_directory / "authority.pem", tls_directory / "certificate.pem", tls_directory / "private-key.pem"
+    )
+
+
+class CoordinatorPeer(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The advertised addresses of a coordinator: those that other nodes dial."""
+
+    coordinator_id: NodeId
+    address: Address
+    etcd_peer_address: Address
+
+
+class EtcdSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Only the member's own coordinator dials `client_listen_address`. `binary` goes to `config.etcd.find_etcd`."""
+
+    peer_listen_address: Address
+    client_listen_address: Address
+    cluster_token: str
+    binary: Path | None = None
+
+
+class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """`signed_roster` is the roster at provisioning, from roster.json; the round log may hold a later one."""
+
+    role: ClassVar[Role]
+
+    bundle_directory: Path
+    signed_roster: SignedRoster
+    authority_public_key: Annotated[bytes, Meta(min_length=32, max_length=32)]
+    data_directory: Path
+    audit_directory: Path
+
+    @property
+    def identity(self) -> Identity:
+        raise NotImplementedError
+
+    @property
+    def name(self) -> str:
+        """The common name of this node's certificate, such as "hospital-7"."""
+        return str(self.identity)
+
+    @property
+    def roster(self) -> Roster:
+        return self.signed_roster.roster
+
+    @property
+    def credentials(self) -> Credentials:
+        return get_credentials(self.bundle_directory / TLS_DIRECTORY_NAME)
+
+    def _load_member_signer(self, members: tuple[Member, ...]) -> Signer:
+        path = self.bundle_directory / SIGNING_KEY_FILE_NAME
+        signer = read_signer(path)
+        if (self.identity.node_id, signer.public_key) not in {(item.member_id, item.public_key) for item in members}:
+            raise ConfigError(f"{path} is not the key of {self.name} in roster version={self.roster.version}")
+        return signer
+
+
+class HospitalConfig(NodeConfig, frozen=True, kw_only=True):
+    role = "hospital"
+
+    hospital_id: NodeId
+    max_staleness_s: Duration = DEFAULT_MAX_STALENESS_S
+    coordinator_addresses: Annotated[dict[NodeId, Address], Meta(min_length=1)]
+    policy: Policy
+    keys: KeySettings
+    learning: LearningSettings = field(default_factory=LearningSettings)
+
+    @property
+    def identity(self) -> Identity:
+        return Identity(self.role, str(self.hospital_id))
+
+    def load_signer(self) -> Signer:
+        return self._load_member_signer(self.roster.hospitals)
+
+
+class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
+    """`peers` lists every coordinator, this one included. The first leader starts `job` if the log has no job."""
+
+    role = "coordinator"
+
+    coordinator_id: NodeId
+    listen_address: Address
+    dashboard_address: Address
+    peers: tuple[CoordinatorPeer, ...]
+    etcd: EtcdSettings
+    policy: Policy
+    rounds: RoundSettings = RoundSettings()
+    job: JobSpec | None = None
+
+    def __post_init__(self) -> None:
+        peer_ids = [peer.coordinator_id for peer in self.peers]
+        if self.coordinator_id not in peer_ids or len(set(peer_ids)) != len(peer_ids):
+            raise ValueError(f"peers has the IDs {peer_ids}; expected coordinator_id={self.coordinator_id}, none twice")
+
+    @property
+    def identity(self) -> Identity:
+        return Identity(self.role, str(self.coordinator_id))
+
+    @property
+    def etcd_credentials(self) -> Credentials:
+        return get_credentials(self.bundle_directory / ETCD_TLS_DIRECTORY_NAME)
+
+    def load_signer(self) -> Signer:
+        return self._load_member_signer(self.roster.coordinators)
+
+    def load_dashboard_token(self) -> str:
+        return _read_dashboard_token(self.bundle_directory)
+
+
+class KeyServerConfig(NodeConfig, frozen=True, kw_only=True):
+    """Serves the links whose lower hospital ID is in [first_hospital_id, end_hospital_id); None has no upper end."""
+
+    role = "key-server"
+
+    key_server_id: NodeId
+    listen_address: Address
+    first_hospital_id: NodeId = 0
+    end_hospital_id: NodeId | None = None
+    supply: KeySupply = KeySupply()
+
+    def __post_init__(self) -> None:
+        if self.end_hospital_id is not None and self.end_hospital_id <= self.first_hospital_id:
+            raise ValueError(
+                f"end_hospital_id={self.end_hospital_id} must exceed first_hospital_id={self.first_hospital_id}"
+            )
+
+    @property
+    def identity(self) -> Identity:
+        return Identity(self.role, str(self.key_server_id))
+
+
+class OperatorConfig(NodeConfig, frozen=True, kw_only=True):
+    role = "operator"
+
+    operator_name: str
+    coordinator_addresses: Annotated[dict[NodeId, Address], Meta(min_length=1)]
+    dashboard_addresses: dict[NodeId, Address] = {}
+    key_shards: tuple[KeyShard, ...] = ()
+
+    @property
+    def identity(self) -> Identity:
+        return Identity(self.role, self.operator_name)
+
+    def load_dashboard_token(self) -> str:
+        return _read_dashboard_token(self.bundle_directory)
+
+
+Config = TypeVar("Config", bound=NodeConfig)
+CONFIG_TYPES: dict[str, type[NodeConfig]] = {
+    config_type.role: config_type
+    for config_type in (HospitalConfig, CoordinatorConfig, KeyServerConfig, OperatorConfig)
+}
+
+
+def read_signer(path: Path) -> Signer:
+    try:
+        return Signer(bytes.fromhex(path.read_text()))
+    except OSError as error:
+        raise ConfigError(f"{path}: {error.strerror}") from None
+    except ValueError:
+        raise ConfigError(f"{path} is not an Ed25519 private key of 64 hexadecimal digits") from None
+
+
+def read_roster(path: Path, authority_public_key: bytes | None = None) -> SignedRoster:
+    """Read a roster file, and verify its signature if `authority_public_key` is given."""
+    try:
+        signed_roster = msgspec.json.decode(path.read_bytes(), type=SignedRoster)
+        if authority_public_key is not None:
+            verify_roster(signed_roster, authority_public_key)
+    except OSError as error:
+        raise ConfigError(f"{path}: {error.strerror}") from None
+    except (msgspec.DecodeError, ProtocolError) as error:
+        raise ConfigError(f"{path}: {error}") from None
+    return signed_roster
+
+
+def _read_dashboard_token(bundle_directory: Path) -> str:
+    path = bundle_directory / DASHBOARD_TOKEN_FILE_NAME
+    token = path.read_text().strip()
+    if len(token) < 16:
+        raise ConfigError(f"{path} holds {len(token)} characters; a dashboard token needs at least 16")
+    return token
+
+
+def load_node_config(bundle_directory: Path, expected_type: type[Config]) -> Config:
+    """Read and validate a bundle. With `expected_type=NodeConfig`, every role is accepted."""
+    bundle_directory = bundle_directory.absolute()
+    path = bundle_directory / CONFIG_FILE_NAME
+    table = read_table(path)
+    version, role = table.pop("version", None), table.pop("role", None)
+    if version != BUNDLE_VERSION:
+        raise ConfigError(f"{path}: version = {version!r} is not supported; expected {BUNDLE_VERSION}")
+    allowed_roles = [name for name, config_type in CONFIG_TYPES.items() if issubclass(config_type, expected_type)]
+    if role not in allowed_roles:
+        raise ConfigError(f"{path}: role = {role!r}; expected {' or '.join(map(repr, allowed_roles))}")
+    roster_path = bundle_directory / ROSTER_FILE_NAME
+    table |= {"bundle_directory": bundle_directory, "signed_roster": read_roster(roster_path)}
+    config = convert_table(table, CONFIG_TYPES[role], path, bundle_directory)
+    try:
+        verify_roster(config.signed_roster, config.authority_public_key)
+    except ProtocolError as error:
+        raise ConfigError(f"{roster_path}: {error}") from None
+    assert isinstance(config, expected_type)
+    return config
+
+
+def load_hospital_config(bundle_directory: Path) -> HospitalConfig:
+    return load_node_config(bundle_directory, HospitalConfig)
+
+
+def load_coordinator_config(bundle_directory: Path) -> CoordinatorConfig:
+    return load_node_config(bundle_directory, CoordinatorConfig)
+
+
+def load_key_server_config(bundle_directory: Path) -> KeyServerConfig:
+    return load_node_config(bundle_directory, KeyServerConfig)
+
+
+def load_operator_config(directory: Path) -> OperatorConfig:
+    """`directory` is an operator's bundle, or the output of `padsum init`, whose first operator is taken."""
+    config_paths = sorted(directory.glob(f"operator-*/{CONFIG_FILE_NAME}"))
+    return load_node_config(config_paths[0].parent if config_paths else directory, OperatorConfig)
+
+
+def encode_node_config(config: NodeConfig) -> bytes:
+    """Return the content of node.toml."""
+    fields = msgspec.structs.asdict(config)
+    del fields["bundle_directory"], fields["signed_roster"]
+    return encode_table({"version": BUNDLE_VERSION, "role": config.role} | build_table(fields, config.bundle_directory))
+
+
+def save_node_config(config: NodeConfig) -> None:
+    write_durably(config.bundle_directory / CONFIG_FILE_NAME, encode_node_config(config))

@@ -1,0 +1,140 @@
+"""Conversion between TOML files and Structs, with errors that name the key and its value."""
+
+import json
+import math
+import re
+import tomllib
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+import tomli_w
+
+from padsum.config.address import Address, parse_address
+from padsum.errors import ConfigError, PadsumError
+
+MAX_FILE_SIZE_BYTES = 4 * 1024 * 1024
+_ADDRESS_KEY_PATTERN = re.compile(r"(address|addresses\.\d+)$")
+
+T = TypeVar("T")
+Table = dict[str, Any]
+
+
+def read_table(path: Path) -> Table:
+    """Return the top-level table of the TOML file at `path`."""
+    try:
+        with path.open("rb") as file:
+            content = file.read(MAX_FILE_SIZE_BYTES + 1)
+        if len(content) > MAX_FILE_SIZE_BYTES:
+            raise ConfigError(f"{path}: the file is larger than {MAX_FILE_SIZE_BYTES} bytes")
+        return tomllib.loads(content.decode("utf-8-sig"))
+    except OSError as error:
+        raise ConfigError(f"{path}: {error.strerror}") from error
+    except UnicodeDecodeError as error:
+        raise ConfigError(f"{path}: a TOML file must be saved as UTF-8: {error}") from error
+    except (tomllib.TOMLDecodeError, RecursionError) as error:
+        raise ConfigError(f"{path}: invalid TOML: {error}") from error
+
+
+def convert_table(table: Mapping[str, Any], struct_type: type[T], source: object, base_directory: Path = Path()) -> T:
+    """Validate `table` as a `struct_type`. `source` prefixes errors; relative paths start at `base_directory`."""
+
+    def decode_custom_type(expected_type: type, value: Any) -> Any:
+        if isinstance(value, expected_type):
+            return value
+        if not isinstance(value, str):
+            raise TypeError("expected a string")
+        if expected_type is Path:
+            return (base_directory / Path(value).expanduser()).absolute()
+        raise NotImplementedError(expected_type)
+
+    try:
+        return msgspec.convert(_parse_value(table, ""), struct_type, dec_hook=decode_custom_type, str_keys=True)
+    except msgspec.ValidationError as error:
+        raise ConfigError(f"{source}: {_describe_error(str(error), table)}") from error
+    except PadsumError as error:
+        raise ConfigError(f"{source}: {error}") from error
+
+
+def read_struct(path: Path, struct_type: type[T]) -> T:
+    """Read the TOML file at `path` as a `struct_type`. Relative paths start at the file's directory."""
+    return convert_table(read_table(path), struct_type, path, path.parent)
+
+
+def build_table(struct: object, base_directory: Path | None = None) -> Table:
+    """Return `struct` as a TOML table. Paths inside `base_directory` become relative, so a bundle can move."""
+
+    def encode_custom_type(value: Any) -> str:
+        if isinstance(value, Path) and base_directory is not None and value.is_relative_to(base_directory):
+            return str(value.relative_to(base_directory))
+        if isinstance(value, Path):
+            return str(value)
+        raise NotImplementedError(type(value))
+
+    table: Table = _format_value(msgspec.to_builtins(struct, enc_hook=encode_custom_type, str_keys=True))
+    return table
+
+
+def encode_table(table: Mapping[str, Any]) -> bytes:
+    return tomli_w.dumps(table).encode()
+
+
+def merge_tables(base: Mapping[str, Any], overrides: Mapping[str, Any]) -> Table:
+    """Return `base` with the keys of `overrides` replaced, recursing into tables."""
+    merged = dict(base)
+    for key, value in overrides.items():
+        both_tables = isinstance(value, Mapping) and isinstance(merged.get(key), Mapping)
+        merged[key] = merge_tables(merged[key], value) if both_tables else value
+    return merged
+
+
+def _format_value(value: Any) -> Any:
+    """Write addresses as "host:port", and omit None, which TOML lacks."""
+    if isinstance(value, dict):
+        if value.keys() == set(Address.__struct_fields__):
+            return str(Address(**value))
+        return {key: _format_value(item) for key, item in value.items() if item is not None}
+    if isinstance(value, list | tuple):
+        return [_format_value(item) for item in value]
+    return value
+
+
+def _parse_value(value: Any, key_path: str) -> Any:
+    """Parse addresses, and refuse NaN, which passes every range check that is written as a comparison."""
+    if _ADDRESS_KEY_PATTERN.search(key_path) and not isinstance(value, Address):
+        try:
+            return parse_address(str(value))
+        except ValueError as error:
+            raise ConfigError(f"{key_path} = {_format_for_error(value)}: {error}") from None
+    if isinstance(value, float) and math.isnan(value):
+        raise ConfigError(f"{key_path} = nan: expected a number")
+    if isinstance(value, Mapping):
+        return {key: _parse_value(item, f"{key_path}.{key}".removeprefix(".")) for key, item in value.items()}
+    if isinstance(value, list):
+        return [_parse_value(item, f"{key_path}[{index}]") for index, item in enumerate(value)]
+    return value
+
+
+def _format_for_error(value: Any) -> str:
+    return json.dumps(value, default=str, ensure_ascii=False)[:200]
+
+
+def _describe_error(message: str, table: Mapping[str, Any]) -> str:
+    """Rewrite msgspec's "reason - at `$.a.b`" as "a.b = value: reason"."""
+    reason, _, location = message.partition(" - at `$")
+    key_path = location.removesuffix("`").removeprefix(".")
+    if unknown_field := re.fullmatch(r"Object contains unknown field `(.*)`", reason):
+        key_path = f"{key_path}.{unknown_field[1]}".removeprefix(".")
+        reason = "unknown key"
+    if not key_path:
+        return reason
+    value: Any = table
+    try:
+        for name, index in re.findall(r"([^.\[\]]+)|\[(\d+)\]", key_path):
+            value = value[name] if name else value[int(index)]
+    except (LookupError, TypeError):
+        return f"{key_path}: {reason}"
+    if isinstance(value, Mapping):
+        return f"{key_path}: {reason}"
+    return f"{key_path} = {_format_for_error(value)}: {reason}"

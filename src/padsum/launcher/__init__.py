@@ -1,0 +1,1 @@
+"""Runs the nodes of a federation as processes on this machine."""

@@ -1,0 +1,76 @@
+"""The process-wide set-up of a daemon: event loop, signals, resource limits and structured logs."""
+
+import asyncio
+import json
+import logging
+import os
+import resource
+import signal
+import sys
+from collections.abc import Callable, Coroutine
+from datetime import UTC, datetime
+from typing import Any
+
+import uvloop
+
+OPEN_FILE_LIMIT = 65536
+_STANDARD_RECORD_FIELDS = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime"}
+
+logger = logging.getLogger(__name__)
+
+
+class JsonFormatter(logging.Formatter):
+    """Formats a record as one JSON object. The entries of `extra=` become fields."""
+
+    def __init__(self, node_name: str) -> None:
+        super().__init__()
+        self._node_name = node_name
+
+    def format(self, record: logging.LogRecord) -> str:
+        fields = {
+            "time": datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds"),
+            "level": record.levelname.lower(),
+            "node": self._node_name,
+            "logger": record.name,
+            "message": record.getMessage(),
+        }
+        fields |= {name: value for name, value in vars(record).items() if name not in _STANDARD_RECORD_FIELDS}
+        if record.exc_info:
+            fields["exception"] = self.formatException(record.exc_info)
+        return json.dumps(fields, default=str)
+
+
+def configure_logging(node_name: str, level: str = "info") -> None:
+    handler = logging.StreamHandler(sys.stderr)
+    handler.setFormatter(JsonFormatter(node_name))
+    logging.basicConfig(level=level.upper(), handlers=[handler], force=True)
+    logging.captureWarnings(True)
+
+
+def raise_open_file_limit() -> None:
+    """Raise the soft limit, whose usual value of 1,024 is too low for the connections of 400 hospitals."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    new_limit = OPEN_FILE_LIMIT if hard_limit == resource.RLIM_INFINITY else min(OPEN_FILE_LIMIT, hard_limit)
+    if soft_limit != resource.RLIM_INFINITY and soft_limit < new_limit:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (new_limit, hard_limit))
+
+
+def run_daemon(node_name: str, serve: Callable[[], Coroutine[Any, Any, object]], log_level: str = "info") -> None:
+    """Run `serve()` on uvloop until it returns, or until SIGTERM or SIGINT cancels it."""
+    configure_logging(node_name, log_level)
+    raise_open_file_limit()
+    os.umask(0o077)
+    # A core dump would write pads and unmasked updates to disk.
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    uvloop.run(_serve_until_signal(serve))
+
+
+async def _serve_until_signal(serve: Callable[[], Coroutine[Any, Any, object]]) -> None:
+    task = asyncio.create_task(serve())
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+    logger.info("starting", extra={"pid": os.getpid()})
+    await asyncio.wait([task])
+    if not task.cancelled():
+        task.result()
+    logger.info("stopped")
