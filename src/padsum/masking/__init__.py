@@ -1,0 +1,1 @@
+"""Finite-field arithmetic, one-time pads and the two masking schemes. No I/O."""

@@ -1,0 +1,39 @@
+"""Errors of the masking layer. Messages never contain key material or update values."""
+
+from padsum.errors import PadsumError
+
+
+class MaskingError(PadsumError, ValueError):
+    """Base class of every refusal by the masking layer."""
+
+
+class FieldError(MaskingError):
+    """No supported field fits the parameters, or a value lies outside the field."""
+
+
+class PadError(MaskingError):
+    """A pad cannot be used."""
+
+
+class PadConsumedError(PadError):
+    """The pad has already been consumed or destroyed."""
+
+
+class PadExpiredError(PadError):
+    """The pad's lifetime has ended."""
+
+
+class PadExhaustedError(PadError):
+    """Rejection sampling discarded more words than the pad's margin holds."""
+
+
+class ChecksumError(MaskingError):
+    """A decoded sum does not match the checksum that it carries."""
+
+
+class SchemeError(MaskingError):
+    """A layout, a skip list or an array shape is invalid for the scheme."""
+
+
+class UnsafeParticipantsError(SchemeError):
+    """Unmasking this participant list would reveal more than its sum."""

@@ -1,0 +1,172 @@
+"""Prime fields: choice of the prime, exact arithmetic in float64, and the byte encoding of symbols."""
+
+import math
+from collections.abc import Iterator
+from functools import lru_cache
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from padsum.masking.errors import FieldError
+
+# Integers in [0, prime). Results have the narrow unsigned `Field.dtype`; widen them before any arithmetic.
+Symbols: TypeAlias = NDArray[np.integer[Any]]
+Floats: TypeAlias = NDArray[np.float64]
+
+# Below 2**24 a float64 holds a sum of at least 16 products exactly.
+MAX_PRIME = 2**24 - 3
+_MAX_WORD_BITS = 64
+_MAX_BIT_PLANES = 4
+_EXACT_FLOAT_LIMIT = 2**52
+# Elements per block of a blocked operation: the float64 temporaries then stay in the L2 cache.
+BLOCK_ELEMENTS = 2**15
+
+
+def _is_prime(number: int) -> bool:
+    return number > 1 and all(number % divisor for divisor in range(2, math.isqrt(number) + 1))
+
+
+class Field:
+    """The integers modulo an odd prime.
+
+    Key bytes become symbols through words of `word_bits` bits. A word below `word_limit` is accepted and yields
+    its `word_symbols` base-`prime` digits.
+    """
+
+    def __init__(self, prime: int) -> None:
+        if not 3 <= prime <= MAX_PRIME or not _is_prime(prime):
+            raise FieldError(f"prime={prime} is not a prime from 3 to {MAX_PRIME}")
+        self.prime = prime
+        self.max_abs_value = prime // 2
+        self.dtype: np.dtype[np.unsignedinteger[Any]] = np.dtype(np.min_scalar_type(prime - 1))
+        self.key_bits_per_symbol, self.word_symbols = min(
+            ((prime**count).bit_length() / count * 2 ** (prime**count).bit_length() / prime**count, count)
+            for count in range(1, _MAX_WORD_BITS)
+            if prime**count < 2**_MAX_WORD_BITS
+        )
+        self.word_limit: int = prime**self.word_symbols
+        self.word_bits: int = self.word_limit.bit_length()
+        excess_bits = prime.bit_length() - 16
+        self._bit_plane_count = excess_bits if 0 < excess_bits <= _MAX_BIT_PLANES else 0
+        self._base_dtype = np.dtype("<u2") if self._bit_plane_count else self.dtype.newbyteorder("<")
+
+    def __repr__(self) -> str:
+        return f"Field(prime={self.prime})"
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Field) and other.prime == self.prime
+
+    def __hash__(self) -> int:
+        return hash(self.prime)
+
+    def convert_to_symbols(self, values: NDArray[np.integer[Any]]) -> Symbols:
+        """Map signed integers within +-`max_abs_value` to symbols."""
+        if values.dtype.kind not in "iu":
+            raise FieldError(f"dtype={values.dtype} is not an integer type")
+        if values.size and max(int(values.max()), -int(values.min())) > self.max_abs_value:
+            raise FieldError(f"a value exceeds max_abs_value={self.max_abs_value} of prime={self.prime}")
+        symbols = values.astype(self.dtype)
+        # The cast wraps a negative value around, and adding the prime wraps it back.
+        symbols += np.multiply(values < 0, self.prime, dtype=self.dtype)
+        return symbols
+
+    def convert_to_signed(self, symbols: Symbols) -> NDArray[np.int32]:
+        """Map symbols to their representatives within +-`max_abs_value`."""
+        values = symbols.astype(np.int32)
+        values -= np.multiply(symbols > self.max_abs_value, self.prime, dtype=np.int32)
+        return values
+
+    def reduce(self, values: NDArray[np.integer[Any]]) -> Symbols:
+        """Return `values` modulo the prime. NumPy vectorizes `//` by a scalar, but not `%`."""
+        remainders = values // self.prime
+        remainders *= self.prime
+        np.subtract(values, remainders, out=remainders)
+        return remainders.astype(self.dtype)
+
+    def reduce_floats(self, values: Floats) -> Floats:
+        """Reduce integer-valued `values` in place. The rounded quotient has the exact floor below 2**53."""
+        multiples = values / self.prime
+        np.floor(multiples, out=multiples)
+        multiples *= self.prime
+        values -= multiples
+        return values
+
+    def multiply(self, left: Floats, right: Floats, addend: Symbols | Floats | None = None) -> Floats:
+        """Return `left @ right + addend` modulo the prime, for integer entries of magnitude below the prime.
+
+        Every partial sum is an integer below 2**53, so the result does not depend on the BLAS summation order.
+        """
+        step = _EXACT_FLOAT_LIMIT // self.prime**2
+        for start in range(0, max(len(right), 1), step):
+            product = left[:, start : start + step] @ right[start : start + step]
+            if addend is not None:
+                product += addend
+            addend = self.reduce_floats(product)
+        return product
+
+    def get_encoded_size(self, symbol_count: int) -> int:
+        """Return the length in bytes of `encode`'s result."""
+        return symbol_count * self._base_dtype.itemsize + self._bit_plane_count * -(-symbol_count // 8)
+
+    def encode(self, symbols: Symbols) -> bytes:
+        """Serialize symbols in row-major order.
+
+        Symbols are little-endian integers of 1, 2 or 4 bytes, so that decoding copies nothing. Symbols of 17 to
+        20 bits are their low 2 bytes followed by one bit plane per further bit. See journal/field-and-packing.md.
+        """
+        flat = symbols.reshape(-1)
+        parts = [flat.astype(self._base_dtype, copy=False).tobytes()]
+        if self._bit_plane_count:
+            high_bits = (flat >> 16).astype(np.uint8)
+            parts += [np.packbits(high_bits & (1 << plane)).tobytes() for plane in range(self._bit_plane_count)]
+        return b"".join(parts)
+
+    def decode(self, data: bytes | bytearray | memoryview, symbol_count: int) -> Symbols:
+        """Validate and deserialize `symbol_count` symbols. The result may be a view of `data`."""
+        expected_size = self.get_encoded_size(symbol_count)
+        if len(data) != expected_size:
+            raise FieldError(f"size={len(data)} bytes, expected {expected_size} for symbol_count={symbol_count}")
+        symbols: Symbols = np.frombuffer(data, self._base_dtype, symbol_count)
+        if self._bit_plane_count and symbol_count:
+            planes = np.frombuffer(data, np.uint8, offset=symbols.nbytes).reshape(self._bit_plane_count, -1)
+            high_bits = np.unpackbits(planes[-1], count=symbol_count)
+            for plane in planes[-2::-1]:
+                high_bits += high_bits
+                high_bits |= np.unpackbits(plane, count=symbol_count)
+            wide = high_bits.astype(self.dtype)
+            wide <<= 16
+            wide |= symbols
+            symbols = wide
+        if symbol_count and symbols.max() >= self.prime:
+            raise FieldError(f"a symbol is not below prime={self.prime}")
+        return symbols
+
+
+def _list_candidate_primes(min_prime: int) -> Iterator[int]:
+    """Yield, for each word shape that can hold `min_prime`, the largest prime that fits in it."""
+    for word_symbols in range(1, _MAX_WORD_BITS):
+        min_bits = (min_prime**word_symbols).bit_length()
+        for word_bits in range(min_bits, min(min_bits + 1, _MAX_WORD_BITS) + 1):
+            upper_bound = min(int(2 ** (word_bits / word_symbols)) + 1, MAX_PRIME)
+            for candidate in range(upper_bound, min_prime - 1, -1):
+                if candidate**word_symbols < 2**word_bits and _is_prime(candidate):
+                    yield candidate
+                    break
+
+
+@lru_cache(maxsize=1024)
+def choose_field(max_abs_sum: int, min_size: int = 3) -> Field:
+    """Return the field that spends the least key per symbol and holds every sum within +-`max_abs_sum`.
+
+    `min_size` is the number of distinct evaluation points that the scheme needs.
+    """
+    min_prime = max(2 * max_abs_sum + 1, min_size, 3)
+    if max_abs_sum < 0 or min_prime > MAX_PRIME:
+        raise FieldError(
+            f"max_abs_sum={max_abs_sum} with min_size={min_size} could overflow the largest supported field, "
+            f"which holds sums from 0 to +-{MAX_PRIME // 2}"
+        )
+    next_prime = next(number for number in range(min_prime, MAX_PRIME + 1) if _is_prime(number))
+    fields = map(Field, {next_prime, *_list_candidate_primes(min_prime)})
+    return min(fields, key=lambda field: (field.key_bits_per_symbol, field.prime))
