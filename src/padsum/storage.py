@@ -44,6 +44,22 @@ def write_durably(path: Path, data: bytes) -> None:
     sync_directory(path.parent)
 
 
+def append_durably(path: Path, offset: int, data: bytes) -> None:
+    """Replace everything from `offset` on with `data`. After a crash the bytes before `offset` are unchanged."""
+    with open(path, "r+b") as file:
+        size_bytes = file.seek(0, os.SEEK_END)
+        if size_bytes < offset:
+            raise OSError(f"{path} has size_bytes={size_bytes}; expected at least {offset}")
+        if size_bytes > offset:
+            # Without this fsync, a crash could leave `data` followed by the old bytes.
+            file.truncate(offset)
+            os.fsync(file.fileno())
+            file.seek(offset)
+        file.write(data)
+        file.flush()
+        os.fsync(file.fileno())
+
+
 def remove_temporary_files(directory: Path) -> None:
     """Delete what `write_durably` left in `directory` during a crash. No write may be in progress."""
     for path in directory.glob(f".*{TEMPORARY_SUFFIX}"):

@@ -75,14 +75,33 @@ class LogRecovered(BaseBody, frozen=True):
 
     `is_forced` marks an operator's decision to continue although saved rounds may be lost. It abandons the active round
     and reissues the current model as version `round_id_floor`, so that hospitals never go back to a lower version.
-    Otherwise a closed round stays active.
+    It also makes every replica a voter again. Otherwise a closed round stays active.
     """
 
     round_id_floor: int
     is_forced: bool
 
 
-Body = RoundOpened | RoundClosed | RoundSaved | RoundAbandoned | JobChanged | RosterChanged | LogRecovered
+class TermStarted(BaseBody, frozen=True):
+    """A new leader commits this before it acts, which also commits the entries that it has inherited."""
+
+
+class VotersChanged(BaseBody, frozen=True):
+    """From the next entry on, writes at the replicas `excluded_ids` do not count towards a majority."""
+
+    excluded_ids: tuple[int, ...]
+
+
+class AggregatesPruned(BaseBody, frozen=True):
+    """Releases the blobs of all entries before `checkpoint`, from which the later models still follow."""
+
+    checkpoint_index: int
+    checkpoint_round_id: int
+
+
+RoundBody = RoundOpened | RoundClosed | RoundSaved | RoundAbandoned
+ReplicationBody = LogRecovered | TermStarted | VotersChanged | AggregatesPruned
+Body = RoundBody | JobChanged | RosterChanged | ReplicationBody
 
 
 class Entry(msgspec.Struct, frozen=True, dict=True):
@@ -136,6 +155,13 @@ class LogState(msgspec.Struct, frozen=True):
     used_key_bytes: int = 0
     drawn_key_bytes: int = 0
     last_included_round_ids: dict[int, int] = {}
+    excluded_ids: tuple[int, ...] = ()
+    # The terms of the latest LogRecovered entry and of the latest forced one.
+    recovery_term: int = 0
+    forced_recovery_term: int = 0
+    # The blobs of the entries before `pruned_index`, and so the aggregates before `pruned_round_id`, are deleted.
+    pruned_index: int = 0
+    pruned_round_id: int = 0
 
 
 def get_blob_digests(body: Body) -> tuple[bytes, ...]:
@@ -205,6 +231,17 @@ def apply_entry(state: LogState, entry: Entry) -> LogState:
             return replace(state, signed_roster=signed_roster)
         case LogRecovered():
             return _apply_recovery(state, entry, body)
+        case TermStarted():
+            return state
+        case VotersChanged(excluded_ids):
+            return replace(state, excluded_ids=excluded_ids)
+        case AggregatesPruned(checkpoint_index, checkpoint_round_id):
+            if not state.pruned_index <= checkpoint_index <= state.checkpoint.entry_index:
+                raise LogError(
+                    f"checkpoint_index={checkpoint_index} is outside "
+                    f"{state.pruned_index}..{state.checkpoint.entry_index}"
+                )
+            return replace(state, pruned_index=checkpoint_index, pruned_round_id=checkpoint_round_id)
 
 
 def _require_no_round(state: LogState, body: Body) -> None:
@@ -245,10 +282,10 @@ def _apply_saved_round(state: LogState, entry: Entry, body: RoundSaved) -> LogSt
 def _apply_recovery(state: LogState, entry: Entry, body: LogRecovered) -> LogState:
     if body.round_id_floor < state.last_round_id:
         raise LogError(f"round_id_floor={body.round_id_floor} is below last_round_id={state.last_round_id}")
-    state = replace(state, last_round_id=body.round_id_floor)
+    state = replace(state, last_round_id=body.round_id_floor, recovery_term=entry.term)
     if not body.is_forced:
         return state
     if state.plan is not None:
         state = _abandon_round(state)
     version = ModelVersion(body.round_id_floor, entry.index, state.version.digest)
-    return replace(state, version=version, version_entry=entry)
+    return replace(state, version=version, version_entry=entry, excluded_ids=(), forced_recovery_term=entry.term)
