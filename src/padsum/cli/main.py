@@ -22,6 +22,7 @@ COMMANDS: tuple[tuple[str, str, str], ...] = (
     ("hospital", "nodes:start_hospital", "Run"),
     ("key-server", "nodes:start_key_server", "Run"),
     # Operate
+    ("certificate", "certificate:app", "Operate"),
     # Use the model
     # Measure
 )

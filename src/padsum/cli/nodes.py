@@ -25,28 +25,28 @@ def start_coordinator(bundle_directory: BundleArgument, log_level: LogLevelOptio
     from padsum.config.etcd import find_etcd
     from padsum.config.nodes import load_coordinator_config
     from padsum.coordinator.daemon import run_coordinator
-    from padsum.launcher.daemon import run_daemon
+    from padsum.launcher.daemon import run_node
 
     config = load_coordinator_config(bundle_directory)
     find_etcd(config.etcd.binary)
-    run_daemon(config.name, lambda: run_coordinator(config), log_level)
+    run_node(config, lambda: run_coordinator(config), log_level)
 
 
 def start_hospital(bundle_directory: BundleArgument, log_level: LogLevelOption = LogLevel.INFO) -> None:
     """Run one hospital: train, mask and upload. It only dials out."""
     from padsum.config.nodes import load_hospital_config
     from padsum.hospital.daemon import run_hospital
-    from padsum.launcher.daemon import run_daemon
+    from padsum.launcher.daemon import run_node
 
     config = load_hospital_config(bundle_directory)
-    run_daemon(config.name, lambda: run_hospital(config), log_level)
+    run_node(config, lambda: run_hospital(config), log_level)
 
 
 def start_key_server(bundle_directory: BundleArgument, log_level: LogLevelOption = LogLevel.INFO) -> None:
     """Run one simulated key server (ETSI GS QKD 014)."""
     from padsum.config.nodes import load_key_server_config
     from padsum.key_server.daemon import run_key_server
-    from padsum.launcher.daemon import run_daemon
+    from padsum.launcher.daemon import run_node
 
     config = load_key_server_config(bundle_directory)
-    run_daemon(config.name, lambda: run_key_server(config), log_level)
+    run_node(config, lambda: run_key_server(config), log_level)

@@ -7,10 +7,10 @@ import typer
 
 POLL_INTERVAL_S = 0.5
 
+FederationArgument = Annotated[Path, typer.Argument(metavar="DIR", help="The output directory of `padsum init`.")]
 
-def start_federation(
-    directory: Annotated[Path, typer.Argument(metavar="DIR", help="The output directory of `padsum init`.")],
-) -> None:
+
+def start_federation(directory: FederationArgument) -> None:
     """Run every node of a federation on this machine until Ctrl-C, and restart nodes that exit."""
     import time
 

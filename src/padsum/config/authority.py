@@ -20,10 +20,9 @@ from padsum.config.certificates import (
 from padsum.config.federation import Federation, load_federation
 from padsum.config.nodes import (
     DASHBOARD_TOKEN_FILE_NAME,
-    ETCD_TLS_DIRECTORY_NAME,
     ROSTER_FILE_NAME,
     SIGNING_KEY_FILE_NAME,
-    TLS_DIRECTORY_NAME,
+    TLS_DIRECTORY_NAMES,
     get_credentials,
     read_roster,
     read_signer,
@@ -36,8 +35,6 @@ from padsum.storage import create_directory, write_durably
 
 AUTHORITY_DIRECTORY_NAME = "authority"
 FEDERATION_FILE_NAME = "federation.toml"
-# etcd has its own certificate authority, so that no hospital's or operator's certificate reaches it.
-TLS_DIRECTORY_NAMES = (TLS_DIRECTORY_NAME, ETCD_TLS_DIRECTORY_NAME)
 
 
 @dataclass(frozen=True)
@@ -56,6 +53,11 @@ class Authority:
         lifetime = timedelta(days=self.federation.certificate_lifetime_days)
         certificate_authority = self.certificate_authorities[tls_directory_name]
         return certificate_authority.issue_certificate(node_name, public_key, lifetime, hosts)
+
+    def list_issued_names(self) -> list[str]:
+        """Return the name of every node and operator that has ever been certified, in natural order."""
+        names = [path.stem for path in (self.directory / TLS_DIRECTORY_NAMES[0] / "issued").glob("*.pem")]
+        return sorted(names, key=lambda name: (name.rstrip("0123456789"), len(name), name))
 
     def get_issued_path(self, tls_directory_name: str, node_name: str) -> Path:
         """Return the path of the authority's copy of a node's certificate, from which it is renewed."""

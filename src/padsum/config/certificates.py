@@ -38,6 +38,8 @@ def encode_pem(document: x509.Certificate | x509.CertificateSigningRequest) -> b
 def read_private_key(path: Path) -> PrivateKey:
     try:
         private_key = serialization.load_pem_private_key(path.read_bytes(), password=None)
+    except OSError as error:
+        raise ConfigError(f"{path}: {error.strerror}") from None
     except (ValueError, TypeError, UnsupportedAlgorithm) as error:
         raise ConfigError(f"{path} is not an unencrypted PEM private key") from error
     if not isinstance(private_key, PrivateKey):
@@ -48,6 +50,8 @@ def read_private_key(path: Path) -> PrivateKey:
 def read_certificate(path: Path) -> x509.Certificate:
     try:
         return x509.load_pem_x509_certificate(path.read_bytes())
+    except OSError as error:
+        raise ConfigError(f"{path}: {error.strerror}") from None
     except ValueError as error:
         raise ConfigError(f"{path} is not a PEM certificate") from error
 

@@ -143,7 +143,7 @@ class Federation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
                 shards=self.get_key_shards(),
                 standard_only=self.key.standard_only,
                 lifetime_s=self.key.lifetime_s,
-                max_key_age_s=self.key.lifetime_s - self.rounds.stock_lifetime_s,
+                max_key_age_s=self.key.max_key_age_s,
                 devices=hospital.key_devices,
             )
         except ValueError as error:

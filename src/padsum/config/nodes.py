@@ -26,6 +26,8 @@ SIGNING_KEY_FILE_NAME = "signing.key"
 DASHBOARD_TOKEN_FILE_NAME = "dashboard.token"
 TLS_DIRECTORY_NAME = "tls"
 ETCD_TLS_DIRECTORY_NAME = "etcd-tls"
+# etcd has its own certificate authority, so that no hospital's or operator's certificate reaches it.
+TLS_DIRECTORY_NAMES = (TLS_DIRECTORY_NAME, ETCD_TLS_DIRECTORY_NAME)
 DEFAULT_MAX_STALENESS_S = 900.0
 
 
@@ -213,6 +215,16 @@ def _read_dashboard_token(bundle_directory: Path) -> str:
     if len(token) < 16:
         raise ConfigError(f"{path} holds {len(token)} characters; a dashboard token needs at least 16")
     return token
+
+
+def check_secret_permissions(config: NodeConfig) -> None:
+    """Raise ConfigError if a user other than the owner has access to a secret of the bundle."""
+    directory = config.bundle_directory
+    paths = [directory / SIGNING_KEY_FILE_NAME, directory / DASHBOARD_TOKEN_FILE_NAME]
+    paths += [get_credentials(directory / name).private_key_path for name in TLS_DIRECTORY_NAMES]
+    for path in filter(Path.exists, paths):
+        if (mode := path.stat().st_mode & 0o777) & 0o077:
+            raise ConfigError(f"{path} has mode={mode:03o}; a secret must be owner-only: chmod -R go= {directory}")
 
 
 def load_node_config(bundle_directory: Path, expected_type: type[Config]) -> Config:

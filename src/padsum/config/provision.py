@@ -226,7 +226,6 @@ def _write_bundle(authority: Authority, config: NodeConfig, keys: NodeKeys, host
     directory = config.bundle_directory
     directory.mkdir(mode=0o700)
     _write_credentials(authority, config, TLS_DIRECTORY_NAME, keys, hosts)
-    _write_private_file(directory / CONFIG_FILE_NAME, encode_node_config(config))
     _write_private_file(directory / ROSTER_FILE_NAME, msgspec.json.encode(config.signed_roster))
     if isinstance(config, HospitalConfig | CoordinatorConfig) and keys.signing_key is not None:
         _write_private_file(directory / SIGNING_KEY_FILE_NAME, keys.signing_key.hex().encode())
@@ -235,6 +234,9 @@ def _write_bundle(authority: Authority, config: NodeConfig, keys: NodeKeys, host
     if not isinstance(config, OperatorConfig):
         unit = build_unit(authority.federation.name, config.role, config.name)
         _write_private_file(directory / f"padsum-{config.name}.service", unit.encode())
+    # A running `padsum up` starts a bundle as soon as it has this file, so it appears last and atomically.
+    _write_private_file(directory / f".{CONFIG_FILE_NAME}", encode_node_config(config))
+    (directory / f".{CONFIG_FILE_NAME}").replace(directory / CONFIG_FILE_NAME)
 
 
 def _write_credentials(

@@ -62,7 +62,7 @@ def list_listen_addresses(config: NodeConfig) -> dict[str, Address]:
 
 
 class LocalCluster:
-    """Use it as a context manager. Node `name` has the bundle `directory/name` and the log `directory/logs/name.log`."""
+    """A context manager. Node `name` has the bundle `directory/name` and the log `directory/logs/name.log`."""
 
     def __init__(
         self,

@@ -13,7 +13,12 @@ from typing import Any
 
 import uvloop
 
+from padsum.config.nodes import NodeConfig, check_secret_permissions
+from padsum.config.renewal import check_credentials, describe_expiry
+from padsum.errors import ConfigError
+
 OPEN_FILE_LIMIT = 65536
+CERTIFICATE_CHECK_INTERVAL_S = 3600.0
 _STANDARD_RECORD_FIELDS = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime"}
 
 logger = logging.getLogger(__name__)
@@ -63,6 +68,32 @@ def run_daemon(node_name: str, serve: Callable[[], Coroutine[Any, Any, object]],
     # A core dump would write pads and unmasked updates to disk.
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     uvloop.run(_serve_until_signal(serve))
+
+
+def run_node(config: NodeConfig, serve: Callable[[], Coroutine[Any, Any, object]], log_level: str = "info") -> None:
+    """Check the bundle's credentials, then call `run_daemon` and announce the certificate's expiry ahead."""
+    check_credentials(config)
+    check_secret_permissions(config)
+
+    async def serve_and_watch() -> None:
+        watcher = asyncio.create_task(_watch_credentials(config))
+        try:
+            await serve()
+        finally:
+            watcher.cancel()
+
+    run_daemon(config.name, serve_and_watch, log_level)
+
+
+async def _watch_credentials(config: NodeConfig) -> None:
+    while True:
+        try:
+            expires_at = check_credentials(config)
+            if warning := describe_expiry(expires_at):
+                logger.warning(warning, extra={"expires_at": expires_at.isoformat()})
+        except ConfigError as error:
+            logger.error("%s", error)
+        await asyncio.sleep(CERTIFICATE_CHECK_INTERVAL_S)
 
 
 async def _serve_until_signal(serve: Callable[[], Coroutine[Any, Any, object]]) -> None:
