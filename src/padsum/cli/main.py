@@ -15,7 +15,9 @@ BLAS_THREAD_VARIABLES = ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THR
 COMMANDS: tuple[tuple[str, str, str], ...] = (
     # Set up
     ("init", "init:provision_bundles", "Set up"),
+    ("doctor", "doctor:check_installation", "Set up"),
     ("install-etcd", "init:provide_etcd", "Set up"),
+    ("data", "data:app", "Set up"),
     # Run
     ("up", "up:start_federation", "Run"),
     ("coordinator", "nodes:start_coordinator", "Run"),

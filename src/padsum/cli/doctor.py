@@ -1,0 +1,46 @@
+"""`padsum doctor`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+MAX_PARALLEL_BUNDLES = 16
+SEVERITY_COLORS = {"ok": "green", "warning": "yellow", "failure": "red"}
+
+
+def check_installation(
+    directory: Annotated[
+        Path, typer.Argument(metavar="BUNDLE", help="A node's bundle, or the whole output directory of `padsum init`.")
+    ],
+    offline: Annotated[bool, typer.Option("--offline", help="Omit the checks that need other nodes.")] = False,
+    as_json: Annotated[bool, typer.Option("--json", help="Print the findings as JSON.")] = False,
+) -> None:
+    """Check certificates, disk, data, reachability and key links before a start. Exits with 1 if a check fails."""
+    import logging
+    from collections import Counter
+    from concurrent.futures import ThreadPoolExecutor
+    from functools import partial
+
+    import msgspec
+
+    from padsum.launcher.cluster import list_daemon_names
+    from padsum.launcher.doctor import check_bundle
+
+    # The findings already name each unreachable server.
+    logging.getLogger("padsum").setLevel(logging.ERROR)
+    bundle_directories = [directory / name for name in list_daemon_names(directory)] or [directory]
+    with ThreadPoolExecutor(MAX_PARALLEL_BUNDLES) as executor:
+        results = executor.map(partial(check_bundle, is_offline=offline), bundle_directories)
+        findings = [finding for result in results for finding in result]
+    counts = Counter(finding.severity for finding in findings)
+    if as_json:
+        typer.echo(msgspec.json.format(msgspec.json.encode(findings)))
+    else:
+        for finding in findings:
+            if finding.severity != "ok" or len(bundle_directories) == 1:
+                severity = typer.style(f"{finding.severity:<7}", fg=SEVERITY_COLORS[finding.severity])
+                typer.echo(f"{severity}  {finding.node}  {finding.check}: {finding.detail}")
+        typer.echo(f"Checks passed: {counts['ok']}, warnings: {counts['warning']}, failures: {counts['failure']}.")
+    if counts["failure"]:
+        raise typer.Exit(1)
