@@ -14,7 +14,6 @@ from numpy.typing import NDArray
 
 from padsum.learning.datasets.dataset import MISSING_LABEL, DataError
 from padsum.learning.datasets.images import MAX_PIXEL_COUNT
-from padsum.learning.datasets.labels import MAX_LABEL_COUNT
 from padsum.learning.datasets.source import (
     LABEL_VALUES,
     NIH_LABEL_NAMES,
@@ -24,9 +23,10 @@ from padsum.learning.datasets.source import (
     SourceOptions,
     normalize_name,
 )
+from padsum.learning.job import MAX_LABEL_COUNT
 
 MIN_EMBEDDING_LENGTH: Final = 8  # Standardizing a row removes two degrees of freedom.
-MAX_EMBEDDING_LENGTH: Final = 65536
+MAX_EMBEDDING_LENGTH: Final = 16_384
 _MAX_LOADED_BYTES: Final = 2**31  # For arrays that are read whole; images and embeddings are streamed.
 _PREFIXES: Final = {"": UNASSIGNED_SPLIT, **{f"{name}_": index for name, index in SPLIT_INDICES.items()}}
 _KINDS: Final = ("images", "embeddings", "features")

@@ -11,10 +11,10 @@ from numpy.typing import NDArray
 from padsum.learning.datasets.dataset import MISSING_LABEL, DataError
 from padsum.learning.datasets.label_table import FILE_COLUMNS, LabelTable
 from padsum.learning.datasets.source import LABEL_VALUES, NIH_LABEL_NAMES, SourceOptions, normalize_name
+from padsum.learning.job import MAX_LABEL_COUNT
 
 PATIENT_COLUMNS: Final = ("patient_id", "patient", "subject_id", "mrn")
 SPLIT_COLUMNS: Final = ("split",)
-MAX_LABEL_COUNT: Final = 1000
 _FINDING_COLUMNS: Final = ("finding_labels", "findings", "finding", "labels", "label", "class", "diagnosis")
 _METADATA_COLUMNS: Final = (
     *("age", "patient_age", "sex", "gender", "patient_sex", "patient_gender", "view", "view_position"),

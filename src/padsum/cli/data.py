@@ -1,0 +1,187 @@
+"""`padsum data`: import, check, split and draw data sets."""
+
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Literal
+
+import typer
+
+from padsum.errors import PadsumError
+
+if TYPE_CHECKING:
+    from padsum.learning.datasets.importer import SourceReport
+
+app = typer.Typer(help="Import and check images and labels.")
+
+SourceArgument = Annotated[
+    Path,
+    typer.Argument(help="A directory of DICOM, PNG or JPEG files, or an .npz file of images or embeddings."),
+]
+LabelsOption = Annotated[
+    Path | None, typer.Option("--labels", help="The label CSV file. Default: the only one in the directory.")
+]
+LabelOption = Annotated[
+    list[str] | None, typer.Option("--label", help="A label to use; repeat it, in the job's order. Default: all.")
+]
+FileColumnOption = Annotated[str | None, typer.Option(help="The column of file names, if it has an unusual name.")]
+PatientColumnOption = Annotated[str | None, typer.Option(help="The column of patient IDs, if it has an unusual name.")]
+PatientPatternOption = Annotated[
+    str | None, typer.Option(help="A regular expression that finds the patient ID in a file name.")
+]
+UncertainOption = Annotated[
+    Literal["missing", "negative", "positive"] | None, typer.Option(help="The meaning of -1. Default: missing.")
+]
+BlankOption = Annotated[
+    Literal["missing", "negative"] | None,
+    typer.Option(help="The meaning of an empty cell. Default: negative for CheXpert, otherwise missing."),
+]
+ValidationFractionOption = Annotated[float, typer.Option(help="The share of patients for validation.")]
+TestFractionOption = Annotated[float, typer.Option(help="The share of patients for the test split.")]
+ThreadsOption = Annotated[int | None, typer.Option("--threads", min=1, max=1024, help="Default: one per core.")]
+
+
+@contextmanager
+def show_progress(description: str) -> Iterator[Callable[[int, int], None]]:
+    """Yield a callback (completed_count, total_count) that drives a progress bar on a terminal's standard error."""
+    from rich.console import Console
+    from rich.progress import MofNCompleteColumn, Progress
+
+    console = Console(stderr=True)
+    columns = (*Progress.get_default_columns(), MofNCompleteColumn())
+    with Progress(
+        *columns, console=console, transient=True, redirect_stdout=False, disable=not console.is_terminal
+    ) as progress:
+        task_id = progress.add_task(description, total=None)
+        yield lambda completed_count, total_count: progress.update(
+            task_id, completed=completed_count, total=total_count
+        )
+
+
+@app.command("import")
+def import_data(
+    source: SourceArgument,
+    output_directory: Annotated[Path, typer.Option("--output", help="The data set directory, for learning.data.")],
+    backbone: Annotated[
+        str, typer.Option(help="builtin, onnx:FILE[@SIZE], timm:MODEL[@SIZE], or embeddings:NAME for embeddings.")
+    ] = "builtin",
+    labels_path: LabelsOption = None,
+    label_names: LabelOption = None,
+    file_column: FileColumnOption = None,
+    patient_column: PatientColumnOption = None,
+    patient_pattern: PatientPatternOption = None,
+    uncertain: UncertainOption = None,
+    blank: BlankOption = None,
+    validation_fraction: ValidationFractionOption = 0.1,
+    test_fraction: TestFractionOption = 0.1,
+    skip_invalid: Annotated[
+        bool, typer.Option("--skip-invalid", help="Import the rest when some images or rows cannot be used.")
+    ] = False,
+    thread_count: ThreadsOption = None,
+) -> None:
+    """Embed labelled images into a data set. Run it again to resume, or after adding images."""
+    from padsum.learning.datasets.importer import PROBLEMS_NAME, import_dataset
+    from padsum.learning.datasets.source import SourceOptions
+    from padsum.learning.datasets.summary import describe_dataset
+
+    options = SourceOptions(
+        *(labels_path, tuple(label_names or ()), file_column, patient_column, patient_pattern),
+        *(uncertain, blank, validation_fraction, test_fraction),
+    )
+    with show_progress("Embedding") as report_progress:
+        report = import_dataset(
+            source,
+            output_directory,
+            backbone,
+            options,
+            skip_invalid=skip_invalid,
+            thread_count=thread_count,
+            report_progress=report_progress,
+        )
+    print(describe_dataset(report.dataset))
+    _print_findings(report.source)
+    if report.source.problems:
+        print(f"Skipped {len(report.source.problems)} inputs; {output_directory / PROBLEMS_NAME} lists them.")
+    print(f"Imported {len(report.source.labels)} examples ({report.source.cached_count} cached) to {output_directory}.")
+
+
+@app.command("check")
+def check_data(
+    source: Annotated[Path, typer.Argument(help="Anything that `import` takes, or an imported data set.")],
+    labels_path: LabelsOption = None,
+    label_names: LabelOption = None,
+    file_column: FileColumnOption = None,
+    patient_column: PatientColumnOption = None,
+    patient_pattern: PatientPatternOption = None,
+    uncertain: UncertainOption = None,
+    blank: BlankOption = None,
+    validation_fraction: ValidationFractionOption = 0.1,
+    test_fraction: TestFractionOption = 0.1,
+    thread_count: ThreadsOption = None,
+) -> None:
+    """Decode every image, count the labels and name every problem. Exits with 1 if there is one."""
+    from padsum.learning.datasets.dataset import is_dataset, load_dataset
+    from padsum.learning.datasets.importer import check_source
+    from padsum.learning.datasets.source import SourceOptions
+    from padsum.learning.datasets.summary import check_dataset, describe_dataset, describe_labels
+
+    if is_dataset(source) and labels_path is None:
+        dataset = load_dataset(source)
+        check_dataset(dataset)
+        print(describe_dataset(dataset))
+        return
+    options = SourceOptions(
+        *(labels_path, tuple(label_names or ()), file_column, patient_column, patient_pattern),
+        *(uncertain, blank, validation_fraction, test_fraction),
+    )
+    with show_progress("Checking") as report_progress:
+        report = check_source(source, options, thread_count=thread_count, report_progress=report_progress)
+    print(describe_labels(report.label_names, [report.labels[report.split_indices == index] for index in range(3)]))
+    _print_findings(report)
+    if report.problems:
+        raise PadsumError(f"{len(report.problems)} of the inputs cannot be used")
+    if not len(report.labels):
+        raise PadsumError(f"{source} has no usable example")
+    print(f"All {len(report.labels)} examples can be used.")
+
+
+@app.command("split")
+def split_data(
+    dataset_directory: Annotated[Path, typer.Argument(help="An imported data set.")],
+    output_directory: Annotated[Path, typer.Option("--output", help="Receives hospital-0, hospital-1 and so on.")],
+    hospital_count: Annotated[int, typer.Option("--hospitals", min=1)] = 40,
+    concentration: Annotated[float, typer.Option(help="Of the Dirichlet shares; lower is more uneven.")] = 0.5,
+    seed: Annotated[int, typer.Option(min=0)] = 0,
+) -> None:
+    """Divide a data set unevenly over simulated hospitals."""
+    from padsum.learning.datasets.dataset import load_dataset
+    from padsum.learning.datasets.partition import partition_dataset
+    from padsum.learning.datasets.writer import save_dataset
+
+    parts = partition_dataset(load_dataset(dataset_directory), hospital_count, seed, concentration)
+    for hospital_id, part in enumerate(parts):
+        save_dataset(output_directory / f"hospital-{hospital_id}", part)
+    sizes = [len(part.train) for part in parts]
+    print(f"Wrote {hospital_count} data sets of {min(sizes)} to {max(sizes)} train examples to {output_directory}.")
+
+
+@app.command("synthesize")
+def synthesize_data(
+    output_directory: Annotated[Path, typer.Argument(help="A new directory for the PNG files and labels.csv.")],
+    image_count: Annotated[int, typer.Option("--images", min=1, max=10_000_000)] = 1000,
+    label_count: Annotated[int, typer.Option("--label-count", min=1, max=14)] = 1,
+    seed: Annotated[int, typer.Option(min=0)] = 0,
+) -> None:
+    """Draw synthetic chest images, to try padsum without patient data."""
+    from padsum.learning.datasets.synthetic import write_synthetic_directory
+
+    with show_progress("Drawing") as report_progress:
+        write_synthetic_directory(output_directory, image_count, label_count, seed, report_progress)
+    print(f"Wrote {image_count} synthetic images and labels.csv to {output_directory}.")
+
+
+def _print_findings(report: "SourceReport") -> None:
+    for note in report.notes:
+        print(f"note: {note}")
+    for problem in report.problems:
+        print(f"problem: {problem}".encode(errors="backslashreplace").decode())

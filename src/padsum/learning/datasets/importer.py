@@ -1,0 +1,196 @@
+"""Import and check of a source: a directory of images with a label file, or an `.npz` archive."""
+
+from collections.abc import Callable, Iterator
+from contextlib import closing
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Final, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from padsum.errors import ConfigError
+from padsum.learning.backbones.backbone import Backbone
+from padsum.learning.backbones.loading import load_backbone
+from padsum.learning.datasets.archive_source import open_archive_source
+from padsum.learning.datasets.cache import EmbeddingCache
+from padsum.learning.datasets.dataset import SPLIT_NAMES, DataError, Dataset, Examples, load_dataset
+from padsum.learning.datasets.directory_source import open_directory_source
+from padsum.learning.datasets.embedding import map_batches, read_batch
+from padsum.learning.datasets.images import ImageError
+from padsum.learning.datasets.source import Source, SourceOptions
+from padsum.learning.datasets.splits import DIGEST_SIZE, assign_splits, find_split_conflicts, hash_patient_id
+from padsum.learning.datasets.writer import write_dataset
+from padsum.storage import lock_directory, write_durably
+
+# Arguments: the number of items read so far, and their total.
+ProgressCallback: TypeAlias = Callable[[int, int], None]
+
+CACHE_NAME: Final = "cache.sqlite"
+PROBLEMS_NAME: Final = "problems.txt"
+EMBEDDINGS_PREFIX: Final = "embeddings:"
+_MAX_PROBLEMS_IN_MESSAGE: Final = 10
+_WRITE_BATCH_SIZE: Final = 512
+
+
+@dataclass(frozen=True)
+class SourceReport:
+    """The usable examples of a source. `problems` names every input that is not among them."""
+
+    label_names: tuple[str, ...]
+    labels: NDArray[np.int8]
+    split_indices: NDArray[np.int8]
+    digests: NDArray[np.uint8]
+    cached_count: int
+    problems: list[str]
+    notes: list[str]
+
+
+@dataclass(frozen=True)
+class ImportReport:
+    dataset: Dataset
+    source: SourceReport
+
+
+def check_source(
+    source_path: Path,
+    options: SourceOptions | None = None,
+    *,
+    thread_count: int | None = None,
+    report_progress: ProgressCallback | None = None,
+) -> SourceReport:
+    """Read and decode everything that an import would, without embedding or writing."""
+    options = options or SourceOptions()
+    return _read_source(_open_source(source_path, options), options, None, None, thread_count, report_progress)
+
+
+def import_dataset(
+    source_path: Path,
+    output_directory: Path,
+    backbone_name: str = "builtin",
+    options: SourceOptions | None = None,
+    *,
+    skip_invalid: bool = False,
+    thread_count: int | None = None,
+    report_progress: ProgressCallback | None = None,
+) -> ImportReport:
+    """Embed `source_path` into a data set in `output_directory`, reusing the embeddings cached there.
+
+    Any problem raises DataError unless `skip_invalid` is set. Either way, PROBLEMS_NAME lists all problems.
+    """
+    options = options or SourceOptions()
+    source = _open_source(source_path, options)
+    backbone, identity, feature_count = _select_backbone(source, backbone_name)
+    with lock_directory(output_directory), closing(EmbeddingCache(output_directory / CACHE_NAME, identity)) as cache:
+        if not skip_invalid and source.problems:
+            _record_problems(output_directory, source.problems, skip_invalid)  # Before the slow part.
+        report = _read_source(source, options, backbone, cache, thread_count, report_progress)
+        _record_problems(output_directory, report.problems, skip_invalid)
+        if not len(report.labels):
+            raise DataError(f"{source_path} has no usable example")
+
+        def iterate_batches(split_index: int) -> Iterator[Examples]:
+            indices = np.flatnonzero(report.split_indices == split_index)
+            for start in range(0, len(indices), _WRITE_BATCH_SIZE):
+                batch = indices[start : start + _WRITE_BATCH_SIZE]
+                yield Examples(
+                    cache.read_features([row.tobytes() for row in report.digests[batch]]), report.labels[batch]
+                )
+
+        batches_by_split = {name: iterate_batches(index) for index, name in enumerate(SPLIT_NAMES)}
+        write_dataset(output_directory, identity, feature_count, source.label_names, batches_by_split)
+        return ImportReport(load_dataset(output_directory), report)
+
+
+def _open_source(path: Path, options: SourceOptions) -> Source:
+    if not path.exists():
+        raise DataError(f"{path} does not exist")
+    return open_directory_source(path, options) if path.is_dir() else open_archive_source(path, options)
+
+
+def _select_backbone(source: Source, name: str) -> tuple[Backbone | None, str, int]:
+    """Return the backbone (None for precomputed embeddings), its identity and the feature count."""
+    names_embeddings = name.startswith(EMBEDDINGS_PREFIX) and name != EMBEDDINGS_PREFIX
+    if source.embedding_length is None:
+        backbone = load_backbone(name)
+        return backbone, backbone.identity, backbone.feature_count
+    if not names_embeddings:
+        raise ConfigError(
+            f"backbone={name!r} cannot apply to precomputed embeddings. Name the model that computed them with "
+            f"--backbone {EMBEDDINGS_PREFIX}NAME, using the same NAME at every hospital"
+        )
+    return None, name, source.embedding_length
+
+
+def _record_problems(output_directory: Path, problems: list[str], skip_invalid: bool) -> None:
+    path = output_directory / PROBLEMS_NAME
+    if not problems:
+        path.unlink(missing_ok=True)
+        return
+    write_durably(path, "".join(f"{problem}\n" for problem in problems).encode(errors="backslashreplace"))
+    if not skip_invalid:
+        shown = "".join(f"\n  {problem}" for problem in problems[:_MAX_PROBLEMS_IN_MESSAGE])
+        raise DataError(
+            f"nothing was imported, because {len(problems)} of the inputs cannot be used:{shown}\n"
+            f"{path} lists all of them. Fix them, or pass --skip-invalid to import the rest."
+        )
+
+
+def _read_source(
+    source: Source,
+    options: SourceOptions,
+    backbone: Backbone | None,
+    cache: EmbeddingCache | None,
+    thread_count: int | None,
+    report_progress: ProgressCallback | None,
+) -> SourceReport:
+    item_count = len(source.labels)
+    digests, group_digests = bytearray(), bytearray()
+    is_usable = np.ones(item_count, bool)
+    has_patient = np.zeros(item_count, bool)
+    problems, notes = list(source.problems), list(source.notes)
+    cached_count = 0
+    results = map_batches(partial(read_batch, backbone=backbone, cache=cache), source.iterate_items(), thread_count)
+    with closing(results):
+        for index, result in enumerate(results):
+            if isinstance(result, ImageError):
+                is_usable[index] = False
+                problems.append(f"{source.get_item_name(index)}: {result}")
+            else:
+                patient_digest = hash_patient_id(source.patient_ids[index]) or result.patient_digest
+                has_patient[index] = bool(patient_digest)
+                digests += result.digest
+                # Without a patient, the content decides, which keeps identical images in one split.
+                group_digests += patient_digest or result.digest
+                cached_count += result.was_cached
+            if report_progress:
+                report_progress(index + 1, item_count)
+
+    indices = np.flatnonzero(is_usable)
+    group_keys = _convert_to_keys(group_digests)
+    splits = assign_splits(
+        group_keys, source.split_indices[indices], options.validation_fraction, options.test_fraction
+    )
+    is_kept = np.ones(len(indices), bool)
+    for row in find_split_conflicts(group_keys, splits):
+        if has_patient[indices[row]]:
+            is_kept[row] = False
+            name, split_name = source.get_item_name(indices[row]), SPLIT_NAMES[splits[row]]
+            problems.append(f"{name}: is in split {split_name}, but its patient also has images in a later split")
+    if duplicate_count := len(find_split_conflicts(_convert_to_keys(digests)[is_kept], splits[is_kept])):
+        notes.append(f"{duplicate_count} examples have an identical copy in another split, which inflates the AUC.")
+    if anonymous_count := np.count_nonzero(~has_patient[indices] & (splits != source.split_indices[indices])):
+        notes.append(
+            f"{anonymous_count} examples have no patient ID, so each was assigned to a split on its own "
+            "(see --patient-column and --patient-pattern)."
+        )
+    digest_rows = np.frombuffer(digests, np.uint8).reshape(-1, DIGEST_SIZE)
+    labels = source.labels[indices[is_kept]]
+    return SourceReport(
+        source.label_names, labels, splits[is_kept], digest_rows[is_kept], cached_count, problems, notes
+    )
+
+
+def _convert_to_keys(digests: bytearray) -> NDArray[np.uint64]:
+    return np.frombuffer(digests, "<u8")[:: DIGEST_SIZE // 8]

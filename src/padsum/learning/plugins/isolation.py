@@ -1,0 +1,157 @@
+"""A plug-in trainer in a child process, so that a hang, crash or invalid result costs only one call."""
+
+import contextlib
+import os
+import signal
+import socket
+import subprocess
+import sys
+import threading
+from typing import Final
+
+import msgspec
+import numpy as np
+
+from padsum.clock import get_monotonic_time
+from padsum.learning.plugins.messages import (
+    Failure,
+    InitialParametersRequest,
+    LoadRequest,
+    PredictRequest,
+    Reply,
+    Request,
+    TrainRequest,
+    copy_array,
+    receive_payload,
+    reference_array,
+    send_message,
+)
+from padsum.learning.trainer import Examples, FloatArray, PredictionUnsupportedError, TrainerContext, TrainerError
+
+# Importing a deep learning framework on a loaded machine can take longer than a training call may.
+MIN_LOAD_TIMEOUT_S: Final = 120.0
+_REPLY_DECODER: Final[msgspec.msgpack.Decoder[Reply]] = msgspec.msgpack.Decoder(Reply)
+
+
+class _TrainerProcess:
+    """A worker in its own process group. The group is killed when `_parent_pipe` closes, also by a crash."""
+
+    def __init__(self) -> None:
+        self.connection, child_connection = socket.socketpair()
+        child_pipe, parent_pipe = os.pipe()
+        self._parent_pipe = os.fdopen(parent_pipe, "wb")
+        descriptors = (child_connection.fileno(), child_pipe)
+        try:
+            self._process = subprocess.Popen(
+                [sys.executable, "-u", "-m", "padsum.learning.plugins.worker", *map(str, descriptors)],
+                stdin=subprocess.DEVNULL,
+                stdout=2,  # What a trainer prints must not mix with the results on standard output.
+                pass_fds=descriptors,
+                start_new_session=True,
+            )
+        finally:
+            child_connection.close()
+            os.close(child_pipe)
+
+    def interrupt_call(self) -> None:
+        with contextlib.suppress(OSError):
+            self.connection.shutdown(socket.SHUT_RDWR)
+
+    def kill(self) -> int:
+        """Return the exit status. The process is not reaped before this call, so its ID cannot have been reused."""
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self._process.pid, signal.SIGKILL)
+        self._parent_pipe.close()
+        self.connection.close()
+        return self._process.wait()
+
+
+class IsolatedTrainer:
+    """A Trainer whose calls return a finite array of the right shape within `timeout_s`, or raise TrainerError.
+
+    The process starts at the first call. Any failure ends it, because its state (optimizer moments, for example) may
+    be corrupt; the next call starts a new one. `close` may be called from another thread to interrupt a call.
+    """
+
+    def __init__(self, import_path: str, context: TrainerContext, timeout_s: float) -> None:
+        self._load_request = LoadRequest(
+            import_path, context.feature_count, context.label_names, dict(context.options), context.hospital_id
+        )
+        self._timeout_s = timeout_s
+        self._process: _TrainerProcess | None = None
+        self._call_lock = threading.Lock()
+        self._state_lock = threading.Lock()
+        self._is_closed = False
+
+    def get_initial_parameters(self) -> FloatArray:
+        return self._call_method("get_initial_parameters", InitialParametersRequest(), None)
+
+    def train(self, parameters: FloatArray, examples: Examples, seed: int) -> FloatArray:
+        features, labels = reference_array(examples.features), reference_array(examples.labels, "int8")
+        return self._call_method(
+            "train", TrainRequest(copy_array(parameters), features, labels, seed), parameters.shape
+        )
+
+    def predict(self, parameters: FloatArray, features: FloatArray) -> FloatArray:
+        request = PredictRequest(copy_array(parameters), reference_array(features))
+        return self._call_method("predict", request, (len(features), len(self._load_request.label_names)))
+
+    def close(self) -> None:
+        with self._state_lock:
+            self._is_closed = True
+            if self._process:
+                self._process.interrupt_call()
+        with self._call_lock:
+            self._kill_process()
+
+    def _call_method(self, method_name: str, request: Request, expected_shape: tuple[int, ...] | None) -> FloatArray:
+        with self._call_lock:
+            stage, timeout_s = "loading", max(self._timeout_s, MIN_LOAD_TIMEOUT_S)
+            try:
+                process = self._process or self._start_process(timeout_s)
+                stage, timeout_s = method_name, self._timeout_s
+                result = _exchange_messages(process, request, timeout_s)
+                _check_result(result, expected_shape, is_probability=isinstance(request, PredictRequest))
+                return result
+            except PredictionUnsupportedError:
+                raise
+            except (TrainerError, EOFError, OSError, ValueError, msgspec.DecodeError) as error:
+                exit_status = self._kill_process()
+                if isinstance(error, TimeoutError):
+                    cause = f"no result within timeout_s={timeout_s:g}"
+                elif isinstance(error, EOFError | ConnectionError):
+                    cause = f"the process ended with status {exit_status}"
+                else:
+                    cause = str(error)
+                raise TrainerError(f"trainer {self._load_request.import_path!r} failed in {stage}: {cause}") from error
+
+    def _start_process(self, timeout_s: float) -> _TrainerProcess:
+        with self._state_lock:
+            if self._is_closed:
+                raise TrainerError("the trainer is closed")
+            self._process = process = _TrainerProcess()
+        _exchange_messages(process, self._load_request, timeout_s)
+        return process
+
+    def _kill_process(self) -> int | None:
+        with self._state_lock:
+            process, self._process = self._process, None
+        return process.kill() if process else None
+
+
+def _exchange_messages(process: _TrainerProcess, request: Request, timeout_s: float) -> FloatArray:
+    deadline = get_monotonic_time() + timeout_s
+    send_message(process.connection, request, deadline)
+    reply = _REPLY_DECODER.decode(receive_payload(process.connection, deadline))
+    if isinstance(reply, Failure):
+        raise (PredictionUnsupportedError if reply.is_prediction_unsupported else TrainerError)(reply.message)
+    return reply.decode().astype(np.float32, copy=False)
+
+
+def _check_result(result: FloatArray, expected_shape: tuple[int, ...] | None, is_probability: bool) -> None:
+    if result.shape != (expected_shape or (max(result.size, 1),)):
+        raise TrainerError(f"the result has shape {result.shape}; expected {expected_shape or '(parameter_count,)'}")
+    if not np.isfinite(result).all():
+        raise TrainerError("the result contains NaN or infinity")
+    if is_probability and ((result < 0) | (result > 1)).any():
+        raise TrainerError("the result has values outside of [0, 1]; expected probabilities")

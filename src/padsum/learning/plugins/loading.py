@@ -1,0 +1,47 @@
+"""Loading of a trainer by import path, in the calling process."""
+
+import importlib
+import sys
+from pathlib import Path
+from typing import Any, Final
+
+from padsum.learning.trainer import Trainer, TrainerContext, TrainerError
+
+FLOWER_PREFIX: Final = "flower:"
+
+
+def load_trainer(import_path: str, context: TrainerContext) -> Trainer:
+    """Create the trainer that `MODULE:FACTORY`, `FILE.py:FACTORY` or `flower:` followed by either form names.
+
+    This runs arbitrary code. `import_path` must come from the local configuration, never from a job or a model file.
+    """
+    if import_path.startswith(FLOWER_PREFIX) and import_path.count(":") > 1:
+        try:
+            from padsum.learning.plugins.flower import create_flower_trainer
+        except ModuleNotFoundError as error:
+            raise TrainerError(
+                f'needs {error.name}: run `pip install ".[flower]"` in the padsum source directory'
+            ) from error
+        return create_flower_trainer(import_object(import_path.removeprefix(FLOWER_PREFIX)), context)
+    trainer = import_object(import_path)(context)
+    if not isinstance(trainer, Trainer):
+        raise TrainerError(
+            f"the factory returned a {type(trainer).__name__}, which lacks get_initial_parameters, train or predict"
+        )
+    return trainer
+
+
+def import_object(import_path: str) -> Any:
+    module_name, _, attribute_name = import_path.rpartition(":")
+    if not module_name or not attribute_name.isidentifier():
+        raise TrainerError("an import path has the form MODULE:NAME or FILE.py:NAME")
+    if not module_name.endswith(".py"):
+        return getattr(importlib.import_module(module_name), attribute_name)
+    path = Path(module_name).expanduser().resolve()
+    if not path.is_file():
+        raise TrainerError(f"{path} does not exist")
+    sys.path.insert(0, str(path.parent))  # As for a script: the file can import the modules next to it.
+    module = importlib.import_module(path.stem)
+    if Path(module.__file__ or "") != path:
+        raise TrainerError(f"{path} has the same name as the module {module.__file__}; rename it")
+    return getattr(module, attribute_name)

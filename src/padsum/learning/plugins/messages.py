@@ -1,0 +1,119 @@
+"""The msgpack messages between a hospital and its trainer process. Nothing is pickled."""
+
+import mmap
+import socket
+import struct
+from typing import Any, Final, Literal, TypeAlias
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from padsum.clock import get_monotonic_time
+from padsum.learning.trainer import OptionValue
+
+_LENGTH: Final = struct.Struct("<I")
+MAX_MESSAGE_BYTES: Final = 2**30
+
+
+class InlineArray(msgspec.Struct, frozen=True, tag=True):
+    dtype: Literal["float32", "int8"]
+    shape: tuple[int, ...]
+    data: bytes
+
+    def decode(self) -> NDArray[Any]:
+        return np.frombuffer(self.data, self.dtype).reshape(self.shape).copy()
+
+
+class MappedArray(msgspec.Struct, frozen=True, tag=True):
+    """A whole `.npy` file of a data set, which the trainer process maps itself."""
+
+    path: str
+
+    def decode(self) -> NDArray[Any]:
+        return np.lib.format.open_memmap(self.path, mode="r")
+
+
+Array: TypeAlias = InlineArray | MappedArray
+
+
+class LoadRequest(msgspec.Struct, frozen=True, tag=True):
+    import_path: str
+    feature_count: int
+    label_names: tuple[str, ...]
+    options: dict[str, OptionValue]
+    hospital_id: int | None
+
+
+class InitialParametersRequest(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class TrainRequest(msgspec.Struct, frozen=True, tag=True):
+    parameters: InlineArray
+    features: Array
+    labels: Array
+    seed: int
+
+
+class PredictRequest(msgspec.Struct, frozen=True, tag=True):
+    parameters: InlineArray
+    features: Array
+
+
+Request: TypeAlias = LoadRequest | InitialParametersRequest | TrainRequest | PredictRequest
+
+
+class Failure(msgspec.Struct, frozen=True, tag=True):
+    message: str
+    is_prediction_unsupported: bool = False
+
+
+Reply: TypeAlias = InlineArray | Failure
+
+
+def copy_array(array: Any, dtype: Literal["float32", "int8"] = "float32") -> InlineArray:
+    values = np.asarray(array, dtype)
+    return InlineArray(dtype, values.shape, values.tobytes())
+
+
+def reference_array(array: NDArray[Any], dtype: Literal["float32", "int8"] = "float32") -> Array:
+    # The base of a slice of a memory map is the parent array, so only the whole file passes this test.
+    if isinstance(array, np.memmap) and isinstance(array.base, mmap.mmap):
+        return MappedArray(str(array.filename))
+    return copy_array(array, dtype)
+
+
+def send_message(connection: socket.socket, message: Request | Reply, deadline: float | None = None) -> None:
+    """Raise TimeoutError at `deadline`, a monotonic time."""
+    payload = msgspec.msgpack.encode(message)
+    _check_length(len(payload))
+    _set_deadline(connection, deadline)
+    connection.sendall(_LENGTH.pack(len(payload)) + payload)
+
+
+def receive_payload(connection: socket.socket, deadline: float | None = None) -> bytearray:
+    """Raise TimeoutError at `deadline`, and EOFError if the peer has closed the connection."""
+    (length,) = _LENGTH.unpack(_receive_exactly(connection, _LENGTH.size, deadline))
+    _check_length(length)
+    return _receive_exactly(connection, length, deadline)
+
+
+def _receive_exactly(connection: socket.socket, length: int, deadline: float | None) -> bytearray:
+    buffer = bytearray(length)
+    remaining = memoryview(buffer)
+    while remaining:
+        _set_deadline(connection, deadline)
+        if not (received_count := connection.recv_into(remaining)):
+            raise EOFError
+        remaining = remaining[received_count:]
+    return buffer
+
+
+def _check_length(length: int) -> None:
+    if length > MAX_MESSAGE_BYTES:
+        raise ValueError(f"a message has {length} bytes; the limit is {MAX_MESSAGE_BYTES}")
+
+
+def _set_deadline(connection: socket.socket, deadline: float | None) -> None:
+    connection.settimeout(None if deadline is None else max(deadline - get_monotonic_time(), 1e-6))
