@@ -163,6 +163,11 @@ class LogState(msgspec.Struct, frozen=True):
     pruned_index: int = 0
     pruned_round_id: int = 0
 
+    @property
+    def ended_round_id(self) -> int:
+        """No round up to this ID is active or can become so."""
+        return self.last_round_id if self.plan is None else self.plan.round_id - 1
+
 
 def get_blob_digests(body: Body) -> tuple[bytes, ...]:
     """Return the blobs that must be on disk at a majority before `body` is committed."""

@@ -55,7 +55,7 @@ class Publish(BaseMessage, frozen=True):
 class Welcome(BaseMessage, frozen=True):
     """Brings a hospital up to date, through `missed` or else `snapshot`. It also follows a job or roster change.
 
-    All rounds up to `ended_round_id` have ended, except `active_round_id`.
+    `included_round_id` is the last saved round that lists this hospital.
     """
 
     version: ModelVersion
@@ -65,7 +65,7 @@ class Welcome(BaseMessage, frozen=True):
     signed_roster: SignedRoster | None
     is_job_running: bool
     ended_round_id: int
-    active_round_id: int | None
+    closed_round_count: int
     included_round_id: int
     report_interval_s: Seconds
     stock_lifetime_s: Seconds

@@ -1,0 +1,1 @@
+"""A hospital's state machine. `machine.Hospital` is the entry point."""

@@ -1,0 +1,70 @@
+"""A hospital's policy checks. They hold against a leader that lies, so they trust no value that it could choose."""
+
+from collections.abc import Mapping
+
+from padsum.masking.scheme import Scheme
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.messages import Manifest
+from padsum.protocol.plan import RoundPlan
+from padsum.protocol.policy import MAX_ROUND_TIMEOUT_S, Policy
+from padsum.protocol.roster import Roster
+from padsum.protocol.task import Model
+
+
+def check_plan(
+    plan: RoundPlan, hospital_id: int, boot_nonce: bytes, policy: Policy, roster: Roster, model: Model
+) -> None:
+    """The scheme's constructor checks the rest: duplicate holders, and the stripe count that it derives itself."""
+    for name in ("collusion_threshold", "min_participants"):
+        if getattr(plan.policy, name) < getattr(policy, name):
+            raise ProtocolError(
+                f"the plan's {name}={getattr(plan.policy, name)} is below this hospital's {getattr(policy, name)}"
+            )
+    layout = plan.layout
+    if plan.roster_version != roster.version:
+        raise ProtocolError(f"the plan's roster_version={plan.roster_version} is not this hospital's {roster.version}")
+    if unknown_ids := layout.member_ids - roster.hospital_ids:
+        raise ProtocolError(f"hospital_ids={sorted(unknown_ids)} are not in roster version={roster.version}")
+    if hospital_id not in layout.member_ids or plan.boot_nonces.get(hospital_id) != boot_nonce:
+        raise ProtocolError("the plan does not have this process's boot nonce")
+    if len(set(layout.contributor_ids)) != len(layout.contributor_ids):
+        raise ProtocolError(f"contributor_ids={layout.contributor_ids} contains a duplicate")
+    if len(layout.contributor_ids) < plan.policy.min_participants:
+        raise ProtocolError(
+            f"contributor_count={len(layout.contributor_ids)} is below min_participants={plan.policy.min_participants}"
+        )
+    if plan.model_digest != model.digest or plan.task != model.task:
+        raise ProtocolError(
+            f"the plan's model_digest={plan.model_digest.hex()[:16]} or task is not this hospital's current one"
+        )
+    if not 0 < plan.timeout_s <= MAX_ROUND_TIMEOUT_S:
+        raise ProtocolError(f"timeout_s={plan.timeout_s} is not between 0 and {MAX_ROUND_TIMEOUT_S}")
+
+
+def check_list(
+    participant_ids: tuple[int, ...], plan: RoundPlan, scheme: Scheme, manifests: Mapping[int, Manifest]
+) -> None:
+    """`manifests` have verified signatures, so the skips are those that the contributors really made."""
+    if list(participant_ids) != sorted(set(participant_ids)):
+        raise ProtocolError("participant_ids is not sorted and distinct")
+    if len(participant_ids) < plan.policy.min_participants:
+        raise ProtocolError(
+            f"participant_count={len(participant_ids)} is below min_participants={plan.policy.min_participants}"
+        )
+    if unknown_ids := set(participant_ids) - manifests.keys():
+        raise ProtocolError(f"hospital_ids={sorted(unknown_ids)} are listed without a signed manifest")
+    scheme.check_participants({sender_id: manifests[sender_id].skipped_ids for sender_id in participant_ids})
+
+
+def check_confirmations(
+    signatures: Mapping[int, bytes], participant_ids: tuple[int, ...], plan: RoundPlan, roster: Roster
+) -> None:
+    """With enough signatures on this list, no other list of this plan can have enough."""
+    if outsider_ids := signatures.keys() - set(plan.layout.holder_ids):
+        raise ProtocolError(f"signer_ids={sorted(outsider_ids)} are not holders")
+    if len(signatures) < plan.confirmation_threshold:
+        raise ProtocolError(
+            f"signature_count={len(signatures)} is below confirmation_threshold={plan.confirmation_threshold}"
+        )
+    for holder_id, signature in signatures.items():
+        roster.verify_hospital_signature(holder_id, "list", (plan.plan_hash, participant_ids), signature)

@@ -1,0 +1,103 @@
+"""What a hospital's state machine asks its daemon to do, in order."""
+
+from dataclasses import dataclass
+
+import msgspec
+
+from padsum.events import Event
+from padsum.protocol.log import Entry, ModelVersion
+from padsum.protocol.messages import HospitalMessage
+from padsum.protocol.roster import SignedRoster
+from padsum.protocol.task import IntegerVector, Model
+
+
+class DurableState(msgspec.Struct, frozen=True):
+    """All that the protocol keeps on a hospital's disk. `witness` is the latest log entry that it has acted on."""
+
+    version: ModelVersion = ModelVersion()
+    witness: Entry | None = None
+
+
+@dataclass(frozen=True)
+class Send:
+    """Send to `coordinator_id`, or by default to the leader."""
+
+    message: HospitalMessage
+    coordinator_id: int | None = None
+
+
+@dataclass(frozen=True)
+class Record:
+    event: Event
+
+
+@dataclass(frozen=True)
+class RecordUpdate:
+    round_id: int
+    vector: IntegerVector
+
+
+@dataclass(frozen=True)
+class Persist:
+    """Fsync `state`. Only if that succeeds, carry out `dependents`."""
+
+    state: DurableState
+    dependents: tuple[Send | Record, ...]
+
+
+@dataclass(frozen=True)
+class DrawPads:
+    """Call `enc_keys`. Answer with `handle_pads`, leaving out the links that failed."""
+
+    round_id: int
+    peer_ids: tuple[int, ...]
+    size_bytes: int
+    min_lifetime_s: float
+    requested_at: float
+
+
+@dataclass(frozen=True)
+class FetchPads:
+    """Call `dec_keys`. Answer with `handle_pads`, leaving out the links that failed."""
+
+    round_id: int
+    key_ids_by_peer: dict[int, bytes]
+    size_bytes: int
+    requested_at: float
+    # The senders of this batch of manifests that drew no pad for this holder.
+    padless_ids: tuple[int, ...]
+
+
+@dataclass(frozen=True)
+class VoidPads:
+    """Have the key servers destroy the round's undelivered copies."""
+
+    round_id: int
+    unfetched_key_ids_by_peer: dict[int, bytes]
+
+
+@dataclass(frozen=True)
+class ReportStock:
+    """Read the stock of the links to `peer_ids`. Answer with `handle_stock`."""
+
+    ended_round_id: int
+    roster_version: int
+    peer_ids: tuple[int, ...]
+    min_lifetime_s: float
+
+
+@dataclass(frozen=True)
+class Compute:
+    """Train or evaluate on `model`, off the protocol's thread. Answer with `handle_contribution`."""
+
+    model: Model
+
+
+@dataclass(frozen=True)
+class InstallRoster:
+    signed_roster: SignedRoster
+
+
+Effect = (
+    Send | Record | RecordUpdate | Persist | DrawPads | FetchPads | VoidPads | ReportStock | Compute | InstallRoster
+)

@@ -1,0 +1,319 @@
+"""One hospital process.
+
+Feed it inputs through the `handle_*` methods. After any of them, and at `deadline`, call `poll` and carry out the
+returned effects in order.
+"""
+
+import math
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, replace
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from padsum.errors import PadsumError
+from padsum.events import MessageRefused, PlanAccepted, UpdateMasked
+from padsum.masking.pad import Pad
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.hospital.checks import check_plan
+from padsum.protocol.hospital.effects import (
+    DrawPads,
+    DurableState,
+    Effect,
+    FetchPads,
+    InstallRoster,
+    Persist,
+    Record,
+    RecordUpdate,
+    ReportStock,
+    Send,
+)
+from padsum.protocol.hospital.following import Following
+from padsum.protocol.hospital.round import HospitalRound, destroy_pads, record_pad_receipt
+from padsum.protocol.hospital.updates import Updates
+from padsum.protocol.hospital.versions import Versions
+from padsum.protocol.log import RoundSaved
+from padsum.protocol.messages import (
+    Abandon,
+    Beacon,
+    Close,
+    CoordinatorMessage,
+    Decline,
+    Hello,
+    LeaderRoundMessage,
+    Manifests,
+    Open,
+    Publish,
+    Status,
+    StockReport,
+    Unmask,
+    Welcome,
+    Witness,
+    truncate_text,
+)
+from padsum.protocol.plan import RoundPlan
+from padsum.protocol.policy import Policy
+from padsum.protocol.roster import Roster, verify_roster
+from padsum.protocol.signing import Signer
+
+
+@dataclass(frozen=True)
+class HospitalIdentity:
+    """`boot_nonce` is random and never stored, so no other process of this hospital has it."""
+
+    hospital_id: int
+    boot_nonce: bytes
+    signer: Signer
+    authority_public_key: bytes
+    policy: Policy
+
+
+class Hospital:
+    def __init__(
+        self,
+        identity: HospitalIdentity,
+        roster: Roster,
+        versions: Versions,
+        updates: Updates,
+        clock: Callable[[], float],
+    ) -> None:
+        self.following = Following()
+        self.roster = roster
+        self.deadline = math.inf
+        self._identity = identity
+        self._versions = versions
+        self._updates = updates
+        self._clock = clock
+        self._effects: list[Effect] = []
+        self._welcome: Welcome | None = None
+        self._round: HospitalRound | None = None
+        self._last_plan_round_id = 0
+        self._ended_round_id = 0
+        self._sent_status: Status | None = None
+        self._is_reading_stock = False
+        self._report_stock_at = math.inf
+
+    def handle_message(self, coordinator_id: int, message: CoordinatorMessage) -> None:
+        if isinstance(message, Beacon):
+            self._handle_beacon(coordinator_id, message)
+        elif coordinator_id == self.following.leader_id and (
+            self.following.is_welcomed or isinstance(message, Welcome)
+        ):
+            try:
+                self._handle_leader_message(message)
+            except PadsumError as error:
+                round_id = message.plan.round_id if isinstance(message, Open) else getattr(message, "round_id", None)
+                self.refuse_message(coordinator_id, round_id, error)
+                if round_id is not None:
+                    self._effects.append(Send(Decline(round_id, truncate_text(error), is_holding=False)))
+                else:
+                    # This hospital and the leader disagree on the model; a new session settles that.
+                    self.following.is_welcomed = False
+
+    def refuse_message(self, coordinator_id: int, round_id: int | None, error: PadsumError) -> None:
+        self._effects.append(Record(MessageRefused(f"coordinator-{coordinator_id}", round_id, truncate_text(error))))
+
+    def handle_disconnect(self, coordinator_id: int) -> None:
+        """The active round is kept, because a new session or a new leader can finish it without new key."""
+        self.following.handle_disconnect(coordinator_id)
+
+    def handle_pads(self, request: DrawPads | FetchPads, pads: Mapping[int, Pad]) -> None:
+        if pads:
+            self._effects.append(record_pad_receipt(request, pads))
+        round_ = self._get_round(request.round_id)
+        if round_ is None:
+            self._effects += destroy_pads(request.round_id, list(pads.values()))
+            return
+        try:
+            if isinstance(request, DrawPads):
+                self._upload_update(round_, pads)
+            else:
+                self._effects += round_.handle_fetched_pads(request, pads)
+                self._effects += round_.compute_response()
+        except PadsumError as error:
+            if isinstance(request, DrawPads):
+                self._effects += destroy_pads(request.round_id, list(pads.values()))
+            self._effects.append(Send(Decline(request.round_id, truncate_text(error), isinstance(request, DrawPads))))
+
+    def handle_contribution(self, result: object) -> None:
+        """`result` is the contribution, or the PadsumError that prevented it."""
+        self._updates.handle_contribution(result, self._clock())
+
+    def handle_stock(self, request: ReportStock, stock_bytes: ArrayLike, rates: ArrayLike, expired_bytes: int) -> None:
+        self._is_reading_stock = False
+        stock_data, rate_data = (np.asarray(values, dtype="<f4").tobytes() for values in (stock_bytes, rates))
+        report = StockReport(request.ended_round_id, request.roster_version, stock_data, rate_data, expired_bytes)
+        self._effects.append(Send(report))
+
+    def poll(self) -> list[Effect]:
+        """Every Send in the result has its `coordinator_id`. Messages for the leader are dropped while there is none."""
+        now = self._clock()
+        self.deadline = math.inf
+        if self._round is not None and self._get_round(self._round.round_id) is not None:
+            self.deadline = self._round.timeout_at
+        if self._welcome is not None and self.following.is_welcomed:
+            self._report_readiness(self._welcome, now)
+            self._report_stock(self._welcome, now)
+        effects, self._effects = self._effects, []
+        return [addressed for effect in effects if (addressed := self._address_effect(effect)) is not None]
+
+    def _address_effect(self, effect: Effect) -> Effect | None:
+        if isinstance(effect, Persist):
+            dependents = map(self._address_effect, effect.dependents)
+            return Persist(effect.state, tuple(item for item in dependents if isinstance(item, Send | Record)))
+        if isinstance(effect, Send) and effect.coordinator_id is None:
+            return replace(effect, coordinator_id=self.following.leader_id) if self.following.is_welcomed else None
+        return effect
+
+    def _handle_beacon(self, coordinator_id: int, beacon: Beacon) -> None:
+        durable: DurableState = self._versions.durable
+        needs_hello = self.following.handle_beacon(coordinator_id, beacon, self._clock())
+        if beacon.needs_witnesses or needs_hello:
+            self._effects.append(Send(Witness(durable.witness), coordinator_id))
+        if needs_hello:
+            model = self._versions.model
+            hello = Hello(
+                term=self.following.term,
+                boot_nonce=self._identity.boot_nonce,
+                is_confirmed=self._versions.is_confirmed,
+                roster_version=self.roster.version,
+                model_digest=b"" if model is None else model.digest,
+            )
+            self._effects.append(Send(hello, coordinator_id))
+
+    def _handle_leader_message(self, message: CoordinatorMessage) -> None:
+        match message:
+            case Welcome():
+                self._handle_welcome(message)
+            case Open(plan):
+                self._handle_plan(plan)
+            case Manifests() | Close() | Unmask():
+                self._handle_round_message(message)
+            case Publish():
+                self._handle_publish(message)
+            case Abandon(round_id):
+                self._end_rounds(round_id, included_round_id=0)
+
+    def _handle_welcome(self, welcome: Welcome) -> None:
+        if welcome.signed_roster is not None and welcome.signed_roster.roster.version > self.roster.version:
+            self.roster = verify_roster(welcome.signed_roster, self._identity.authority_public_key)
+            self._effects.append(InstallRoster(welcome.signed_roster))
+        previous_model = self._versions.model
+        self._effects += self._versions.handle_welcome(welcome)
+        self._welcome, self._sent_status = welcome, None
+        self.following.handle_welcome()
+        self._end_rounds(welcome.ended_round_id, welcome.included_round_id)
+        if (model := self._versions.model) is not None:
+            is_descendant = previous_model is not None and (
+                welcome.snapshot is None or previous_model.digest == model.digest
+            )
+            self._updates.handle_model(model, is_descendant, welcome.closed_round_count)
+
+    def _handle_publish(self, step: Publish) -> None:
+        body = step.entry.body
+        if not isinstance(body, RoundSaved):
+            raise ProtocolError(f"entry index={step.entry.index} is not a saved round")
+        self._effects += self._versions.handle_publish(step, body)
+        self._end_rounds(body.round_id, body.round_id if self._identity.hospital_id in body.participant_ids else 0)
+        if self._versions.model is not None:
+            self._updates.handle_model(self._versions.model, True, body.closed_round_count)
+
+    def _handle_plan(self, plan: RoundPlan) -> None:
+        identity, model = self._identity, self._versions.model
+        if self._round is not None and self._round.plan.plan_hash == plan.plan_hash:
+            return
+        last_round_id = max(self._last_plan_round_id, self._versions.durable.version.round_id)
+        if plan.round_id <= last_round_id:
+            raise ProtocolError(f"round_id={plan.round_id} does not exceed the last round_id={last_round_id}")
+        if model is None:
+            raise ProtocolError("a plan arrived before any model")
+        check_plan(plan, identity.hospital_id, identity.boot_nonce, identity.policy, self.roster, model)
+        round_ = HospitalRound(identity.hospital_id, plan, self.roster, identity.signer, self._clock)
+        request = round_.request_pads() if identity.hospital_id in plan.layout.contributor_ids else None
+        self._discard_round()
+        self._updates.settle(plan.round_id - 1, included_round_id=0)
+        self._round, self._last_plan_round_id = round_, plan.round_id
+        layout, policy = plan.layout, plan.policy
+        event = PlanAccepted(
+            plan.round_id,
+            plan.plan_hash,
+            layout.scheme,
+            policy.collusion_threshold,
+            policy.min_participants,
+            layout.holder_ids,
+            layout.spare_count,
+            layout.skip_limit,
+        )
+        self._effects.append(Record(event))
+        if request is not None:
+            is_ready = self._updates.is_ready(model, self._clock())
+            self._effects.append(request if is_ready else Send(Decline(plan.round_id, "no update is ready", True)))
+
+    def _upload_update(self, round_: HospitalRound, pads: Mapping[int, Pad]) -> None:
+        model = self._versions.model
+        if (
+            model is None
+            or model.digest != round_.plan.model_digest
+            or not self._updates.is_ready(model, self._clock())
+        ):
+            raise ProtocolError("no update is ready for the plan's model")
+        skipped_ids = round_.select_skips(pads)
+        update, vector = self._updates.take_update(model, round_.round_id)
+        upload_effects = round_.mask_update(vector, pads, skipped_ids)
+        event = UpdateMasked(round_.round_id, update.update_id, update.base_round_id, skipped_ids)
+        self._effects += [RecordUpdate(round_.round_id, vector), Record(event), *upload_effects]
+
+    def _handle_round_message(self, message: LeaderRoundMessage) -> None:
+        round_ = self._get_round(message.round_id)
+        if round_ is None:
+            raise ProtocolError(f"round_id={message.round_id} is not active at this hospital")
+        match message:
+            case Manifests():
+                self._effects += round_.handle_manifests(message)
+            case Close():
+                self._effects.append(self._versions.persist_witness(message.entry, round_.confirm_list(message)))
+            case Unmask():
+                self._effects += round_.handle_unmask(message)
+
+    def _get_round(self, round_id: int) -> HospitalRound | None:
+        if self._round is not None and self._clock() >= self._round.timeout_at:
+            self._discard_round()
+        return self._round if self._round is not None and self._round.round_id == round_id else None
+
+    def _discard_round(self) -> None:
+        if self._round is not None:
+            self._effects += self._round.end()
+            self._round = None
+
+    def _end_rounds(self, ended_round_id: int, included_round_id: int) -> None:
+        if self._round is not None and self._round.round_id <= ended_round_id:
+            self._discard_round()
+        self._updates.settle(ended_round_id, included_round_id)
+        self._ended_round_id = ended_round_id
+        self._report_stock_at = -math.inf
+
+    def _report_readiness(self, welcome: Welcome, now: float) -> None:
+        model = self._versions.model
+        is_ready = False
+        if model is not None and welcome.is_job_running:
+            is_ready = self._updates.is_ready(model, now)
+            if computation := self._updates.start_computation(model, self._versions.durable.version.round_id, now):
+                # Training needs no fsync, so it starts ahead of one.
+                self._effects.insert(0, computation)
+        digest = b"" if model is None else model.digest
+        status = Status(self._ended_round_id, digest, is_ready, truncate_text(self._updates.problem))
+        if status != self._sent_status:
+            self._sent_status = status
+            self._effects.append(Send(status))
+
+    def _report_stock(self, welcome: Welcome, now: float) -> None:
+        if self._is_reading_stock:
+            return
+        if now >= self._report_stock_at:
+            self._is_reading_stock, self._report_stock_at = True, now + welcome.report_interval_s
+            peer_ids = tuple(sorted(key for key in self.roster.hospital_ids if key > self._identity.hospital_id))
+            self._effects.append(
+                ReportStock(self._ended_round_id, self.roster.version, peer_ids, welcome.stock_lifetime_s)
+            )
+        else:
+            self.deadline = min(self.deadline, self._report_stock_at)

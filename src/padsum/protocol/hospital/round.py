@@ -1,0 +1,227 @@
+"""One hospital's part in one round, as a contributor, a holder or both. Its pads exist only in this object."""
+
+import math
+from collections.abc import Callable, Collection, Mapping
+
+from padsum.events import ListConfirmed, PadsDestroyed, PadsReceived, PadsUsed, ResponseSent
+from padsum.masking.checksum import append_checksum
+from padsum.masking.errors import SchemeError
+from padsum.masking.field import Symbols
+from padsum.masking.pad import TAG_SIZE, Pad, check_expiry, consume_pads
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.hospital.checks import check_confirmations, check_list
+from padsum.protocol.hospital.effects import DrawPads, Effect, FetchPads, Record, Send, VoidPads
+from padsum.protocol.log import RoundClosed
+from padsum.protocol.manifests import build_tag_context, verify_manifest
+from padsum.protocol.messages import (
+    Acknowledge,
+    Close,
+    Confirm,
+    Manifest,
+    Manifests,
+    Response,
+    SignedManifest,
+    Unmask,
+    Upload,
+)
+from padsum.protocol.plan import RoundPlan
+from padsum.protocol.roster import Roster
+from padsum.protocol.schemes import build_scheme, get_pad_bytes, get_responder_ids
+from padsum.protocol.signing import Signer
+from padsum.protocol.task import IntegerVector
+
+
+def record_pad_receipt(request: DrawPads | FetchPads, pads: Mapping[int, Pad]) -> Record:
+    key_ids = tuple(pad.key_id for pad in pads.values())
+    if isinstance(request, DrawPads):
+        return Record(PadsReceived(request.round_id, "enc_keys", tuple(pads), key_ids, request.requested_at))
+    return Record(PadsReceived(request.round_id, "dec_keys", tuple(pads), key_ids, request.requested_at))
+
+
+def destroy_pads(round_id: int, pads: list[Pad]) -> list[Effect]:
+    for pad in pads:
+        pad.destroy()
+    return [Record(PadsDestroyed(round_id, tuple(pad.key_id for pad in pads)))] if pads else []
+
+
+class HospitalRound:
+    """`clock` is read again after the arithmetic, so that a pause cannot carry a result past a pad's expiry."""
+
+    def __init__(
+        self, hospital_id: int, plan: RoundPlan, roster: Roster, signer: Signer, clock: Callable[[], float]
+    ) -> None:
+        self.plan = plan
+        self.round_id = plan.round_id
+        self.timeout_at = clock() + plan.timeout_s
+        self.is_holder = hospital_id in plan.layout.holder_ids
+        self._hospital_id = hospital_id
+        self._roster = roster
+        self._signer = signer
+        self._clock = clock
+        self._scheme = build_scheme(plan.layout, plan.task, plan.policy)
+        self._pad_bytes = get_pad_bytes(self._scheme)
+        self._drawn_pads: list[Pad] = []
+        self._retained: Symbols | None = None
+        self._manifests: dict[int, Manifest] = {}
+        self._tags: dict[int, bytes] = {}
+        self._unfetched_key_ids: dict[int, bytes] = {}
+        self._held_pads: dict[int, Pad] = {}
+        self._participant_ids: tuple[int, ...] | None = None
+        self._signer_ids: tuple[int, ...] | None = None
+        self._response: Response | None = None
+        self._response_expires_at = -math.inf
+
+    def request_pads(self) -> DrawPads:
+        skipped_ids = self.plan.layout.skips.get(self._hospital_id, ())
+        peer_ids = self._scheme.get_recipient_ids(self._hospital_id, skipped_ids)
+        return DrawPads(self.round_id, peer_ids, self._pad_bytes, self.plan.timeout_s, self._clock())
+
+    def select_skips(self, pads: Mapping[int, Pad]) -> tuple[int, ...]:
+        """Return the links that gave no pad, planned or not. Raise if the scheme cannot do without them."""
+        skipped_ids = tuple(key for key in self._scheme.get_recipient_ids(self._hospital_id, ()) if key not in pads)
+        try:
+            self._scheme.get_recipient_ids(self._hospital_id, skipped_ids)
+        except SchemeError:
+            raise ProtocolError(f"too many links have no key: peer_ids={sorted(skipped_ids)}") from None
+        if not pads:
+            raise ProtocolError("no link has key")
+        return skipped_ids
+
+    def mask_update(self, vector: IntegerVector, pads: Mapping[int, Pad], skipped_ids: tuple[int, ...]) -> list[Effect]:
+        """Consume `pads` and return the upload."""
+        scheme, field = self._scheme, self._scheme.field
+        if (
+            vector.shape != (self.plan.task.length,)
+            or max(int(vector.max()), -int(vector.min())) > self.plan.task.bound
+        ):
+            raise ProtocolError("the quantized update does not fit the task's length and bound")
+        recipient_ids = scheme.get_recipient_ids(self._hospital_id, skipped_ids)
+        ordered_pads = [pads[peer_id] for peer_id in recipient_ids]
+        key_ids = tuple(pad.key_id for pad in ordered_pads)
+        tags = b"".join(
+            pads[peer_id].compute_tag(build_tag_context(self.plan, self._hospital_id, peer_id))
+            for peer_id in recipient_ids
+        )
+        symbols = append_checksum(field.convert_to_symbols(vector), field, self.plan.plan_hash)
+        pad_symbols = consume_pads(ordered_pads, field, scheme.pad_length, self._clock())
+        masked, self._retained = scheme.mask_update(self._hospital_id, symbols, pad_symbols, skipped_ids)
+        pad_symbols.fill(0)
+        self._drawn_pads = ordered_pads
+        manifest = Manifest(self.plan.plan_hash, self._hospital_id, skipped_ids, key_ids, tags)
+        upload = Upload(
+            self.round_id, SignedManifest(manifest, self._signer.sign("manifest", manifest)), field.encode(masked)
+        )
+        used_at = self._clock()
+        check_expiry(ordered_pads, used_at)
+        return [Record(PadsUsed(self.round_id, "mask", recipient_ids, key_ids, used_at)), Send(upload)]
+
+    def handle_manifests(self, message: Manifests) -> list[Effect]:
+        self._require_holder()
+        verified: dict[int, tuple[Manifest, tuple[int, ...]]] = {}
+        for signed in message.signed_manifests:
+            manifest = signed.manifest
+            recipient_ids = verify_manifest(signed, self.plan, self._scheme, self._roster)
+            # A sender's first manifest stands, so no second pad is ever fetched for it.
+            if manifest.sender_id not in self._manifests:
+                verified.setdefault(manifest.sender_id, (manifest, recipient_ids))
+        key_ids: dict[int, bytes] = {}
+        for sender_id, (manifest, recipient_ids) in verified.items():
+            self._manifests[sender_id] = manifest
+            if self._hospital_id in recipient_ids:
+                index = recipient_ids.index(self._hospital_id)
+                key_ids[sender_id] = manifest.key_ids[index]
+                self._tags[sender_id] = manifest.tags[index * TAG_SIZE : (index + 1) * TAG_SIZE]
+        self._unfetched_key_ids |= key_ids
+        padless_ids = tuple(verified.keys() - key_ids.keys())
+        return [FetchPads(self.round_id, key_ids, self._pad_bytes, self._clock(), padless_ids)] if verified else []
+
+    def handle_fetched_pads(self, request: FetchPads, pads: Mapping[int, Pad]) -> list[Effect]:
+        corrupt_ids = tuple(
+            sender_id
+            for sender_id, pad in pads.items()
+            if not pad.verify_tag(build_tag_context(self.plan, sender_id, self._hospital_id), self._tags[sender_id])
+        )
+        usable_pads = {sender_id: pad for sender_id, pad in pads.items() if sender_id not in corrupt_ids}
+        self._held_pads |= usable_pads
+        for sender_id in pads:
+            del self._unfetched_key_ids[sender_id]
+        for sender_id in request.key_ids_by_peer:
+            del self._tags[sender_id]
+        missing_ids = tuple(request.key_ids_by_peer.keys() - pads.keys())
+        return [
+            *destroy_pads(self.round_id, [pads[sender_id] for sender_id in corrupt_ids]),
+            Send(Acknowledge(self.round_id, (*usable_pads, *request.padless_ids), missing_ids, corrupt_ids)),
+        ]
+
+    def confirm_list(self, message: Close) -> tuple[Record, Send]:
+        """Sign the list. This process signs one list per plan, and no other process has the plan's boot nonce."""
+        self._require_holder()
+        body = message.entry.body
+        if not isinstance(body, RoundClosed) or (body.round_id, body.plan_hash) != (self.round_id, self.plan.plan_hash):
+            raise ProtocolError("the participant list belongs to another plan")
+        if self._participant_ids not in (None, body.participant_ids):
+            raise ProtocolError("this holder has already confirmed another list for this plan")
+        check_list(body.participant_ids, self.plan, self._scheme, self._manifests)
+        self._participant_ids = body.participant_ids
+        signature = self._signer.sign("list", (self.plan.plan_hash, body.participant_ids))
+        # A pad whose tag is still pending is being fetched.
+        can_respond = self._response is not None or self._find_sender_ids(self._tags.keys()) is not None
+        event = ListConfirmed(self.round_id, self.plan.plan_hash, body.participant_ids)
+        return Record(event), Send(Confirm(self.round_id, signature, can_respond))
+
+    def handle_unmask(self, message: Unmask) -> list[Effect]:
+        if self._participant_ids is None:
+            raise ProtocolError("this holder has confirmed no list")
+        check_confirmations(message.signatures, self._participant_ids, self.plan, self._roster)
+        self._signer_ids = tuple(message.signatures)
+        if self._response is not None:
+            return [Send(self._response)] if self._clock() < self._response_expires_at else []
+        return self.compute_response()
+
+    def compute_response(self) -> list[Effect]:
+        """Return the one response of this round if it is due and can be complete, and otherwise nothing."""
+        if self._participant_ids is None or self._signer_ids is None or self._response is not None:
+            return []
+        if (sender_ids := self._find_sender_ids(())) is None:
+            return []
+        scheme = self._scheme
+        pads = [self._held_pads.pop(sender_id) for sender_id in sender_ids]
+        pad_symbols = consume_pads(pads, scheme.field, scheme.pad_length, self._clock())
+        symbols = scheme.compute_response(self._hospital_id, self._participant_ids, pad_symbols, self._retained)
+        pad_symbols.fill(0)
+        response = Response(self.round_id, scheme.field.encode(symbols))
+        destruction = self._destroy_secrets()
+        used_at = self._clock()
+        check_expiry(pads + self._drawn_pads, used_at)
+        self._response = response
+        self._response_expires_at = min((pad.expires_at for pad in pads + self._drawn_pads), default=math.inf)
+        return [
+            Record(PadsUsed(self.round_id, "response", sender_ids, tuple(pad.key_id for pad in pads), used_at)),
+            Record(ResponseSent(self.round_id, self.plan.plan_hash, self._participant_ids, self._signer_ids)),
+            Send(response),
+            *destruction,
+        ]
+
+    def end(self) -> list[Effect]:
+        return [*self._destroy_secrets(), VoidPads(self.round_id, self._unfetched_key_ids)]
+
+    def _find_sender_ids(self, expected_ids: Collection[int]) -> tuple[int, ...] | None:
+        """Return whose pads the response needs, or None if a pad or this hospital's own share is missing."""
+        participant_ids = self._participant_ids or ()
+        if self._hospital_id not in get_responder_ids(self.plan.layout, participant_ids):
+            return None
+        if self._hospital_id in participant_ids and self._retained is None:
+            return None
+        skips = {sender_id: self._manifests[sender_id].skipped_ids for sender_id in participant_ids}
+        sender_ids = self._scheme.get_sender_ids(self._hospital_id, skips)
+        return sender_ids if all(key in self._held_pads or key in expected_ids for key in sender_ids) else None
+
+    def _destroy_secrets(self) -> list[Effect]:
+        if self._retained is not None:
+            self._retained.fill(0)
+        pads, self._held_pads, self._retained = list(self._held_pads.values()), {}, None
+        return destroy_pads(self.round_id, pads)
+
+    def _require_holder(self) -> None:
+        if not self.is_holder:
+            raise ProtocolError(f"this hospital is not a holder of round_id={self.round_id}")

@@ -1,0 +1,72 @@
+"""A hospital's current model, and the rules under which it shows a version."""
+
+from collections.abc import Callable
+
+from padsum.events import VersionAdopted, VersionShown
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.history import apply_step
+from padsum.protocol.hospital.effects import DurableState, Effect, Persist, Record, Send
+from padsum.protocol.log import Entry, ModelVersion, RoundSaved
+from padsum.protocol.messages import Publish, Welcome
+from padsum.protocol.task import Model
+
+
+class Versions:
+    """The disk may be an old copy, so the first version after a start is only adopted; later ones are shown."""
+
+    def __init__(self, durable: DurableState, load_model: Callable[[bytes], Model]) -> None:
+        self.durable = durable
+        self.model: Model | None = None
+        self.is_confirmed = False
+        self._load_model = load_model
+
+    def handle_welcome(self, welcome: Welcome) -> list[Effect]:
+        version, known = welcome.version, self.durable.version
+        if version.position < known.position or (version.position == known.position and version != known):
+            raise ProtocolError(
+                f"the leader's model version round_id={version.round_id} does not follow this hospital's "
+                f"round_id={known.round_id}"
+            )
+        model = self.model if welcome.snapshot is None else self._load_model(welcome.snapshot)
+        for step in welcome.missed:
+            model = apply_step(self._require_model(model), step)
+        if version.digest != (b"" if model is None else model.digest):
+            raise ProtocolError(f"the model does not match the digest of version round_id={version.round_id}")
+        was_confirmed, self.is_confirmed = self.is_confirmed, True
+        if model is None or (was_confirmed and version == known):
+            return []
+        entry = welcome.version_entry
+        is_saved_round = entry is not None and isinstance(entry.body, RoundSaved)
+        return self._install(
+            model, version, entry, was_confirmed and is_saved_round and version.round_id > known.round_id
+        )
+
+    def handle_publish(self, step: Publish, body: RoundSaved) -> list[Effect]:
+        if body.round_id <= self.durable.version.round_id:
+            raise ProtocolError(
+                f"round_id={body.round_id} does not exceed this hospital's version "
+                f"round_id={self.durable.version.round_id}"
+            )
+        model = apply_step(self._require_model(self.model), step)
+        return self._install(model, ModelVersion(body.round_id, step.entry.index, model.digest), step.entry, True)
+
+    def persist_witness(self, entry: Entry, dependents: tuple[Send | Record, ...]) -> Persist:
+        """A holder signs a list only once its disk can testify that the round may have been saved."""
+        self._update_durable(self.durable.version, entry)
+        return Persist(self.durable, dependents)
+
+    def _install(self, model: Model, version: ModelVersion, entry: Entry | None, is_shown: bool) -> list[Effect]:
+        self.model = model
+        self._update_durable(version, entry)
+        event_type = VersionShown if is_shown else VersionAdopted
+        return [Persist(self.durable, (Record(event_type(version.round_id, version.digest)),))]
+
+    def _update_durable(self, version: ModelVersion, entry: Entry | None) -> None:
+        entries = [candidate for candidate in (entry, self.durable.witness) if candidate is not None]
+        self.durable = DurableState(version, max(entries, key=lambda item: (item.term, item.index), default=None))
+
+    @staticmethod
+    def _require_model(model: Model | None) -> Model:
+        if model is None:
+            raise ProtocolError("an aggregate arrived before any model")
+        return model

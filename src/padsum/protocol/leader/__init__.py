@@ -1,0 +1,1 @@
+"""The leader's state machine. `machine.Leader` is the entry point."""

@@ -1,0 +1,35 @@
+"""What the leader asks its daemon to do, in order."""
+
+from collections.abc import Collection
+from dataclasses import dataclass
+
+from padsum.events import Event
+from padsum.protocol.log import Body
+from padsum.protocol.messages import CoordinatorMessage
+
+
+@dataclass(frozen=True)
+class Send:
+    hospital_ids: Collection[int]
+    message: CoordinatorMessage
+
+
+@dataclass(frozen=True)
+class Commit:
+    """Fsync `blobs` at a majority, then commit `body`. Answer with `handle_commit` or `handle_commit_refusal`."""
+
+    body: Body
+    blobs: tuple[bytes, ...] = ()
+
+
+@dataclass(frozen=True)
+class Fence:
+    """Run a transaction that compares the leader's term. Answer with `handle_fence` if it succeeds."""
+
+
+@dataclass(frozen=True)
+class Record:
+    event: Event
+
+
+Effect = Send | Commit | Fence | Record

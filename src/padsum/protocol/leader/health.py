@@ -1,0 +1,124 @@
+"""Keeps bad links and broken hospitals out of plans, for a time that grows while they stay bad."""
+
+from collections import Counter
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass, field
+
+from padsum.events import Event, HospitalSuspended, LinkQuarantined
+from padsum.protocol.scheduling.decisions import Link
+
+FIRST_QUARANTINE_S = 60.0
+MAX_QUARANTINE_S = 3600.0
+FIRST_SUSPENSION_S = 5.0
+MAX_SUSPENSION_S = 300.0
+# A restart of a key server loses pads once, so only repeated failures count.
+LINK_FAILURE_LIMIT = 3
+HOSPITAL_FAILURE_LIMIT = 2
+
+
+@dataclass
+class RoundObservations:
+    """What the open phase showed. Pads are (sender_id, holder_id)."""
+
+    verified_pads: set[tuple[int, int]] = field(default_factory=set)
+    missing_pads: set[tuple[int, int]] = field(default_factory=set)
+    corrupt_pads: set[tuple[int, int]] = field(default_factory=set)
+    failures: dict[int, str] = field(default_factory=dict)
+
+
+@dataclass
+class Penalty:
+    reason: str = ""
+    failure_count: int = 0
+    duration_s: float = 0.0
+    ends_at: float = 0.0
+
+    def extend(self, first_duration_s: float, max_duration_s: float, now: float) -> None:
+        self.duration_s = min(max(2 * self.duration_s, first_duration_s), max_duration_s)
+        self.ends_at = now + self.duration_s
+
+
+class Health:
+    """A penalty stays listed, and named in the status, until its link or hospital has worked again."""
+
+    def __init__(self) -> None:
+        self.link_penalties: dict[Link, Penalty] = {}
+        self.hospital_penalties: dict[int, Penalty] = {}
+        self._suspect_senders: set[int] = set()
+        self._suspect_holders: set[int] = set()
+
+    def get_blocked_links(self, now: float) -> set[Link]:
+        return {link for link, penalty in self.link_penalties.items() if now < penalty.ends_at}
+
+    def select_usable_ids(self, live_ids: Collection[int], min_count: int, now: float) -> set[int]:
+        """Leave out suspended hospitals, and half of those that may have caused a wrong checksum."""
+        suspended_ids = {key for key, penalty in self.hospital_penalties.items() if now < penalty.ends_at}
+        usable_ids = set(live_ids) - suspended_ids
+        suspect_ids = sorted((self._suspect_senders | self._suspect_holders) & usable_ids)
+        excluded_count = min(len(suspect_ids) // 2, max(len(usable_ids) - min_count, 0))
+        return usable_ids.difference(suspect_ids[:excluded_count])
+
+    def record_observations(self, observations: RoundObservations, now: float) -> list[Event]:
+        """Blame a hospital if most of its pads failed, and otherwise the links."""
+        bad_pads = observations.missing_pads | observations.corrupt_pads
+        failures = dict(observations.failures)
+        working_ids: set[int] = set()
+        if bad_pads or self.hospital_penalties:
+            for end, action in enumerate(("drew", "fetched")):
+                good_counts = Counter(pad[end] for pad in observations.verified_pads)
+                working_ids.update(good_counts)
+                for hospital_id, bad_count in Counter(pad[end] for pad in bad_pads).items():
+                    if bad_count > max(good_counts[hospital_id], 1):
+                        failures[hospital_id] = f"{bad_count} of the pads that it {action} were missing or corrupt"
+        for hospital_id in working_ids - failures.keys():
+            self.hospital_penalties.pop(hospital_id, None)
+        for link in list(self.link_penalties):
+            if {link, link[::-1]} & observations.verified_pads and not {link, link[::-1]} & bad_pads:
+                del self.link_penalties[link]
+        events = self._penalize_links((pad for pad in bad_pads if failures.keys().isdisjoint(pad)), observations, now)
+        for hospital_id, reason in failures.items():
+            events += self._penalize_hospital(hospital_id, reason, 1, now)
+        return events
+
+    def record_checksum(
+        self, is_valid: bool, participant_ids: Collection[int], responder_ids: Collection[int], now: float
+    ) -> list[Event]:
+        """Bisect over successive rounds to find a hospital whose uploads or responses are wrong."""
+        if is_valid:
+            self._suspect_senders.difference_update(participant_ids)
+            self._suspect_holders.difference_update(responder_ids)
+            return []
+        self._suspect_senders.intersection_update(participant_ids)
+        self._suspect_holders.intersection_update(responder_ids)
+        suspect_ids = self._suspect_senders | self._suspect_holders
+        if not suspect_ids:
+            self._suspect_senders, self._suspect_holders = set(participant_ids), set(responder_ids)
+        if len(suspect_ids) != 1:
+            return []
+        reason = "the checksum fails in exactly the rounds that use its upload or response"
+        return self._penalize_hospital(suspect_ids.pop(), reason, HOSPITAL_FAILURE_LIMIT, now, MAX_SUSPENSION_S)
+
+    def _penalize_links(
+        self, pads: Iterable[tuple[int, int]], observations: RoundObservations, now: float
+    ) -> list[Event]:
+        events: list[Event] = []
+        for link in sorted({(min(pad), max(pad)) for pad in pads}):
+            is_corrupt = bool({link, link[::-1]} & observations.corrupt_pads)
+            penalty = self.link_penalties.setdefault(link, Penalty())
+            penalty.failure_count += 1
+            if is_corrupt or penalty.failure_count >= LINK_FAILURE_LIMIT:
+                penalty.reason = "corrupt: the two ends hold different key" if is_corrupt else "key is not delivered"
+                penalty.extend(FIRST_QUARANTINE_S, MAX_QUARANTINE_S, now)
+                events.append(LinkQuarantined(link, penalty.duration_s))
+        return events
+
+    def _penalize_hospital(
+        self, hospital_id: int, reason: str, weight: int, now: float, first_duration_s: float = FIRST_SUSPENSION_S
+    ) -> list[Event]:
+        penalty = self.hospital_penalties.setdefault(hospital_id, Penalty())
+        penalty.failure_count += weight
+        penalty.reason = reason
+        if penalty.failure_count < HOSPITAL_FAILURE_LIMIT:
+            return []
+        penalty.extend(first_duration_s, MAX_SUSPENSION_S, now)
+        return [HospitalSuspended(hospital_id, penalty.duration_s, reason)]

@@ -1,0 +1,94 @@
+"""Timeouts that follow measured latencies (journal/round-timeouts.md)."""
+
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+QUORUM_FRACTION = 0.6
+MIN_SLACK_S = 0.3
+LATENCY_FACTOR = 1.5
+LATENCY_DECAY = 0.7
+MAX_SILENT_COUNT = 3
+SLOW_SITE_PERIOD = 6
+
+
+@dataclass
+class _Site:
+    latency_s: float = 0.0
+    # Consecutive phases that ended without this site's message, and those in which it never arrived at all.
+    missed_count: int = 0
+    silent_count: int = 0
+
+
+class LatencyHistory:
+    """Each hospital's latency in one phase of the round."""
+
+    def __init__(self, cheap_wait_s: float, max_wait_s: float) -> None:
+        self._cheap_wait_s = cheap_wait_s
+        self._max_wait_s = max_wait_s
+        self._sites: dict[int, _Site] = {}
+
+    def record_arrival(self, hospital_id: int, latency_s: float, is_timely: bool) -> None:
+        site = self._sites.setdefault(hospital_id, _Site())
+        site.latency_s = max(latency_s, site.latency_s * LATENCY_DECAY)
+        site.silent_count = 0
+        if is_timely:
+            site.missed_count = 0
+
+    def record_miss(self, hospital_id: int) -> None:
+        site = self._sites.setdefault(hospital_id, _Site())
+        site.missed_count += 1
+        site.silent_count += 1
+
+    def get_timeout(self, hospital_id: int, default_timeout_s: float) -> float:
+        """Return how long a phase waits for this hospital.
+
+        A site that is slow beyond `cheap_wait_s` gets its time in one round of SLOW_SITE_PERIOD, so that it neither
+        sets everyone's pace nor stays out for good. The same holds for a site that has stopped answering.
+        """
+        site = self._sites.get(hospital_id, _Site())
+        is_due = site.missed_count % SLOW_SITE_PERIOD == SLOW_SITE_PERIOD - 1
+        if site.silent_count >= MAX_SILENT_COUNT and not is_due:
+            return 0.0
+        timeout_s = min(site.latency_s * LATENCY_FACTOR, self._max_wait_s)
+        if is_due:
+            timeout_s = max(timeout_s, self._cheap_wait_s)
+        return max(timeout_s, default_timeout_s) if is_due or timeout_s <= self._cheap_wait_s else default_timeout_s
+
+
+class PhaseTimer:
+    """Decides when a phase stops waiting: once most hospitals have answered, the rest get as long again."""
+
+    def __init__(self, history: LatencyHistory, awaited_ids: Iterable[int], now: float) -> None:
+        self.pending_ids = set(awaited_ids)
+        self._history = history
+        self._started_at = now
+        self._arrival_count = 0
+        self._default_timeout_s = math.inf
+        self._is_finished = False
+
+    def record_arrival(self, hospital_id: int, now: float) -> None:
+        """Late arrivals count too: they tell a slow site from a silent one."""
+        if hospital_id in self.pending_ids:
+            self._arrival_count += 1
+            self._history.record_arrival(hospital_id, now - self._started_at, not self._is_finished)
+            self.remove(hospital_id, now)
+
+    def remove(self, hospital_id: int, now: float) -> None:
+        """Stop waiting for a hospital."""
+        self.pending_ids.discard(hospital_id)
+        quorum = QUORUM_FRACTION * (self._arrival_count + len(self.pending_ids))
+        if self._default_timeout_s == math.inf and self._arrival_count >= quorum:
+            self._default_timeout_s = 2 * (now - self._started_at) + MIN_SLACK_S
+
+    def get_deadline(self) -> float:
+        if self.pending_ids and self._default_timeout_s == math.inf:
+            return math.inf
+        timeouts = (self._history.get_timeout(hospital_id, self._default_timeout_s) for hospital_id in self.pending_ids)
+        return self._started_at + max(timeouts, default=0.0)
+
+    def finish(self) -> None:
+        if not self._is_finished:
+            self._is_finished = True
+            for hospital_id in self.pending_ids:
+                self._history.record_miss(hospital_id)

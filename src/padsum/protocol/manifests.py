@@ -1,0 +1,36 @@
+"""The checks on a contributor's manifest, made by the leader and again by every holder."""
+
+from padsum.masking.pad import TAG_SIZE
+from padsum.masking.scheme import Scheme
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.messages import SignedManifest
+from padsum.protocol.plan import RoundPlan
+from padsum.protocol.roster import Roster
+from padsum.protocol.schemes import get_pad_bytes
+
+KEY_ID_BYTES = 16
+# A pad is joined from keys of at least 256 bits.
+MIN_KEY_BYTES = 32
+
+
+def build_tag_context(plan: RoundPlan, sender_id: int, recipient_id: int) -> bytes:
+    """Return what a pad's MAC covers besides the pad, so that a pad fails in any other round or direction."""
+    return plan.plan_hash + sender_id.to_bytes(4, "little") + recipient_id.to_bytes(4, "little")
+
+
+def verify_manifest(signed: SignedManifest, plan: RoundPlan, scheme: Scheme, roster: Roster) -> tuple[int, ...]:
+    """Return the recipients of the manifest's pads. Raise ProtocolError or MaskingError."""
+    manifest = signed.manifest
+    sender_id = manifest.sender_id
+    if manifest.plan_hash != plan.plan_hash:
+        raise ProtocolError(f"the manifest of hospital_id={sender_id} belongs to another plan")
+    if sender_id not in plan.layout.contributor_ids:
+        raise ProtocolError(f"hospital_id={sender_id} is not a contributor of round_id={plan.round_id}")
+    roster.verify_hospital_signature(sender_id, "manifest", manifest, signed.signature)
+    recipient_ids = scheme.get_recipient_ids(sender_id, manifest.skipped_ids)
+    if len(manifest.key_ids) != len(recipient_ids) or len(manifest.tags) != TAG_SIZE * len(recipient_ids):
+        raise ProtocolError(f"the manifest of hospital_id={sender_id} does not list pad_count={len(recipient_ids)}")
+    max_size = KEY_ID_BYTES * (get_pad_bytes(scheme) // MIN_KEY_BYTES + 1)
+    if any(size % KEY_ID_BYTES or not 0 < size <= max_size for size in set(map(len, manifest.key_ids))):
+        raise ProtocolError(f"the manifest of hospital_id={sender_id} has a malformed key ID")
+    return recipient_ids
