@@ -1,0 +1,39 @@
+"""Errors of the replicated log."""
+
+from padsum.errors import PadsumError
+
+
+class ReplicationError(PadsumError):
+    """An operation failed because of the state of this replica or of its peers. A later attempt may succeed."""
+
+
+class LeadershipLostError(ReplicationError):
+    """The term has ended. An entry that was being committed may or may not be in the log."""
+
+
+class StorageUnavailableError(ReplicationError):
+    """Nothing was committed, and the term continues. The same call may be repeated later."""
+
+
+class BlobUnavailableError(ReplicationError):
+    """No reachable replica has an intact copy of a blob."""
+
+
+class DiskWriteError(ReplicationError):
+    """This replica's disk is full or failing."""
+
+
+class DamagedLogError(ReplicationError):
+    """A log segment is missing, too short or corrupt."""
+
+    def __init__(self, first_index: int) -> None:
+        super().__init__(f"the log segment with first_index={first_index} is damaged")
+        self.first_index = first_index
+
+
+class EtcdError(ReplicationError):
+    """A request to etcd failed. The outcome of a write is unknown."""
+
+
+class FormatVersionError(PadsumError):
+    """A data directory or a backup has a format that this program does not read."""

@@ -1,0 +1,247 @@
+"""Starts a new generation, with a new etcd cluster, when the old one cannot elect a leader.
+
+The replica with the newest log proposes. It collects promises, as in the first phase of Paxos, and
+`protocol.recovery` decides whether they prove that its log is complete.
+"""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+from collections.abc import Sequence
+
+from padsum.clock import get_monotonic_time
+from padsum.coordinator.replication.errors import DiskWriteError, ReplicationError
+from padsum.coordinator.replication.messages import Generation, Install, Promise, Report
+from padsum.coordinator.replication.node import Node
+from padsum.errors import PadsumError
+from padsum.protocol.recovery import (
+    RECOVERY_JUMP,
+    RecoveryPlan,
+    RecoveryWait,
+    WitnessEvidence,
+    decide_recovery,
+    get_round_id,
+    select_source,
+)
+
+TICK_S = 0.1
+# A generation whose etcd members run, but which elects no leader for this many failure timeouts, is replaced.
+ELECTION_TIMEOUT_FACTOR = 4
+# Without all replicas, a recovery first gives hospitals this long to reconnect and to contradict the log.
+WITNESS_DELAY_S = 2.0
+FORCE_DURATION_S = 20.0
+
+logger = logging.getLogger(__name__)
+
+
+class Generations:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._forced_until = 0.0
+        self._installation: tuple[int, Install] | None = None
+        self._proposal: Promise | None = None
+        self._previous_incarnations: dict[int, str] = {}
+        self._fenced_at = 0.0
+        self.needs_witnesses = False
+
+    @property
+    def _is_forced(self) -> bool:
+        return get_monotonic_time() < self._forced_until
+
+    def permit_force(self) -> None:
+        self._forced_until = get_monotonic_time() + FORCE_DURATION_S
+
+    async def promise(self, request: Promise) -> Report:
+        """Stop voting. A replica that cannot store the promise keeps it in memory, and reports that it cannot write."""
+        node = self._node
+        if request != node.promise:
+            if request.number <= node.build_report().promised_generation:
+                raise ReplicationError(f"{node.config.name} has promised generation={request.number} or a later one")
+            if not request.is_forced and node.leader_id is not None:
+                raise ReplicationError(f"{node.config.name} follows coordinator-{node.leader_id}")
+            node.promise = request
+            node.stop_voting()
+        node.promised_at = get_monotonic_time()
+        # The lock also waits for a write in progress, so that the report is final.
+        async with node.store.lock:
+            if node.store.progress.promised_generation < request.number:
+                with contextlib.suppress(DiskWriteError):
+                    await node.store.save_progress(promised_generation=request.number)
+        if request != node.promise:
+            raise ReplicationError(f"{node.config.name} has left generation={request.number}")
+        return node.build_report()
+
+    def accept_installation(self, source_id: int, request: Install) -> None:
+        node = self._node
+        if (
+            node.promise is None
+            or node.promise.token != request.generation.token
+            or request.incarnations.get(node.replica_id) != node.incarnation
+        ):
+            raise ReplicationError(f"{node.config.name} has not promised generation={request.generation.number}")
+        self._installation, self._forced_until = (source_id, request), 0.0
+        node.installing_generation = request.generation.number
+        node.announce()
+
+    async def run(self) -> None:
+        node, leader_at = self._node, get_monotonic_time()
+        while True:
+            await node.changed.wait(TICK_S)
+            if self._installation is not None:
+                (source_id, request), self._installation = self._installation, None
+                await self._install(source_id, request)
+                leader_at = get_monotonic_time()
+                continue
+            reports = node.get_all_reports()
+            leaderless = [report for report in reports if report.leader_id is None]
+            has_leader = node.leading_term is not None or node.find_leader() is not None
+            is_installing = any(report.installing_generation for report in reports)
+            if has_leader or is_installing or len(leaderless) < node.majority:
+                leader_at = get_monotonic_time()
+            is_overdue = get_monotonic_time() - leader_at > ELECTION_TIMEOUT_FACTOR * node.peers.failure_timeout_s
+            if self._is_forced and not is_installing:
+                await self._recover(reports)
+            elif has_leader:
+                self._stop_proposing(None)
+            elif is_installing:
+                self._stop_proposing("the coordinators are copying the newest log")
+            elif self._can_elect(leaderless) and not is_overdue:
+                self._stop_proposing(node.etcd.failure or "the coordinators are electing a leader")
+            else:
+                await self._recover(leaderless)
+
+    def _can_elect(self, reports: Sequence[Report]) -> bool:
+        numbers = [report.generation for report in reports if report.generation and report.is_etcd_running]
+        return any(numbers.count(number) >= self._node.majority for number in numbers)
+
+    def _stop_proposing(self, waiting_for: str | None) -> None:
+        self._proposal, self.needs_witnesses = None, False
+        self._node.waiting_for = waiting_for
+
+    async def _recover(self, reports: Sequence[Report]) -> None:
+        node, summaries = self._node, [report.summary for report in reports]
+        decision = decide_recovery(node.replica_ids, summaries, is_forced=self._is_forced)
+        if isinstance(decision, RecoveryWait) and not decision.needs_witnesses:
+            self._stop_proposing(decision.reason)
+            return
+        source_id = select_source(summaries).replica_id
+        if source_id != node.replica_id:
+            source = next(report for report in reports if report.replica_id == source_id)
+            self._stop_proposing(source.waiting_for or f"coordinator {source_id} is recovering the log")
+            return
+        highest_number = max(report.promised_generation for report in reports)
+        proposal = self._proposal
+        if proposal is None or proposal.number < highest_number or proposal.is_forced != self._is_forced:
+            # An absent replica may know of a higher number that the others have lost.
+            is_number_known = isinstance(decision, RecoveryPlan) and decision.basis == "quorum"
+            number = highest_number + (1 if is_number_known else RECOVERY_JUMP)
+            proposal = self._proposal = Promise(number, secrets.token_hex(16), self._is_forced)
+            self._previous_incarnations = {}
+        await self._propose(proposal, reports)
+        await asyncio.sleep(TICK_S)
+
+    async def _propose(self, proposal: Promise, reports: Sequence[Report]) -> None:
+        node = self._node
+        replies = await asyncio.gather(*(self._request_promise(report.replica_id, proposal) for report in reports))
+        granted = [reply for reply in replies if reply is not None]
+        incarnations = {reply.replica_id: reply.incarnation for reply in granted}
+        previous_incarnations, self._previous_incarnations = self._previous_incarnations, incarnations
+        if node.promise != proposal or any(
+            reply is None and report.promised_generation >= proposal.number
+            for reply, report in zip(replies, reports, strict=True)
+        ):
+            self._proposal = None
+            await asyncio.sleep(secrets.SystemRandom().uniform(0, 5 * TICK_S))
+            return
+        # A replica can forget its promise and vote in the old generation again. Two equal passes show that all these
+        # promises held at one time, after which the old generation cannot admit anyone.
+        if incarnations != previous_incarnations:
+            self._fenced_at = get_monotonic_time()
+            return
+        summaries = [reply.summary for reply in granted]
+        if select_source(summaries).replica_id != node.replica_id:
+            return
+        evidence = await node.witnesses.collect_evidence(self._fenced_at)
+        decision = decide_recovery(node.replica_ids, summaries, evidence, is_forced=proposal.is_forced)
+        if isinstance(decision, RecoveryWait):
+            node.waiting_for, self.needs_witnesses = decision.reason, decision.needs_witnesses
+            return
+        is_certain = decision.basis == "quorum" and len(granted) == len(node.replica_ids)
+        if not is_certain and get_monotonic_time() - self._fenced_at < WITNESS_DELAY_S:
+            node.waiting_for, self.needs_witnesses = "the coordinators are comparing their log with the hospitals", True
+            return
+        if decision.basis != "quorum" and proposal.number < RECOVERY_JUMP:
+            self._proposal = None
+            return
+        self._stop_proposing("the coordinators are starting etcd")
+        await self._start_generation(self._build_generation(proposal, decision, granted, evidence), granted)
+
+    async def _request_promise(self, replica_id: int, proposal: Promise) -> Report | None:
+        node = self._node
+        try:
+            if replica_id == node.replica_id:
+                return await self.promise(proposal)
+            report = await node.peers.by_id[replica_id].control.call(proposal, Report, node.peers.failure_timeout_s)
+        except PadsumError as error:
+            logger.info("no promise from coordinator-%d: %s", replica_id, error)
+            return None
+        node.peers.receive_report(report)
+        return report
+
+    def _build_generation(
+        self, proposal: Promise, plan: RecoveryPlan, granted: Sequence[Report], evidence: WitnessEvidence
+    ) -> Generation:
+        head, lost_entries = self._node.store.head_state, evidence.unknown_entries
+        base_term = max(max(report.term, report.summary.last_ballot.term) for report in granted)
+        round_id_floor = None
+        if plan.basis != "quorum":
+            base_term = max([base_term, *(entry.term for entry in lost_entries)]) + RECOVERY_JUMP
+            round_id_floor = max([head.last_round_id, *map(get_round_id, lost_entries)]) + RECOVERY_JUMP
+        return Generation(
+            number=proposal.number,
+            token=proposal.token,
+            basis=plan.basis,
+            base_index=head.index,
+            base_hash=head.head_hash,
+            base_term=base_term,
+            round_id_floor=round_id_floor,
+        )
+
+    async def _start_generation(self, generation: Generation, granted: Sequence[Report]) -> None:
+        node = self._node
+        members = {report.replica_id: report.incarnation for report in granted if report.summary.is_writable}
+        request = Install(generation, members)
+        logger.warning(
+            "starting generation %d at index %d (basis: %s)", generation.number, generation.base_index, generation.basis
+        )
+
+        async def send_request(replica_id: int) -> None:
+            with contextlib.suppress(PadsumError):
+                if replica_id == node.replica_id:
+                    self.accept_installation(replica_id, request)
+                else:
+                    await node.peers.by_id[replica_id].control.call(request, type(None), node.peers.failure_timeout_s)
+
+        self._forced_until = 0.0
+        await asyncio.gather(*map(send_request, members))
+
+    async def _install(self, source_id: int, request: Install) -> None:
+        node, generation = self._node, request.generation
+        if node.installing_generation != generation.number:
+            return
+        require_epoch = node.create_epoch_guard()
+        peer_urls = {f"coordinator-{key}-{generation.token[:8]}": node.etcd_urls[key] for key in request.incarnations}
+        try:
+            if source_id != node.replica_id:
+                async with node.store.lock:
+                    source = node.peers.by_id[source_id]
+                    await node.copy_log(source, generation.base_index, generation.base_hash, require_epoch)
+            name = f"{node.config.name}-{generation.token[:8]}"
+            await node.etcd.start(name, peer_urls, generation.token, require_epoch)
+            node.start_voting(generation, generation.base_term, generation.base_index)
+        except (PadsumError, OSError) as error:
+            logger.warning("cannot start generation %d: %s", generation.number, error)
+            if node.installing_generation == generation.number:
+                node.stop_voting()
+            await asyncio.sleep(5 * TICK_S)

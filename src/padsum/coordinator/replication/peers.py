@@ -1,0 +1,166 @@
+"""Connections to the other replicas, and failure detection from the reports that all replicas exchange."""
+
+import asyncio
+import logging
+import time
+from collections import deque
+from collections.abc import Callable
+from typing import TypeVar
+
+from padsum.clock import get_monotonic_time
+from padsum.config.nodes import CoordinatorConfig, CoordinatorPeer
+from padsum.coordinator.replication.messages import Report
+from padsum.coordinator.replication.waiting import Notifier
+from padsum.errors import ConfigError
+from padsum.transport.rpc import RemoteError, RpcClient, RpcUnavailableError
+from padsum.transport.tls import Identity, create_client_context, load_credentials
+
+REPORT_INTERVAL_S = 0.25
+MIN_FAILURE_TIMEOUT_S = 2.0
+MAX_FAILURE_TIMEOUT_S = 15.0
+# The failure timeout is this multiple of the longest event loop stall that a replica has had within STALL_WINDOW_S.
+STALL_FACTOR = 3.0
+STALL_WINDOW_S = 30.0
+STALL_TICK_S = 0.1
+# A stall with a smaller share of CPU time was a pause of the process, and does not indicate load.
+MIN_BUSY_FRACTION = 0.002
+TRANSFER_TIMEOUT_S = 60.0
+CREDENTIAL_RELOAD_INTERVAL_S = 60.0
+
+Reply = TypeVar("Reply")
+logger = logging.getLogger(__name__)
+
+
+class Peer:
+    """Heartbeats have a connection of their own, so that they never queue behind a blob."""
+
+    def __init__(self, peer: CoordinatorPeer, control: RpcClient, transfer: RpcClient) -> None:
+        self.replica_id = peer.coordinator_id
+        self.control = control
+        self.transfer = transfer
+        self.report: Report | None = None
+        self.heard_at = get_monotonic_time()
+        self.refusal_count = 0
+
+    @property
+    def is_down(self) -> bool:
+        """Two immediate failures in a row, a reset and a refused connection, show that no process listens."""
+        return self.refusal_count >= 2
+
+    async def call(self, request: object, reply_type: type[Reply]) -> Reply:
+        return await self.transfer.call(request, reply_type, TRANSFER_TIMEOUT_S)
+
+
+class PeerSet:
+    def __init__(self, config: CoordinatorConfig, changed: Notifier, on_report: Callable[[Report], None]) -> None:
+        self._credentials = config.credentials
+        self._context = create_client_context(config.credentials)
+        self._changed = changed
+        self._on_report = on_report
+        self._announcement_count = 0
+        self._announced = Notifier()
+        self._stalls: deque[tuple[float, float]] = deque()
+        self._tick_at = get_monotonic_time()
+        self.by_id = {
+            peer.coordinator_id: Peer(peer, self._create_client(peer), self._create_client(peer))
+            for peer in config.peers
+            if peer.coordinator_id != config.coordinator_id
+        }
+
+    @property
+    def stall_s(self) -> float:
+        return max((stall_s for _, stall_s in self._stalls), default=0.0)
+
+    @property
+    def failure_timeout_s(self) -> float:
+        recent = [peer for peer in self.by_id.values() if self.get_silence(peer) < STALL_WINDOW_S]
+        stall_s = max([self.stall_s, *(peer.report.stall_s for peer in recent if peer.report)])
+        return min(max(STALL_FACTOR * stall_s, MIN_FAILURE_TIMEOUT_S), MAX_FAILURE_TIMEOUT_S)
+
+    def get_silence(self, peer: Peer) -> float:
+        """Return the seconds since `peer` was heard, without the time in which this process could not listen."""
+        return min(get_monotonic_time(), self._tick_at + STALL_TICK_S) - peer.heard_at
+
+    def get_reports(self) -> list[Report]:
+        """Return the latest reports of the peers that have not failed."""
+        timeout_s = self.failure_timeout_s
+        return [
+            peer.report
+            for peer in self.by_id.values()
+            if peer.report and not peer.is_down and self.get_silence(peer) < timeout_s
+        ]
+
+    def receive_report(self, report: Report) -> None:
+        peer = self.by_id[report.replica_id]
+        previous = peer.report
+        if previous is None or previous.incarnation != report.incarnation or previous.sequence < report.sequence:
+            peer.report = report
+        peer.heard_at, peer.refusal_count = min(get_monotonic_time(), self._tick_at + STALL_TICK_S), 0
+        self._on_report(report)
+        self._changed.notify()
+
+    def announce(self) -> None:
+        """Send the next reports at once."""
+        self._announcement_count += 1
+        self._announced.notify()
+
+    async def run(self, build_report: Callable[[], Report]) -> None:
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._measure_stalls())
+                tasks.create_task(self._reload_credentials())
+                for peer in self.by_id.values():
+                    tasks.create_task(self._exchange_reports(peer, build_report))
+        finally:
+            for peer in self.by_id.values():
+                peer.control.close()
+                peer.transfer.close()
+
+    def _create_client(self, peer: CoordinatorPeer) -> RpcClient:
+        return RpcClient(peer.address, self._context, Identity("coordinator", str(peer.coordinator_id)))
+
+    async def _exchange_reports(self, peer: Peer, build_report: Callable[[], Report]) -> None:
+        while True:
+            announcement_count, started_at = self._announcement_count, get_monotonic_time()
+            try:
+                self.receive_report(await peer.control.call(build_report(), Report, self.failure_timeout_s))
+            except RpcUnavailableError as error:
+                if get_monotonic_time() - started_at < MIN_FAILURE_TIMEOUT_S / 2:
+                    peer.refusal_count += 1
+                    if peer.refusal_count == 1:
+                        continue
+                    if peer.refusal_count == 2:
+                        logger.warning("%s", error)
+                if peer.is_down or self.get_silence(peer) >= self.failure_timeout_s:
+                    # This fails the transfers in progress, which would otherwise wait for their long timeout.
+                    peer.transfer.close()
+                self._changed.notify()
+            except RemoteError as error:
+                logger.warning("coordinator-%d refused a report: %s", peer.replica_id, error)
+                await asyncio.sleep(MIN_FAILURE_TIMEOUT_S)
+            if announcement_count == self._announcement_count:
+                await self._announced.wait(REPORT_INTERVAL_S)
+
+    async def _measure_stalls(self) -> None:
+        self._tick_at = get_monotonic_time()
+        while True:
+            cpu_time = time.process_time()
+            await asyncio.sleep(STALL_TICK_S)
+            now = get_monotonic_time()
+            stall_s = max(now - self._tick_at - STALL_TICK_S, 0.0)
+            self._tick_at = now
+            for peer in self.by_id.values():
+                peer.heard_at = min(peer.heard_at + stall_s, now)
+            is_busy = time.process_time() - cpu_time > max(MIN_BUSY_FRACTION * stall_s, 0.02)
+            if stall_s > STALL_TICK_S and is_busy:
+                self._stalls.append((now, stall_s))
+            while self._stalls and self._stalls[0][0] < now - STALL_WINDOW_S:
+                self._stalls.popleft()
+
+    async def _reload_credentials(self) -> None:
+        while True:
+            await asyncio.sleep(CREDENTIAL_RELOAD_INTERVAL_S)
+            try:
+                load_credentials(self._context, self._credentials)
+            except ConfigError as error:
+                logger.warning("%s", error)

@@ -1,0 +1,175 @@
+"""Background care of a replica's files: verification, repair from peers, and deletion of released blobs."""
+
+import asyncio
+import contextlib
+import functools
+import logging
+from collections.abc import AsyncIterator
+
+from padsum.coordinator.replication import segments
+from padsum.coordinator.replication.blobs import get_needed_digests
+from padsum.coordinator.replication.errors import DamagedLogError, ReplicationError
+from padsum.coordinator.replication.messages import FetchSegment
+from padsum.coordinator.replication.node import Node
+from padsum.coordinator.replication.store import ReplicaStore
+from padsum.errors import PadsumError
+from padsum.protocol.log import Entry, RoundClosed, get_blob_digests
+
+TICK_S = 0.25
+MIN_PASS_INTERVAL_S = 10.0
+# A pass reads at the peak rate, and is followed by a pause that brings its average down.
+PEAK_BYTES_PER_S = 50e6
+AVERAGE_BYTES_PER_S = 2e6
+READ_BATCH_COUNT = 128
+# The digests of this many entries are held in memory during a prune.
+PRUNE_BATCH_COUNT = 300_000
+
+logger = logging.getLogger(__name__)
+
+
+async def iterate_entries(store: ReplicaStore, first_index: int, end_index: int) -> AsyncIterator[Entry]:
+    for index in range(max(first_index, 1), end_index, READ_BATCH_COUNT):
+        for record in await store.read_records(index, min(READ_BATCH_COUNT, end_index - index)):
+            yield record.entry
+
+
+async def get_segment_end(store: ReplicaStore, first_index: int) -> tuple[int, bytes]:
+    """Return the index and the hash at which a segment must end, without reading that segment."""
+    last_index = first_index + segments.SEGMENT_ENTRY_COUNT - 1
+    if last_index >= store.head_state.index:
+        return store.head_state.index, store.head_state.head_hash
+    return last_index, await store.run(lambda: store.segments.read_final_hash(first_index))
+
+
+async def verify_segment(store: ReplicaStore, first_index: int) -> AsyncIterator[int]:
+    """Note the damage in one segment and in its blobs, and yield the size of each intact blob."""
+    with contextlib.suppress(DamagedLogError):
+        last_index, last_hash = await get_segment_end(store, first_index)
+        await store.run(lambda: store.segments.verify_segment(first_index, last_index, last_hash))
+        async for entry in iterate_entries(store, first_index, last_index + 1):
+            for digest in get_needed_digests(entry, store.state):
+                size_bytes = await store.run(functools.partial(store.blobs.verify, entry, digest))
+                if size_bytes is not None:
+                    yield size_bytes
+                elif get_needed_digests(entry, store.state) and await store.contains(entry.index, entry.entry_hash):
+                    store.damaged_blobs[digest] = entry
+
+
+def list_segments(store: ReplicaStore) -> range:
+    """Return the first index of each segment, the newest first."""
+    return range(segments.get_segment_start(store.head_state.index), 0, -segments.SEGMENT_ENTRY_COUNT)
+
+
+async def scrub_files(node: Node) -> None:
+    """Verify all files, over and over."""
+    store = node.store
+    while True:
+        await store.changed.wait_until(lambda: node.is_trusted)
+        total_bytes = 0
+        for first_index in list_segments(store):
+            total_bytes += 2**20
+            await asyncio.sleep(TICK_S)
+            async for size_bytes in verify_segment(store, first_index):
+                total_bytes += size_bytes
+                await asyncio.sleep(size_bytes / PEAK_BYTES_PER_S)
+        with contextlib.suppress(ReplicationError):
+            for prefix in range(256):
+                async with store.lock:
+                    await store.run_write(functools.partial(store.blobs.remove_temporary_files, prefix))
+        await asyncio.sleep(max(total_bytes / AVERAGE_BYTES_PER_S, MIN_PASS_INTERVAL_S))
+
+
+async def repair_files(node: Node) -> None:
+    """Replace what readers and `scrub_files` have found damaged."""
+    store = node.store
+    while True:
+        await asyncio.sleep(TICK_S)
+        with contextlib.suppress(ReplicationError):
+            for first_index in sorted(store.damaged_segments, reverse=True):
+                await _repair_segment(node, first_index)
+            for digest, entry in list(store.damaged_blobs.items()):
+                if (data := await node.fetch_blob(digest)) is not None:
+                    async with store.lock:
+                        await store.write_blob(entry, digest, data)
+                    logger.warning("repaired blob %s from a peer", digest.hex())
+        if store.damaged_segments or store.damaged_blobs:
+            await asyncio.sleep(4 * TICK_S)
+
+
+async def _repair_segment(node: Node, first_index: int) -> None:
+    store = node.store
+
+    async def get_expected_end() -> tuple[int, int, bytes]:
+        return first_index, *await get_segment_end(store, first_index)
+
+    async with store.lock:
+        # A reader that overlaps the replacement of an uncommitted entry can see damage where there is none.
+        with contextlib.suppress(DamagedLogError):
+            if first_index <= store.head_state.index:
+                await store.run(functools.partial(store.segments.verify_segment, *await get_expected_end()))
+            store.damaged_segments.discard(first_index)
+            return
+        for peer in node.get_live_peers():
+            with contextlib.suppress(PadsumError):
+                data = await peer.call(FetchSegment(first_index), bytes)
+                await store.run_write(
+                    functools.partial(store.segments.replace_segment, *await get_expected_end(), data)
+                )
+                store.damaged_segments.discard(first_index)
+                logger.warning("repaired the log segment with first_index=%d from a peer", first_index)
+                return
+
+
+async def watch_disk(node: Node) -> None:
+    """Follow the free space, and delete the masked sums of the rounds that have ended."""
+    store, cleaned_index = node.store, 0
+    while True:
+        had_space = store.has_space
+        await store.probe_disk()
+        if store.has_space != had_space:
+            node.announce()
+        if store.state.index != cleaned_index and node.is_trusted:
+            with contextlib.suppress(ReplicationError):
+                index = store.state.index
+                await store.delete_masked_sums()
+                cleaned_index = index
+        await asyncio.sleep(TICK_S)
+
+
+async def delete_pruned_blobs(node: Node) -> None:
+    store = node.store
+    while True:
+        await store.changed.wait_until(
+            lambda: node.is_trusted and store.progress.pruned_index < store.state.pruned_index
+        )
+        try:
+            await _delete_batch(store, min(store.state.pruned_index, store.progress.pruned_index + PRUNE_BATCH_COUNT))
+        except ReplicationError as error:
+            logger.warning("cannot delete pruned aggregates: %s", error)
+            await asyncio.sleep(MIN_PASS_INTERVAL_S)
+
+
+async def _delete_batch(store: ReplicaStore, end_index: int) -> None:
+    """Delete the blobs of the entries before `end_index`, except those that a kept entry names too."""
+    digests = {
+        digest
+        async for entry in iterate_entries(store, store.progress.pruned_index, end_index)
+        if not isinstance(entry.body, RoundClosed)
+        for digest in get_blob_digests(entry.body)
+    }
+    scanned_index = store.state.pruned_index
+
+    async def keep_named_blobs() -> None:
+        nonlocal scanned_index
+        first_index, scanned_index = scanned_index, store.state.index + 1
+        async for entry in iterate_entries(store, first_index, store.head_state.index + 1):
+            digests.difference_update(get_blob_digests(entry.body))
+
+    await keep_named_blobs()
+    while digests:
+        async with store.lock:
+            await keep_named_blobs()
+            batch = [digests.pop() for _ in range(min(len(digests), READ_BATCH_COUNT))]
+            await store.run_write(functools.partial(store.blobs.delete, batch))
+    async with store.lock:
+        await store.save_progress(pruned_index=end_index)
