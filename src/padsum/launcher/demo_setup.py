@@ -1,0 +1,110 @@
+"""The data and the federation of `padsum demo`."""
+
+import os
+import tomllib
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import psutil
+
+from padsum.config.federation import Federation, parse_federation
+from padsum.config.keys import KeySupply
+from padsum.config.toml import Table, merge_tables
+from padsum.errors import ConfigError
+from padsum.learning.datasets.dataset import Dataset, is_dataset, load_dataset
+from padsum.learning.datasets.importer import import_dataset
+from padsum.learning.datasets.synthetic import write_synthetic_archive
+from padsum.learning.job import MAX_EPSILON
+
+MIN_HOSPITAL_COUNT = 12
+MAX_HOSPITAL_COUNT = 40
+HOSPITALS_PER_CORE = 5
+HOSPITAL_MEMORY_BYTES = 120 * 2**20
+SERVER_MEMORY_BYTES = 2**30
+_CGROUP_DIRECTORY = Path("/sys/fs/cgroup")
+
+
+def choose_hospital_count() -> int:
+    """Return 40 on 8 cores or more with enough memory, and at least 12."""
+    core_count = float(len(os.sched_getaffinity(0)))
+    memory_bytes = psutil.virtual_memory().available
+    if cpu_limit := _read_cgroup_limit("cpu.max"):
+        core_count = min(core_count, cpu_limit[0] / cpu_limit[1])
+    if memory_limit := _read_cgroup_limit("memory.max"):
+        memory_bytes = min(memory_bytes, memory_limit[0])
+    hospital_count = min(core_count * HOSPITALS_PER_CORE, (memory_bytes - SERVER_MEMORY_BYTES) / HOSPITAL_MEMORY_BYTES)
+    return max(MIN_HOSPITAL_COUNT, min(MAX_HOSPITAL_COUNT, int(hospital_count)))
+
+
+def _read_cgroup_limit(file_name: str) -> list[int]:
+    """Return the numbers in a container's cgroup v2 file, or none if there is no limit ("max")."""
+    try:
+        return [int(field) for field in (_CGROUP_DIRECTORY / file_name).read_text().split()]
+    except (OSError, ValueError):
+        return []
+
+
+def prepare_dataset(
+    source_path: Path | None, output_directory: Path, backbone_name: str, report_progress: Callable[[int, int], None]
+) -> Dataset:
+    """Embed `source_path`, or synthetic images if it is None. An imported data set is used as it is."""
+    if source_path is not None and is_dataset(source_path):
+        return load_dataset(source_path)
+    if source_path is not None:
+        return import_dataset(source_path, output_directory, backbone_name, report_progress=report_progress).dataset
+    output_directory.mkdir(parents=True, exist_ok=True)
+    archive_path = output_directory / "synthetic.npz"
+    try:
+        write_synthetic_archive(archive_path)
+        return prepare_dataset(archive_path, output_directory, backbone_name, report_progress)
+    finally:
+        archive_path.unlink(missing_ok=True)
+
+
+def parse_overrides(assignments: Sequence[str]) -> Table:
+    """Parse KEY=VALUE strings, with dotted keys, into a table. A value that is not valid TOML is a string."""
+    table: Table = {}
+    for assignment in assignments:
+        key, separator, text = assignment.partition("=")
+        if not separator:
+            raise ConfigError(f"--set {assignment}: expected KEY=VALUE, such as job.bits=4")
+        try:
+            value = tomllib.loads(f"value = {text}")["value"]
+        except tomllib.TOMLDecodeError:
+            value = text.strip()
+        for name in reversed(key.strip().split(".")):
+            value = {name: value}
+        table = merge_tables(table, value)
+    return table
+
+
+def build_federation(
+    hospital_count: int,
+    round_count: int,
+    overrides: Table,
+    data_directories: Sequence[Path] = (),
+    dataset: Dataset | None = None,
+) -> Federation:
+    """Return the demo's federation. Without data it only validates the options, before the slow steps."""
+    job: Table = {"name": "demo", "rounds": round_count}
+    if dataset is not None:
+        job |= {
+            "backbone": dataset.backbone,
+            "feature_count": dataset.feature_count,
+            "labels": list(dataset.label_names),
+        }
+    table: Table = {
+        "name": "demo",
+        "hospital_count": hospital_count,
+        "rounds": {"interval_s": 0},
+        "key": {"initial_age_s": KeySupply().lifetime_s},
+        "job": job,
+        "hospital": [{"learning": {"data": directory.absolute()}} for directory in data_directories],
+    }
+    # The demo's user speaks for the hospitals too, so they accept the job's trainer and privacy.
+    job_overrides = overrides.get("job")
+    if isinstance(job_overrides, dict):
+        table["learning"] = {key: job_overrides[key] for key in ("privacy", "trainer") if key in job_overrides}
+        if "privacy" in job_overrides:
+            table["learning"]["lifetime_epsilon"] = MAX_EPSILON
+    return parse_federation(merge_tables(table, overrides), "demo options")
