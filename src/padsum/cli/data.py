@@ -38,7 +38,9 @@ BlankOption = Annotated[
 ]
 ValidationFractionOption = Annotated[float, typer.Option(help="The share of patients for validation.")]
 TestFractionOption = Annotated[float, typer.Option(help="The share of patients for the test split.")]
-ThreadsOption = Annotated[int | None, typer.Option("--threads", min=1, max=1024, help="Default: one per core.")]
+WorkersOption = Annotated[
+    int | None, typer.Option("--workers", min=1, max=1024, help="Processes. Default: one per core.")
+]
 
 
 @contextmanager
@@ -77,7 +79,7 @@ def import_data(
     skip_invalid: Annotated[
         bool, typer.Option("--skip-invalid", help="Import the rest when some images or rows cannot be used.")
     ] = False,
-    thread_count: ThreadsOption = None,
+    worker_count: WorkersOption = None,
 ) -> None:
     """Embed labelled images into a data set. Run it again to resume, or after adding images."""
     from padsum.learning.datasets.importer import PROBLEMS_NAME, import_dataset
@@ -95,14 +97,16 @@ def import_data(
             backbone,
             options,
             skip_invalid=skip_invalid,
-            thread_count=thread_count,
+            worker_count=worker_count,
             report_progress=report_progress,
         )
     print(describe_dataset(report.dataset))
     _print_findings(report.source)
     if report.source.problems:
         print(f"Skipped {len(report.source.problems)} inputs; {output_directory / PROBLEMS_NAME} lists them.")
-    print(f"Imported {len(report.source.labels)} examples ({report.source.cached_count} cached) to {output_directory}.")
+    print(
+        f"Imported {len(report.source.labels)} examples ({report.source.embedded_count} newly embedded) to {output_directory}."
+    )
 
 
 @app.command("check")
@@ -117,7 +121,7 @@ def check_data(
     blank: BlankOption = None,
     validation_fraction: ValidationFractionOption = 0.1,
     test_fraction: TestFractionOption = 0.1,
-    thread_count: ThreadsOption = None,
+    worker_count: WorkersOption = None,
 ) -> None:
     """Decode every image, count the labels and name every problem. Exits with 1 if there is one."""
     from padsum.learning.datasets.dataset import is_dataset, load_dataset
@@ -135,7 +139,7 @@ def check_data(
         *(uncertain, blank, validation_fraction, test_fraction),
     )
     with show_progress("Checking") as report_progress:
-        report = check_source(source, options, thread_count=thread_count, report_progress=report_progress)
+        report = check_source(source, options, worker_count=worker_count, report_progress=report_progress)
     print(describe_labels(report.label_names, [report.labels[report.split_indices == index] for index in range(3)]))
     _print_findings(report)
     if report.problems:

@@ -1,82 +1,170 @@
-"""Parallel reading and embedding of items, with a bounded number in memory."""
+"""Parallel reading and embedding of items, with a bounded number in memory. See journal/data-import.md."""
 
 import hashlib
+import multiprocessing
 import os
+import signal
+import threading
 from collections import deque
-from collections.abc import Callable, Generator, Iterable
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections.abc import Generator, Iterable, Iterator
+from concurrent.futures import Future, ProcessPoolExecutor
+from concurrent.futures.process import BrokenProcessPool
+from contextlib import closing
 from dataclasses import dataclass
+from functools import cache
 from itertools import islice
 from pathlib import Path
-from typing import Final, TypeVar
+from typing import Final, NamedTuple, TypeAlias
 
 import numpy as np
+import psutil
 from numpy.typing import NDArray
 
-from padsum.learning.backbones.backbone import Backbone, embed_images, standardize_rows
+from padsum.learning.backbones.backbone import Backbone, BackboneError, embed_images, standardize_rows
+from padsum.learning.backbones.loading import load_backbone
 from padsum.learning.datasets.cache import EmbeddingCache
+from padsum.learning.datasets.dataset import DataError
 from padsum.learning.datasets.images import DecodedImage, ImageError, decode_image, prepare_pixels, read_image_file
 from padsum.learning.datasets.source import SourceItem
 from padsum.learning.datasets.splits import DIGEST_SIZE, hash_patient_id
 
-_BATCH_SIZE: Final = 16
+_BATCH_SIZE: Final = 32
+_MIN_ITEMS_PER_WORKER: Final = 64
+_WORKER_MARGIN_BYTES: Final = 300 * 2**20  # For one decoded radiograph and a batch of activations.
 _CHECK_IMAGE_SIZE: Final = 96
-_Item = TypeVar("_Item")
-_Result = TypeVar("_Result")
 
 
-@dataclass(frozen=True, slots=True)
-class ReadItem:
+class ReadItem(NamedTuple):
+    """`features` is None if they are cached already or were not requested."""
+
     digest: bytes
     patient_digest: bytes
-    was_cached: bool
+    features: bytes | None
 
 
-def map_batches(
-    function: Callable[[list[_Item]], list[_Result]], items: Iterable[_Item], thread_count: int | None
-) -> Generator[_Result, None, None]:
-    """Yield one result per item, in order. `thread_count` defaults to the cores that the process may use."""
-    thread_count = thread_count or len(os.sched_getaffinity(0))
-    iterator = iter(items)
-    pending: deque[Future[list[_Result]]] = deque()
-    executor = ThreadPoolExecutor(thread_count)
+# A string is the reason why the item is unusable.
+ReadResult: TypeAlias = ReadItem | str
+
+
+@dataclass(frozen=True)
+class EmbeddingTarget:
+    """`backbone_name` is None for precomputed embeddings."""
+
+    backbone_name: str | None
+    backbone_identity: str
+    cache_path: Path
+
+
+class _BatchReader:
+    """Embeds the items that the cache lacks. Without a target it only decodes them."""
+
+    def __init__(self, target: EmbeddingTarget | None, backbone: Backbone | None = None) -> None:
+        self._target = target
+        self._backbone = backbone
+        self._cache = EmbeddingCache(target.cache_path, target.backbone_identity) if target else None
+
+    def read_batch(self, items: list[SourceItem]) -> list[ReadResult]:
+        results: list[ReadResult] = []
+        inputs: dict[int, tuple[ReadItem, NDArray[np.float32]]] = {}
+        for item in items:
+            try:
+                result, values = self._read_item(item)
+            except ImageError as error:
+                results.append(str(error))
+                continue
+            if values is not None:
+                inputs[len(results)] = result, values
+            results.append(result)
+        if self._target and inputs:
+            batch = np.stack([values for _, values in inputs.values()])
+            backbone = self._get_backbone()
+            features = embed_images(backbone, batch) if backbone else standardize_rows(batch)
+            for (index, (result, _)), row in zip(inputs.items(), features.astype("<f4"), strict=True):
+                results[index] = result._replace(features=row.tobytes())
+        return results
+
+    def close(self) -> None:
+        if self._cache:
+            self._cache.close()
+
+    def _read_item(self, item: SourceItem) -> tuple[ReadItem, NDArray[np.float32] | None]:
+        is_file = isinstance(item, Path)
+        content = (
+            read_image_file(item) if isinstance(item, Path) else f"{item.dtype}{item.shape}".encode() + item.tobytes()
+        )
+        digest = hashlib.sha256(content).digest()[:DIGEST_SIZE]
+        if self._cache and (patient_digest := self._cache.find_patient_digest(digest)) is not None:
+            return ReadItem(digest, patient_digest, None), None
+        backbone = self._get_backbone()
+        image_size = backbone.image_size if backbone else _CHECK_IMAGE_SIZE
+        decoded = decode_image(content, image_size) if is_file else _convert_array(np.asarray(item), image_size)
+        return ReadItem(digest, hash_patient_id(decoded.patient_id), None), decoded.pixels
+
+    def _get_backbone(self) -> Backbone | None:
+        """Load on first use, so that a worker that finds everything cached loads no model."""
+        if self._backbone is None and self._target and self._target.backbone_name:
+            self._backbone = load_backbone(self._target.backbone_name)
+            if self._backbone.identity != self._target.backbone_identity:
+                raise BackboneError(f"backbone={self._target.backbone_name!r} changed during the import")
+        return self._backbone
+
+
+def choose_worker_count(item_count: int) -> int:
+    """One worker per core, limited by the work and by memory. A worker is about as large as this process."""
+    worker_bytes = psutil.Process().memory_info().rss + _WORKER_MARGIN_BYTES
+    memory_limit = psutil.virtual_memory().available // 2 // worker_bytes
+    return max(1, min(len(os.sched_getaffinity(0)), item_count // _MIN_ITEMS_PER_WORKER, int(memory_limit)))
+
+
+def read_items(
+    items: Iterable[SourceItem], target: EmbeddingTarget | None, backbone: Backbone | None, worker_count: int
+) -> Generator[list[ReadResult], None, None]:
+    """Yield batches of results in the order of `items`. `backbone` is the target's, if this process has loaded it."""
+    batches = _iterate_batches(items)
+    if worker_count == 1:
+        with closing(_BatchReader(target, backbone)) as reader:
+            yield from map(reader.read_batch, batches)
+        return
+    context = multiprocessing.get_context("forkserver")
+    context.set_forkserver_preload([__name__])
+    executor = ProcessPoolExecutor(worker_count, context, _initialize_worker)
+    pending: deque[Future[list[ReadResult]]] = deque()
     try:
-        while batch := list(islice(iterator, _BATCH_SIZE)):
-            pending.append(executor.submit(function, batch))
-            if len(pending) > 2 * thread_count:
-                yield from pending.popleft().result()
+        for batch in batches:
+            pending.append(executor.submit(_read_batch_in_worker, target, batch))
+            if len(pending) > 2 * worker_count:
+                yield pending.popleft().result()
         while pending:
-            yield from pending.popleft().result()
+            yield pending.popleft().result()
+    except BrokenProcessPool as error:
+        raise DataError(
+            "a worker process died, probably for lack of memory; run the command again with fewer --workers to resume"
+        ) from error
     finally:
         executor.shutdown(cancel_futures=True)
 
 
-def read_batch(
-    items: list[SourceItem], backbone: Backbone | None, cache: EmbeddingCache | None
-) -> list[ReadItem | ImageError]:
-    """Decode the items that `cache` lacks and add their features to it. Without `cache`, only decode."""
-    image_size = backbone.image_size if backbone else _CHECK_IMAGE_SIZE
-    results: list[ReadItem | ImageError] = []
-    inputs: dict[bytes, NDArray[np.float32]] = {}
-    patient_digests: dict[bytes, bytes] = {}
-    for item in items:
-        try:
-            content = read_image_file(item) if isinstance(item, Path) else f"{item.dtype}{item.shape}".encode()
-            digest = hashlib.sha256(content if isinstance(item, Path) else content + item.tobytes()).digest()
-            digest = digest[:DIGEST_SIZE]
-            if cache and (cached := cache.find_patient_digests([digest])):
-                results.append(ReadItem(digest, cached[digest], was_cached=True))
-                continue
-            decoded = decode_image(content, image_size) if isinstance(item, Path) else _convert_array(item, image_size)
-        except ImageError as error:
-            results.append(ImageError(str(error)))  # A new object: the traceback would keep the file's bytes alive.
-            continue
-        inputs[digest], patient_digests[digest] = decoded.pixels, hash_patient_id(decoded.patient_id)
-        results.append(ReadItem(digest, patient_digests[digest], was_cached=False))
-    if cache and inputs:
-        batch = np.stack(list(inputs.values()))
-        cache.add_features(patient_digests, embed_images(backbone, batch) if backbone else standardize_rows(batch))
-    return results
+def _iterate_batches(items: Iterable[SourceItem]) -> Iterator[list[SourceItem]]:
+    iterator = iter(items)
+    while batch := list(islice(iterator, _BATCH_SIZE)):
+        yield batch
+
+
+def _initialize_worker() -> None:
+    def exit_with_parent() -> None:
+        if parent := multiprocessing.parent_process():
+            parent.join()
+            os._exit(1)
+
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    threading.Thread(target=exit_with_parent, daemon=True).start()
+
+
+_get_worker_reader = cache(_BatchReader)
+
+
+def _read_batch_in_worker(target: EmbeddingTarget | None, items: list[SourceItem]) -> list[ReadResult]:
+    return _get_worker_reader(target).read_batch(items)
 
 
 def _convert_array(array: NDArray[np.generic], image_size: int) -> DecodedImage:

@@ -1,15 +1,16 @@
 """Import and check of a source: a directory of images with a label file, or an `.npz` archive."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import closing
 from dataclasses import dataclass
-from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import Final, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
+from padsum.clock import get_monotonic_time
 from padsum.errors import ConfigError
 from padsum.learning.backbones.backbone import Backbone
 from padsum.learning.backbones.loading import load_backbone
@@ -17,8 +18,7 @@ from padsum.learning.datasets.archive_source import open_archive_source
 from padsum.learning.datasets.cache import EmbeddingCache
 from padsum.learning.datasets.dataset import SPLIT_NAMES, DataError, Dataset, Examples, load_dataset
 from padsum.learning.datasets.directory_source import open_directory_source
-from padsum.learning.datasets.embedding import map_batches, read_batch
-from padsum.learning.datasets.images import ImageError
+from padsum.learning.datasets.embedding import EmbeddingTarget, ReadItem, ReadResult, choose_worker_count, read_items
 from padsum.learning.datasets.source import Source, SourceOptions
 from padsum.learning.datasets.splits import DIGEST_SIZE, assign_splits, find_split_conflicts, hash_patient_id
 from padsum.learning.datasets.writer import write_dataset
@@ -32,6 +32,8 @@ PROBLEMS_NAME: Final = "problems.txt"
 EMBEDDINGS_PREFIX: Final = "embeddings:"
 _MAX_PROBLEMS_IN_MESSAGE: Final = 10
 _WRITE_BATCH_SIZE: Final = 512
+_COMMIT_ITEM_COUNT: Final = 2048
+_COMMIT_INTERVAL_S: Final = 2.0
 
 
 @dataclass(frozen=True)
@@ -42,7 +44,7 @@ class SourceReport:
     labels: NDArray[np.int8]
     split_indices: NDArray[np.int8]
     digests: NDArray[np.uint8]
-    cached_count: int
+    embedded_count: int
     problems: list[str]
     notes: list[str]
 
@@ -57,12 +59,15 @@ def check_source(
     source_path: Path,
     options: SourceOptions | None = None,
     *,
-    thread_count: int | None = None,
+    worker_count: int | None = None,
     report_progress: ProgressCallback | None = None,
 ) -> SourceReport:
     """Read and decode everything that an import would, without embedding or writing."""
     options = options or SourceOptions()
-    return _read_source(_open_source(source_path, options), options, None, None, thread_count, report_progress)
+    source = _open_source(source_path, options)
+    worker_count = worker_count or choose_worker_count(len(source.labels))
+    with closing(read_items(source.iterate_items(), None, None, worker_count)) as batches:
+        return _build_report(source, options, chain.from_iterable(batches), report_progress)
 
 
 def import_dataset(
@@ -72,7 +77,7 @@ def import_dataset(
     options: SourceOptions | None = None,
     *,
     skip_invalid: bool = False,
-    thread_count: int | None = None,
+    worker_count: int | None = None,
     report_progress: ProgressCallback | None = None,
 ) -> ImportReport:
     """Embed `source_path` into a data set in `output_directory`, reusing the embeddings cached there.
@@ -82,10 +87,14 @@ def import_dataset(
     options = options or SourceOptions()
     source = _open_source(source_path, options)
     backbone, identity, feature_count = _select_backbone(source, backbone_name)
-    with lock_directory(output_directory), closing(EmbeddingCache(output_directory / CACHE_NAME, identity)) as cache:
+    target = EmbeddingTarget(backbone_name if backbone else None, identity, output_directory / CACHE_NAME)
+    worker_count = worker_count or (choose_worker_count(len(source.labels)) if backbone else 1)
+    with lock_directory(output_directory), closing(EmbeddingCache(target.cache_path, identity)) as cache:
         if not skip_invalid and source.problems:
             _record_problems(output_directory, source.problems, skip_invalid)  # Before the slow part.
-        report = _read_source(source, options, backbone, cache, thread_count, report_progress)
+        batches = read_items(source.iterate_items(), target, backbone, worker_count)
+        with closing(batches), closing(_store_results(batches, cache)) as results:
+            report = _build_report(source, options, results, report_progress)
         _record_problems(output_directory, report.problems, skip_invalid)
         if not len(report.labels):
             raise DataError(f"{source_path} has no usable example")
@@ -137,35 +146,43 @@ def _record_problems(output_directory: Path, problems: list[str], skip_invalid: 
         )
 
 
-def _read_source(
-    source: Source,
-    options: SourceOptions,
-    backbone: Backbone | None,
-    cache: EmbeddingCache | None,
-    thread_count: int | None,
-    report_progress: ProgressCallback | None,
+def _store_results(batches: Iterable[list[ReadResult]], cache: EmbeddingCache) -> Generator[ReadResult, None, None]:
+    """Commit new features in groups: a commit rewrites every index page that it touches."""
+    new_items: list[ReadItem] = []
+    commit_time = get_monotonic_time() + _COMMIT_INTERVAL_S
+    try:
+        for batch in batches:
+            new_items += (result for result in batch if isinstance(result, ReadItem) and result.features)
+            if len(new_items) >= _COMMIT_ITEM_COUNT or get_monotonic_time() >= commit_time:
+                cache.add_features(new_items)
+                new_items, commit_time = [], get_monotonic_time() + _COMMIT_INTERVAL_S
+            yield from batch
+    finally:
+        cache.add_features(new_items)
+
+
+def _build_report(
+    source: Source, options: SourceOptions, results: Iterable[ReadResult], report_progress: ProgressCallback | None
 ) -> SourceReport:
     item_count = len(source.labels)
     digests, group_digests = bytearray(), bytearray()
     is_usable = np.ones(item_count, bool)
     has_patient = np.zeros(item_count, bool)
     problems, notes = list(source.problems), list(source.notes)
-    cached_count = 0
-    results = map_batches(partial(read_batch, backbone=backbone, cache=cache), source.iterate_items(), thread_count)
-    with closing(results):
-        for index, result in enumerate(results):
-            if isinstance(result, ImageError):
-                is_usable[index] = False
-                problems.append(f"{source.get_item_name(index)}: {result}")
-            else:
-                patient_digest = hash_patient_id(source.patient_ids[index]) or result.patient_digest
-                has_patient[index] = bool(patient_digest)
-                digests += result.digest
-                # Without a patient, the content decides, which keeps identical images in one split.
-                group_digests += patient_digest or result.digest
-                cached_count += result.was_cached
-            if report_progress:
-                report_progress(index + 1, item_count)
+    embedded_count = 0
+    for index, result in enumerate(results):
+        if isinstance(result, str):
+            is_usable[index] = False
+            problems.append(f"{source.get_item_name(index)}: {result}")
+        else:
+            patient_digest = hash_patient_id(source.patient_ids[index]) or result.patient_digest
+            has_patient[index] = bool(patient_digest)
+            digests += result.digest
+            # Without a patient, the content decides, which keeps identical images in one split.
+            group_digests += patient_digest or result.digest
+            embedded_count += result.features is not None
+        if report_progress:
+            report_progress(index + 1, item_count)
 
     indices = np.flatnonzero(is_usable)
     group_keys = _convert_to_keys(group_digests)
@@ -188,7 +205,7 @@ def _read_source(
     digest_rows = np.frombuffer(digests, np.uint8).reshape(-1, DIGEST_SIZE)
     labels = source.labels[indices[is_kept]]
     return SourceReport(
-        source.label_names, labels, splits[is_kept], digest_rows[is_kept], cached_count, problems, notes
+        source.label_names, labels, splits[is_kept], digest_rows[is_kept], embedded_count, problems, notes
     )
 
 

@@ -95,7 +95,7 @@ def _draw_chest(generator: np.random.Generator, labels: NDArray[np.int8]) -> NDA
         center_y = 1.2 * (row_index + 0.5) / row_count - 0.65 + uniform(-0.15, 0.15) / row_count
         opacity = draw_ellipse(x - center_x, y - center_y, 0.24, max(0.12, 0.3 / row_count))
         mottling = np.sin(uniform(30, 45) * x + uniform(0, 2 * np.pi)) * np.sin(uniform(30, 45) * y)
-        image += opacity * uniform(0.02, 0.18) * (1 + 0.6 * mottling)
+        image += opacity * uniform(0, 0.18) * (1 + 0.6 * mottling)
     image += uniform(0.01, 0.03) * generator.standard_normal(image.shape, np.float32)
     pixels: NDArray[np.uint8] = (255 * np.clip(image, 0, 1) ** uniform(0.8, 1.25)).astype(np.uint8)
     return pixels
