@@ -1,0 +1,41 @@
+"""Draws the dropouts of a round.
+
+The draw depends only on the seed, the round ID and the round's members. Every hospital therefore computes the same
+dropouts by itself, on one machine or many, and the count per round is exact without any coordination.
+"""
+
+from collections.abc import Collection
+from typing import get_args
+
+import numpy as np
+from msgspec import Struct
+
+from padsum.bench.scenario import DropoutAction, DropoutPhase, Scenario
+from padsum.bench.seeding import Stream, create_generator
+
+PHASES: tuple[DropoutPhase, ...] = get_args(DropoutPhase)
+
+
+class RoundDropout(Struct, frozen=True):
+    round_id: int
+    hospital_id: int
+    phase: DropoutPhase
+    action: DropoutAction
+    duration_s: float
+
+
+def draw_dropouts(scenario: Scenario, round_id: int, member_ids: Collection[int]) -> dict[int, RoundDropout]:
+    """Return the dropouts of `round_id` by hospital ID. No hospital is drawn twice in one round."""
+    ranks = 1 + create_generator(scenario.seed, Stream.DROPOUT_RANKS).permutation(scenario.federation.hospitals)
+    generator = create_generator(scenario.seed, Stream.DROPOUTS, round_id)
+    candidate_ids = np.array(sorted(member_ids), dtype=np.int64)
+    dropouts: dict[int, RoundDropout] = {}
+    for rule in scenario.dropouts:
+        # The largest values of log(weight) + Gumbel noise are a weighted sample without replacement.
+        scores = generator.gumbel(size=len(candidate_ids)) - rule.zipf_exponent * np.log(ranks[candidate_ids])
+        candidate_ids = candidate_ids[np.argsort(-scores)]
+        for hospital_id in candidate_ids[: rule.count].tolist():
+            phase = PHASES[generator.integers(len(PHASES))] if rule.phase == "any" else rule.phase
+            dropouts[hospital_id] = RoundDropout(round_id, hospital_id, phase, rule.action, rule.duration_s)
+        candidate_ids = candidate_ids[rule.count :]
+    return dropouts

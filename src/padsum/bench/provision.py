@@ -1,0 +1,145 @@
+"""Turns a scenario into a run directory with a bundle for every node."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from padsum.bench.layout import OPERATOR_NAME, RunLayout, format_node_name
+from padsum.bench.scenario import COORDINATOR_TARGETS, Scenario
+from padsum.config.address import Address, parse_address
+from padsum.config.federation import CoordinatorSpec, Federation, HospitalSpec, KeyServerSpec, parse_federation
+from padsum.config.ports import PortAllocator
+from padsum.config.provision import provision_federation
+from padsum.config.toml import Table, build_table, merge_tables
+from padsum.errors import ConfigError
+from padsum.learning.datasets.dataset import Dataset, is_dataset, load_dataset
+from padsum.learning.datasets.importer import import_dataset
+from padsum.learning.datasets.partition import partition_dataset
+from padsum.learning.datasets.writer import save_dataset
+from padsum.learning.job import create_vector_job
+
+PORTS_PER_COORDINATOR = 4
+
+
+def build_federation(scenario: Scenario, job: Table, source: object) -> Federation:
+    """Return the scenario's federation, without addresses. The scenario's [job] table overrides keys of `job`."""
+    key = scenario.key
+    table = {
+        "name": "bench",
+        "hospital_count": scenario.federation.hospitals,
+        "coordinator_count": scenario.federation.coordinators,
+        "key_server_count": scenario.key_server_count,
+        "policy": scenario.policy,
+        "rounds": {"interval_s": scenario.federation.round_interval_s} | scenario.rounds,
+        # The harness fills the pools itself, when the measured interval starts.
+        "key": {"rate_bytes_per_s": key.rate_bytes_per_s, "lifetime_s": key.lifetime_s}
+        | {"standard_only": key.standard_only},
+        "job": merge_tables(job, scenario.job),
+        "learning": scenario.learning,
+    }
+    return parse_federation(table, source)
+
+
+def provision_local_run(scenario: Scenario, layout: RunLayout, port_allocator: PortAllocator) -> Federation:
+    """Provision on loopback. A server that needs a proxy gets an advertised address besides its listen address."""
+    partition_targets = {fault.target for fault in scenario.faults if fault.action == "partition"}
+    coordinator, key_server = CoordinatorSpec(), KeyServerSpec()
+    coordinators, key_servers = [], []
+    allocate = port_allocator.allocate_address
+    for _ in range(scenario.federation.coordinators):
+        if scenario.network.round_trip_ms or not partition_targets.isdisjoint(("hospital", *COORDINATOR_TARGETS)):
+            coordinator = CoordinatorSpec(
+                address=allocate(),
+                listen_address=allocate(),
+                etcd_peer_address=allocate(),
+                etcd_peer_listen_address=allocate(),
+            )
+        coordinators.append(coordinator)
+    for _ in range(scenario.key_server_count):
+        if not partition_targets.isdisjoint(("hospital", "key_server")):
+            key_server = KeyServerSpec(address=allocate(), listen_address=allocate())
+        key_servers.append(key_server)
+    return _provision_run(scenario, layout, coordinators, key_servers, port_allocator)
+
+
+def provision_remote_run(
+    scenario: Scenario,
+    layout: RunLayout,
+    coordinator_hosts: Sequence[str],
+    key_server_hosts: Sequence[str],
+    first_port: int,
+) -> Federation:
+    """Provision for separate machines. The servers of each role take the given hosts in turn."""
+    if scenario.network.round_trip_ms or any(fault.action == "partition" for fault in scenario.faults):
+        raise ConfigError(
+            'network.round_trip_ms and action="partition" need the proxies of a run on one machine; '
+            "on separate machines, delay and cut the real network"
+        )
+    coordinators = []
+    for index in range(scenario.federation.coordinators):
+        host = coordinator_hosts[index % len(coordinator_hosts)]
+        coordinators.append(CoordinatorSpec(address=_create_address(host, first_port + PORTS_PER_COORDINATOR * index)))
+    first_port += PORTS_PER_COORDINATOR * len(coordinators)
+    key_servers = [
+        KeyServerSpec(address=_create_address(key_server_hosts[index % len(key_server_hosts)], first_port + index))
+        for index in range(scenario.key_server_count)
+    ]
+    return _provision_run(scenario, layout, coordinators, key_servers, None)
+
+
+def _create_address(host: str, port: int) -> Address:
+    try:
+        return parse_address(str(Address(host.strip(), port)))
+    except ValueError as error:
+        raise ConfigError(f"host={host!r}: {error}") from None
+
+
+def _provision_run(
+    scenario: Scenario,
+    layout: RunLayout,
+    coordinators: Sequence[CoordinatorSpec],
+    key_servers: Sequence[KeyServerSpec],
+    port_allocator: PortAllocator | None,
+) -> Federation:
+    source = f"scenario {scenario.name!r}"
+    if layout.directory.exists() and any(layout.directory.iterdir()):
+        raise ConfigError(f"output directory {layout.directory} is not empty; a recorded run is never overwritten")
+    federation = build_federation(scenario, build_table(create_vector_job(scenario.federation.parameters)), source)
+    parts: list[Dataset] = []
+    if scenario.training.data is not None:
+        dataset = _import_training_data(scenario.training.data, scenario.training.backbone, layout)
+        federation = build_federation(scenario, _describe_job(scenario, dataset), source)
+        parts = partition_dataset(dataset, scenario.federation.hospitals, scenario.seed)
+    part_directories = [
+        layout.cluster_directory / format_node_name("hospital", hospital_id) / "dataset"
+        for hospital_id in range(len(parts))
+    ]
+    hospitals = [HospitalSpec(learning=replace(federation.learning, data=path)) for path in part_directories]
+    federation = replace(
+        federation, coordinators=tuple(coordinators), key_servers=tuple(key_servers), hospitals=tuple(hospitals)
+    )
+    federation = provision_federation(federation, layout.cluster_directory, port_allocator)
+    for directory, part in zip(part_directories, parts, strict=True):
+        save_dataset(directory, part)
+    layout.write_scenario(scenario)
+    # With this link, the operator commands accept the run directory.
+    (layout.directory / OPERATOR_NAME).symlink_to(Path(layout.cluster_directory.name, OPERATOR_NAME))
+    return federation
+
+
+def _import_training_data(source_path: Path, backbone_name: str, layout: RunLayout) -> Dataset:
+    if not is_dataset(source_path):
+        return import_dataset(source_path, layout.dataset_directory, backbone_name).dataset
+    dataset = load_dataset(source_path)
+    save_dataset(layout.dataset_directory, dataset)
+    return dataset
+
+
+def _describe_job(scenario: Scenario, dataset: Dataset) -> Table:
+    return {
+        "backbone": dataset.backbone,
+        "feature_count": dataset.feature_count,
+        "labels": list(dataset.label_names),
+        "parameter_count": scenario.federation.parameters,
+    }

@@ -1,0 +1,217 @@
+"""TCP proxies that add a round trip and cut partitions.
+
+A proxy listens on a node's advertised address and forwards to its listen address. While a partition separates the two
+ends of a connection, nothing passes in either direction, a close included, and neither end is told. What was held
+arrives after the partition heals, as it would through TCP retransmission.
+"""
+
+import asyncio
+import contextlib
+from collections import deque
+from collections.abc import Callable, Iterable
+from typing import cast
+
+import psutil
+
+MAX_QUEUED_BYTES = 8 << 20  # Per direction; stands in for the TCP window.
+
+
+class Stream(asyncio.Protocol):
+    """One socket of a tunnel, with the queue of data that waits to be written to it."""
+
+    def __init__(self, tunnel: "Tunnel") -> None:
+        self.tunnel = tunnel
+        self.transport: asyncio.Transport | None = None
+        self.peer = self
+        self._queue: deque[tuple[float, bytes | None]] = deque()  # None is the end of the stream.
+        self._queued_bytes = 0
+        self._timer: asyncio.TimerHandle | None = None
+        self._is_writable = True
+        self._is_reading = True
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        self.tunnel.handle_connected(self)
+
+    def data_received(self, data: bytes) -> None:
+        self.peer.enqueue(data)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.peer.enqueue(None)
+        self._is_writable = True
+        self.flush()
+
+    def pause_writing(self) -> None:
+        self._is_writable = False
+
+    def resume_writing(self) -> None:
+        self._is_writable = True
+        self.flush()
+
+    def enqueue(self, data: bytes | None) -> None:
+        delay_s = self.tunnel.one_way_delay_s
+        self._queue.append((self.tunnel.loop.time() + delay_s if delay_s else 0.0, data))
+        self._queued_bytes += len(data or b"")
+        self.flush()
+
+    def flush(self) -> None:
+        """Write the queued data that is due, unless the tunnel is cut or the socket's buffer is full."""
+        while self._queue and self.transport and self._is_writable and self.tunnel.is_open and self._timer is None:
+            due_at, data = self._queue[0]
+            remaining_s = due_at - self.tunnel.loop.time()
+            if remaining_s > 0:
+                self._timer = self.tunnel.loop.call_later(max(remaining_s, 0.001), self._handle_timer)
+                break
+            self._queue.popleft()
+            if data is None:
+                self.transport.close()
+                self.tunnel.discard()
+                continue
+            self._queued_bytes -= len(data)
+            if not self.transport.is_closing():
+                self.transport.write(data)
+        self.peer.set_reading(self._queued_bytes < MAX_QUEUED_BYTES)
+
+    def set_reading(self, is_reading: bool) -> None:
+        if is_reading == self._is_reading or self.transport is None or self.transport.is_closing():
+            return
+        self._is_reading = is_reading
+        if is_reading:
+            self.transport.resume_reading()
+        else:
+            self.transport.pause_reading()
+
+    def _handle_timer(self) -> None:
+        self._timer = None
+        self.flush()
+
+
+class Tunnel:
+    """One proxied connection."""
+
+    def __init__(self, network: "Network", node_name: str, listen_address: tuple[str, int], delay_s: float) -> None:
+        self.loop = asyncio.get_running_loop()
+        self.node_name = node_name
+        self.one_way_delay_s = delay_s
+        self.client_ports = (0, 0)  # The local and the remote port of the client's socket.
+        self.client_name: str | None = None  # Looked up only once a partition makes it matter.
+        self.is_open = False
+        self.client, self.server = Stream(self), Stream(self)
+        self.client.peer, self.server.peer = self.server, self.client
+        self._network = network
+        self._listen_address = listen_address
+        self._connect_task: asyncio.Task[None] | None = None
+
+    @property
+    def was_abandoned(self) -> bool:
+        """Whether the client closed the connection before the proxy had dialled the server."""
+        return self._connect_task is None and (self.client.transport is None or self.client.transport.is_closing())
+
+    def handle_connected(self, stream: Stream) -> None:
+        if stream is self.client and stream.transport is not None:
+            client_address, proxy_address = map(stream.transport.get_extra_info, ("peername", "sockname"))
+            if client_address and proxy_address:
+                self.client_ports = (client_address[1], proxy_address[1])
+            self._network.register_tunnel(self)
+        else:
+            stream.flush()
+
+    def set_open(self, is_open: bool) -> None:
+        self.is_open = is_open
+        if is_open and self._connect_task is None:
+            self._connect_task = self.loop.create_task(self._connect_server())
+        self.client.flush()
+        self.server.flush()
+
+    def discard(self) -> None:
+        self._network.tunnels.discard(self)
+
+    def abort(self) -> None:
+        if self._connect_task is not None:
+            self._connect_task.cancel()
+        for stream in (self.client, self.server):
+            if stream.transport is not None:
+                stream.transport.abort()
+
+    async def _connect_server(self) -> None:
+        # The proxy accepted at once. A remote server receives its first byte after the TCP handshake: 1.5 round trips.
+        await asyncio.sleep(3 * self.one_way_delay_s)
+        try:
+            await self.loop.create_connection(lambda: self.server, *self._listen_address)
+        except OSError:
+            self.client.enqueue(None)
+
+
+class Network:
+    """All proxies of a cluster and the partitions in force."""
+
+    def __init__(self, get_processes: Callable[[str], Iterable[psutil.Process]]) -> None:
+        """`get_processes` returns the running processes of a node, by the node's name."""
+        self.tunnels: set[Tunnel] = set()
+        self._get_processes = get_processes
+        self._servers: list[asyncio.Server] = []
+        self._partitions: list[frozenset[str]] = []
+        self._update_task: asyncio.Task[None] | None = None
+        self._is_update_needed = False
+
+    async def add_proxy(
+        self, node_name: str, advertised_address: tuple[str, int], listen_address: tuple[str, int], round_trip_s: float
+    ) -> None:
+        server = await asyncio.get_running_loop().create_server(
+            lambda: Tunnel(self, node_name, listen_address, round_trip_s / 2).client, *advertised_address, backlog=4096
+        )
+        self._servers.append(server)
+
+    def register_tunnel(self, tunnel: Tunnel) -> None:
+        self.tunnels.add(tunnel)
+        if self._partitions:
+            self._schedule_update()
+        else:
+            tunnel.set_open(True)
+
+    async def add_partition(self, node_names: frozenset[str]) -> None:
+        """Let `node_names` reach each other and no other process."""
+        self._partitions.append(node_names)
+        await asyncio.shield(self._schedule_update())
+
+    async def remove_partition(self, node_names: frozenset[str]) -> None:
+        self._partitions.remove(node_names)
+        await asyncio.shield(self._schedule_update())
+
+    def close(self) -> None:
+        if self._update_task is not None:
+            self._update_task.cancel()
+        for server in self._servers:
+            server.close()
+        for tunnel in list(self.tunnels):
+            tunnel.abort()
+
+    def _schedule_update(self) -> asyncio.Task[None]:
+        self._is_update_needed = True
+        if self._update_task is None or self._update_task.done():
+            self._update_task = asyncio.create_task(self._update_tunnels())
+        return self._update_task
+
+    async def _update_tunnels(self) -> None:
+        while self._is_update_needed:
+            self._is_update_needed = False
+            tunnels, partitions = list(self.tunnels), list(self._partitions)
+            names_by_port = await asyncio.to_thread(self._find_port_owners, frozenset[str]().union(*partitions))
+            for tunnel in tunnels:
+                tunnel.client_name = tunnel.client_name or names_by_port.get(tunnel.client_ports)
+                if tunnel.client_name is None and tunnel.was_abandoned:
+                    tunnel.discard()  # The client left before it was identified, so it may have been cut off.
+                    tunnel.abort()
+                    continue
+                tunnel.set_open(all((tunnel.client_name in side) == (tunnel.node_name in side) for side in partitions))
+
+    def _find_port_owners(self, node_names: frozenset[str]) -> dict[tuple[int, int], str]:
+        """Map the (local port, remote port) of each TCP connection of `node_names` to the node that owns it."""
+        names_by_port: dict[tuple[int, int], str] = {}
+        for name in node_names:
+            for process in self._get_processes(name):
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    for connection in process.net_connections("tcp4"):
+                        if connection.laddr and connection.raddr:
+                            names_by_port[connection.laddr.port, connection.raddr.port] = name
+        return names_by_port

@@ -1,0 +1,211 @@
+"""Scenario files: a federation, its key supply and its faults. docs/scenarios.md describes every key."""
+
+import tomllib
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+from msgspec import Meta, Struct, field
+
+from padsum.config.federation import HOSPITALS_PER_KEY_SERVER, MAX_DEFAULT_KEY_SERVER_COUNT
+from padsum.config.toml import Table, convert_table, merge_tables, read_table
+from padsum.errors import ConfigError
+
+MAX_DURATION_S = 365 * 86400
+
+Seconds = Annotated[float, Meta(ge=0, le=MAX_DURATION_S)]
+PositiveSeconds = Annotated[float, Meta(gt=0, le=MAX_DURATION_S)]
+Sigma = Annotated[float, Meta(ge=0, le=10)]
+Index = Annotated[int, Meta(ge=0)]
+Link = tuple[int, int]  # The lower hospital ID comes first.
+
+Target = Literal["hospital", "coordinator", "leader", "follower", "key_server", "link"]
+FaultAction = Literal[
+    "kill",
+    "pause",
+    "partition",
+    "wipe_disk",
+    "restore_old_disk",
+    "slow_training",
+    "disk_full",
+    "clock_skew",
+    "link_rate",
+    "corrupt_key",
+]
+DropoutPhase = Literal["before_key_fetch", "after_key_fetch", "after_upload", "during_unmask"]
+DropoutAction = Literal["disconnect", "pause", "kill"]
+
+COORDINATOR_TARGETS = ("coordinator", "leader", "follower")
+_DISK_TARGETS = ("hospital", *COORDINATOR_TARGETS)
+_PROCESS_TARGETS = (*_DISK_TARGETS, "key_server")
+# For each action: its valid targets, and the extra key that it requires.
+_ACTION_RULES: dict[FaultAction, tuple[tuple[str, ...], str | None]] = {
+    "kill": (_PROCESS_TARGETS, None),
+    "pause": (_PROCESS_TARGETS, None),
+    "partition": (_PROCESS_TARGETS, None),
+    "wipe_disk": (_DISK_TARGETS, None),
+    "restore_old_disk": (_DISK_TARGETS, "age_s"),
+    "slow_training": (("hospital",), "training_s"),
+    "disk_full": (_DISK_TARGETS, None),
+    "clock_skew": (_DISK_TARGETS, "offset_s"),
+    "link_rate": (("link", "hospital"), "factor"),
+    "corrupt_key": (("link",), None),
+}
+
+
+class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    pass
+
+
+class FederationSection(Section, frozen=True, kw_only=True):
+    hospitals: Annotated[int, Meta(ge=2, le=2000)] = 40
+    coordinators: Literal[3, 5] = 3
+    key_servers: Annotated[int, Meta(ge=1, le=64)] | None = None  # The default depends on `hospitals`.
+    parameters: Annotated[int, Meta(ge=1)] = 150_000
+    round_interval_s: Seconds = 0.0
+
+
+class NetworkSection(Section, frozen=True, kw_only=True):
+    round_trip_ms: Annotated[float, Meta(ge=0, le=10_000)] = 0.0
+
+
+class KeySection(Section, frozen=True, kw_only=True):
+    rate_bytes_per_s: Annotated[float, Meta(gt=0, le=1e10)] = 10_000.0
+    lifetime_s: PositiveSeconds = 900.0
+    initial_age_s: Seconds = 0.0
+    rate_sigma: Sigma = 0.0
+    standard_only: bool = False
+
+
+class TrainingSection(Section, frozen=True, kw_only=True):
+    duration_s: Seconds = 0.2
+    duration_sigma: Sigma = 0.0
+    data: Path | None = None  # A data set to split over the hospitals, which then run the real trainer.
+    backbone: str = "builtin"  # Embeds `data`, unless that is already imported.
+
+
+class Fault(Section, frozen=True, kw_only=True):
+    at_s: Seconds = 30.0
+    duration_s: Seconds | None = None  # None is a permanent fault.
+    repeat_every_s: Seconds = 0.0
+    action: FaultAction = "kill"
+    target: Target = "hospital"
+    count: Annotated[int, Meta(ge=1)] | None = None
+    # Unconstrained, because msgspec 0.23 corrupts its memory on a union of a constrained int and a fixed-length tuple.
+    indexes: tuple[int | Link, ...] | None = None
+    age_s: Seconds | None = None
+    training_s: Seconds | None = None
+    offset_s: Annotated[float, Meta(ge=-MAX_DURATION_S, le=MAX_DURATION_S)] | None = None
+    factor: Annotated[float, Meta(ge=0, le=1e6)] | None = None
+
+    def __post_init__(self) -> None:
+        valid_targets, required_key = _ACTION_RULES[self.action]
+        if self.target not in valid_targets:
+            raise ValueError(f"action={self.action!r} takes a target in {valid_targets}, not target={self.target!r}")
+        for key in ("age_s", "training_s", "offset_s", "factor"):
+            if key == required_key and getattr(self, key) is None:
+                raise ValueError(f"action={self.action!r} requires the key {key}")
+            if key != required_key and getattr(self, key) is not None:
+                raise ValueError(f"{key}={getattr(self, key)} has no meaning for action={self.action!r}")
+        if 0 < self.repeat_every_s < 0.1:
+            raise ValueError(f"repeat_every_s={self.repeat_every_s} must be 0 or at least 0.1")
+        if self.indexes is not None:
+            self._validate_indexes(self.indexes)
+
+    def _validate_indexes(self, indexes: tuple[int | Link, ...]) -> None:
+        if self.count is not None:
+            raise ValueError(f"count={self.count} and indexes={list(indexes)} exclude each other")
+        if self.target in ("leader", "follower"):
+            raise ValueError(f'target={self.target!r} takes no indexes; use target="coordinator"')
+        if any(isinstance(index, tuple) != (self.target == "link") for index in indexes):
+            expected = "pairs of hospital IDs" if self.target == "link" else "integers"
+            raise ValueError(f"indexes={list(indexes)} must be {expected} for target={self.target!r}")
+        if min([*self.get_node_ids(), *(link[0] for link in self.get_links())], default=-1) < 0:
+            raise ValueError(f"indexes={list(indexes)} is empty or has a negative ID")
+        if any(isinstance(index, tuple) and index[0] == index[1] for index in indexes):
+            raise ValueError(f"indexes={list(indexes)} links a hospital to itself")
+        if len(set(self.get_links()) | set(self.get_node_ids())) < len(indexes):
+            raise ValueError(f"indexes={list(indexes)} names a target twice")
+
+    def get_links(self) -> list[Link]:
+        return [(min(index), max(index)) for index in self.indexes or () if isinstance(index, tuple)]
+
+    def get_node_ids(self) -> list[int]:
+        return [index for index in self.indexes or () if isinstance(index, int)]
+
+
+class Dropout(Section, frozen=True, kw_only=True):
+    count: Index = 5
+    phase: DropoutPhase | Literal["any"] = "any"
+    action: DropoutAction = "disconnect"
+    duration_s: Seconds = 1.0
+    zipf_exponent: Annotated[float, Meta(ge=0, le=10)] = 0.0
+
+
+class Scenario(Section, frozen=True, kw_only=True):
+    name: str = "example"
+    seed: Index = 1
+    duration_s: PositiveSeconds = 120.0
+    federation: FederationSection = FederationSection()
+    network: NetworkSection = NetworkSection()
+    key: KeySection = KeySection()
+    training: TrainingSection = TrainingSection()
+    faults: tuple[Fault, ...] = field(name="fault", default=())
+    dropouts: tuple[Dropout, ...] = field(name="dropout", default=())
+    # These tables go into the federation file as they are, which validates them.
+    policy: dict[str, Any] = {}
+    rounds: dict[str, Any] = {}
+    job: dict[str, Any] = {}
+    learning: dict[str, Any] = {}
+
+    def __post_init__(self) -> None:
+        if self.rounds.get("graph_degree") and self.rounds.get("scheme") != "graph":
+            raise ValueError(f'rounds.graph_degree={self.rounds["graph_degree"]} needs rounds.scheme="graph"')
+        dropout_count = sum(dropout.count for dropout in self.dropouts)
+        if dropout_count > self.federation.hospitals:
+            raise ValueError(
+                f"the dropout counts add up to {dropout_count}, above hospitals={self.federation.hospitals}"
+            )
+        for fault_index, fault in enumerate(self.faults):
+            target_count = self.count_targets(fault.target)
+            if (fault.count or 1) > target_count:
+                raise ValueError(
+                    f"fault[{fault_index}].count={fault.count} exceeds the {target_count} of target={fault.target!r}"
+                )
+            id_count = self.federation.hospitals if fault.target == "link" else target_count
+            if max([*fault.get_node_ids(), *(link[1] for link in fault.get_links())], default=0) >= id_count:
+                raise ValueError(f"fault[{fault_index}].indexes={list(fault.indexes or ())} must be below {id_count}")
+
+    @property
+    def key_server_count(self) -> int:
+        default_count = min(self.federation.hospitals // HOSPITALS_PER_KEY_SERVER, MAX_DEFAULT_KEY_SERVER_COUNT)
+        return self.federation.key_servers or max(default_count, 1)
+
+    def count_targets(self, target: Target) -> int:
+        hospital_count = self.federation.hospitals
+        return {
+            "hospital": hospital_count,
+            "coordinator": self.federation.coordinators,
+            "leader": 1,
+            "follower": self.federation.coordinators - 1,
+            "key_server": self.key_server_count,
+            "link": hospital_count * (hospital_count - 1) // 2,
+        }[target]
+
+
+def parse_assignments(assignments: Iterable[str]) -> Table:
+    """Return the table of assignments such as "key.rate_sigma=0.6"."""
+    table: Table = {}
+    for assignment in assignments:
+        try:
+            table = merge_tables(table, tomllib.loads(assignment))
+        except tomllib.TOMLDecodeError as error:
+            raise ConfigError(
+                f"{assignment!r} is not KEY=VALUE in TOML syntax, where text is quoted: {error}"
+            ) from None
+    return table
+
+
+def read_scenario(path: Path, overrides: Table | None = None) -> Scenario:
+    """Read the scenario at `path`, with the keys of `overrides` replaced."""
+    return convert_table(merge_tables(read_table(path), overrides or {}), Scenario, path, path.parent)

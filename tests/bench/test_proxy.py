@@ -1,0 +1,93 @@
+import asyncio
+import os
+import time
+
+import psutil
+import pytest
+
+from padsum.bench.proxy import Network
+from padsum.config.ports import PortAllocator
+
+SILENCE_S = 0.3
+
+
+class EchoCluster:
+    """An echo server named "server" behind a proxy. The test process owns the sockets of the node "client"."""
+
+    def __init__(self, allocator):
+        self.network = Network(lambda name: [psutil.Process()] if name == "client" else [])
+        self.advertised, self.listen = ((each.host, each.port) for each in (allocator.allocate_address() for _ in "ab"))
+        self.received = bytearray()
+        self.closed = asyncio.Event()
+
+    async def start(self, round_trip_s=0.0):
+        self.server = await asyncio.start_server(self._echo, *self.listen)
+        await self.network.add_proxy("server", self.advertised, self.listen, round_trip_s)
+
+    async def _echo(self, reader, writer):
+        while data := await reader.read(65536):
+            self.received += data
+            writer.write(data)
+        writer.close()
+        self.closed.set()
+
+
+@pytest.fixture
+async def cluster():
+    with PortAllocator() as allocator:
+        cluster = EchoCluster(allocator)
+        yield cluster
+        cluster.network.close()
+        cluster.server.close()
+
+
+async def exchange(reader, writer, data):
+    writer.write(data)
+    return await reader.readexactly(len(data))
+
+
+async def test_round_trip_delays_and_preserves_a_stream_above_the_queue_limit(cluster):
+    await cluster.start(round_trip_s=0.1)
+    reader, writer = await asyncio.open_connection(*cluster.advertised)
+    data = os.urandom(20 << 20)
+    assert await exchange(reader, writer, data) == data
+    started_at = time.monotonic()
+    await exchange(reader, writer, b"ping")
+    assert time.monotonic() - started_at >= 0.098
+    writer.close()
+
+
+@pytest.mark.parametrize("side", [{"server"}, {"client"}])
+async def test_partition_holds_data_and_close_until_it_heals(cluster, side):
+    await cluster.start()
+    reader, writer = await asyncio.open_connection(*cluster.advertised)
+    await exchange(reader, writer, b"a")
+    await cluster.network.add_partition(frozenset(side))
+    writer.write(b"b")
+    writer.close()
+    new_reader, new_writer = await asyncio.open_connection(*cluster.advertised)
+    new_exchange = asyncio.create_task(exchange(new_reader, new_writer, b"b"))
+    await asyncio.sleep(SILENCE_S)
+    assert (cluster.received, cluster.closed.is_set(), new_exchange.done()) == (b"a", False, False)
+    await cluster.network.remove_partition(frozenset(side))
+    await cluster.closed.wait()
+    assert await new_exchange == b"b"
+    assert cluster.received == b"abb"
+    new_writer.close()
+
+
+@pytest.mark.parametrize("side", [{"server", "client"}, {"other"}])
+async def test_nodes_on_one_side_reach_each_other(cluster, side):
+    await cluster.start()
+    await cluster.network.add_partition(frozenset(side))
+    reader, writer = await asyncio.open_connection(*cluster.advertised)
+    assert await exchange(reader, writer, b"a") == b"a"
+    writer.close()
+
+
+async def test_dead_server_closes_the_connection(cluster):
+    await cluster.start()
+    cluster.server.close()
+    reader, writer = await asyncio.open_connection(*cluster.advertised)
+    assert await reader.read() == b""
+    writer.close()
