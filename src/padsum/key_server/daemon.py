@@ -1,0 +1,72 @@
+"""The key server process."""
+
+import asyncio
+from contextlib import ExitStack
+
+from aiohttp import web
+
+from padsum.audit.log import AuditLog
+from padsum.config.nodes import KeyServerConfig
+from padsum.errors import PadsumError
+from padsum.events import KeyTotals, NodeStarted, Observer
+from padsum.key_server.application import create_application
+from padsum.key_server.links import LinkTable
+from padsum.key_server.membership import ROSTER_FILE_NAME, Membership, load_newest_roster
+from padsum.key_server.service import KeyService
+from padsum.keys.tls import RenewingContext
+from padsum.storage import lock_directory
+from padsum.transport.connection import LISTEN_BACKLOG
+from padsum.transport.tls import create_server_context
+
+MAINTENANCE_INTERVAL_S = 1.0
+KEEPALIVE_TIMEOUT_S = 3600.0
+SHUTDOWN_TIMEOUT_S = 0.5
+
+
+def create_link_table(config: KeyServerConfig) -> LinkTable:
+    """Return the links of `config`. Only the first start fills the pools to `initial_age_s`: a restart adds no key."""
+    links = LinkTable(config.supply, config.first_hospital_id, config.end_hospital_id)
+    links.set_hospitals(load_newest_roster(config).roster.hospital_ids)
+    if not (config.data_directory / ROSTER_FILE_NAME).exists():
+        links.reset_pools(config.supply.initial_age_s)
+    return links
+
+
+async def run_key_server(
+    config: KeyServerConfig, *, observer: Observer | None = None, links: LinkTable | None = None
+) -> None:
+    """Serve until cancelled. The caller may change `links` at any time from this event loop."""
+    with ExitStack() as stack:
+        stack.enter_context(lock_directory(config.data_directory))
+        if observer is None:
+            observer = audit_log = AuditLog(config.audit_directory)
+            stack.callback(audit_log.close)
+        observer.record(NodeStarted(config.name))
+        service = KeyService(links or create_link_table(config), observer)
+        application = create_application(service, Membership(config, service), config.name)
+        tls = RenewingContext(create_server_context(config.credentials), config.credentials)
+        runner = web.AppRunner(
+            application,
+            access_log=None,
+            keepalive_timeout=KEEPALIVE_TIMEOUT_S,
+            shutdown_timeout=SHUTDOWN_TIMEOUT_S,
+            auto_decompress=False,
+        )
+        await runner.setup()
+        try:
+            address = config.listen_address
+            site = web.TCPSite(
+                runner, address.host, address.port, ssl_context=tls.get_context(), backlog=LISTEN_BACKLOG
+            )
+            try:
+                await site.start()
+            except OSError as error:
+                raise PadsumError(f"cannot listen on {address}: {error}") from None
+            while True:
+                observer.record(KeyTotals(*service.links.get_totals()))
+                await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+                service.copies.void_overdue(service.links.clock())
+                tls.get_context()
+        finally:
+            observer.record(KeyTotals(*service.links.get_totals()))
+            await runner.cleanup()

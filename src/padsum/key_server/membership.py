@@ -1,0 +1,50 @@
+"""The key server's current roster. It is the only state on disk: no key byte is ever written."""
+
+import logging
+
+import msgspec
+
+from padsum.config.nodes import KeyServerConfig, read_roster
+from padsum.key_server.service import KeyService
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.roster import SignedRoster, verify_roster
+from padsum.storage import write_durably
+
+logger = logging.getLogger(__name__)
+
+ROSTER_FILE_NAME = "roster.json"
+
+
+def load_newest_roster(config: KeyServerConfig) -> SignedRoster:
+    """Return the roster of the bundle or the one in the data directory, whichever is newer."""
+    path = config.data_directory / ROSTER_FILE_NAME
+    stored = read_roster(path, config.authority_public_key) if path.exists() else config.signed_roster
+    return max(stored, config.signed_roster, key=lambda signed: signed.roster.version)
+
+
+class Membership:
+    def __init__(self, config: KeyServerConfig, service: KeyService) -> None:
+        self._config = config
+        self._service = service
+        self._apply_roster(load_newest_roster(config))
+
+    def update_roster(self, signed: SignedRoster) -> None:
+        """Apply `signed` if it is newer. Raise ProtocolError unless the federation's authority has signed it."""
+        roster = verify_roster(signed, self._config.authority_public_key)
+        if roster.federation_name != self.roster.federation_name:
+            raise ProtocolError(
+                f"the roster has federation_name={roster.federation_name!r}; expected {self.roster.federation_name!r}"
+            )
+        if roster.version > self.roster.version:
+            self._apply_roster(signed)
+            logger.info("roster version=%d has hospital_count=%d", roster.version, len(roster.hospitals))
+
+    def _apply_roster(self, signed: SignedRoster) -> None:
+        self.roster = signed.roster
+        self._service.links.set_hospitals(self.roster.hospital_ids)
+        self._service.copies.void_nonmembers(self.roster.hospital_ids)
+        try:
+            write_durably(self._config.data_directory / ROSTER_FILE_NAME, msgspec.json.encode(signed))
+        except OSError as error:
+            # A full disk must not delay a lockout. After a restart the hospitals send the roster again.
+            logger.error("cannot store roster version=%d: %s", self.roster.version, error)

@@ -1,0 +1,126 @@
+"""A durable, bounded record of the key IDs that a hospital has received from standard-only devices.
+
+Some devices deliver a key more than once. The record holds a 64-bit fingerprint per ID, so a collision can refuse a
+new key but never admit a repeated one.
+"""
+
+import asyncio
+import hashlib
+import time
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from padsum.errors import PadsumError
+from padsum.keys.wire import split_key_ids
+from padsum.storage import create_directory, remove_temporary_files, write_durably
+
+FILE_HEADER = b"padsum seen key IDs, version 1\n"
+SEGMENT_ID_COUNT = 32_768
+MAX_SEGMENT_COUNT = 128
+
+
+class SeenKeyIdsFullError(PadsumError):
+    """The record cannot take more IDs without forgetting keys that are still alive."""
+
+
+@dataclass
+class _Segment:
+    """One file of sorted fingerprints. `modified_at` is wall time, which alone survives a reboot."""
+
+    path: Path
+    fingerprints: NDArray[np.uint64]
+    modified_at: float
+
+
+class SeenKeyIds:
+    """Forgets the oldest segment only when the record is full and that segment is older than `retention_s`."""
+
+    def __init__(
+        self,
+        directory: Path,
+        retention_s: float,
+        *,
+        segment_id_count: int = SEGMENT_ID_COUNT,
+        max_segment_count: int = MAX_SEGMENT_COUNT,
+    ) -> None:
+        self._directory = directory
+        self._retention_s = retention_s
+        self._segment_id_count = segment_id_count
+        self._max_segment_count = max_segment_count
+        self._lock = asyncio.Lock()
+        create_directory(directory)
+        remove_temporary_files(directory)
+        self._segments = [_read_segment(path) for path in sorted(directory.glob("*.ids"))]
+
+    async def admit_keys(self, key_ids_by_peer: Mapping[int, bytes]) -> set[int]:
+        """Record the IDs durably, and return the peers whose IDs were all new. Raise OSError if the disk fails."""
+        if not key_ids_by_peer:
+            return set()
+        # The shield keeps the lock held until the thread has ended, even if the caller is cancelled.
+        return await asyncio.shield(self._admit_exclusively(key_ids_by_peer))
+
+    async def _admit_exclusively(self, key_ids_by_peer: Mapping[int, bytes]) -> set[int]:
+        async with self._lock:
+            return await asyncio.to_thread(self._admit, key_ids_by_peer)
+
+    def _admit(self, key_ids_by_peer: Mapping[int, bytes]) -> set[int]:
+        per_peer = [_compute_fingerprints(peer_id, key_ids) for peer_id, key_ids in key_ids_by_peer.items()]
+        fingerprints, inverse, counts = np.unique(np.concatenate(per_peer), return_inverse=True, return_counts=True)
+        is_seen = np.zeros(len(fingerprints), np.bool_)
+        for segment in self._segments:
+            nearest = segment.fingerprints.take(segment.fingerprints.searchsorted(fingerprints), mode="clip")
+            is_seen |= nearest == fingerprints
+        self._append(fingerprints[~is_seen])
+        peer_ids = np.repeat(list(key_ids_by_peer), [len(each) for each in per_peer])
+        return set(key_ids_by_peer).difference(peer_ids[(is_seen | (counts > 1))[inverse]].tolist())
+
+    def _append(self, fingerprints: NDArray[np.uint64]) -> None:
+        while len(fingerprints):
+            last = self._segments[-1] if self._segments else None
+            if last is not None and len(last.fingerprints) < self._segment_id_count:
+                free_count = self._segment_id_count - len(last.fingerprints)
+                merged = np.sort(np.concatenate([last.fingerprints, fingerprints[:free_count]]))
+                self._segments[-1] = _write_segment(last.path, merged)
+            else:
+                self._evict_if_full()
+                free_count = self._segment_id_count
+                path = self._directory / f"{0 if last is None else int(last.path.stem) + 1:012d}.ids"
+                self._segments.append(_write_segment(path, fingerprints[:free_count].copy()))
+            fingerprints = fingerprints[free_count:]
+
+    def _evict_if_full(self) -> None:
+        if len(self._segments) < self._max_segment_count:
+            return
+        if time.time() - self._segments[0].modified_at < self._retention_s:
+            raise SeenKeyIdsFullError(
+                f"more than {self._segment_id_count * self._max_segment_count} key IDs arrived within "
+                f"lifetime_s={self._retention_s}"
+            )
+        self._segments[0].path.unlink(missing_ok=True)
+        del self._segments[0]
+
+
+def _compute_fingerprints(peer_id: int, key_ids: bytes) -> NDArray[np.uint64]:
+    """The link is part of the fingerprint, because two devices may number their keys alike."""
+    prefix = peer_id.to_bytes(4)
+    digests = [hashlib.blake2s(prefix + key_id, digest_size=8).digest() for key_id in split_key_ids(key_ids)]
+    return np.frombuffer(b"".join(digests), "<u8")
+
+
+def _write_segment(path: Path, fingerprints: NDArray[np.uint64]) -> _Segment:
+    write_durably(path, FILE_HEADER + fingerprints.astype("<u8").tobytes())
+    return _Segment(path, fingerprints, time.time())
+
+
+def _read_segment(path: Path) -> _Segment:
+    data = path.read_bytes()
+    header, body = data[: len(FILE_HEADER)], data[len(FILE_HEADER) :]
+    if header != FILE_HEADER:
+        raise PadsumError(f"{path} has the unknown format {header!r}; expected {FILE_HEADER!r}")
+    if not body or len(body) % 8:
+        raise PadsumError(f"{path} is damaged: its size of {len(data)} bytes fits no list of fingerprints")
+    return _Segment(path, np.frombuffer(body, "<u8"), path.stat().st_mtime)

@@ -1,0 +1,154 @@
+"""Paths, limits and message formats that the key client and the key server share."""
+
+import struct
+from collections.abc import Sequence
+from typing import Annotated, Any
+from uuid import UUID
+
+import msgspec
+from msgspec import Meta, Struct
+
+KEY_ID_SIZE = 16
+MAX_KEY_BYTES = 32 << 20
+MAX_BATCH_BYTES = 64 << 20
+MAX_BATCH_LINKS = 4096
+MAX_VOID_ROUNDS = 64
+MAX_VOID_AFTER_S = 3600.0
+MAX_REQUEST_BYTES = 1 << 20
+
+STANDARD_PREFIX = "/api/v1/keys"
+EXTENSION_PREFIX = "/padsum/v1"
+HEALTH_PATH = f"{EXTENSION_PREFIX}/health"
+ROSTER_PATH = f"{EXTENSION_PREFIX}/roster"
+ROSTER_VERSION_HEADER = "Padsum-Roster-Version"
+
+RoundId = Annotated[int, Meta(ge=0, le=2**63 - 1)]
+Seconds = Annotated[float, Meta(ge=0, le=365 * 86400)]
+KeySize = Annotated[int, Meta(ge=1, le=MAX_KEY_BYTES)]
+
+
+# Batch calls. Bodies are msgpack.
+
+
+class BatchRequest(Struct, frozen=True, kw_only=True):
+    peer_ids: Annotated[list[Annotated[int, Meta(ge=0, le=65535)]], Meta(max_length=MAX_BATCH_LINKS)]
+    # Ended rounds. The server destroys the undelivered copies of the keys that the caller drew for them.
+    void_round_ids: Annotated[list[RoundId], Meta(max_length=MAX_VOID_ROUNDS)] = []
+
+
+class DrawRequest(BatchRequest, frozen=True, kw_only=True):
+    round_id: RoundId
+    size_bytes: KeySize
+    min_lifetime_s: Seconds
+    void_after_s: Seconds
+
+
+class FetchRequest(BatchRequest, frozen=True, kw_only=True):
+    round_id: RoundId
+    size_bytes: KeySize
+    # One ID per element of `peer_ids`, concatenated.
+    key_ids: bytes
+
+
+class StockRequest(BatchRequest, frozen=True, kw_only=True):
+    min_lifetime_s: Seconds
+
+
+class StockReply(Struct, frozen=True):
+    # Little-endian int64 and float64 arrays, one element per requested peer.
+    stock_bytes: bytes
+    rates: bytes
+    # Key that expired on these links since the last stock call that named them.
+    expired_bytes: int
+
+
+class DeliveryHeader(Struct, frozen=True):
+    """The keys of a draw or fetch reply. Links that could not deliver are absent."""
+
+    peer_ids: list[int]
+    key_ids: bytes
+    lifetimes_s: list[float]
+
+
+_HEADER_LENGTH = struct.Struct("<I")
+_header_decoder = msgspec.msgpack.Decoder(DeliveryHeader)
+
+
+def encode_delivery(header: DeliveryHeader, materials: Sequence[bytearray | memoryview]) -> bytearray:
+    """Return the keys back to back, then the header, then the header's length."""
+    encoded_header = msgspec.msgpack.encode(header)
+    return bytearray().join([*materials, encoded_header, _HEADER_LENGTH.pack(len(encoded_header))])
+
+
+def decode_delivery_header(body: bytearray, size_bytes: int) -> DeliveryHeader:
+    """Return the header of `body`, whose key `index` starts at `index * size_bytes`. Raise ValueError if malformed."""
+    header_end = len(body) - _HEADER_LENGTH.size
+    if header_end < 0 or (header_start := header_end - _HEADER_LENGTH.unpack_from(body, header_end)[0]) < 0:
+        raise ValueError(f"a delivery of {len(body)} bytes is too short for its header")
+    header = _header_decoder.decode(body[header_start:header_end])
+    key_count = len(header.peer_ids)
+    if (header_start, len(header.key_ids), len(header.lifetimes_s)) != (
+        key_count * size_bytes,
+        key_count * KEY_ID_SIZE,
+        key_count,
+    ):
+        raise ValueError(f"a delivery does not hold key_count={key_count} keys of size_bytes={size_bytes}")
+    return header
+
+
+def split_key_ids(key_ids: bytes, part_size: int = KEY_ID_SIZE) -> list[bytes]:
+    return [key_ids[start : start + part_size] for start in range(0, len(key_ids), part_size)]
+
+
+def zero_buffer(buffer: bytearray) -> None:
+    buffer[:] = bytes(len(buffer))
+
+
+# ETSI GS QKD 014 V1.1.1, clause 6. Bodies are JSON, and sizes are bits.
+
+NOT_FOUND_MESSAGE = "one or more keys specified are not found on KME"
+
+
+class Status(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    source_KME_ID: str
+    target_KME_ID: str
+    master_SAE_ID: str
+    slave_SAE_ID: str
+    key_size: int
+    stored_key_count: int
+    max_key_count: int
+    max_key_per_request: int
+    max_key_size: int
+    min_key_size: int
+    max_SAE_ID_count: int
+    status_extension: dict[str, Any] | None = None
+
+
+class KeyRequest(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    number: int | None = None
+    size: int | None = None
+    additional_slave_SAE_IDs: list[str] | None = None
+    extension_mandatory: list[dict[str, Any]] | None = None
+    extension_optional: list[dict[str, Any]] | None = None
+
+
+class KeyId(Struct, frozen=True, gc=False):
+    key_ID: UUID
+
+
+class KeyIds(Struct, frozen=True):
+    key_IDs: list[KeyId]
+
+
+class Key(Struct, frozen=True, omit_defaults=True):
+    key_ID: UUID
+    key: bytearray
+    key_extension: dict[str, Any] | None = None
+
+    def __repr__(self) -> str:
+        return f"Key(key_ID={self.key_ID})"
+
+
+class KeyContainer(Struct, frozen=True, omit_defaults=True):
+    keys: list[Key]
+    key_container_extension: dict[str, Any] | None = None
