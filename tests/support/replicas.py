@@ -1,0 +1,190 @@
+"""Replicas with real etcd members, sockets and disks, in the test's own event loop."""
+
+import asyncio
+import os
+import shutil
+import time
+
+from padsum.config.federation import Federation
+from padsum.config.nodes import load_coordinator_config
+from padsum.config.provision import provision_federation
+from padsum.coordinator.replication.errors import ReplicationError
+from padsum.coordinator.replication.messages import UpkeepRequest
+from padsum.coordinator.replication.replica import Replica
+from padsum.protocol.log import JobChanged, RoundAbandoned, RoundClosed, RoundOpened, RoundSaved
+from padsum.protocol.plan import Layout, RoundPlan
+from padsum.protocol.policy import Policy
+from padsum.protocol.signing import compute_digest
+from padsum.protocol.task import Task
+from padsum.transport.connection import serve_connections
+from padsum.transport.rpc import serve_requests
+from padsum.transport.tls import create_server_context
+from tests.support.cluster import WAIT_TIMEOUT_S
+
+HOSPITAL_IDS = tuple(range(11))
+
+
+class EventList(list):
+    record = list.append
+
+
+async def wait_until(get_result, description):
+    deadline = time.monotonic() + WAIT_TIMEOUT_S
+    while not (result := get_result()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"timeout_s={WAIT_TIMEOUT_S} passed before {description}")
+        await asyncio.sleep(0.02)
+    return result
+
+
+def build_opening(round_id, term=1):
+    layout = Layout("striped", HOSPITAL_IDS, HOSPITAL_IDS)
+    return RoundOpened(RoundPlan(round_id, term, 1, b"", Task("test", 1, 1), Policy(1, 11), layout, {}, 25.0))
+
+
+async def close_round(replica, leadership, size_bytes=2000):
+    """Open and close a round as a leader does, unless a closed one is left over. Return its RoundClosed entry."""
+    if replica.state.job_status is None:
+        model = os.urandom(100)
+        await leadership.commit(JobChanged("running", compute_digest(model), True), [model])
+    if replica.state.closed_entry is None:
+        if replica.state.plan is not None:
+            await leadership.commit(RoundAbandoned(replica.state.plan.round_id, "the leader has changed"))
+        opening, masked_sum = build_opening(replica.state.last_round_id + 1, leadership.term), os.urandom(size_bytes)
+        await leadership.commit(opening)
+        closing = RoundClosed(opening.plan.round_id, opening.plan.plan_hash, HOSPITAL_IDS, compute_digest(masked_sum))
+        await leadership.commit(closing, [masked_sum])
+    return replica.state.closed_entry
+
+
+async def save_round(replica, leadership, size_bytes=2000, has_checkpoint=False):
+    closed = (await close_round(replica, leadership, size_bytes)).body
+    # As in a real round, the aggregate follows from the stored masked sum.
+    aggregate, model = (await replica.read_blob(closed.masked_sum_digest))[::-1], os.urandom(100)
+    body = RoundSaved(
+        closed.round_id, HOSPITAL_IDS, 1, compute_digest(aggregate), compute_digest(model), has_checkpoint
+    )
+    return await leadership.commit(body, [aggregate, model] if has_checkpoint else [aggregate])
+
+
+async def serve_replica(replica, config):
+    async def handle_connection(connection):
+        if connection.peer.role == "operator":
+            await serve_requests(connection, UpkeepRequest, replica.handle_operator_request)
+        else:
+            await replica.serve_peer(connection)
+
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(replica.run())
+        context = create_server_context(config.credentials)
+        tasks.create_task(serve_connections(config.listen_address, context, handle_connection))
+
+
+class ReplicaCluster:
+    def __init__(self, directory, port_allocator, replica_count):
+        self.directory = directory
+        federation = Federation(hospital_count=len(HOSPITAL_IDS), coordinator_count=replica_count)
+        provision_federation(federation, directory, port_allocator)
+        self.configs = [load_coordinator_config(directory / f"coordinator-{key}") for key in range(replica_count)]
+        self.replicas = {}
+        self.events = {}
+        self.saved_entries = []
+        self._tasks = {}
+
+    def start(self, *replica_ids):
+        for key in replica_ids or range(len(self.configs)):
+            self.events[key] = EventList()
+            self.replicas[key] = Replica(self.configs[key], self.events[key])
+            self._tasks[key] = asyncio.create_task(serve_replica(self.replicas[key], self.configs[key]))
+
+    async def stop(self, *replica_ids):
+        """Stop the replicas without notice to their peers, and raise what any of them has raised."""
+        replica_ids = replica_ids or list(self._tasks)
+        tasks = [self._tasks.pop(key) for key in replica_ids]
+        for key, task in zip(replica_ids, tasks, strict=True):
+            del self.replicas[key]
+            task.cancel()
+        for outcome in await asyncio.gather(*tasks, return_exceptions=True):
+            if not isinstance(outcome, asyncio.CancelledError):
+                raise outcome
+
+    def get_directory(self, replica_id):
+        return self.configs[replica_id].data_directory / "replica"
+
+    def get_blob_path(self, replica_id, digest):
+        return self.get_directory(replica_id) / "blobs" / digest.hex()[:2] / digest.hex()
+
+    def copy_disk(self, replica_id):
+        """Return a function that puts the present files back."""
+        copy_directory = self.directory / f"copy-{time.monotonic_ns()}"
+        ignore_transient = shutil.ignore_patterns("masked-sums", ".*")
+        shutil.copytree(self.get_directory(replica_id), copy_directory, ignore=ignore_transient)
+
+        def restore_disk():
+            self.wipe_disk(replica_id)
+            shutil.copytree(copy_directory, self.get_directory(replica_id))
+
+        return restore_disk
+
+    def wipe_disk(self, replica_id):
+        shutil.rmtree(self.configs[replica_id].data_directory)
+
+    async def find_leader(self):
+        """Return the ID and the Leadership of a replica that leads."""
+        waiters = {asyncio.create_task(replica.wait_for_leadership()): key for key, replica in self.replicas.items()}
+        try:
+            done, _ = await asyncio.wait(
+                [*waiters, *self._tasks.values()], timeout=WAIT_TIMEOUT_S, return_when=asyncio.FIRST_COMPLETED
+            )
+            assert done, [replica.get_status() for replica in self.replicas.values()]
+            task = done.pop()
+            leadership = task.result()
+            return waiters[task], leadership
+        finally:
+            for waiter in waiters:
+                waiter.cancel()
+
+    async def save_rounds(self, round_count, **options):
+        """Save rounds across any changes of leader. Return the leader's ID, then the other running replicas'."""
+        expected_count = len(self.saved_entries) + round_count
+        while len(self.saved_entries) < expected_count:
+            leader_id, leadership = await self.find_leader()
+            try:
+                self.saved_entries.append(await save_round(self.replicas[leader_id], leadership, **options))
+            except ReplicationError:
+                await asyncio.sleep(0.05)
+        return leader_id, *(key for key in sorted(self.replicas) if key != leader_id)
+
+    async def wait_until_healthy(self):
+        """Wait until every running replica votes, also in etcd, and has all saved rounds."""
+        index = self.saved_entries[-1].index if self.saved_entries else 1
+
+        def is_healthy(key, replica):
+            state = replica.get_status().replicas[key].state
+            return state in ("leader", "follower") and replica.state.index >= index
+
+        await wait_until(lambda: all(is_healthy(*item) for item in self.replicas.items()), "all replicas were healthy")
+
+    async def wait_for_reason(self, text):
+        def has_reason():
+            return any(text in (replica.get_status().waiting_for or "") for replica in self.replicas.values())
+
+        await wait_until(has_reason, f"a status named {text!r}")
+
+    async def assert_no_loss(self):
+        """Check that every running replica has every round that was reported as saved, with its aggregate."""
+        await self.save_rounds(1)
+        await self.wait_until_healthy()
+        for key, replica in self.replicas.items():
+            for entry in self.saved_entries:
+                assert await replica.read_entries(entry.index, 1) == [entry]
+                digest = entry.body.aggregate_digest
+                assert compute_digest(self.get_blob_path(key, digest).read_bytes()) == digest
+
+    async def present_witnesses(self, entry, hospital_ids=HOSPITAL_IDS):
+        """Answer every request for witnesses with `entry`, until cancelled."""
+        while True:
+            for replica in self.replicas.values():
+                for hospital_id in hospital_ids if replica.needs_witnesses else ():
+                    replica.observe_witness(hospital_id, entry)
+            await asyncio.sleep(0.05)
