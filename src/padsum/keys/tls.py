@@ -22,9 +22,9 @@ class _KeyServerSession(ssl.SSLObject):
         try:
             identity = get_peer_identity(self.getpeercert())
         except IdentityError as error:
-            raise ssl.SSLError(str(error)) from None
+            raise ssl.SSLError(ssl.SSL_ERROR_SSL, str(error)) from None
         if identity.role != "key-server":
-            raise ssl.SSLError(f"the peer is {identity}; expected a key server")
+            raise ssl.SSLError(ssl.SSL_ERROR_SSL, f"the peer is {identity}; expected a key server")
 
 
 class RenewingContext:

@@ -1,0 +1,201 @@
+import asyncio
+
+import pytest
+
+from padsum.clock import get_monotonic_time
+from padsum.events import KeysDelivered
+from padsum.keys import batch, endpoint
+from padsum.transport.tls import create_client_context, create_server_context, get_peer_identity
+from tests.support.keys import read_material, wait_until
+
+SIZE = 8000
+
+
+async def draw(client, peer_ids, round_id=1, size_bytes=SIZE):
+    return await client.draw_pads(round_id, peer_ids, size_bytes, min_lifetime_s=30, void_after_s=20)
+
+
+async def fetch(client, sender_id, pad, round_id=1, size_bytes=SIZE):
+    return (await client.fetch_pads(round_id, {sender_id: pad.key_id}, size_bytes)).get(sender_id)
+
+
+async def test_both_ends_get_equal_bytes_once_across_shards(network):
+    peer_ids = [0, 2, 4, 11]
+    pads = await draw(network.create_client(5), peer_ids)
+    assert sorted(pads) == peer_ids
+    assert len({read_material(pad) for pad in pads.values()}) == len(peer_ids)
+    for peer_id, pad in pads.items():
+        recipient = network.create_client(peer_id)
+        assert read_material(await fetch(recipient, 5, pad)) == read_material(pad)
+        assert await fetch(recipient, 5, pad) is None
+
+
+async def test_only_the_recipient_gets_the_copy_and_only_for_its_round_and_size(network):
+    sender, recipient = network.create_client(0), network.create_client(1)
+    pad = (await draw(sender, [1]))[1]
+    assert await fetch(network.create_client(2), 0, pad) is None
+    assert await fetch(sender, 1, pad) is None
+    assert await fetch(recipient, 2, pad) is None
+    assert await fetch(recipient, 0, pad, round_id=2) is None
+    assert await fetch(recipient, 0, pad, size_bytes=SIZE - 1) is None
+    assert read_material(await fetch(recipient, 0, pad)) == read_material(pad)
+
+
+async def test_links_that_cannot_deliver_are_absent(network):
+    client = network.create_client(0)
+    assert list(await draw(client, [1], size_bytes=999_000)) == [1]
+    assert list(await draw(client, [0, 1, 2, 2, 99])) == [2]
+
+
+async def test_malformed_key_id_costs_only_its_own_pad(network):
+    pad = (await draw(network.create_client(0), [2]))[2]
+    pads = await network.create_client(2).fetch_pads(1, {1: b"short", 0: pad.key_id}, SIZE)
+    assert list(pads) == [0]
+
+
+async def test_lifetime_counts_from_before_the_request(network):
+    recorded_times = []
+    network.events.record = lambda event: (
+        isinstance(event, KeysDelivered) and recorded_times.append(get_monotonic_time())
+    )
+    started_at = get_monotonic_time()
+    pad = (await draw(network.create_client(0), [1]))[1]
+    assert started_at + 800 <= pad.expires_at < recorded_times[0] + 800
+
+
+async def test_deliveries_are_audited_with_their_remaining_lifetimes(network):
+    pad = (await draw(network.create_client(0), [1], round_id=7))[1]
+    network.clock.now += 5
+    await fetch(network.create_client(1), 0, pad, round_id=7)
+    assert network.events.select(KeysDelivered) == [
+        KeysDelivered(0, "enc_keys", 7, (1,), (pad.key_id,), SIZE, (800,)),
+        KeysDelivered(1, "dec_keys", 7, (0,), (pad.key_id,), SIZE, (795,)),
+    ]
+
+
+async def test_copy_dies_at_its_timeout(network):
+    pad = (await draw(network.create_client(0), [1]))[1]
+    network.clock.now += 20
+    assert await fetch(network.create_client(1), 0, pad) is None
+
+
+async def test_void_travels_with_the_next_request_and_spares_other_rounds_and_senders(network):
+    sender, recipient = network.create_client(0), network.create_client(1)
+    voided_pad, later_pad = (await draw(sender, [1]))[1], (await draw(sender, [1], round_id=2))[1]
+    other_pad = (await draw(network.create_client(2), [1]))[1]
+    await sender.void_round(1, {})
+    await sender.get_stock([1], 30)
+    assert await fetch(recipient, 0, voided_pad) is None
+    assert await fetch(recipient, 0, later_pad, round_id=2) is not None
+    assert await fetch(recipient, 2, other_pad) is not None
+
+
+async def test_stock_rates_and_expiry(network):
+    client = network.create_client(4)
+    network.links[0].set_rates({(4, 1): 500})
+    await draw(client, [7])
+    stock_bytes, rates = await client.get_stock([7, 1, 99, 5], 30)
+    assert stock_bytes.tolist() == [1_000_000 - SIZE, 1_000_000, 0, 1_000_000]
+    assert rates.tolist() == [10_000, 500, 0, 10_000]
+    network.clock.now += 810
+    for _ in range(2):
+        await client.get_stock([7, 5], 30)
+        assert client.expired_bytes == 200_000 - SIZE
+
+
+async def test_corrupt_link_fails_the_pad_tag(network):
+    network.links[0].set_corrupt([(1, 0)], True)
+    pads = await draw(network.create_client(0), [1, 2])
+    copies = {peer_id: await fetch(network.create_client(peer_id), 0, pad) for peer_id, pad in pads.items()}
+    assert read_material(copies[1]) != read_material(pads[1])
+    assert copies[2].verify_tag(b"context", pads[2].compute_tag(b"context"))
+
+
+async def test_draw_above_the_batch_limit_is_split(network, monkeypatch):
+    monkeypatch.setattr(batch, "MAX_BATCH_BYTES", 2 * SIZE)
+    assert sorted(await draw(network.create_client(0), range(1, 6))) == [1, 2, 3, 4, 5]
+    assert len(network.events.select(KeysDelivered)) == 3
+
+
+async def test_stopped_shard_costs_only_its_links_and_its_copies(network):
+    client = network.create_client(5)
+    pad = (await draw(client, [0]))[0]
+    await network.stop_server(0)
+    assert list(await draw(client, [0, 7])) == [7]
+    assert (await client.get_stock([0], 30))[0].tolist() == [0]
+    await network.start_server(0)
+    assert await fetch(network.create_client(0), 5, pad) is None
+    assert sorted(await draw(client, [0, 7])) == [0, 7]
+
+
+@pytest.fixture
+async def start_silent_server(network):
+    """Replace shard 0 by a server that reads requests and never replies."""
+    servers, writers = [], []
+
+    async def start_server(certificate_name):
+        received = bytearray()
+
+        async def read_requests(reader, writer):
+            writers.append(writer)
+            while chunk := await reader.read(1 << 16):
+                received.extend(chunk)
+
+        await network.stop_server(0)
+        address = network.load_config("key-server-0").listen_address
+        context = create_server_context(network.load_config(certificate_name).credentials)
+        servers.append(await asyncio.start_server(read_requests, address.host, address.port, ssl=context))
+        return servers[-1], received
+
+    yield start_server
+    for closable in servers + writers:
+        closable.close()
+
+
+async def test_silent_shard_gets_one_delivering_request_and_is_used_again_after_recovery(
+    network, start_silent_server, monkeypatch
+):
+    monkeypatch.setattr(endpoint, "MAX_TIMEOUT_S", 2.0)
+    server, received = await start_silent_server("key-server-0")
+    client = network.create_client(5)
+    for round_id in range(3):
+        assert list(await draw(client, [0, 7], round_id)) == [7]
+    assert received.count(b"POST") == 1
+    server.close()
+    await network.start_server(0)
+    await wait_until(lambda: draw(client, [0]))
+
+
+async def test_coordinator_cannot_act_as_a_key_server(network, start_silent_server, caplog):
+    _, received = await start_silent_server("coordinator-0")
+    assert await draw(network.create_client(0), [1]) == {}
+    assert not received
+    assert "the peer is coordinator-0; expected a key server" in caplog.text
+
+
+async def test_roster_reaches_the_key_servers_through_a_hospital(network):
+    client, removed_client = network.create_client(4), network.create_client(5)
+    pad = (await draw(removed_client, [4, 0]))[4]
+    client.set_roster(network.sign_roster([0, 1, 2, 3, 4, 12]))
+    await wait_until(lambda: (0, 12) in network.links[0].get_links() and (4, 12) in network.links[1].get_links())
+    network.clock.now += 1
+    assert await draw(removed_client, [4, 0]) == {}
+    assert await fetch(network.create_client(4), 5, pad) is None
+    assert list(await draw(client, [5, 12])) == [12]
+
+
+async def test_renewed_certificate_is_used_without_a_restart(network):
+    server_config = network.load_config("key-server-0")
+    other_credentials = network.load_config("key-server-1").credentials
+    server_config.credentials.private_key_path.write_bytes(other_credentials.private_key_path.read_bytes())
+    server_config.credentials.certificate_path.write_bytes(other_credentials.certificate_path.read_bytes())
+    context = create_client_context(network.load_config("hospital-0").credentials)
+
+    async def is_renewed():
+        address = server_config.listen_address
+        _, writer = await asyncio.open_connection(address.host, address.port, ssl=context)
+        identity = get_peer_identity(writer.get_extra_info("peercert"))
+        writer.close()
+        return str(identity) == "key-server-1"
+
+    await wait_until(is_renewed)

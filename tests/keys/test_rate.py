@@ -1,0 +1,28 @@
+import pytest
+
+from padsum.keys.rate import RateEstimator
+
+
+def simulate_pool(rates, draw_bytes, capacity_bytes=10**9):
+    """Return the estimate after one status call and one attempted draw per second."""
+    estimator, stock_bytes = RateEstimator(), 0
+    for now, rate in enumerate(rates):
+        stock_bytes = min(stock_bytes + rate, capacity_bytes)
+        estimator.observe_stock(stock_bytes, now)
+        if stock_bytes >= draw_bytes:
+            stock_bytes -= draw_bytes
+            estimator.record_draw(draw_bytes)
+    return estimator.rate
+
+
+@pytest.mark.parametrize("draw_bytes", [0, 3000, 8000])
+def test_rate_follows_a_change_despite_draws(draw_bytes):
+    assert simulate_pool([5000] * 20 + [1000] * 60, draw_bytes) == pytest.approx(1000, rel=0.01)
+
+
+def test_full_pool_is_not_an_outage():
+    assert simulate_pool([5000] * 200, 0, capacity_bytes=110_000) > 2500
+
+
+def test_outage_with_a_small_remainder_in_the_pool_tends_to_zero():
+    assert simulate_pool([5000] * 20 + [0] * 60, 8000) < 10

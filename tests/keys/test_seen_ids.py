@@ -1,0 +1,35 @@
+import os
+
+import pytest
+
+from padsum.errors import PadsumError
+from padsum.keys.seen_ids import SeenKeyIds, SeenKeyIdsFullError
+
+
+def build_ids(numbers):
+    return b"".join(number.to_bytes(16) for number in numbers)
+
+
+def open_record(directory):
+    return SeenKeyIds(directory, retention_s=900, segment_id_count=4, max_segment_count=3)
+
+
+async def test_one_repeated_id_refuses_only_its_link(tmp_path):
+    assert await open_record(tmp_path).admit_keys({1: build_ids(range(6))}) == {1}
+    key_ids_by_peer = {1: build_ids([9, 5]), 2: build_ids([5]), 3: build_ids([7, 7])}
+    assert await open_record(tmp_path).admit_keys(key_ids_by_peer) == {2}
+
+
+async def test_full_record_forgets_only_ids_older_than_the_retention(tmp_path):
+    await open_record(tmp_path).admit_keys({1: build_ids(range(12))})
+    with pytest.raises(SeenKeyIdsFullError, match="lifetime_s=900"):
+        await open_record(tmp_path).admit_keys({1: build_ids([12])})
+    os.utime(min(tmp_path.iterdir()), (0, 0))
+    assert await open_record(tmp_path).admit_keys({1: build_ids([12])}) == {1}
+    assert len(list(tmp_path.iterdir())) == 3
+
+
+def test_unknown_format_is_refused_by_name(tmp_path):
+    (tmp_path / "000000000000.ids").write_bytes(b"padsum seen key IDs, version 2\n" + bytes(8))
+    with pytest.raises(PadsumError, match="version 2"):
+        open_record(tmp_path)

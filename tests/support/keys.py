@@ -1,0 +1,146 @@
+"""Key servers and key clients that run on a test's own event loop."""
+
+import asyncio
+from contextlib import AsyncExitStack, asynccontextmanager
+
+import aiohttp
+import pytest
+from msgspec.structs import replace
+
+from padsum.clock import get_monotonic_time
+from padsum.config.authority import load_authority
+from padsum.config.federation import Federation
+from padsum.config.keys import KeySupply
+from padsum.config.nodes import NodeConfig, load_node_config
+from padsum.config.ports import PortAllocator
+from padsum.config.provision import provision_federation
+from padsum.key_server.daemon import run_key_server
+from padsum.key_server.links import LinkTable
+from padsum.keys.client import KeyClient
+from padsum.protocol.roster import sign_roster
+from padsum.transport.tls import create_client_context
+
+HOSPITAL_COUNT = 12
+
+
+class ManualClock:
+    def __init__(self):
+        self.now = 1000.0
+
+    def __call__(self):
+        return self.now
+
+
+class EventList(list):
+    record = list.append
+
+    def select(self, event_type):
+        return [event for event in self if isinstance(event, event_type)]
+
+
+async def wait_until(predicate, timeout_s=60):
+    """Poll `predicate`, which may return an awaitable."""
+    deadline = get_monotonic_time() + timeout_s
+    while not (await result if asyncio.iscoroutine(result := predicate()) else result):
+        assert get_monotonic_time() < deadline, f"the condition did not hold within timeout_s={timeout_s}"
+        await asyncio.sleep(0.02)
+
+
+def read_material(pad):
+    return bytes(pad._get_material())
+
+
+class KeyNetwork:
+    """Twelve hospitals and two shards: shard 0 has the links of hospitals 0 to 2. The servers share `clock`."""
+
+    def __init__(self, directory, stack):
+        self.directory = directory
+        self.clock = ManualClock()
+        self.events = EventList()
+        self.links = {}
+        self._tasks = {}
+        self._stack = stack
+
+    def load_config(self, name):
+        return load_node_config(self.directory / name, NodeConfig)
+
+    async def start_server(self, server_id, age_s=100):
+        config = self.load_config(f"key-server-{server_id}")
+        links = LinkTable(config.supply, config.first_hospital_id, config.end_hospital_id, clock=self.clock)
+        links.set_hospitals(config.roster.hospital_ids)
+        links.reset_pools(age_s)
+        self.links[server_id] = links
+        event_count = len(self.events)
+        task = self._tasks[server_id] = asyncio.create_task(run_key_server(config, observer=self.events, links=links))
+
+        async def is_listening():
+            if task.done():
+                task.result()
+            try:
+                _, writer = await asyncio.open_connection(config.listen_address.host, config.listen_address.port)
+            except OSError:
+                return False
+            writer.close()
+            return len(self.events) > event_count
+
+        await wait_until(is_listening)
+
+    async def stop_server(self, server_id):
+        task = self._tasks.pop(server_id)
+        task.cancel()
+        await asyncio.wait([task])
+        if not task.cancelled():
+            task.result()
+
+    async def stop_servers(self):
+        for server_id in list(self._tasks):
+            await self.stop_server(server_id)
+
+    def create_client(self, hospital_id, **setting_changes):
+        config = self.load_config(f"hospital-{hospital_id}")
+        client = KeyClient(
+            hospital_id, replace(config.keys, **setting_changes), config.credentials, config.data_directory
+        )
+        self._stack.push_async_callback(client.close)
+        client.set_roster(config.signed_roster)
+        return client
+
+    def create_session(self, name, server_id=0):
+        """Return an HTTP session to a key server, with the certificate of the node `name`."""
+        context = create_client_context(self.load_config(name).credentials, check_hostname=True)
+        session = aiohttp.ClientSession(
+            f"https://{self.load_config(f'key-server-{server_id}').listen_address}",
+            connector=aiohttp.TCPConnector(ssl=context),
+        )
+        self._stack.push_async_callback(session.close)
+        return session
+
+    def sign_roster(self, hospital_ids, version=2):
+        authority = load_authority(self.directory)
+        roster = authority.read_roster().roster
+        hospitals = tuple(replace(roster.hospitals[0], member_id=each, name=f"site {each}") for each in hospital_ids)
+        return sign_roster(replace(roster, version=version, hospitals=hospitals), authority.signer)
+
+
+@asynccontextmanager
+async def start_key_network(directory, **supply_fields):
+    async with AsyncExitStack() as stack:
+        federation = Federation(hospital_count=HOSPITAL_COUNT, key_server_count=2, key=KeySupply(**supply_fields))
+        provision_federation(federation, directory / "federation", stack.enter_context(PortAllocator()))
+        network = KeyNetwork(directory / "federation", stack)
+        stack.push_async_callback(network.stop_servers)
+        for server_id in range(2):
+            await network.start_server(server_id)
+        yield network
+
+
+@pytest.fixture
+async def network(tmp_path):
+    async with start_key_network(tmp_path) as started_network:
+        yield started_network
+
+
+@pytest.fixture
+async def standard_network(tmp_path):
+    async with start_key_network(tmp_path, standard_only=True) as started_network:
+        yield started_network
