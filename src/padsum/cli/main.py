@@ -27,6 +27,7 @@ COMMANDS: tuple[tuple[str, str, str], ...] = (
     ("certificate", "certificate:app", "Operate"),
     # Use the model
     # Measure
+    ("verify", "verify:verify_promises", "Measure"),
 )
 
 

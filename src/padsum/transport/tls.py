@@ -1,5 +1,6 @@
 """Mutual TLS. A certificate's common name, `ROLE-NAME`, decides the role and identity of its holder."""
 
+import logging
 import re
 import ssl
 from pathlib import Path
@@ -12,6 +13,8 @@ from padsum.errors import ConfigError, PadsumError
 Role = Literal["hospital", "coordinator", "key-server", "operator"]
 
 IDENTITY_PATTERN = re.compile(r"(hospital|coordinator|key-server)-(0|[1-9][0-9]{0,5})|(operator)-([\w.-]{1,50})")
+
+logger = logging.getLogger(__name__)
 
 
 class IdentityError(PadsumError):
@@ -61,7 +64,6 @@ def get_peer_identity(peer_certificate: dict[str, Any] | None) -> Identity:
 
 
 def load_credentials(context: ssl.SSLContext, credentials: Credentials) -> None:
-    """Load the files into `context`. A repeated call makes later handshakes use a renewed certificate."""
     try:
         context.load_verify_locations(credentials.authority_path)
         context.load_cert_chain(credentials.certificate_path, credentials.private_key_path)
@@ -72,17 +74,49 @@ def load_credentials(context: ssl.SSLContext, credentials: Credentials) -> None:
         ) from None
 
 
+class _RenewingContext(ssl.SSLContext):
+    """Reloads its credentials before a handshake if the certificate file has changed. Open connections go on."""
+
+    _credentials: Credentials
+    _file_version: tuple[int, int] | None = None
+
+    def set_credentials(self, credentials: Credentials) -> None:
+        self._credentials = credentials
+        # Reading the version first makes a renewal during the load cause another load.
+        self._file_version = self._read_file_version()
+        load_credentials(self, credentials)
+
+    def wrap_bio(self, *arguments: Any, **options: Any) -> ssl.SSLObject:
+        """asyncio and uvloop call this once per connection."""
+        if self._read_file_version() != self._file_version:
+            try:
+                # A failed load can leave a context without a usable key, so another context tries the files first.
+                load_credentials(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), self._credentials)
+                self.set_credentials(self._credentials)
+                logger.info("loaded the renewed certificate=%s", self._credentials.certificate_path)
+            except ConfigError as error:
+                logger.warning("keeping the previous certificate: %s", error)
+        return super().wrap_bio(*arguments, **options)
+
+    def _read_file_version(self) -> tuple[int, int] | None:
+        try:
+            status = self._credentials.certificate_path.stat()
+        except OSError:
+            return None
+        return status.st_ino, status.st_mtime_ns
+
+
 def create_server_context(credentials: Credentials) -> ssl.SSLContext:
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context = _RenewingContext(ssl.PROTOCOL_TLS_SERVER)
     context.verify_mode = ssl.CERT_REQUIRED
     context.num_tickets = 0
-    load_credentials(context, credentials)
+    context.set_credentials(credentials)
     return context
 
 
 def create_client_context(credentials: Credentials, *, check_hostname: bool = False) -> ssl.SSLContext:
     """Without `check_hostname`, the caller must compare the peer's identity, as `connection.connect` does."""
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context = _RenewingContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname = check_hostname
-    load_credentials(context, credentials)
+    context.set_credentials(credentials)
     return context

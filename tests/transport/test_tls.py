@@ -1,0 +1,44 @@
+import asyncio
+
+import pytest
+import uvloop
+
+from padsum.config.authority import load_authority
+from padsum.config.certificates import read_certificate
+from padsum.config.federation import Federation
+from padsum.config.nodes import load_coordinator_config, load_hospital_config
+from padsum.config.provision import provision_federation
+from padsum.config.renewal import install_certificates, renew_certificates
+from padsum.transport.tls import create_client_context, create_server_context
+
+
+def get_peer_serial_number(writer):
+    return int(writer.get_extra_info("peercert")["serialNumber"], 16)
+
+
+@pytest.mark.parametrize("run_loop", [asyncio.run, uvloop.run])
+def test_both_ends_present_a_renewed_certificate_and_survive_a_broken_one(tmp_path, run_loop):
+    provision_federation(Federation(hospital_count=11), tmp_path)
+    configs = load_coordinator_config(tmp_path / "coordinator-0"), load_hospital_config(tmp_path / "hospital-0")
+    server_context = create_server_context(configs[0].credentials)
+    client_context = create_client_context(configs[1].credentials)
+
+    def send_serial_number(_, writer):
+        writer.write(b"%d\n" % get_peer_serial_number(writer))
+        writer.close()
+
+    async def exchange_serial_numbers():
+        async with await asyncio.start_server(send_serial_number, "127.0.0.1", 0, ssl=server_context) as server:
+            reader, writer = await asyncio.open_connection(*server.sockets[0].getsockname(), ssl=client_context)
+            serial_numbers = [get_peer_serial_number(writer), int(await reader.readline())]
+            writer.close()
+            return serial_numbers
+
+    previous = run_loop(exchange_serial_numbers())
+    for config in configs:
+        install_certificates(config, renew_certificates(load_authority(tmp_path), config.name))
+    expected = [read_certificate(config.credentials.certificate_path).serial_number for config in configs]
+    assert run_loop(exchange_serial_numbers()) == expected != previous
+    for config in configs:
+        config.credentials.certificate_path.write_text("truncated")
+    assert run_loop(exchange_serial_numbers()) == expected
