@@ -1,0 +1,31 @@
+"""The interface between the scheduler and the planner of each masking scheme."""
+
+from dataclasses import dataclass
+from typing import Protocol
+
+from padsum.protocol.plan import Layout
+from padsum.protocol.scheduling.stock import Network
+from padsum.protocol.task import Task
+
+# A round is worth waiting for only if the links can pay for it within this many of its periods.
+LOOKAHEAD_PERIODS = 3.0
+
+
+@dataclass(frozen=True)
+class Proposal:
+    """A planner's answer: a `layout` that the measured stock pays for, or None and the round to wait for.
+
+    `period_s` is the time in which the links generate the key of that round, and infinite if they never will.
+    `link_bytes` is the key that the round takes from a link that it uses in full.
+    """
+
+    layout: Layout | None
+    period_s: float
+    link_bytes: int
+
+
+class Planner(Protocol):
+    def propose_round(self, network: Network, task: Task, lookahead_periods: float) -> Proposal:
+        """Return the best round that the links can pay for within `lookahead_periods` of its periods."""
+
+    def record_open(self, layout: Layout, ready_ids: tuple[int, ...]) -> None: ...

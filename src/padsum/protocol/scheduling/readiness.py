@@ -1,0 +1,79 @@
+"""Whether to wait for hospitals that are training or reconnecting (journal/readiness.md)."""
+
+from collections import defaultdict, deque
+from collections.abc import Set
+from dataclasses import dataclass
+
+import numpy as np
+
+# A schedule is valued at participants ** PARTICIPATION_EXPONENT per second. An exponent of 1 would count only
+# updates; a larger one prefers fewer, fuller rounds at nearly the same number of updates.
+PARTICIPATION_EXPONENT = 1.5
+PRIOR_DELAY_S = 0.5
+MIN_GRACE_S = 0.25
+UNSAFE_ROUND_VALUE = 0.25
+
+
+@dataclass(frozen=True)
+class _Absence:
+    started_at: float
+    is_failure: bool
+
+
+class ReadinessTracker:
+    """Learns how long each hospital takes from the end of a round until it is ready again."""
+
+    def __init__(self) -> None:
+        self._absences: dict[int, _Absence] = {}
+        self._training_delays: defaultdict[int, deque[float]] = defaultdict(lambda: deque(maxlen=2))
+        self._recovery_delays: deque[float] = deque(maxlen=32)
+
+    def record_round_end(self, contributor_ids: Set[int], now: float) -> None:
+        for hospital_id in contributor_ids:
+            self._absences[hospital_id] = _Absence(now, is_failure=False)
+
+    def record_failures(self, failed_ids: Set[int]) -> None:
+        for hospital_id in failed_ids & self._absences.keys():
+            self._absences[hospital_id] = _Absence(self._absences[hospital_id].started_at, is_failure=True)
+
+    def observe(self, member_ids: Set[int], ready_ids: Set[int], now: float) -> None:
+        for hospital_id in self._absences.keys() - member_ids:
+            del self._absences[hospital_id]
+        for hospital_id in self._absences.keys() & ready_ids:
+            absence = self._absences.pop(hospital_id)
+            delays = self._recovery_delays if absence.is_failure else self._training_delays[hospital_id]
+            delays.append(now - absence.started_at)
+        for hospital_id in member_ids - ready_ids - self._absences.keys():
+            self._absences[hospital_id] = _Absence(now, is_failure=False)
+
+    def _predict_arrivals(self, now: float) -> list[tuple[float, int]]:
+        """Return (seconds until ready, hospital ID), sorted. A hospital that is long overdue is not expected."""
+        recoveries = sorted(self._recovery_delays) or [PRIOR_DELAY_S]
+        recovery_delay_s = recoveries[3 * len(recoveries) // 4]
+        arrivals = []
+        for hospital_id, absence in self._absences.items():
+            delay_s = min(self._training_delays[hospital_id], default=PRIOR_DELAY_S)
+            if absence.is_failure:
+                delay_s = max(delay_s, recovery_delay_s)
+            overdue_s = now - absence.started_at - delay_s
+            if overdue_s < MIN_GRACE_S + delay_s / 2:
+                # The longer a hospital is overdue, the longer it is likely to take.
+                arrivals.append((max(-overdue_s, overdue_s / 2, 0.005), hospital_id))
+        return sorted(arrivals)
+
+    def choose_delay(
+        self, ready_count: int, safe_count: int, elapsed_s: float, period_s: float, now: float
+    ) -> tuple[float, tuple[int, ...]]:
+        """Return the best time to wait, and the hospitals that it is expected to add.
+
+        `elapsed_s` is the time since the last round opened. Waiting is free until it reaches `period_s`, the cycle
+        that key or pacing imposes anyway. A round with fewer than `safe_count` contributors may miss the minimum.
+        """
+        arrivals = self._predict_arrivals(now)
+        if not arrivals:
+            return 0.0, ()
+        delays = np.array([0.0] + [delay_s for delay_s, _ in arrivals])
+        counts = ready_count + np.arange(len(delays))
+        values = counts**PARTICIPATION_EXPONENT / np.maximum(elapsed_s + delays, max(period_s, 1e-3))
+        best = int(np.argmax(np.where(counts < safe_count, UNSAFE_ROUND_VALUE, 1) * values))
+        return float(delays[best]), tuple(sorted(hospital_id for _, hospital_id in arrivals[:best]))

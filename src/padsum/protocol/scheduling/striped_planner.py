@@ -1,0 +1,220 @@
+"""Chooses the stripe count, spares, holders and skips of striped rounds (journal/striped-scheduling.md)."""
+
+import math
+from collections import Counter
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from padsum.protocol.plan import Layout
+from padsum.protocol.policy import Policy, RoundSettings
+from padsum.protocol.scheduling.cost import estimate_pad_bytes
+from padsum.protocol.scheduling.failures import FailureHistory, get_max_spare_count
+from padsum.protocol.scheduling.forecast import FluidModel, list_holder_sets
+from padsum.protocol.scheduling.packing import Demand, Packing, pack_round
+from padsum.protocol.scheduling.planner import Proposal
+from padsum.protocol.scheduling.readiness import PARTICIPATION_EXPONENT
+from padsum.protocol.scheduling.stock import Floats, Mask, Network
+from padsum.protocol.task import Task
+
+MAX_HOLDER_COUNT = 64
+SKIP_LIMITS = (0, 1, 2, 3, 4, 6, 8, 10, 13, 16, 20, 24, 28, 33, 38, 44)
+# Below this period the CPU limits the rounds, so skips that would save key only add work.
+MIN_PERIOD_S = 0.1
+# Paced rounds spend at most this fraction of the interval's key on a round with extra spares.
+PACED_KEY_FRACTION = 0.7
+OUTLOOK_PERIODS = 1.0
+MIN_OVERDUE_ROUNDS = 2
+# A round with fewer stripes, made for a hospital that is left out, may cost this fraction of the key since its last.
+MAX_INCLUSION_OVERHEAD = 0.1
+
+
+@dataclass(frozen=True)
+class _Target:
+    demand: Demand
+    spare_count: int
+    pad_bytes: int
+    period_s: float
+    value: float
+
+
+class StripedPlanner:
+    """The link rates decide which round to aim for; the measured stock decides when and how it is packed."""
+
+    def __init__(self, policy: Policy, settings: RoundSettings, failures: FailureHistory) -> None:
+        self._policy = policy
+        self._settings = settings
+        self._failures = failures
+        self._left_out_counts: Counter[int] = Counter()
+
+    def record_open(self, layout: Layout, ready_ids: tuple[int, ...]) -> None:
+        self._left_out_counts.update(ready_ids)
+        for hospital_id in layout.contributor_ids:
+            del self._left_out_counts[hospital_id]
+
+    def propose_round(self, network: Network, task: Task, lookahead_periods: float) -> Proposal:
+        holder_count = min(len(network.hospital_ids), self._get_max_holder_count())
+        threshold = self._policy.collusion_threshold
+        spare_count = self._failures.choose_spare_count(holder_count, len(network.hospital_ids), threshold)
+        min_pad_bytes = self._compute_pad_bytes(network, task, holder_count - spare_count - threshold)
+        targets = self._list_targets(network, task, network.compute_supply(min_pad_bytes))
+        target = self._select_target(network, targets, lookahead_periods)
+        if target is None:
+            return Proposal(None, math.inf, 2 * min_pad_bytes)
+        target = self._include_overdue(network, task, target, lookahead_periods)
+        packing = _pack_target(network, target, 0)
+        if packing is None:
+            return Proposal(None, target.period_s, 2 * target.pad_bytes)
+        if self._settings.interval_s:
+            target, packing = self._add_spares(network, task, target, packing)
+        return Proposal(_build_layout(network, target, packing), target.period_s, 2 * target.pad_bytes)
+
+    def _get_max_holder_count(self) -> int:
+        return max(MAX_HOLDER_COUNT, 4 * self._policy.collusion_threshold)
+
+    def _compute_pad_bytes(self, network: Network, task: Task, stripe_count: int) -> int:
+        """Return the pad size for all ready hospitals, which bounds the size for any subset of them."""
+        holder_count = min(len(network.hospital_ids), self._get_max_holder_count())
+        return estimate_pad_bytes(task, int(network.is_ready.sum()), holder_count, max(stripe_count, 1))
+
+    def _get_stripe_count(self, target: _Target) -> int:
+        return target.demand.share_count - target.spare_count - self._policy.collusion_threshold
+
+    def _list_targets(self, network: Network, task: Task, supply: Floats) -> list[_Target]:
+        """Return the rounds that the fluid model sustains, the most valuable first."""
+        threshold = self._policy.collusion_threshold
+        ready_count = int(network.is_ready.sum())
+        min_count = self._failures.count_needed_senders(self._policy.min_participants, ready_count)
+        full_sender_count = self._failures.count_needed_senders(threshold + 1, ready_count)
+        failure_rates = self._failures.get_failure_rates(network.hospital_ids)
+        min_period_s = max(PACED_KEY_FRACTION * self._settings.interval_s, MIN_PERIOD_S)
+        no_hospitals = np.zeros_like(network.is_ready)
+        targets = []
+        for can_hold in list_holder_sets(supply):
+            holder_count = min(int(can_hold.sum()), self._get_max_holder_count())
+            spare_count = self._failures.choose_spare_count(holder_count, int(can_hold.sum()), threshold)
+            model = FluidModel(supply, network.is_ready, can_hold, holder_count)
+            for skip_limit in SKIP_LIMITS:
+                stripe_count = holder_count - spare_count - threshold - skip_limit
+                if stripe_count < 1:
+                    break
+                pad_bytes = self._compute_pad_bytes(network, task, stripe_count)
+                forecast = model.predict(skip_limit, pad_bytes, full_sender_count, min_count)
+                if forecast is None:
+                    continue
+                demand = Demand(
+                    share_count=holder_count - skip_limit,
+                    max_holder_count=holder_count,
+                    full_sender_count=full_sender_count,
+                    min_contributor_count=forecast.contributor_count,
+                    is_ready=network.is_ready,
+                    is_required=no_hospitals,
+                    can_hold=can_hold,
+                    failure_rates=failure_rates,
+                )
+                value = forecast.mean_contributor_count**PARTICIPATION_EXPONENT / max(forecast.period_s, min_period_s)
+                targets.append(_Target(demand, spare_count, pad_bytes, forecast.period_s, value))
+        return sorted(targets, key=lambda target: (-target.value, target.pad_bytes))
+
+    def _select_target(self, network: Network, targets: list[_Target], lookahead_periods: float) -> _Target | None:
+        """Return the best target that can be packed in time. The fluid model does not see the pattern of dead links."""
+        min_count = self._failures.count_needed_senders(self._policy.min_participants, int(network.is_ready.sum()))
+        best = None
+        for target in targets:
+            if best is not None and best.value >= target.value:
+                break
+            relaxed_target = _change_demand(target, min_count=min_count)
+            packing = _pack_target(network, relaxed_target, lookahead_periods)
+            if packing is None:
+                continue
+            fraction = len(packing.contributors) / target.demand.min_contributor_count
+            if fraction < 1:
+                target = _change_demand(target, min_count=len(packing.contributors))
+                target = replace(target, value=target.value * fraction**PARTICIPATION_EXPONENT)
+            if best is None or target.value > best.value:
+                best = target
+        return best
+
+    def _include_overdue(self, network: Network, task: Task, target: _Target, lookahead_periods: float) -> _Target:
+        """Return a target that includes the hospital that key has left out longest, as far as its links allow.
+
+        A hospital with many dead links needs a round with fewer stripes. One whose links cannot pay for any round
+        stops being a holder, so that its links accumulate key for its own update.
+        """
+        left_out_counts = network.is_ready * [self._left_out_counts[i] for i in network.hospital_ids.tolist()]
+        overdue = np.flatnonzero(left_out_counts >= MIN_OVERDUE_ROUNDS)
+        if not overdue.size:
+            return target
+        stripe_counts = np.arange(self._get_stripe_count(target), 0, -1)
+        share_counts = target.demand.share_count - np.arange(len(stripe_counts))
+        pad_sizes = np.array([self._compute_pad_bytes(network, task, count) for count in stripe_counts.tolist()])
+        stock = network.stock_bytes[overdue]
+        stock[np.arange(len(overdue)), overdue] = np.inf
+        can_pay = np.sort(stock[:, target.demand.can_hold], axis=1)[:, -share_counts] >= pad_sizes
+
+        can_hold = target.demand.can_hold.copy()
+        can_hold[overdue[~can_pay.any(axis=1)]] = False
+        saving_target = replace(target, demand=replace(target.demand, can_hold=can_hold))
+        if (can_hold != target.demand.can_hold).any() and _pack_target(network, saving_target, lookahead_periods):
+            target = saving_target
+
+        overheads = pad_sizes / target.pad_bytes - 1
+        is_option = can_pay & (overheads <= MAX_INCLUSION_OVERHEAD * left_out_counts[overdue, None])
+        is_option &= is_option.any(axis=1, keepdims=True)
+        rows = np.flatnonzero(is_option.any(axis=1))
+        for row in rows[np.argsort(-left_out_counts[overdue[rows]], kind="stable")][:2]:
+            is_required = np.arange(len(can_hold)) == overdue[row]
+            options = np.flatnonzero(is_option[row])
+            for index in dict.fromkeys(options[[0, len(options) // 2, -1]].tolist()):
+                inclusive_target = _resize_target(target, int(share_counts[index]), int(pad_sizes[index]))
+                inclusive_target = _change_demand(inclusive_target, is_required=is_required)
+                if _pack_target(network, inclusive_target, lookahead_periods):
+                    return inclusive_target
+        return target
+
+    def _add_spares(self, network: Network, task: Task, target: _Target, packing: Packing) -> tuple[_Target, Packing]:
+        """Spend on spares the key that would expire between paced rounds."""
+        stripe_count = self._get_stripe_count(target)
+        max_spare_count = get_max_spare_count(len(packing.holders), self._policy.collusion_threshold)
+        for extra_count in range(min(max_spare_count - target.spare_count, stripe_count // 2), 0, -1):
+            pad_bytes = self._compute_pad_bytes(network, task, stripe_count - extra_count)
+            safer_target = _resize_target(target, target.demand.share_count, pad_bytes)
+            if safer_target.period_s > PACED_KEY_FRACTION * self._settings.interval_s:
+                continue
+            safer_target = _change_demand(safer_target, min_count=len(packing.contributors))
+            if safer_packing := _pack_target(network, safer_target, 0):
+                return replace(safer_target, spare_count=target.spare_count + extra_count), safer_packing
+        return target, packing
+
+
+def _change_demand(target: _Target, min_count: int | None = None, is_required: Mask | None = None) -> _Target:
+    demand = target.demand
+    if min_count is not None:
+        demand = replace(demand, min_contributor_count=min_count)
+    if is_required is not None:
+        demand = replace(demand, is_required=is_required)
+    return replace(target, demand=demand)
+
+
+def _resize_target(target: _Target, share_count: int, pad_bytes: int) -> _Target:
+    demand = replace(target.demand, share_count=share_count)
+    return replace(target, demand=demand, pad_bytes=pad_bytes, period_s=target.period_s * pad_bytes / target.pad_bytes)
+
+
+def _pack_target(network: Network, target: _Target, elapsed_periods: float) -> Packing | None:
+    """Pack `target` on the stock that is expected after `elapsed_periods`; 0 uses only the measured stock."""
+    pads_per_period = network.rates * (target.period_s / target.pad_bytes)
+    pad_counts = network.stock_bytes / target.pad_bytes + elapsed_periods * pads_per_period
+    np.fill_diagonal(pad_counts, np.inf)
+    return pack_round(target.demand, pad_counts, pad_counts + OUTLOOK_PERIODS * pads_per_period)
+
+
+def _build_layout(network: Network, target: _Target, packing: Packing) -> Layout:
+    contributor_ids = network.get_ids(packing.contributors)
+    skips = {
+        contributor_id: network.get_ids(packing.holders[is_skipped])
+        for contributor_id, is_skipped in zip(contributor_ids, packing.is_skipped, strict=True)
+        if is_skipped.any()
+    }
+    holder_ids = network.get_ids(packing.holders)
+    return Layout("striped", contributor_ids, holder_ids, target.spare_count, packing.skip_limit, skips)
