@@ -18,6 +18,16 @@ def build_tag_context(plan: RoundPlan, sender_id: int, recipient_id: int) -> byt
     return plan.plan_hash + sender_id.to_bytes(4, "little") + recipient_id.to_bytes(4, "little")
 
 
+def _get_max_key_id_bytes(scheme: Scheme) -> int:
+    return KEY_ID_BYTES * (get_pad_bytes(scheme) // MIN_KEY_BYTES + 1)
+
+
+def get_max_message_bytes(scheme: Scheme) -> int:
+    """Return a bound on the payload and key IDs in one upload or response."""
+    payload_bytes = scheme.field.get_encoded_size(max(scheme.masked_sum_length, scheme.response_length))
+    return payload_bytes + len(scheme.holder_ids) * _get_max_key_id_bytes(scheme)
+
+
 def verify_manifest(signed: SignedManifest, plan: RoundPlan, scheme: Scheme, roster: Roster) -> tuple[int, ...]:
     """Return the recipients of the manifest's pads. Raise ProtocolError or MaskingError."""
     manifest = signed.manifest
@@ -30,7 +40,7 @@ def verify_manifest(signed: SignedManifest, plan: RoundPlan, scheme: Scheme, ros
     recipient_ids = scheme.get_recipient_ids(sender_id, manifest.skipped_ids)
     if len(manifest.key_ids) != len(recipient_ids) or len(manifest.tags) != TAG_SIZE * len(recipient_ids):
         raise ProtocolError(f"the manifest of hospital_id={sender_id} does not list pad_count={len(recipient_ids)}")
-    max_size = KEY_ID_BYTES * (get_pad_bytes(scheme) // MIN_KEY_BYTES + 1)
+    max_size = _get_max_key_id_bytes(scheme)
     if any(size % KEY_ID_BYTES or not 0 < size <= max_size for size in set(map(len, manifest.key_ids))):
         raise ProtocolError(f"the manifest of hospital_id={sender_id} has a malformed key ID")
     return recipient_ids

@@ -146,7 +146,7 @@ class Hospital:
         self._effects.append(Send(report))
 
     def poll(self) -> list[Effect]:
-        """Every Send in the result has its `coordinator_id`. Messages for the leader are dropped while there is none."""
+        """Every returned Send has its `coordinator_id`. Without a leader, messages for it are dropped."""
         now = self._clock()
         self.deadline = math.inf
         if self._round is not None and self._get_round(self._round.round_id) is not None:

@@ -1,0 +1,128 @@
+"""A coordinator process: its replica, its listening socket, and a term as the leader whenever it is elected."""
+
+import asyncio
+import logging
+
+from padsum.audit.log import AuditLog
+from padsum.clock import get_monotonic_time
+from padsum.config.nodes import CoordinatorConfig
+from padsum.coordinator.hospitals import HospitalConnections
+from padsum.coordinator.models import ModelStore
+from padsum.coordinator.operator import OperatorService
+from padsum.coordinator.replication.errors import LeadershipLostError, ReplicationError
+from padsum.coordinator.replication.leadership import Leadership
+from padsum.coordinator.replication.replica import Replica
+from padsum.coordinator.requests import MAX_OPERATOR_FRAME_BYTES
+from padsum.coordinator.term import LeaderTerm
+from padsum.errors import PadsumError
+from padsum.events import LeadershipGained, MessageRefused, NodeStarted, Observer
+from padsum.learning.model import create_model
+from padsum.protocol.leader.machine import Leader
+from padsum.protocol.log import JobChanged, RosterChanged, RoundClosed
+from padsum.protocol.roster import Roster
+from padsum.storage import lock_directory
+from padsum.transport.connection import MAX_FRAME_BYTES, Connection, serve_connections
+from padsum.transport.tls import Identity, create_server_context
+
+RETRY_INTERVAL_S = 0.5
+
+logger = logging.getLogger(__name__)
+
+
+class Coordinator:
+    def __init__(self, config: CoordinatorConfig, observer: Observer) -> None:
+        self._config = config
+        self._observer = observer
+        self._replica = Replica(config, observer)
+        self._models = ModelStore(self._replica)
+        self._hospitals = HospitalConnections(self._replica, self._get_roster, observer)
+        self._operators = OperatorService(config, self._replica, self._models, lambda: self._hospitals.term)
+
+    async def run(self) -> None:
+        context = create_server_context(self._config.credentials)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._replica.run())
+            tasks.create_task(self._hospitals.send_beacons())
+            tasks.create_task(
+                serve_connections(self._config.listen_address, context, self._serve_peer, self._get_frame_limit)
+            )
+            while True:
+                follower = tasks.create_task(self._follow_models())
+                leadership = await self._replica.wait_for_leadership()
+                follower.cancel()
+                await self._lead(leadership)
+
+    def _get_roster(self) -> Roster:
+        committed = self._replica.state.signed_roster
+        return self._config.roster if committed is None else committed.roster
+
+    def _get_frame_limit(self, peer: Identity) -> int:
+        if peer.role == "hospital":
+            return self._hospitals.get_frame_limit()
+        return {"coordinator": MAX_FRAME_BYTES, "operator": MAX_OPERATOR_FRAME_BYTES}.get(peer.role, 0)
+
+    async def _serve_peer(self, connection: Connection) -> None:
+        match connection.peer.role:
+            case "hospital":
+                await self._hospitals.serve_hospital(connection)
+            case "coordinator":
+                await self._replica.serve_peer(connection)
+            case "operator":
+                await self._operators.serve_operator(connection)
+            case role:
+                self._observer.record(MessageRefused(str(connection.peer), None, f"role={role} has no access"))
+
+    async def _follow_models(self) -> None:
+        index = 0
+        while True:
+            await self._replica.wait_for_entry(index + 1)
+            state = self._replica.state
+            try:
+                await self._models.get_history(state)
+                index = state.index
+            except PadsumError as error:
+                logger.warning("cannot rebuild the current model yet: %s", error)
+                await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def _lead(self, leadership: Leadership) -> None:
+        self._observer.record(LeadershipGained(leadership.term))
+        while not leadership.is_lost:
+            try:
+                leader = await leadership.run_in_term(self._create_leader(leadership))
+            except LeadershipLostError:
+                return
+            except ReplicationError as error:
+                logger.warning("cannot start to lead yet: %s", error)
+                await asyncio.sleep(RETRY_INTERVAL_S)
+                continue
+            term = LeaderTerm(leader, leadership, self._replica, self._observer, self._config.rounds.timeout_s)
+            self._hospitals.set_term(term)
+            try:
+                await term.run()
+            finally:
+                self._hospitals.set_term(None)
+
+    async def _create_leader(self, leadership: Leadership) -> Leader:
+        config, replica = self._config, self._replica
+        if replica.state.signed_roster is None:
+            await leadership.commit(RosterChanged(config.signed_roster))
+        if replica.state.job_status is None and config.job is not None:
+            model = await asyncio.to_thread(create_model, config.job)
+            await leadership.commit(JobChanged("running", model.digest, is_new_job=True), [model.serialize()])
+        state = replica.state
+        masked_sum = None
+        if state.closed_entry is not None and isinstance(closed := state.closed_entry.body, RoundClosed):
+            masked_sum = await replica.read_blob(closed.masked_sum_digest)
+        history = await self._models.take_history(state)
+        return Leader(leadership.term, state, history, masked_sum, config.policy, config.rounds, get_monotonic_time())
+
+
+async def run_coordinator(config: CoordinatorConfig, *, observer: Observer | None = None) -> None:
+    """Serve until cancelled."""
+    with lock_directory(config.data_directory):
+        observer = observer or AuditLog(config.audit_directory)
+        observer.record(NodeStarted(config.name))
+        try:
+            await Coordinator(config, observer).run()
+        except* PadsumError as errors:
+            raise errors.exceptions[0] from None

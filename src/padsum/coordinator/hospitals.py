@@ -1,0 +1,99 @@
+"""The hospitals' connections to this coordinator. They stay open whether or not it leads."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+
+from padsum.clock import get_monotonic_time
+from padsum.coordinator.replication.replica import Replica
+from padsum.coordinator.term import LeaderTerm
+from padsum.events import MessageRefused, Observer
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.messages import Beacon, Refusal, Witness, decode_hospital_message, encode_message, truncate_text
+from padsum.protocol.roster import Roster
+from padsum.transport.connection import Connection
+
+LEADER_BEACON_INTERVAL_S = 0.5
+FOLLOWER_BEACON_INTERVAL_S = 2.0
+BEACON_CHECK_INTERVAL_S = 0.25
+# Half-open connections and a second copy of a hospital need more than one.
+MAX_CONNECTIONS_PER_HOSPITAL = 4
+MAX_REFUSAL_COUNT = 16
+# The limit outside rounds. A leader adds what its rounds' uploads need.
+BASE_FRAME_LIMIT_BYTES = 2**18
+
+
+class HospitalConnections:
+    def __init__(self, replica: Replica, get_roster: Callable[[], Roster], observer: Observer) -> None:
+        self.term: LeaderTerm | None = None
+        self._replica = replica
+        self._get_roster = get_roster
+        self._observer = observer
+        self._connections: dict[int, list[Connection]] = {}
+        self._term_changed = asyncio.Event()
+        self._upload_limit_bytes = 0
+
+    def get_frame_limit(self) -> int:
+        """The limit never falls, because an upload for an earlier round may still be on its way."""
+        if self.term is not None:
+            self._upload_limit_bytes = max(self._upload_limit_bytes, self.term.upload_limit_bytes)
+        return BASE_FRAME_LIMIT_BYTES + self._upload_limit_bytes
+
+    def set_term(self, term: LeaderTerm | None) -> None:
+        self.term = term
+        self._term_changed.set()
+
+    async def serve_hospital(self, connection: Connection) -> None:
+        hospital_id, roster = connection.peer.node_id, self._get_roster()
+        if hospital_id not in roster.hospital_ids:
+            self._refuse(connection, f"hospital_id={hospital_id} is not in roster version={roster.version}")
+            return
+        connections = self._connections.setdefault(hospital_id, [])
+        connections.append(connection)
+        for surplus in connections[:-MAX_CONNECTIONS_PER_HOSPITAL]:
+            surplus.abort("the hospital has opened too many connections")
+        connection.send(encode_message(self._create_beacon()))
+        try:
+            refusal_count = 0
+            while refusal_count < MAX_REFUSAL_COUNT:
+                frame = await connection.receive()
+                try:
+                    message = decode_hospital_message(frame)
+                    if isinstance(message, Witness):
+                        self._replica.observe_witness(hospital_id, message.entry)
+                    elif self.term is not None:
+                        self.term.handle_message(connection, message)
+                except ProtocolError as error:
+                    refusal_count += 1
+                    self._refuse(connection, truncate_text(error))
+        finally:
+            connections.remove(connection)
+            if self.term is not None:
+                self.term.handle_disconnect(connection)
+
+    async def send_beacons(self) -> None:
+        """Also ends the connections of hospitals that have left the roster."""
+        last_beacon, sent_at = None, 0.0
+        while True:
+            self._term_changed.clear()
+            beacon, now = self._create_beacon(), get_monotonic_time()
+            interval_s = FOLLOWER_BEACON_INTERVAL_S if beacon == Beacon(None) else LEADER_BEACON_INTERVAL_S
+            if beacon != last_beacon or now >= sent_at + interval_s:
+                last_beacon, sent_at = beacon, now
+                frame, member_ids = encode_message(beacon), self._get_roster().hospital_ids
+                for hospital_id, connections in self._connections.items():
+                    for connection in connections:
+                        if hospital_id in member_ids:
+                            connection.send(frame)
+                        else:
+                            connection.abort("the hospital has left the roster")
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(BEACON_CHECK_INTERVAL_S):
+                    await self._term_changed.wait()
+
+    def _create_beacon(self) -> Beacon:
+        return Beacon(None if self.term is None else self.term.leader.term, self._replica.needs_witnesses)
+
+    def _refuse(self, connection: Connection, reason: str) -> None:
+        self._observer.record(MessageRefused(str(connection.peer), None, reason))
+        connection.send(encode_message(Refusal(reason)))

@@ -1,0 +1,125 @@
+"""Answers operators' requests."""
+
+import asyncio
+from collections.abc import Callable
+
+from padsum.config.nodes import CoordinatorConfig
+from padsum.coordinator import requests
+from padsum.coordinator.models import ENTRY_BATCH_COUNT, ModelStore
+from padsum.coordinator.replication.messages import UpkeepRequest
+from padsum.coordinator.replication.replica import Replica
+from padsum.coordinator.status import FederationStatus, build_status
+from padsum.coordinator.term import LeaderTerm
+from padsum.errors import PadsumError
+from padsum.learning.model import GlobalModel, load_model, update_model
+from padsum.protocol.log import JobChanged, RosterChanged, RoundAbandoned, RoundSaved
+from padsum.protocol.roster import SignedRoster, verify_roster
+from padsum.protocol.schemes import choose_round_field
+from padsum.transport.connection import Connection
+from padsum.transport.rpc import serve_requests
+
+OperatorRequest = requests.GetStatus | requests.LeaderRequest | UpkeepRequest
+
+
+class OperatorService:
+    def __init__(
+        self, config: CoordinatorConfig, replica: Replica, models: ModelStore, get_term: Callable[[], LeaderTerm | None]
+    ) -> None:
+        self._config = config
+        self._replica = replica
+        self._models = models
+        self._get_term = get_term
+
+    async def serve_operator(self, connection: Connection) -> None:
+        await serve_requests(connection, OperatorRequest, self.handle_request)
+
+    async def get_status(self, include_links: bool) -> FederationStatus:
+        term = self._get_term()
+        return build_status(self._config, self._replica, term.leader if term else None, include_links)
+
+    async def handle_request(self, request: OperatorRequest) -> object:
+        if isinstance(request, requests.GetStatus):
+            return await self.get_status(request.include_links)
+        if not isinstance(request, requests.LeaderRequest):
+            return await self._replica.handle_operator_request(request)
+        term = self._get_term()
+        if term is None:
+            raise PadsumError(f"{self._config.name} {requests.NOT_LEADER}")
+        # A deposed leader must not answer from its outdated log.
+        await term.confirm()
+        match request:
+            case requests.GetRounds(count, before_index):
+                return await self._read_rounds(count, before_index or self._replica.state.index + 1)
+            case requests.GetModel(None):
+                return requests.StoredModel(term.leader.state.version.round_id, _require_model(term).serialize())
+            case requests.GetModel(int(round_id)):
+                entry = await self._models.find_saved_round(round_id)
+                return requests.StoredModel(round_id, await self._models.rebuild_model(entry))
+            case requests.GetAggregate(round_id):
+                return await self._read_aggregate(round_id)
+            case requests.ChangeRoster(signed_roster):
+                await self._change_roster(term, signed_roster)
+            case requests.StartJob() | requests.UpdateJob() | requests.SetJobStatus():
+                async with term.hold_rounds():
+                    await self._change_job(term, request)
+        return None
+
+    async def _read_rounds(self, count: int, before_index: int) -> list[requests.RoundInfo]:
+        rounds: list[requests.RoundInfo] = []
+        end_index = min(before_index, self._replica.state.index + 1)
+        while end_index > 1 and len(rounds) < count:
+            first_index = max(end_index - min(ENTRY_BATCH_COUNT, 4 * count), 1)
+            for entry in reversed(await self._replica.read_entries(first_index, end_index - first_index)):
+                if isinstance(body := entry.body, RoundSaved | RoundAbandoned):
+                    participant_ids, reason = (
+                        (body.participant_ids, None) if isinstance(body, RoundSaved) else ((), body.reason)
+                    )
+                    rounds.append(
+                        requests.RoundInfo(
+                            body.round_id, entry.index, entry.wall_time, participant_ids, body.drawn_key_bytes, reason
+                        )
+                    )
+            end_index = first_index
+        return rounds[:count]
+
+    async def _read_aggregate(self, round_id: int) -> requests.StoredAggregate:
+        entry = await self._models.find_saved_round(round_id)
+        if entry.index < self._replica.state.pruned_index or not isinstance(entry.body, RoundSaved):
+            raise PadsumError(f"the aggregate of round_id={round_id} has been pruned")
+        return requests.StoredAggregate(entry.body, await self._replica.read_blob(entry.body.aggregate_digest))
+
+    async def _change_roster(self, term: LeaderTerm, signed_roster: SignedRoster) -> None:
+        roster = verify_roster(signed_roster, self._config.authority_public_key)
+        async with term.hold_rounds():
+            if signed_roster == term.leader.state.signed_roster:
+                return
+            if term.leader.history is not None:
+                choose_round_field(term.leader.history.model.task, len(roster.hospitals))
+            await term.commit_change(RosterChanged(signed_roster))
+
+    async def _change_job(
+        self, term: LeaderTerm, request: requests.StartJob | requests.UpdateJob | requests.SetJobStatus
+    ) -> None:
+        status = term.leader.state.job_status
+        if isinstance(request, requests.StartJob):
+            if status in ("running", "paused") and not (current := _require_model(term)).is_finished:
+                raise PadsumError(f"job {current.job.name!r} is {status}; stop it first")
+            model = load_model(request.model)
+            choose_round_field(model.task, len(term.leader.sessions.member_ids))
+            await term.commit_change(JobChanged("running", model.digest, is_new_job=True), model)
+            return
+        model = _require_model(term)
+        if status is None or (status == "stopped" and request != requests.SetJobStatus("stopped")):
+            raise PadsumError(f"job {model.job.name!r} is stopped; start a new one")
+        if isinstance(request, requests.UpdateJob):
+            model = await asyncio.to_thread(update_model, model, request.job)
+        else:
+            status = request.status
+        await term.commit_change(JobChanged(status, model.digest, is_new_job=False), model)
+
+
+def _require_model(term: LeaderTerm) -> GlobalModel:
+    model = term.leader.history.model if term.leader.history is not None else None
+    if not isinstance(model, GlobalModel):
+        raise PadsumError("no job has been started")
+    return model

@@ -1,0 +1,61 @@
+"""A hospital's data directory: its durable model version and its latest roster."""
+
+import logging
+from pathlib import Path
+
+import msgspec
+
+from padsum.config.nodes import ROSTER_FILE_NAME, HospitalConfig, read_roster
+from padsum.errors import ConfigError, PadsumError
+from padsum.protocol.hospital.effects import DurableState
+from padsum.protocol.roster import SignedRoster
+from padsum.storage import write_durably
+
+STATE_FORMAT_VERSION = 1
+STATE_FILE_NAME = "version.msgpack"
+
+logger = logging.getLogger(__name__)
+
+
+class _StateFile(msgspec.Struct):
+    format_version: int
+    state: msgspec.Raw
+
+
+def read_state(data_directory: Path) -> DurableState:
+    """A missing or damaged file is the same as an empty disk, which the protocol tolerates."""
+    path = data_directory / STATE_FILE_NAME
+    try:
+        file = msgspec.msgpack.decode(path.read_bytes(), type=_StateFile)
+        if file.format_version != STATE_FORMAT_VERSION:
+            raise PadsumError(
+                f"{path}: format_version={file.format_version} is not supported; expected {STATE_FORMAT_VERSION}"
+            )
+        return msgspec.msgpack.decode(file.state, type=DurableState)
+    except FileNotFoundError:
+        return DurableState()
+    except (msgspec.DecodeError, ValueError) as error:
+        logger.error("%s is damaged, so the leader must confirm the current version: %s", path, error)
+        return DurableState()
+
+
+def write_state(data_directory: Path, state: DurableState) -> None:
+    content = msgspec.msgpack.encode({"format_version": STATE_FORMAT_VERSION, "state": state})
+    write_durably(data_directory / STATE_FILE_NAME, content)
+
+
+def read_latest_roster(config: HospitalConfig) -> SignedRoster:
+    """Return the later of the bundle's roster and the last one that a leader has delivered."""
+    path = config.data_directory / ROSTER_FILE_NAME
+    if not path.exists():
+        return config.signed_roster
+    try:
+        stored = read_roster(path, config.authority_public_key)
+    except ConfigError as error:
+        logger.error("the stored roster is unusable, so the leader must deliver it again: %s", error)
+        return config.signed_roster
+    return max(config.signed_roster, stored, key=lambda signed: signed.roster.version)
+
+
+def write_roster(data_directory: Path, signed_roster: SignedRoster) -> None:
+    write_durably(data_directory / ROSTER_FILE_NAME, msgspec.json.encode(signed_roster))
