@@ -48,6 +48,11 @@ class RunLayout:
         return self.directory / "samples"
 
     @property
+    def model_path(self) -> Path:
+        """With real data: the model at the end of the measured interval."""
+        return self.samples_directory / "model.bin"
+
+    @property
     def control_directory(self) -> Path:
         return self.directory / "control"
 

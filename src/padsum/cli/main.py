@@ -27,6 +27,9 @@ COMMANDS: tuple[tuple[str, str, str], ...] = (
     ("certificate", "certificate:app", "Operate"),
     # Use the model
     # Measure
+    ("bench", "bench:run_scenario", "Measure"),
+    ("bench-machines", "bench:machines_app", "Measure"),
+    ("bench", "bench:run_scenario", "Measure"),
     ("verify", "verify:verify_promises", "Measure"),
 )
 

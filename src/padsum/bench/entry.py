@@ -1,0 +1,145 @@
+"""The entry point of a node under the harness: `python -m padsum.bench.entry NOTICE_SOCKET BUNDLE`.
+
+It runs the real daemon with a recording observer and the scenario's stand-ins. Each role imports its daemon late, so
+that a process holds only its own libraries and its memory is that of a deployed node.
+"""
+
+import asyncio
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from padsum.bench import shims, synthetic
+from padsum.bench.control import CONTROL_SIGNAL, NodeControl, Notice, read_control, send_notice
+from padsum.bench.dropouts import RoundDropout
+from padsum.bench.layout import RunLayout
+from padsum.bench.recorder import Recorder
+from padsum.config.nodes import CoordinatorConfig, HospitalConfig, KeyServerConfig, NodeConfig, load_node_config
+from padsum.launcher.daemon import run_daemon
+
+if TYPE_CHECKING:
+    from padsum.learning.contributor import Contributor
+
+LISTEN_POLL_INTERVAL_S = 0.1
+
+
+class BenchNode:
+    def __init__(self, notice_path: Path, config: NodeConfig) -> None:
+        self._notice_path = notice_path
+        self._config = config
+        self._layout = RunLayout(config.bundle_directory.parent.parent)
+        self._scenario = self._layout.read_scenario()
+        self._recorder = Recorder(self._layout.history_directory / config.name)
+        self._clock = shims.WallClock()
+        self._disk = shims.Disk(config.data_directory)
+        self._control = NodeControl()
+        self._on_control: Callable[[NodeControl], None] = lambda previous: None
+
+    async def run(self) -> None:
+        asyncio.get_running_loop().add_signal_handler(CONTROL_SIGNAL, self._load_control)
+        self._load_control()
+        if isinstance(self._config, HospitalConfig):
+            await self._run_hospital(self._config)
+        elif isinstance(self._config, KeyServerConfig):
+            await self._run_key_server(self._config)
+        elif isinstance(self._config, CoordinatorConfig):
+            from padsum.coordinator.daemon import run_coordinator
+
+            await run_coordinator(self._config, observer=self._recorder)
+
+    def _load_control(self) -> None:
+        previous, self._control = self._control, read_control(self._layout.get_control_path(self._config.name))
+        self._clock.offset_s = self._control.clock_offset_s
+        self._disk.set_full(self._control.is_disk_full)
+        self._on_control(previous)
+
+    def _report_ready(self) -> None:
+        send_notice(self._notice_path, Notice(self._config.name))
+
+    async def _run_hospital(self, config: HospitalConfig) -> None:
+        from padsum.bench.interceptor import Interceptor
+        from padsum.hospital.daemon import run_hospital
+        from padsum.transport.connection import connect
+
+        def report_dropout(dropout: RoundDropout) -> None:
+            self._recorder.record_dropout(dropout)
+            send_notice(self._notice_path, Notice(config.name, dropout))
+
+        dropped_round_id = self._recorder.read_dropped_round_id()
+        interceptor = Interceptor(
+            self._scenario, config.hospital_id, connect, self._report_ready, report_dropout, dropped_round_id
+        )
+        await run_hospital(
+            config, observer=self._recorder, connect=interceptor.connect, contributor=self._create_contributor(config)
+        )
+
+    def _create_contributor(self, config: HospitalConfig) -> "Contributor":
+        from padsum.learning.contributor import create_contributor
+
+        scenario, hospital_id = self._scenario, config.hospital_id
+        has_data = scenario.training.data is not None
+        trainer = None if has_data else synthetic.RandomTrainer(scenario, hospital_id, self._recorder.boot_index)
+        usual_delay_s = 0.0 if has_data else synthetic.draw_training_duration(scenario, hospital_id)
+        contributor = create_contributor(config.learning, config.policy, config.data_directory, hospital_id, trainer)
+        compute = contributor.compute
+
+        def compute_after_delay(model: Any) -> Any:
+            time.sleep(usual_delay_s if self._control.training_s is None else self._control.training_s)
+            return compute(model)
+
+        contributor.compute = compute_after_delay  # type: ignore[method-assign]
+        return contributor
+
+    async def _run_key_server(self, config: KeyServerConfig) -> None:
+        from padsum.key_server.daemon import create_link_table, run_key_server
+
+        links = create_link_table(config)
+        usual_rates = synthetic.draw_link_rates(self._scenario)
+
+        def update_links(previous: NodeControl) -> None:
+            control = self._control
+            rates = usual_rates * control.is_started
+            if control.is_started and not previous.is_started:
+                links.set_rates({link: rates[link] for link in links.get_links()})
+                links.reset_pools(self._scenario.key.initial_age_s)
+            for link, factor in control.link_factors:
+                rates[link] *= factor
+            links.set_rates({link: rates[link] for link in links.get_links()})
+            links.set_corrupt(previous.corrupt_links, False)
+            links.set_corrupt(control.corrupt_links, True)
+
+        # Pools live in memory, so a key server that restarts during the measured interval starts with empty ones.
+        update_links(self._control)
+        links.reset_pools(0.0)
+        self._on_control = update_links
+
+        async def report_when_listening() -> None:
+            await _wait_until_listening(config)
+            self._report_ready()
+
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(report_when_listening())
+            await run_key_server(config, observer=self._recorder, links=links)
+
+
+async def _wait_until_listening(config: KeyServerConfig) -> None:
+    while True:
+        await asyncio.sleep(LISTEN_POLL_INTERVAL_S)
+        try:
+            _, writer = await asyncio.open_connection(config.listen_address.host, config.listen_address.port)
+        except OSError:
+            continue
+        writer.close()
+        return
+
+
+def main() -> None:
+    notice_path, bundle_directory = map(Path, sys.argv[1:])
+    config = load_node_config(bundle_directory, NodeConfig)
+    run_daemon(config.name, BenchNode(notice_path, config).run)
+
+
+if __name__ == "__main__":
+    main()

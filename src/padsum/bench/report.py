@@ -1,0 +1,256 @@
+"""Computes a run's report from its history and samples. docs/scenarios.md defines every field."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import pairwise
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from padsum import events
+from padsum.audit.findings import Verification
+from padsum.bench import records
+from padsum.bench.layout import RunLayout, format_node_name
+from padsum.bench.records import read_records
+from padsum.config.nodes import load_coordinator_config
+from padsum.errors import PadsumError
+
+REPORT_FORMAT_VERSION = 1
+TIMED_HOSPITAL_COUNT = 4  # The hospitals whose events give the timings inside a round.
+MAX_TIMELINE_LENGTH = 120
+
+Report = dict[str, Any]
+_event_decoder = msgspec.json.Decoder(events.AuditRecord)
+
+
+class Interval(msgspec.Struct, frozen=True):
+    start_time: float
+    end_time: float
+
+    def __contains__(self, wall_time: float) -> bool:
+        return self.start_time <= wall_time <= self.end_time
+
+    @property
+    def duration_s(self) -> float:
+        return self.end_time - self.start_time
+
+
+def build_report(layout: RunLayout, verification: Verification) -> Report:
+    scenario = layout.read_scenario()
+    config = load_coordinator_config(layout.cluster_directory / format_node_name("coordinator", 0))
+    decoder: msgspec.json.Decoder[records.Sample] = msgspec.json.Decoder(records.Sample)
+    samples_by_harness = [list(read_records([path], decoder)) for path in layout.samples_directory.glob("*.jsonl")]
+    samples = sorted((sample for group in samples_by_harness for sample in group), key=lambda each: each.wall_time)
+    starts = [sample for sample in samples if isinstance(sample, records.IntervalStarted)]
+    if not starts:
+        raise PadsumError(f"{layout.samples_directory} holds no measured interval: the run has not started")
+    end_times = [sample.wall_time for sample in samples if isinstance(sample, records.IntervalEnded)]
+    interval = Interval(starts[0].wall_time, max(end_times, default=samples[-1].wall_time))
+    coordinator_records = [record for record in _read_events(layout, "coordinator-*") if record.wall_time in interval]
+    coordinator_records.sort(key=lambda record: record.wall_time)
+    rounds = _summarize_rounds(coordinator_records, interval, scenario.federation.hospitals)
+    return {
+        "format_version": REPORT_FORMAT_VERSION,
+        "name": scenario.name,
+        "seed": scenario.seed,
+        "scheme": config.rounds.scheme,
+        "graph_degree": config.rounds.graph_degree,
+        "collusion_threshold": config.policy.collusion_threshold,
+        "duration_s": round(interval.duration_s, 3),
+        "is_complete": bool(end_times),
+        "startup_s": round(max(start.startup_s for start in starts), 1),
+        "cpu_count": starts[0].cpu_count,
+        **rounds,
+        **_summarize_key(layout, interval, rounds["updates"]),
+        **_summarize_faults(layout, interval),
+        **_summarize_resources(samples_by_harness),
+        "violations": list(verification.violations),
+        "evidence_gaps": list(verification.gaps),
+        "promises": msgspec.to_builtins(verification.promises),
+        "crashes": [_to_timeline_row(each, interval) for each in samples if isinstance(each, records.NodeCrashed)],
+        "unready_at_start": sorted({name for start in starts if start.startup_s for name in start.unready_names}),
+        "latencies_s": _summarize_latencies(layout, coordinator_records),
+        "resource_samples": _build_timeline(samples, records.ResourceSample, interval),
+        "status_samples": _build_timeline(samples, records.StatusSample, interval),
+    }
+
+
+def _read_events(layout: RunLayout, node_pattern: str, marker: bytes = b"") -> Iterator[events.AuditRecord]:
+    return read_records(layout.history_directory.glob(f"{node_pattern}/events-*.jsonl"), _event_decoder, marker)
+
+
+def _summarize_rounds(audit_records: Iterable[events.AuditRecord], interval: Interval, hospital_count: int) -> Report:
+    participants_by_round: dict[int, tuple[int, ...]] = {}
+    reasons_by_round: dict[int, str] = {}
+    boundaries = [interval.start_time]
+    leader_count = 0
+    for record in audit_records:
+        match record.event:
+            case events.RoundSaveCommitted() as saved if saved.round_id not in participants_by_round:
+                participants_by_round[saved.round_id] = saved.participant_ids
+                boundaries.append(record.wall_time)
+            case events.RoundAbandonCommitted() as abandoned:
+                reasons_by_round[abandoned.round_id] = abandoned.reason
+            case events.LeadershipGained():
+                leader_count += 1
+    gaps_s = np.diff([*boundaries, interval.end_time])
+    counts = [len(participant_ids) for participant_ids in participants_by_round.values()]
+    round_counts = Counter(member_id for member_ids in participants_by_round.values() for member_id in member_ids)
+    hours = interval.duration_s / 3600
+    return {
+        "saved_rounds": len(counts),
+        "abandoned_rounds": len(reasons_by_round),
+        "updates": sum(counts),
+        "rounds_per_hour": round(len(counts) / hours, 1),
+        "updates_per_hour": round(sum(counts) / hours, 1),
+        "mean_participants": round(sum(counts) / len(counts), 2) if counts else 0.0,
+        "min_participants": min(counts, default=0),
+        "rounds_per_hospital": [round_counts[hospital_id] for hospital_id in range(hospital_count)],
+        "gap_p50_s": _compute_percentile(gaps_s, 50),
+        "gap_p99_s": _compute_percentile(gaps_s, 99),
+        "gap_max_s": _compute_percentile(gaps_s, 100),
+        "longest_gaps": [
+            {"from_s": round(boundaries[index] - interval.start_time, 1), "gap_s": round(float(gaps_s[index]), 3)}
+            for index in np.argsort(-gaps_s)[:5]
+        ],
+        "leader_changes": leader_count,
+        "abandon_reasons": dict(Counter(reasons_by_round.values()).most_common(10)),
+    }
+
+
+def _compute_percentile(values: Any, percent: float) -> float:
+    """Return a value that occurs, and never less than an interpolation would."""
+    return round(float(np.percentile(values, percent, method="higher")), 3)
+
+
+def _summarize_key(layout: RunLayout, interval: Interval, update_count: int) -> Report:
+    drawn_bytes = sum(
+        record.event.size_bytes * len(record.event.peer_ids)
+        for record in _read_events(layout, "key-server-*", b'"enc_keys"')
+        if isinstance(record.event, events.KeysDelivered) and record.wall_time in interval
+    )
+    generated_bytes = expired_bytes = 0
+    for path in layout.history_directory.glob("key-server-*/events-*.jsonl"):
+        totals = events.KeyTotals(0, 0, 0)  # Each process has its own file and its own totals.
+        for record in read_records([path], _event_decoder, b'"KeyTotals"'):
+            if isinstance(record.event, events.KeyTotals) and record.wall_time in interval:
+                totals = record.event
+        generated_bytes += totals.generated_bytes
+        expired_bytes += totals.expired_bytes
+    return {
+        "key_bytes_per_update": round(drawn_bytes / update_count) if update_count else None,
+        "key_drawn_bytes": drawn_bytes,
+        "key_generated_bytes": generated_bytes,
+        "key_expired_fraction": round(expired_bytes / generated_bytes, 5) if generated_bytes else 0.0,
+    }
+
+
+def _summarize_faults(layout: RunLayout, interval: Interval) -> Report:
+    fault_paths = layout.history_directory.glob("faults-*.jsonl")
+    # Every machine records a fault, whichever has its targets.
+    faults = {
+        (fault.fault_index, fault.repetition): fault
+        for fault in read_records(fault_paths, msgspec.json.Decoder(records.FaultRecord))
+    }
+    counts: Counter[str] = Counter()
+    for fault in faults.values():
+        counts[fault.action] += len(fault.targets)
+    dropout_paths = layout.history_directory.glob("hospital-*/dropouts*.jsonl")
+    for record in read_records(dropout_paths, msgspec.json.Decoder(records.DropoutRecord)):
+        if record.wall_time in interval:
+            counts[f"dropout {record.dropout.action} {record.dropout.phase}"] += 1
+    return {"faults_injected": counts.total(), "faults_by_action": dict(sorted(counts.items()))}
+
+
+def _summarize_resources(samples_by_harness: Iterable[list[records.Sample]]) -> Report:
+    cpu_s: dict[str, float] = defaultdict(float)
+    peak_rss_mb: dict[str, float] = defaultdict(float)
+    for samples in samples_by_harness:
+        usages = [sample.roles for sample in samples if isinstance(sample, records.ResourceSample)]
+        for role, usage in usages[-1].items() if usages else ():
+            cpu_s[role] += usage.cpu_s
+            peak_rss_mb[role] = max(peak_rss_mb[role], usage.peak_rss_mb)
+    return {
+        "peak_rss_mb": dict(sorted(peak_rss_mb.items())),
+        "cpu_s": {role: round(seconds, 1) for role, seconds in sorted(cpu_s.items())},
+    }
+
+
+def _summarize_latencies(layout: RunLayout, coordinator_records: Sequence[events.AuditRecord]) -> Report:
+    """Return the percentiles of each phase of a saved round, and of each milestone since the round opened."""
+    times: dict[type, dict[int, float]] = defaultdict(dict)
+    for record in coordinator_records:
+        event = record.event
+        if isinstance(event, events.RoundOpenCommitted | events.RoundCloseCommitted | events.RoundSaveCommitted):
+            times[type(event)].setdefault(event.round_id, record.wall_time)
+    opened, closed, saved = (
+        times[kind] for kind in (events.RoundOpenCommitted, events.RoundCloseCommitted, events.RoundSaveCommitted)
+    )
+    round_ids = sorted(opened.keys() & closed.keys() & saved.keys())
+    durations_s = defaultdict(
+        list,
+        open_to_close=[closed[round_id] - opened[round_id] for round_id in round_ids],
+        close_to_save=[saved[round_id] - closed[round_id] for round_id in round_ids],
+        open_to_save=[saved[round_id] - opened[round_id] for round_id in round_ids],
+        save_to_open=[opened[later] - saved[earlier] for earlier, later in pairwise(round_ids) if later == earlier + 1],
+    )
+    milestones = {
+        events.PlanAccepted: "open_to_plan_accepted",
+        events.UpdateMasked: "open_to_update_masked",
+        events.ListConfirmed: "open_to_list_confirmed",
+        events.ResponseSent: "open_to_response_sent",
+        events.VersionShown: "open_to_version_shown",
+    }
+    for hospital_id in range(TIMED_HOSPITAL_COUNT):
+        for record in _read_events(layout, format_node_name("hospital", hospital_id)):
+            name, round_id = milestones.get(type(record.event)), getattr(record.event, "round_id", -1)
+            if name is not None and round_id in opened and round_id in saved:
+                durations_s[name].append(record.wall_time - opened[round_id])
+    return {
+        name: {
+            label: _compute_percentile(values, percent) for label, percent in (("p50", 50), ("p99", 99), ("max", 100))
+        }
+        for name, values in durations_s.items()
+        if values
+    }
+
+
+def _build_timeline(samples: Sequence[records.Sample], sample_type: type, interval: Interval) -> list[Report]:
+    """Return at most MAX_TIMELINE_LENGTH evenly spaced samples of one type, the first and the last included."""
+    selected = [sample for sample in samples if isinstance(sample, sample_type)]
+    indexes = np.linspace(0, len(selected) - 1, min(len(selected), MAX_TIMELINE_LENGTH)).round().astype(int)
+    return [_to_timeline_row(selected[index], interval) for index in indexes]
+
+
+def _to_timeline_row(sample: records.Sample, interval: Interval) -> Report:
+    fields: Report = msgspec.to_builtins(sample)
+    del fields["type"]
+    return {"elapsed_s": round(fields.pop("wall_time") - interval.start_time, 1), **fields}
+
+
+def format_report(report: Report) -> str:
+    """Return the headline figures as text."""
+
+    def format_roles(values: dict[str, float]) -> str:
+        return ", ".join(f"{role} {value:,.0f}" for role, value in values.items())
+
+    key_bytes = report["key_bytes_per_update"]
+    lines = [
+        f"{report['name']}: {report['scheme']}, T = {report['collusion_threshold']}, {report['duration_s']:.0f} s"
+        + ("" if report["is_complete"] else " (interrupted)"),
+        f"  updates/h      {report['updates_per_hour']:,.0f} ({report['rounds_per_hour']:,.0f} rounds/h)",
+        f"  rounds         {report['saved_rounds']} saved, {report['abandoned_rounds']} abandoned",
+        f"  participants   mean {report['mean_participants']}, smallest list {report['min_participants']}; "
+        f"least-included hospital in {min(report['rounds_per_hospital'])} rounds",
+        f"  key            {'-' if key_bytes is None else format(key_bytes, ',')} bytes per update, "
+        f"{report['key_expired_fraction']:.1%} expired",
+        f"  gaps (s)       p50 {report['gap_p50_s']}, p99 {report['gap_p99_s']}, max {report['gap_max_s']}",
+        f"  peak RSS (MB)  {format_roles(report['peak_rss_mb'])}",
+        f"  CPU (s)        {format_roles(report['cpu_s'])}",
+        f"  faults         {report['faults_injected']} injected, {len(report['crashes'])} unexpected process exits",
+        f"  violations     {len(report['violations'])}",
+        *(f"    {violation}" for violation in report["violations"][:10]),
+        *(f"  evidence gap   {gap}" for gap in report["evidence_gaps"][:5]),
+    ]
+    return "\n".join(lines)
