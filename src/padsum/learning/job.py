@@ -12,7 +12,7 @@ NO_BACKBONE: Final = "none"
 MAX_PARAMETER_COUNT: Final = 4_000_000
 MAX_ROUNDS: Final = 100_000_000
 MAX_LABEL_COUNT: Final = 256
-MAX_EPSILON: Final = 1000
+MAX_EPSILON: Final = 500
 
 OptimizerName = Literal["fedavg", "momentum", "adam"]
 
@@ -52,7 +52,7 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     optimizer: OptimizerName = "momentum"
     learning_rate: float | None = None
-    clip_norm: float = 1.0
+    clip_norm: float = 0.5
     max_hospital_weight: int = 1000
     evaluation_interval: int | None = None
 

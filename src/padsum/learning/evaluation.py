@@ -1,0 +1,120 @@
+"""AUC per label from summed cumulative score histograms. See journal/federated-evaluation.md.
+
+For each label and class, a record adds +-1 per threshold (is its score below it?) and a constant that counts it.
+"""
+
+import math
+from collections.abc import Sequence
+from itertools import pairwise
+from typing import Final
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+_THRESHOLDS: Final = 1 / (1 + np.exp(-np.linspace(-7.5, 7.5, 31)))
+_ROW_LENGTH: Final = len(_THRESHOLDS) + 1
+# The squared weights of a row add up to 1, with a third of it in the count.
+_COUNT_WEIGHT: Final = math.sqrt(1 / 3)
+_THRESHOLD_WEIGHT: Final = math.sqrt(2 / 3 / len(_THRESHOLDS))
+_MIN_COUNT_DEVIATIONS: Final = 4
+
+
+class LabelResult(msgspec.Struct, frozen=True):
+    """`auc` is None unless both classes have a count that the noise cannot explain.
+
+    `standard_error` covers noise and rounding, not the sampling of the records. Counts are noisy and weighted.
+    """
+
+    auc: float | None
+    standard_error: float
+    positive_count: float
+    negative_count: float
+
+
+class Evaluation(msgspec.Struct, frozen=True):
+    """The result of the job's saved round number `round_count`, for the parameters that it left unchanged."""
+
+    round_id: int
+    round_count: int
+    participant_count: int
+    clipped_fraction: float
+    labels: tuple[LabelResult, ...]
+
+    @property
+    def mean_auc(self) -> float | None:
+        values = [label.auc for label in self.labels if label.auc is not None]
+        return math.fsum(values) / len(values) if values else None
+
+    @property
+    def standard_error(self) -> float:
+        errors = [label.standard_error for label in self.labels if label.auc is not None]
+        return math.sqrt(math.fsum(error * error for error in errors)) / max(len(errors), 1)
+
+
+def get_histogram_length(label_count: int) -> int:
+    return 2 * label_count * _ROW_LENGTH
+
+
+def get_max_record_value(label_count: int) -> float:
+    return _COUNT_WEIGHT / math.sqrt(label_count)
+
+
+def build_histograms(scores: NDArray[np.floating], labels: NDArray[np.int8]) -> NDArray[np.float64]:
+    """Return the sum of the records' vectors, each of norm at most 1. A missing label adds nothing."""
+    label_count = labels.shape[1]
+    bin_indices = np.searchsorted(_THRESHOLDS, scores)
+    rows = np.empty((label_count, 2, _ROW_LENGTH))
+    for label_index, class_value in np.ndindex(label_count, 2):
+        selected = bin_indices[labels[:, label_index] == class_value, label_index]
+        cumulative_counts = np.bincount(selected, minlength=_ROW_LENGTH).cumsum()
+        rows[label_index, class_value, :-1] = (2 * cumulative_counts[:-1] - len(selected)) * _THRESHOLD_WEIGHT
+        rows[label_index, class_value, -1] = len(selected) * _COUNT_WEIGHT
+    return rows.ravel() / math.sqrt(label_count)
+
+
+def compute_label_results(histograms: NDArray[np.float64], noise_deviation: float) -> tuple[LabelResult, ...]:
+    """Return a result per label. `noise_deviation` is the standard deviation of each value of `histograms`."""
+    rows = histograms.reshape(-1, 2, _ROW_LENGTH)
+    scale = math.sqrt(len(rows))
+    return tuple(_compute_label_result(row[0], row[1], noise_deviation * scale) for row in (rows * scale).tolist())
+
+
+def _compute_label_result(negative_row: list[float], positive_row: list[float], deviation: float) -> LabelResult:
+    negative_count, positive_count = negative_row[-1] / _COUNT_WEIGHT, positive_row[-1] / _COUNT_WEIGHT
+    count_deviation = deviation / _COUNT_WEIGHT
+    if min(negative_count, positive_count) < max(_MIN_COUNT_DEVIATIONS * count_deviation, 0.5):
+        return LabelResult(None, 0.0, positive_count, negative_count)
+    negative_curve, positive_curve = _build_curve(negative_row), _build_curve(positive_row)
+    # The noisy curves need not be monotone. Making them so would bias the area, so only the result is clamped.
+    area = math.fsum(
+        (positive[1] - positive[0]) * (negative[0] + negative[1]) / 2
+        for positive, negative in zip(pairwise(positive_curve), pairwise(negative_curve), strict=True)
+    )
+    auc = min(max(area, 0.0), 1.0)
+    variance = 0.0
+    for count, other_curve in ((negative_count, positive_curve), (positive_count, negative_curve)):
+        curve_error = deviation / _THRESHOLD_WEIGHT / (2 * count)
+        count_error = (auc - 0.5) * count_deviation / count
+        variance += curve_error * curve_error * _sum_squared_slopes(other_curve) + count_error * count_error
+    return LabelResult(auc, math.sqrt(variance), positive_count, negative_count)
+
+
+def _build_curve(row: Sequence[float]) -> list[float]:
+    """Return the share of the class below each threshold, between the end points 0 and 1."""
+    count = row[-1] / _COUNT_WEIGHT
+    return [0.0, *((value / _THRESHOLD_WEIGHT / count + 1) / 2 for value in row[:-1]), 1.0]
+
+
+def _sum_squared_slopes(curve: Sequence[float]) -> float:
+    return math.fsum((after - before) * (after - before) / 4 for before, after in zip(curve, curve[2:], strict=False))
+
+
+def compute_exact_auc(scores: NDArray[np.floating], labels: NDArray[np.int8]) -> list[float | None]:
+    """Return the AUC of each label on data held in one place, or None for a label that lacks a class."""
+    results: list[float | None] = []
+    for label_scores, label_values in zip(scores.T, labels.T, strict=True):
+        positives, negatives = label_scores[label_values == 1], np.sort(label_scores[label_values == 0])
+        ranks = np.searchsorted(negatives, positives, "left") + np.searchsorted(negatives, positives, "right")
+        results.append(float(ranks.mean()) / (2 * len(negatives)) if len(positives) and len(negatives) else None)
+    return results

@@ -1,0 +1,98 @@
+"""The built-in multi-label head, whose gradient can be clipped per record. See journal/private-head.md.
+
+The parameters are the feature center, then a matrix from the centered unit features and a constant to the hidden
+units. Each label's logit is a fixed alternating sum of its own leaky ReLU units.
+"""
+
+import math
+from collections.abc import Iterator
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from padsum.learning.job import JobSpec
+from padsum.learning.trainer import MISSING_LABEL, Examples, FloatArray
+
+# A record's centering vector is its unit features and a constant that counts it, with a total norm of 1.
+COUNT_WEIGHT: Final = 0.3
+FEATURE_WEIGHT: Final = math.sqrt(1 - COUNT_WEIGHT**2)
+_BIAS_INPUT: Final = 0.3
+_NEGATIVE_SLOPE: Final = 0.5
+_INITIAL_DEVIATION: Final = 0.1
+_BATCH_SIZE: Final = 1024
+
+
+class BuiltinHead:
+    """`center_count` leading parameters come from the centering rounds; training rounds update the others."""
+
+    def __init__(self, job: JobSpec) -> None:
+        self.center_count = job.feature_count
+        self._label_count = len(job.labels)
+        self._units_per_label = max(round(job.parameter_count / ((job.feature_count + 1) * self._label_count)), 1)
+        self._matrix_shape = (job.feature_count + 1, self._label_count * self._units_per_label)
+        self.parameter_count = self.center_count + math.prod(self._matrix_shape)
+        signs = np.resize(np.array([1, -1], np.float32), self._units_per_label)
+        self._output_weights = signs / np.float32(math.sqrt(self._units_per_label))
+
+    def get_initial_parameters(self) -> FloatArray:
+        parameters = np.random.default_rng(0).standard_normal(self.parameter_count, np.float32)
+        parameters *= _INITIAL_DEVIATION
+        parameters[: self.center_count] = 0
+        return parameters
+
+    def compute_logits(self, parameters: FloatArray, features: FloatArray) -> FloatArray:
+        logits = np.empty((len(features), self._label_count), np.float32)
+        for rows in _iterate_batches(len(features)):
+            logits[rows] = self._run_forward(parameters, features[rows])[2]
+        return logits
+
+    def predict(self, parameters: FloatArray, features: FloatArray) -> NDArray[np.float64]:
+        """Return probabilities with shape (len(features), label_count). In float32, confident scores would tie."""
+        return _apply_sigmoid(self.compute_logits(parameters, features).astype(np.float64))
+
+    def sum_unit_features(self, examples: Examples) -> NDArray[np.float64]:
+        """Return the sum of the records' centering vectors."""
+        total = np.zeros(self.center_count + 1)
+        for rows in _iterate_batches(len(examples)):
+            total[:-1] += _normalize_rows(examples.features[rows]).sum(axis=0, dtype=np.float64) * FEATURE_WEIGHT
+        total[-1] = len(examples) * COUNT_WEIGHT
+        return total
+
+    def sum_clipped_gradients(self, parameters: FloatArray, examples: Examples, clip_norm: float) -> FloatArray:
+        """Return the sum of the records' negative loss gradients, each clipped to `clip_norm` and divided by it."""
+        total = np.zeros(self._matrix_shape, np.float32)
+        for rows in _iterate_batches(len(examples)):
+            inputs, slopes, logits = self._run_forward(parameters, examples.features[rows])
+            labels = examples.labels[rows]
+            errors = np.where(labels == MISSING_LABEL, np.float32(0), labels - _apply_sigmoid(logits))
+            unit_errors = (slopes * errors[:, :, None]).reshape(len(inputs), -1)
+            # A record's gradient is the outer product of these two rows, so its norm is the product of theirs.
+            norms = np.linalg.norm(inputs, axis=1) * np.linalg.norm(unit_errors, axis=1)
+            unit_errors /= np.maximum(norms, clip_norm)[:, None]
+            total += inputs.T @ unit_errors
+        return total.ravel()
+
+    def _run_forward(self, parameters: FloatArray, features: FloatArray) -> tuple[FloatArray, FloatArray, FloatArray]:
+        """Return the inputs, each logit's derivative by its units' pre-activations, and the logits."""
+        inputs = np.full((len(features), self.center_count + 1), _BIAS_INPUT, np.float32)
+        inputs[:, :-1] = _normalize_rows(_normalize_rows(features) - parameters[: self.center_count])
+        activations = inputs @ parameters[self.center_count :].reshape(self._matrix_shape)
+        activations = activations.reshape(len(inputs), self._label_count, self._units_per_label)
+        slopes = (activations > 0) * np.float32(1 - _NEGATIVE_SLOPE) + np.float32(_NEGATIVE_SLOPE)
+        slopes *= self._output_weights
+        return inputs, slopes, np.einsum("nlu,nlu->nl", slopes, activations)
+
+
+def _iterate_batches(row_count: int) -> Iterator[slice]:
+    return (slice(start, start + _BATCH_SIZE) for start in range(0, row_count, _BATCH_SIZE))
+
+
+def _normalize_rows(rows: FloatArray) -> FloatArray:
+    normalized: FloatArray = rows / np.maximum(np.linalg.norm(rows, axis=1, keepdims=True), np.float32(1e-12))
+    return normalized
+
+
+def _apply_sigmoid(logits: NDArray[np.floating]) -> NDArray[np.float64]:
+    probabilities: NDArray[np.float64] = np.exp(-np.logaddexp(0, -logits))
+    return probabilities

@@ -1,0 +1,55 @@
+"""Server optimizers. They use only correctly rounded operations, so every machine gets the same bits."""
+
+import math
+from collections.abc import Mapping
+from typing import Final
+
+import numpy as np
+
+from padsum.learning.progress import JobProgress
+from padsum.learning.trainer import FloatArray
+
+MAX_MAGNITUDE: Final = 1e9  # Directions and parameters are clamped to it, so no square or product overflows.
+STATE_NAMES: Final[Mapping[str, tuple[str, ...]]] = {
+    "fedavg": (),
+    "momentum": ("first_moment",),
+    "adam": ("first_moment", "second_moment"),
+}
+_FIRST_MOMENT_ROUNDS: Final = 10
+_SECOND_MOMENT_ROUNDS: Final = 100
+_ADAM_OFFSET: Final = 1e-8
+
+
+def get_learning_rate(progress: JobProgress) -> float:
+    """Return the next round's rate. The built-in head's rate falls linearly to 0, which averages out the noise."""
+    job = progress.job
+    if not job.has_builtin_head:
+        return job.learning_rate or (0.003 if job.optimizer == "adam" else 1.0)
+    # Under a fixed privacy budget the best sum of all rates is about constant, whatever the number of rounds.
+    default_rate = min(40 / job.rounds, 0.2) if job.optimizer == "adam" else min(8_000 / job.rounds, 100.0)
+    return (job.learning_rate or default_rate) * progress.remaining_round_count / job.rounds
+
+
+def compute_step(progress: JobProgress, direction: FloatArray, state: Mapping[str, FloatArray]) -> FloatArray:
+    """Return the change of the parameters for the descent `direction`, and update the arrays of `state` in place."""
+    job = progress.job
+    rate = np.float32(get_learning_rate(progress))
+    if job.optimizer == "fedavg":
+        return direction * rate
+    visit_count = progress.training_count // job.block_count + 1
+    first_moment = state["first_moment"]
+    first_moment += (direction - first_moment) * np.float32(min(job.block_count / _FIRST_MOMENT_ROUNDS, 1))
+    if job.optimizer == "momentum":
+        return first_moment * rate
+    # A plain mean over the first visits takes the role of Adam's bias correction.
+    second_moment = state["second_moment"]
+    second_weight = max(min(job.block_count / _SECOND_MOMENT_ROUNDS, 1), 1 / visit_count)
+    second_moment += (direction * direction - second_moment) * np.float32(second_weight)
+    step = first_moment * np.float32(rate * job.block_count)
+    step /= np.sqrt(np.abs(second_moment)) + np.float32(_ADAM_OFFSET)
+    return step
+
+
+def compute_staleness_weight(lag: int) -> float:
+    """Return the weight of an update that was computed `lag` training rounds ago (journal/stale-updates.md)."""
+    return 1 / math.sqrt(1 + max(lag - 1, 0))
