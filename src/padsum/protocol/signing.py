@@ -12,7 +12,8 @@ from padsum.protocol.errors import ProtocolError
 # The purpose prefixes the signed bytes, so that a signature is valid for one kind of statement only.
 Purpose = Literal["roster", "entry", "manifest", "list"]
 
-encode_canonically = msgspec.msgpack.Encoder(order="deterministic").encode
+# Applied to typed values, never to received bytes. The order of a mapping is part of its value.
+encode_canonically = msgspec.msgpack.Encoder().encode
 
 
 def compute_digest(data: bytes) -> bytes:
