@@ -16,15 +16,23 @@ COMMANDS: tuple[tuple[str, str, str], ...] = (
     # Set up
     ("init", "init:provision_bundles", "Set up"),
     ("doctor", "doctor:check_installation", "Set up"),
-    ("install-etcd", "init:provide_etcd", "Set up"),
+    ("install-etcd", "init:locate_etcd", "Set up"),
     ("data", "data:app", "Set up"),
     # Run
+    ("demo", "demo:run_demo", "Run"),
     ("up", "up:start_federation", "Run"),
     ("coordinator", "nodes:start_coordinator", "Run"),
     ("hospital", "nodes:start_hospital", "Run"),
     ("key-server", "nodes:start_key_server", "Run"),
     # Operate
+    ("member", "member:app", "Operate"),
     ("certificate", "certificate:app", "Operate"),
+    ("backup", "upkeep:back_up_log", "Operate"),
+    ("restore", "upkeep:restore_log", "Operate"),
+    ("prune", "upkeep:prune_aggregates", "Operate"),
+    ("restart", "upkeep:restart_coordinators", "Operate"),
+    ("move-coordinator", "upkeep:move_coordinator", "Operate"),
+    ("recover", "upkeep:recover_log", "Operate"),
     # Use the model
     # Measure
     ("bench", "bench:run_scenario", "Measure"),

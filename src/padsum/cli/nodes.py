@@ -22,14 +22,22 @@ LogLevelOption = Annotated[
 
 def start_coordinator(bundle_directory: BundleArgument, log_level: LogLevelOption = LogLevel.INFO) -> None:
     """Run one coordinator replica and its etcd member."""
+    import os
+    import sys
+
     from padsum.config.etcd import find_etcd
     from padsum.config.nodes import load_coordinator_config
     from padsum.coordinator.daemon import run_coordinator
+    from padsum.coordinator.replication.errors import RestartRequestedError
     from padsum.launcher.daemon import run_node
 
     config = load_coordinator_config(bundle_directory)
     find_etcd(config.etcd.binary)
-    run_node(config, lambda: run_coordinator(config), log_level)
+    try:
+        run_node(config, lambda: run_coordinator(config), log_level)
+    except RestartRequestedError:
+        # `padsum restart` loads the installed program and configuration anew, with or without a supervisor.
+        os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
 
 
 def start_hospital(bundle_directory: BundleArgument, log_level: LogLevelOption = LogLevel.INFO) -> None:

@@ -168,8 +168,8 @@ def _write_coordinator_bundle(
         rounds=federation.rounds,
         job=federation.job,
     )
-    _write_bundle(authority, config, keys, _list_hosts(spec.address, spec.dashboard_address))
-    etcd_hosts = _list_hosts(spec.etcd_peer_address, spec.etcd_client_address)
+    _write_bundle(authority, config, keys, list_hosts(spec.address, spec.dashboard_address))
+    etcd_hosts = list_hosts(spec.etcd_peer_address, spec.etcd_client_address)
     _write_credentials(authority, config, ETCD_TLS_DIRECTORY_NAME, create_node_keys(), etcd_hosts)
 
 
@@ -185,7 +185,7 @@ def _write_key_server_bundle(authority: Authority, signed_roster: SignedRoster, 
         end_hospital_id=later_shards[0].first_hospital_id if later_shards else None,
         supply=federation.key,
     )
-    _write_bundle(authority, config, create_node_keys(), _list_hosts(spec.address))
+    _write_bundle(authority, config, create_node_keys(), list_hosts(spec.address))
 
 
 def _write_operator_bundle(authority: Authority, signed_roster: SignedRoster, operator_name: str) -> None:
@@ -206,7 +206,7 @@ def _get_coordinator_addresses(federation: Federation) -> dict[int, Address]:
     return dict(enumerate(require_address(spec.address) for spec in federation.coordinators))
 
 
-def _list_hosts(*addresses: Address | None) -> list[str]:
+def list_hosts(*addresses: Address | None) -> list[str]:
     hosts = [require_address(address).host for address in addresses] + [LOOPBACK_HOST, "localhost"]
     return [host for host in hosts if host not in ("0.0.0.0", "::")]
 

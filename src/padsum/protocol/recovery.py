@@ -119,7 +119,8 @@ def decide_recovery(
         full = _format_ids("coordinator", (summary.replica_id for summary in summaries if not summary.is_writable))
         return RecoveryWait(f"waiting for disk space at {full}: {majority} coordinators must be able to write")
     if is_forced:
-        return RecoveryPlan(source.replica_id, "forced")
+        decision = decide_recovery(replica_ids, summaries, evidence)
+        return decision if isinstance(decision, RecoveryPlan) else RecoveryPlan(source.replica_id, "forced")
 
     advice = "`padsum recover` continues without that, and may lose the latest saved rounds"
     voter_ids = get_voter_ids(replica_ids, source.excluded_id_sets)

@@ -35,5 +35,9 @@ class EtcdError(ReplicationError):
     """A request to etcd failed. The outcome of a write is unknown."""
 
 
+class RestartRequestedError(PadsumError):
+    """An operator has asked this coordinator to restart."""
+
+
 class FormatVersionError(PadsumError):
     """A data directory or a backup has a format that this program does not read."""

@@ -69,7 +69,6 @@ class EtcdProcess:
         async with self._lock:
             await asyncio.to_thread(shutil.rmtree, self._directory, ignore_errors=True)
             require_current()
-            # The context is loaded at each start, so that it follows a renewed certificate.
             context = create_client_context(self._config.etcd_credentials)
             self._client = EtcdClient(f"https://{self._config.etcd.client_listen_address}", context)
             prctl, parent_id = ctypes.CDLL(None).prctl, os.getpid()

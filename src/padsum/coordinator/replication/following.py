@@ -140,7 +140,8 @@ class EtcdMembership:
             learner_age_s = get_monotonic_time() - self._learner_added_at
             for member in await client.list_members():
                 is_abandoned = learner_age_s > (LEARNER_TIMEOUT_S if member.peer_url in running_urls else 2.0)
-                if member.peer_url == url or (member.is_learner and is_abandoned):
+                is_obsolete = member.peer_url == url or member.peer_url not in node.etcd_urls.values()
+                if is_obsolete or (member.is_learner and is_abandoned):
                     await client.remove_member(member.member_id)
             members = await client.add_learner(url)
             self._learner_added_at = get_monotonic_time()

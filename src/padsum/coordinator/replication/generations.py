@@ -43,6 +43,7 @@ class Generations:
         self._proposal: Promise | None = None
         self._previous_incarnations: dict[int, str] = {}
         self._fenced_at = 0.0
+        self._needs_jump = False
         self.needs_witnesses = False
 
     @property
@@ -106,7 +107,7 @@ class Generations:
                 self._stop_proposing(None)
             elif is_installing:
                 self._stop_proposing("the coordinators are copying the newest log")
-            elif self._can_elect(leaderless) and not is_overdue:
+            elif self._can_elect(reports) and not is_overdue:
                 self._stop_proposing(node.etcd.failure or "the coordinators are electing a leader")
             else:
                 await self._recover(leaderless)
@@ -116,7 +117,7 @@ class Generations:
         return any(numbers.count(number) >= self._node.majority for number in numbers)
 
     def _stop_proposing(self, waiting_for: str | None) -> None:
-        self._proposal, self.needs_witnesses = None, False
+        self._proposal, self.needs_witnesses, self._needs_jump = None, False, False
         self._node.waiting_for = waiting_for
 
     async def _recover(self, reports: Sequence[Report]) -> None:
@@ -133,9 +134,7 @@ class Generations:
         highest_number = max(report.promised_generation for report in reports)
         proposal = self._proposal
         if proposal is None or proposal.number < highest_number or proposal.is_forced != self._is_forced:
-            # An absent replica may know of a higher number that the others have lost.
-            is_number_known = isinstance(decision, RecoveryPlan) and decision.basis == "quorum"
-            number = highest_number + (1 if is_number_known else RECOVERY_JUMP)
+            number = highest_number + (RECOVERY_JUMP if self._needs_jump else 1)
             proposal = self._proposal = Promise(number, secrets.token_hex(16), self._is_forced)
             self._previous_incarnations = {}
         await self._propose(proposal, reports)
@@ -167,12 +166,13 @@ class Generations:
         if isinstance(decision, RecoveryWait):
             node.waiting_for, self.needs_witnesses = decision.reason, decision.needs_witnesses
             return
-        is_certain = decision.basis == "quorum" and len(granted) == len(node.replica_ids)
+        if decision.basis != "quorum" and not self._needs_jump:
+            # An absent replica may know of a higher generation, which the others have forgotten.
+            self._proposal, self._needs_jump = None, True
+            return
+        is_certain = not proposal.is_forced and len(granted) == len(node.replica_ids)
         if not is_certain and get_monotonic_time() - self._fenced_at < WITNESS_DELAY_S:
             node.waiting_for, self.needs_witnesses = "the coordinators are comparing their log with the hospitals", True
-            return
-        if decision.basis != "quorum" and proposal.number < RECOVERY_JUMP:
-            self._proposal = None
             return
         self._stop_proposing("the coordinators are starting etcd")
         await self._start_generation(self._build_generation(proposal, decision, granted, evidence), granted)

@@ -55,6 +55,8 @@ class Leadership:
         # The last entry of earlier terms. It counts as committed once an entry of this term is.
         self.inherited_index = inherited_index
         self.loss_reason: str | None = None
+        # Once set, no further round is opened.
+        self.is_handing_over = False
         self.confirmed_at = get_monotonic_time()
         self._node = node
         self._etcd_term = etcd_term
@@ -96,6 +98,8 @@ class Leadership:
         blobs_by_digest = {compute_digest(data): data for data in blobs}
         if set(blobs_by_digest) != set(get_blob_digests(body)):
             raise ValueError(f"blobs differs from the digests in {type(body).__name__}")
+        if self.is_handing_over and isinstance(body, RoundOpened):
+            await self.wait_until_lost()
         return await self.run_in_term(self._commit(body, blobs_by_digest))
 
     async def confirm(self) -> None:

@@ -159,11 +159,13 @@ class GetReplicationStatus(Request, frozen=True):
     """The reply is a ReplicationStatus."""
 
 
-class GetCommittedHead(Request, frozen=True):
-    """For the leader. The reply is a CommittedHead that follows a fenced transaction."""
+class GetLogPosition(Request, frozen=True):
+    """For the leader: the LogPosition of a committed entry, by default of the last one outside an active round."""
+
+    index: Index | None = None
 
 
-class CommittedHead(Struct, frozen=True):
+class LogPosition(Struct, frozen=True):
     index: int
     entry_hash: bytes
 
@@ -174,8 +176,8 @@ class PruneAggregates(Request, frozen=True):
     before_round_id: int
 
 
-class ResignLeadership(Request, frozen=True):
-    """Makes the receiver hand over between two rounds, if it leads."""
+class RestartCoordinator(Request, frozen=True):
+    """Makes `Replica.run` raise RestartRequestedError. A leader first waits for the end of its round."""
 
 
 class ForceRecovery(Request, frozen=True):
@@ -184,11 +186,11 @@ class ForceRecovery(Request, frozen=True):
 
 UpkeepRequest = (
     GetReplicationStatus
-    | GetCommittedHead
+    | GetLogPosition
     | FetchRecords
     | FetchBlob
     | PruneAggregates
-    | ResignLeadership
+    | RestartCoordinator
     | ForceRecovery
 )
 

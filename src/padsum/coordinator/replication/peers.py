@@ -11,9 +11,8 @@ from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig, CoordinatorPeer
 from padsum.coordinator.replication.messages import Report
 from padsum.coordinator.replication.waiting import Notifier
-from padsum.errors import ConfigError
 from padsum.transport.rpc import RemoteError, RpcClient, RpcUnavailableError
-from padsum.transport.tls import Identity, create_client_context, load_credentials
+from padsum.transport.tls import Identity, create_client_context
 
 REPORT_INTERVAL_S = 0.25
 MIN_FAILURE_TIMEOUT_S = 2.0
@@ -25,7 +24,6 @@ STALL_TICK_S = 0.1
 # A stall with a smaller share of CPU time was a pause of the process, and does not indicate load.
 MIN_BUSY_FRACTION = 0.002
 TRANSFER_TIMEOUT_S = 60.0
-CREDENTIAL_RELOAD_INTERVAL_S = 60.0
 
 Reply = TypeVar("Reply")
 logger = logging.getLogger(__name__)
@@ -53,7 +51,6 @@ class Peer:
 
 class PeerSet:
     def __init__(self, config: CoordinatorConfig, changed: Notifier, on_report: Callable[[Report], None]) -> None:
-        self._credentials = config.credentials
         self._context = create_client_context(config.credentials)
         self._changed = changed
         self._on_report = on_report
@@ -108,7 +105,6 @@ class PeerSet:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._measure_stalls())
-                tasks.create_task(self._reload_credentials())
                 for peer in self.by_id.values():
                     tasks.create_task(self._exchange_reports(peer, build_report))
         finally:
@@ -156,11 +152,3 @@ class PeerSet:
                 self._stalls.append((now, stall_s))
             while self._stalls and self._stalls[0][0] < now - STALL_WINDOW_S:
                 self._stalls.popleft()
-
-    async def _reload_credentials(self) -> None:
-        while True:
-            await asyncio.sleep(CREDENTIAL_RELOAD_INTERVAL_S)
-            try:
-                load_credentials(self._context, self._credentials)
-            except ConfigError as error:
-                logger.warning("%s", error)

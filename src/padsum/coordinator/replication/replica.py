@@ -7,12 +7,17 @@ import logging
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.replication import messages, scrubber
 from padsum.coordinator.replication.election import Election
-from padsum.coordinator.replication.errors import BlobUnavailableError, DamagedLogError, ReplicationError
+from padsum.coordinator.replication.errors import (
+    BlobUnavailableError,
+    DamagedLogError,
+    ReplicationError,
+    RestartRequestedError,
+)
 from padsum.coordinator.replication.following import EtcdMembership, follow_etcd, follow_log
 from padsum.coordinator.replication.generations import Generations
 from padsum.coordinator.replication.leadership import Leadership
 from padsum.coordinator.replication.messages import (
-    CommittedHead,
+    LogPosition,
     PeerRequest,
     ReplicaStatus,
     ReplicationStatus,
@@ -23,8 +28,9 @@ from padsum.coordinator.replication.node import Node
 from padsum.coordinator.replication.peers import Peer
 from padsum.coordinator.replication.pruning import prune_aggregates
 from padsum.coordinator.replication.transfer import read_batch
+from padsum.errors import PadsumError
 from padsum.events import Observer, ReplicaStateChanged
-from padsum.protocol.log import Entry, LogState
+from padsum.protocol.log import Entry, LogState, RoundOpened
 from padsum.transport.connection import Connection
 from padsum.transport.rpc import serve_requests
 
@@ -44,6 +50,7 @@ class Replica:
         self._election = Election(self._node)
         self._generations = Generations(self._node)
         self._etcd_membership = EtcdMembership(self._node)
+        self._restart_requested = asyncio.Event()
 
     @property
     def state(self) -> LogState:
@@ -64,7 +71,7 @@ class Replica:
         return self._generations.needs_witnesses
 
     async def run(self) -> None:
-        """Replicate until cancelled."""
+        """Replicate until cancelled, or until an operator's request raises RestartRequestedError."""
         node = self._node
         try:
             await self._store.open()
@@ -77,6 +84,7 @@ class Replica:
                     self._election.run(),
                     self._generations.run(),
                     self._record_state_changes(),
+                    self._wait_for_restart(),
                     follow_log(node),
                     follow_etcd(node),
                     scrubber.scrub_files(node),
@@ -85,6 +93,8 @@ class Replica:
                     scrubber.delete_pruned_blobs(node),
                 ):
                     tasks.create_task(operation)
+        except* PadsumError as errors:
+            raise errors.exceptions[0] from None
         finally:
             node.stop_voting()
             await node.etcd.stop()
@@ -153,15 +163,14 @@ class Replica:
         match request:
             case messages.GetReplicationStatus():
                 return self.get_status()
-            case messages.GetCommittedHead():
-                await self._get_leadership().confirm_term()
-                return CommittedHead(self.state.index, self.state.head_hash)
+            case messages.GetLogPosition(index):
+                return await self._get_log_position(index)
             case messages.FetchRecords() | messages.FetchBlob():
                 return await self._read_files(request)
             case messages.PruneAggregates(before_round_id):
                 return await prune_aggregates(self._store, self._get_leadership(), before_round_id)
-            case messages.ResignLeadership():
-                await self._hand_over()
+            case messages.RestartCoordinator():
+                self._restart_requested.set()
             case messages.ForceRecovery():
                 self._generations.permit_force()
         return None
@@ -214,13 +223,32 @@ class Replica:
             raise ReplicationError(f"{self._node.config.name} is not the leader")
         return self._election.leadership
 
-    async def _hand_over(self) -> None:
-        """Resign once no round is open. A closed round survives the change, but an open one would lose its key."""
+    async def _get_log_position(self, index: int | None) -> LogPosition:
+        await self._get_leadership().confirm_term()
+        if index is None:
+            index, is_round_active = self.state.index, self.state.plan is not None
+            while is_round_active:
+                is_round_active = not isinstance((await self.read_entries(index, 1))[0].body, RoundOpened)
+                index -= 1
+        if not (entries := await self.read_entries(index, 1)):
+            raise ReplicationError(f"index={index} is past the end of the log, {self.state.index}")
+        return LogPosition(index, entries[0].entry_hash)
+
+    async def _wait_for_restart(self) -> None:
+        """A leader resigns between two rounds, because a change of leader costs an open round its key."""
+        await self._restart_requested.wait()
         if (leadership := self._election.leadership) is not None:
+            leadership.is_handing_over = True
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(HANDOVER_TIMEOUT_S):
                     await self._store.changed.wait_until(lambda: self._store.head_state.plan is None)
-            leadership.resign("an operator has asked for a handover")
+            leadership.resign("an operator has asked for a restart")
+            # While this replica's etcd member still runs, the next leader starts without an etcd election.
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(HANDOVER_TIMEOUT_S):
+                    while self.leader_id is None or (self._node.etcd.status and self._node.etcd.status.is_leader):
+                        await asyncio.sleep(STATE_INTERVAL_S)
+        raise RestartRequestedError("an operator has asked for a restart")
 
     def _describe_replica(self, replica_id: int, report: Report | None) -> ReplicaStatus:
         if report is None:

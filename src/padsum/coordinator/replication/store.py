@@ -7,7 +7,7 @@ import shutil
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import TypeVar
+from typing import Self, TypeVar
 
 import msgspec
 
@@ -89,6 +89,13 @@ class ReplicaStore:
     def get_state(self, index: int) -> LogState:
         """Return the state after the last committed entry or a pending one."""
         return self.state if index == self.state.index else self.pending[index - self.state.index - 1][1]
+
+    async def __aenter__(self) -> Self:
+        await self.open()
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
 
     async def open(self) -> None:
         """Load the end of the log. This needs no free disk space."""

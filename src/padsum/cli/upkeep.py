@@ -1,0 +1,134 @@
+"""`padsum backup`, `restore`, `prune`, `restart`, `move-coordinator` and `recover`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from padsum.cli.up import FederationArgument
+
+OperatorArgument = Annotated[
+    Path, typer.Argument(metavar="DIR", help="An operator's bundle, or the output directory of `padsum init`.")
+]
+YesOption = Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")]
+
+
+def back_up_log(
+    directory: OperatorArgument,
+    output_directory: Annotated[Path, typer.Argument(metavar="BACKUP", help="A new directory, or an earlier backup.")],
+) -> None:
+    """Copy the round log, aggregates and checkpoints from the running coordinators, and verify the copy."""
+    import asyncio
+
+    from padsum.config.nodes import load_operator_config
+    from padsum.coordinator.replication.backup import create_backup
+
+    manifest = asyncio.run(create_backup(load_operator_config(directory), output_directory))
+    print(f"{output_directory} holds {manifest.saved_round_count} saved rounds, up to round {manifest.round_id}.")
+
+
+def restore_log(
+    bundle_directory: Annotated[Path, typer.Argument(metavar="BUNDLE", help="The bundle of a stopped coordinator.")],
+    backup_directory: Annotated[Path, typer.Argument(metavar="BACKUP", help="A directory from `padsum backup`.")],
+) -> None:
+    """Verify a backup and copy it to a coordinator that has no log. A single lost disk needs no restore."""
+    import asyncio
+
+    from padsum.config.nodes import load_coordinator_config
+    from padsum.coordinator.replication.backup import restore_backup
+
+    config = load_coordinator_config(bundle_directory)
+    manifest = asyncio.run(restore_backup(config, backup_directory))
+    print(f"{config.name} holds {manifest.saved_round_count} saved rounds, up to round {manifest.round_id}.")
+    print("Start it. If the hospitals have seen later rounds that no coordinator holds, `padsum status` says so.")
+
+
+def prune_aggregates(
+    directory: OperatorArgument,
+    before_round: Annotated[int, typer.Option(min=1, max=2**62, help="The oldest round whose aggregate must stay.")],
+    yes: YesOption = False,
+) -> None:
+    """Delete old aggregates and checkpoints at all coordinators, up to the latest checkpoint that permits it."""
+    import asyncio
+
+    from padsum.config.nodes import load_operator_config
+    from padsum.coordinator.replication.messages import PruneAggregates
+    from padsum.coordinator.replication.upkeep import UpkeepClient
+
+    config = load_operator_config(directory)
+    if not yes:
+        typer.confirm(
+            f"Aggregates and models before round {before_round} will exist only in backups. Prune?", abort=True
+        )
+
+    async def send_request() -> int:
+        async with UpkeepClient(config) as client:
+            return await client.call_leader(PruneAggregates(before_round), int)
+
+    if oldest_round_id := asyncio.run(send_request()):
+        print(f"The coordinators keep the aggregates from round {oldest_round_id} on, which has a checkpoint.")
+    else:
+        print(f"Nothing was pruned: no round up to {before_round} has a checkpoint.")
+
+
+def restart_coordinators(directory: OperatorArgument) -> None:
+    """Restart the coordinators one at a time, with their installed program and configuration, while rounds go on."""
+    import asyncio
+
+    from padsum.config.nodes import load_operator_config
+    from padsum.coordinator.replication.upkeep import UpkeepClient
+
+    async def restart_all() -> None:
+        async with UpkeepClient(load_operator_config(directory)) as client:
+            await client.restart_coordinators(typer.echo)
+
+    asyncio.run(restart_all())
+
+
+def move_coordinator(
+    directory: FederationArgument,
+    coordinator_id: Annotated[int, typer.Argument(metavar="ID", help="The coordinator's number.")],
+    address: Annotated[str, typer.Argument(metavar="HOST:PORT", help="The address of its new machine.")],
+) -> None:
+    """At the authority: give a coordinator's replacement a new address. With the old address this is not needed."""
+    from padsum.config import replacement
+    from padsum.config.address import parse_address
+    from padsum.config.authority import load_authority
+    from padsum.errors import ConfigError
+
+    try:
+        new_address = parse_address(address)
+    except ValueError as error:
+        raise ConfigError(f"address={address!r}: {error}") from None
+    spec = replacement.move_coordinator(load_authority(directory), coordinator_id, new_address)
+    print(f"coordinator-{coordinator_id} is now at {spec.address}, with etcd at {spec.etcd_peer_address}.")
+    print(f"1. Give the other coordinators, the hospitals and the operators their node.toml from {directory}.")
+    print("2. Restart the hospitals, and then the other coordinators, one at a time.")
+    print(f"3. Stop the old machine for good, and start {directory / f'coordinator-{coordinator_id}'} on the new one.")
+
+
+def recover_log(directory: OperatorArgument, yes: YesOption = False) -> None:
+    """Continue from the newest log that a reachable coordinator holds, although saved rounds may be missing from it."""
+    import asyncio
+
+    from padsum.config.nodes import load_operator_config
+    from padsum.coordinator.replication.upkeep import UpkeepClient, describe_problem
+
+    config = load_operator_config(directory)
+
+    async def find_problem() -> str | None:
+        async with UpkeepClient(config) as client:
+            return describe_problem(await client.get_statuses())
+
+    async def force_recovery() -> None:
+        async with UpkeepClient(config) as client:
+            await client.force_recovery()
+
+    if (problem := asyncio.run(find_problem())) is None:
+        print("The coordinators have a leader and a complete log. Nothing was changed.")
+        return
+    print(f"Rounds have stopped: {problem}.")
+    if not yes:
+        typer.confirm("Rounds that only the missing disks hold will be lost. Continue?", abort=True)
+    asyncio.run(force_recovery())
+    print("The coordinators have a leader again.")
