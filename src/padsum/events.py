@@ -22,6 +22,12 @@ class NodeStarted(BaseEvent, frozen=True):
     format_version: int = AUDIT_FORMAT_VERSION
 
 
+class EventsLost(BaseEvent, frozen=True):
+    """The log could not store the `count` events before this one."""
+
+    count: int
+
+
 # Key server
 
 
@@ -192,6 +198,7 @@ class ReplicaStateChanged(BaseEvent, frozen=True):
 
 Event = (
     NodeStarted
+    | EventsLost
     | KeysDelivered
     | KeyTotals
     | PlanAccepted

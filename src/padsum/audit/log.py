@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 
 from padsum.clock import get_monotonic_time
-from padsum.events import AuditRecord, Event
+from padsum.events import AuditRecord, Event, EventsLost
 
 MAX_FILE_BYTES = 32 * 2**20
 MAX_FILE_COUNT = 64
@@ -34,19 +34,19 @@ class AuditLog:
         self._encoder = msgspec.json.Encoder()
         self._descriptor: int | None = None
         self._file_bytes = 0
-        self._is_failing = False
+        self._lost_count = 0
 
     def record(self, event: Event) -> None:
         """Append `event`. A full disk costs the event, and never the daemon."""
-        line = self._encoder.encode(AuditRecord(time.time(), get_monotonic_time(), event)) + b"\n"
         try:
-            self._append_line(line)
+            if self._lost_count:
+                self._append_event(EventsLost(self._lost_count))
+                self._lost_count = 0
+            self._append_event(event)
         except OSError as error:
-            if not self._is_failing:
+            if not self._lost_count:
                 logger.error("audit events are being lost: directory=%s: %s", self.directory, error)
-            self._is_failing = True
-        else:
-            self._is_failing = False
+            self._lost_count += 1
 
     def record_update(self, round_id: int, vector: Any) -> None:
         """Discard `vector`: an audit log holds no updates."""
@@ -56,7 +56,8 @@ class AuditLog:
             os.close(self._descriptor)
             self._descriptor = None
 
-    def _append_line(self, line: bytes) -> None:
+    def _append_event(self, event: Event) -> None:
+        line = self._encoder.encode(AuditRecord(time.time(), get_monotonic_time(), event)) + b"\n"
         if self._descriptor is None or self._file_bytes >= self._max_file_bytes:
             self.close()
             self._descriptor = self._open_next_file()

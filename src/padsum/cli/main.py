@@ -34,6 +34,7 @@ COMMANDS: tuple[tuple[str, str, str], ...] = (
     ("move-coordinator", "upkeep:move_coordinator", "Operate"),
     ("recover", "upkeep:recover_log", "Operate"),
     # Use the model
+    ("predict", "predict:predict_images", "Use the model"),
     # Measure
     ("bench", "bench:run_scenario", "Measure"),
     ("bench-machines", "bench:machines_app", "Measure"),

@@ -1,0 +1,33 @@
+"""Checks a history against the promises P1 to P7.
+
+The checker shares only the event definitions with the daemons, and uses none of the masking, protocol or coordinator
+code. It never compares times from two nodes.
+"""
+
+from contextlib import ExitStack
+from pathlib import Path
+
+from padsum.audit.findings import Findings, Verification
+from padsum.audit.history import find_history
+from padsum.audit.key_usage import KeyLedger
+from padsum.audit.privacy import check_privacy
+from padsum.audit.saved_rounds import SavedRoundChecker
+from padsum.audit.scanning import scan_logs
+
+# A partition's rows take about as many bytes as the logs that they come from, and sorting them three times that.
+LOG_BYTES_PER_PARTITION = 32 * 2**20
+
+
+def verify_history(*directories: Path) -> Verification:
+    """Check a benchmark's output directory, or directories with the audit logs of one deployment."""
+    history = find_history(directories)
+    findings = Findings()
+    log_bytes = sum(path.stat().st_size for log in history.logs for path in log.paths)
+    with ExitStack() as stack:
+        ledger = KeyLedger(log_bytes // LOG_BYTES_PER_PARTITION + 1, stack)
+        facts = scan_logs(history, ledger, findings)
+        ledger.check(findings, requires_deliveries=history.is_recorded)
+    # The replicas' files are read after the events, so that a running replica's files cover every event.
+    SavedRoundChecker(history, facts, findings).check()
+    check_privacy(facts, findings)
+    return findings.build_verification()

@@ -1,0 +1,89 @@
+"""The result of a history check, and the collector that builds it."""
+
+from collections import Counter
+from typing import Literal
+
+import msgspec
+
+PROMISES = {
+    "P1": "No server or hospital sees another hospital's update.",
+    "P2": "No key is used twice, after expiry, or after its round.",
+    "P3": "A saved round is on disk at a majority of the replicas.",
+    "P4": "Each hospital sees versions in strictly increasing order.",
+    "P5": "A saved aggregate is the exact sum of the listed updates.",
+    "P6": "Any revealed sum covers at least 10 hospitals.",
+    "P7": "Protection is never lowered.",
+}
+# Messages kept per promise, for violations and for gaps each. The counts include the others.
+MAX_MESSAGE_COUNT = 20
+
+Status = Literal["held", "violated", "incomplete", "not shown"]
+
+
+class PromiseResult(msgspec.Struct, frozen=True):
+    """`checked_count` counts the `unit`s examined. `limits` says what this kind of history cannot show."""
+
+    status: Status
+    checked_count: int
+    unit: str
+    violation_count: int
+    gap_count: int
+    limits: tuple[str, ...]
+
+
+class Verification(msgspec.Struct, frozen=True):
+    """Each message starts with the promises that it concerns. A gap is evidence that the history should have had."""
+
+    promises: dict[str, PromiseResult]
+    violations: list[str]
+    gaps: list[str]
+
+
+class Findings:
+    def __init__(self) -> None:
+        self._violations: list[str] = []
+        self._gaps: list[str] = []
+        self._violation_counts: Counter[str] = Counter()
+        self._gap_counts: Counter[str] = Counter()
+        self._checked: dict[str, tuple[int, str]] = {}
+        self._limits: dict[str, list[str]] = {promise: [] for promise in PROMISES}
+
+    def add_violation(self, promise: str, message: str, count: int = 1) -> None:
+        if self._violation_counts[promise] < MAX_MESSAGE_COUNT:
+            self._violations.append(f"{promise}: {message}")
+        self._violation_counts[promise] += count
+
+    def add_gap(self, promise: str, message: str) -> None:
+        self.add_shared_gap((promise,), message)
+
+    def add_shared_gap(self, promises: tuple[str, ...], message: str) -> None:
+        if any(self._gap_counts[promise] < MAX_MESSAGE_COUNT for promise in promises):
+            self._gaps.append(f"{', '.join(promises)}: {message}")
+        self._gap_counts.update(promises)
+
+    def add_absence(self, promise: str, message: str, *, is_proven: bool) -> None:
+        """Report a required event as absent. That is a violation only if the log is known to be complete there."""
+        if is_proven:
+            self.add_violation(promise, message)
+        else:
+            self.add_gap(promise, message)
+
+    def add_limit(self, promise: str, message: str) -> None:
+        self._limits[promise].append(message)
+
+    def set_checked(self, promise: str, count: int, unit: str) -> None:
+        self._checked[promise] = count, unit
+
+    def build_verification(self) -> Verification:
+        promises = {}
+        for promise in PROMISES:
+            checked_count, unit = self._checked[promise]
+            violation_count, gap_count = self._violation_counts[promise], self._gap_counts[promise]
+            status: Status = "held" if checked_count else "not shown"
+            if violation_count:
+                status = "violated"
+            elif gap_count and checked_count:
+                status = "incomplete"
+            limits = tuple(self._limits[promise])
+            promises[promise] = PromiseResult(status, checked_count, unit, violation_count, gap_count, limits)
+        return Verification(promises, self._violations, self._gaps)

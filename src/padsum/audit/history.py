@@ -1,0 +1,177 @@
+"""Finds the evidence under a directory, and reads each node's events in the order of recording.
+
+The evidence is located by name, at any depth, so a benchmark's output, a federation's bundles and a directory of
+collected logs all work:
+
+    NODE/[audit/]events-N.jsonl      NODE is hospital-I, coordinator-I or key-server-I
+    NODE/updates-N.bin               benchmarks only
+    NODE/node.toml                   the configured policy and the number of replicas
+    coordinator-I/data/replica/      the round log and the aggregates
+    history/faults*.jsonl            benchmarks only
+"""
+
+import os
+import re
+import tomllib
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from fnmatch import fnmatch
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from padsum import events
+from padsum.audit.findings import PROMISES, Findings
+from padsum.audit.log import FILE_PATTERN
+from padsum.errors import ConfigError
+
+NODE_NAME_PATTERN = re.compile(r"(hospital|coordinator|key-server)-(\d{1,4})")
+DISK_LOSS_ACTIONS = frozenset({"wipe_disk", "restore_old_disk", "replace_node"})
+
+_decode_record = msgspec.json.Decoder(events.AuditRecord).decode
+
+
+class Node(NamedTuple):
+    role: str
+    node_id: int
+
+    def __str__(self) -> str:
+        return f"{self.role}-{self.node_id}"
+
+
+class NodeLog(NamedTuple):
+    node: Node
+    directory: Path
+    paths: list[Path]
+
+
+class Thresholds(msgspec.Struct, frozen=True):
+    collusion_threshold: int
+    min_participants: int
+
+
+class _NodeConfig(msgspec.Struct):
+    policy: Thresholds | None = None
+    peers: list[object] = []
+
+
+class _Fault(msgspec.Struct):
+    action: str
+    targets: list[str]
+
+
+@dataclass
+class History:
+    """`is_recorded` marks a benchmark's history, which must hold every event and every update."""
+
+    logs: list[NodeLog] = field(default_factory=list)
+    replica_directories: dict[int, Path] = field(default_factory=dict)
+    policies: dict[int, Thresholds] = field(default_factory=dict)
+    replica_count: int | None = None
+    disk_loss_names: set[str] = field(default_factory=set)
+    is_recorded: bool = False
+
+
+def find_history(directories: Sequence[Path]) -> History:
+    history = History()
+    seen_directories: set[Path] = set()
+    for root in directories:
+        if not root.is_dir():
+            raise ConfigError(f"{root} is not a directory")
+        for parent, child_names, file_names in os.walk(root.absolute(), onerror=_raise_error, followlinks=True):
+            directory = Path(parent)
+            is_repeated = directory.resolve() in seen_directories
+            seen_directories.add(directory.resolve())
+            if is_repeated or not _add_evidence(history, directory, file_names):
+                child_names.clear()
+            child_names.sort()
+    if not history.logs:
+        names = ", ".join(map(str, directories))
+        raise ConfigError(f"no audit log ({FILE_PATTERN}) was found under {names}")
+    history.logs.sort()
+    return history
+
+
+def _raise_error(error: OSError) -> None:
+    raise error
+
+
+def _parse_node(name: str) -> Node | None:
+    match = NODE_NAME_PATTERN.fullmatch(name)
+    return Node(match[1], int(match[2])) if match else None
+
+
+def _add_evidence(history: History, directory: Path, file_names: list[str]) -> bool:
+    """Add the files of one directory to `history`. Return whether its subdirectories may hold more."""
+    node = next(filter(None, map(_parse_node, reversed(directory.parts[-3:]))), None)
+    if directory.name == "replica" and node is not None and node.role == "coordinator":
+        if history.replica_directories.setdefault(node.node_id, directory) != directory:
+            other = history.replica_directories[node.node_id]
+            raise ConfigError(f"{node} has two replica directories, {other} and {directory}; pass one federation")
+        return False
+    paths = [directory / name for name in file_names if re.fullmatch(r"events-\d+\.jsonl", name)]
+    if paths:
+        paths.sort(key=_get_file_index)
+        history.logs.append(NodeLog(node or _read_node(paths), directory, paths))
+        history.is_recorded |= directory.parent.name == "history"
+    for path in (directory / name for name in file_names):
+        try:
+            if path.name == "node.toml" and node is not None:
+                config = msgspec.convert(tomllib.loads(path.read_text(encoding="utf-8-sig")), _NodeConfig)
+                history.replica_count = len(config.peers) or history.replica_count
+                if node.role == "hospital" and config.policy is not None:
+                    history.policies[node.node_id] = config.policy
+            elif directory.name == "history" and fnmatch(path.name, "faults*.jsonl"):
+                for line in path.read_bytes().split(b"\n")[:-1]:
+                    fault = msgspec.json.decode(line, type=_Fault)
+                    history.disk_loss_names.update(fault.targets if fault.action in DISK_LOSS_ACTIONS else ())
+        except (ValueError, msgspec.DecodeError) as error:
+            raise ConfigError(f"{path}: {error}") from None
+    return True
+
+
+def _get_file_index(path: Path) -> int:
+    return int(path.stem.removeprefix("events-"))
+
+
+def _read_node(paths: list[Path]) -> Node:
+    for event in read_events(paths, Findings()):
+        if isinstance(event, events.NodeStarted) and (node := _parse_node(event.node_name)):
+            return node
+    raise ConfigError(f"{paths[0].parent} does not say whose log it holds; name it after the node, as in hospital-7")
+
+
+def read_events(paths: list[Path], findings: Findings) -> Iterator[events.Event | None]:
+    """Yield a node's events, and None wherever some may be missing, the start included.
+
+    A torn last line is no gap: an event is recorded before its effect, so its process died before the effect.
+    """
+    previous_index = None
+    for path in paths:
+        is_continued = previous_index is not None and _get_file_index(path) == previous_index + 1
+        if not is_continued:
+            yield None
+        is_first = previous_index is None
+        previous_index = _get_file_index(path)
+        with path.open("rb", buffering=2**20) as file:
+            for line_number, line in enumerate(file, 1):
+                try:
+                    event = _decode_record(line).event
+                except (ValueError, msgspec.DecodeError, RecursionError) as error:
+                    if line.endswith(b"\n") and line.strip():
+                        findings.add_shared_gap(tuple(PROMISES), f"{path}:{line_number} is unreadable: {error}")
+                    yield None
+                    continue
+                if isinstance(event, events.NodeStarted) and event.format_version != events.AUDIT_FORMAT_VERSION:
+                    raise ConfigError(
+                        f"{path} has format_version={event.format_version}; "
+                        f"this program reads {events.AUDIT_FORMAT_VERSION}"
+                    )
+                if line_number == 1 and not (is_first or is_continued or isinstance(event, events.NodeStarted)):
+                    findings.add_shared_gap(tuple(PROMISES), f"the file before {path} is missing")
+                if isinstance(event, events.EventsLost):
+                    findings.add_shared_gap(tuple(PROMISES), f"{path}:{line_number}: {event.count} events were lost")
+                    yield None
+                else:
+                    yield event

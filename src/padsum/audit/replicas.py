@@ -1,0 +1,127 @@
+"""Reads a replica's round log and aggregates, with decoders that share no code, and so no bug, with the writer."""
+
+import hashlib
+import struct
+import zlib
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from padsum.errors import ConfigError
+
+LOG_FORMAT_VERSION = 1
+FRAME_HEADER = struct.Struct(">II")  # payload size, CRC-32
+AGGREGATE_HEADER = struct.Struct("<4sBBxx")  # magic, format version, bytes per value
+AGGREGATE_PREFIX = (b"PSAG", 1)
+
+
+class SavedRound(NamedTuple):
+    round_id: int
+    participant_ids: tuple[int, ...]
+    aggregate_digest: bytes
+    model_digest: bytes
+
+
+class _Body(msgspec.Struct):
+    """The fields, of all entry types, that the checks need."""
+
+    type: str
+    round_id: int = 0
+    participant_ids: tuple[int, ...] = ()
+    aggregate_digest: bytes = b""
+    model_digest: bytes = b""
+    checkpoint_round_id: int = 0
+    round_id_floor: int = 0
+    is_forced: bool = False
+
+
+class _Entry(msgspec.Struct):
+    index: int
+    body: _Body
+
+
+class _Record(msgspec.Struct):
+    entry: msgspec.Raw
+    commit_index: int
+
+
+class _SegmentHeader(msgspec.Struct):
+    format_version: int
+
+
+@dataclass
+class Replica:
+    """`saves` includes the entries after `commit_index`, which the replica has stored but not seen committed."""
+
+    directory: Path
+    commit_index: int = 0
+    entry_checksums: dict[int, int] = field(default_factory=dict)
+    saves: dict[SavedRound, int] = field(default_factory=dict)  # -> entry index
+    pruned_round_id: int = 0
+    reissued_round_ids: set[int] = field(default_factory=set)
+
+    def read_blob(self, digest: bytes) -> bytes | None:
+        """Return None if the file is missing or its content has another digest."""
+        try:
+            data = (self.directory / "blobs" / digest.hex()[:2] / digest.hex()).read_bytes()
+        except (FileNotFoundError, IsADirectoryError):
+            return None
+        return data if hashlib.sha256(data).digest() == digest else None
+
+
+def _split_frames(data: bytes) -> Iterator[bytes]:
+    """Yield the payloads before the first frame that is torn or corrupt."""
+    offset = 0
+    while offset + FRAME_HEADER.size <= len(data):
+        size, checksum = FRAME_HEADER.unpack_from(data, offset)
+        offset += FRAME_HEADER.size + size
+        payload = data[offset - size : offset]
+        if not size or offset > len(data) or zlib.crc32(payload) != checksum:
+            return
+        yield payload
+
+
+def _read_records(path: Path) -> Iterator[tuple[_Record, _Entry]]:
+    payloads = _split_frames(path.read_bytes())
+    try:
+        if header := next(payloads, None):
+            version = msgspec.msgpack.decode(header, type=_SegmentHeader).format_version
+            if version != LOG_FORMAT_VERSION:
+                raise ConfigError(f"{path} has format_version={version}; this program reads {LOG_FORMAT_VERSION}")
+        for payload in payloads:
+            record = msgspec.msgpack.decode(payload, type=_Record)
+            yield record, msgspec.msgpack.decode(record.entry, type=_Entry)
+    except msgspec.DecodeError as error:
+        raise ConfigError(f"{path} is not a round log: {error}") from None
+
+
+def read_replica(directory: Path) -> Replica:
+    replica = Replica(directory)
+    for path in sorted(directory.glob("log/[0-9]*.log")):
+        for record, entry in _read_records(path):
+            replica.commit_index = max(replica.commit_index, record.commit_index)
+            replica.entry_checksums[entry.index] = zlib.crc32(memoryview(record.entry))
+            body = entry.body
+            if body.type == "RoundSaved":
+                save = SavedRound(body.round_id, body.participant_ids, body.aggregate_digest, body.model_digest)
+                replica.saves[save] = entry.index
+            elif body.type == "AggregatesPruned":
+                replica.pruned_round_id = max(replica.pruned_round_id, body.checkpoint_round_id)
+            elif body.type == "LogRecovered" and body.is_forced:
+                replica.reissued_round_ids.add(body.round_id_floor)
+    return replica
+
+
+def parse_aggregate(data: bytes) -> NDArray[np.signedinteger[Any]] | None:
+    """Return the values, or None if `data` is not an aggregate of the known format."""
+    if len(data) < AGGREGATE_HEADER.size:
+        return None
+    magic, version, width = AGGREGATE_HEADER.unpack_from(data)
+    if (magic, version) != AGGREGATE_PREFIX or width not in (1, 2, 4, 8) or (len(data) - AGGREGATE_HEADER.size) % width:
+        return None
+    return np.frombuffer(data, f"<i{width}", offset=AGGREGATE_HEADER.size)

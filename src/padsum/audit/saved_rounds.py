@@ -1,0 +1,214 @@
+"""P3 and P5, and the parts of P4 and P7 that need the saved rounds: compares events, updates and replicas' files."""
+
+import math
+from collections import defaultdict
+from itertools import combinations
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from padsum.audit.facts import Facts, MalformedEventError, build_mask, list_ids
+from padsum.audit.findings import Findings
+from padsum.audit.history import History
+from padsum.audit.privacy import count_stripes
+from padsum.audit.replicas import Replica, SavedRound, parse_aggregate, read_replica
+from padsum.audit.updates import UpdateLocation, index_updates, read_update
+from padsum.errors import ConfigError
+
+MIN_REPLICA_COUNT = 3
+# The states of a replica that claims to have caught up.
+CAUGHT_UP_STATES = frozenset({"follower", "leader"})
+
+
+class SavedRoundChecker:
+    """The constructor adds to `facts` the saved rounds whose leader died before it could record them."""
+
+    def __init__(self, history: History, facts: Facts, findings: Findings) -> None:
+        self._history = history
+        self._facts = facts
+        self._findings = findings
+        self._replicas = {node_id: read_replica(path) for node_id, path in history.replica_directories.items()}
+        known_ids = {log.node.node_id for log in history.logs if log.node.role == "coordinator"} | set(self._replicas)
+        known_ids.update(*map(list_ids, set(facts.blob_acknowledgers.values())))
+        self._replica_count = history.replica_count or max(MIN_REPLICA_COUNT, len(known_ids))
+        self._majority = self._replica_count // 2 + 1
+        self._pruned_round_id = max((replica.pruned_round_id for replica in self._replicas.values()), default=0)
+        self._updates: defaultdict[int, dict[int, UpdateLocation]] = defaultdict(dict)
+        self._summed_count = 0
+        for coordinator_id, replica in self._replicas.items():
+            self._add_logged_saves(coordinator_id, replica)
+
+    def _add_logged_saves(self, coordinator_id: int, replica: Replica) -> None:
+        for save, index in replica.saves.items():
+            round_facts = self._facts.rounds[save.round_id]
+            if index <= replica.commit_index or save.model_digest in round_facts.shown_digests:
+                try:
+                    round_facts.add_save(save, f"the round log of coordinator-{coordinator_id}")
+                except MalformedEventError as error:
+                    raise ConfigError(f"{replica.directory}: entry index={index}: {error}") from None
+
+    def check(self) -> None:
+        self._compare_logs()
+        self._index_updates()
+        saved_count = 0
+        for round_id, round_facts in sorted(self._facts.rounds.items()):
+            self._check_versions(round_id)
+            if len(round_facts.saves) > 1:
+                sources = " and ".join(round_facts.saves.values())
+                self._findings.add_violation("P3", f"round_id={round_id} was saved with different results: {sources}")
+            if round_facts.saves and round_facts.is_abandoned:
+                self._findings.add_violation("P3", f"round_id={round_id} was both saved and abandoned")
+            for save in round_facts.saves:
+                saved_count += 1
+                self._check_acknowledgements(save)
+                self._check_aggregate(save, self._check_copies(save))
+        self._findings.set_checked("P3", saved_count, "saved rounds")
+        self._findings.set_checked("P4", self._facts.version_count, "versions at hospitals")
+        self._findings.set_checked("P5", self._summed_count, "aggregates")
+        self._report_limits()
+
+    def _report_limits(self) -> None:
+        if not self._history.is_recorded:
+            self._findings.add_limit("P5", "audit logs hold no updates; only `padsum bench` records them")
+        if self._pruned_round_id:
+            self._findings.add_limit("P3", f"the aggregates up to round_id={self._pruned_round_id} were pruned")
+        if self._history.replica_count is None:
+            self._findings.add_limit(
+                "P3", f"no coordinator's node.toml was found; assuming {self._replica_count} replicas"
+            )
+        if len(self._replicas) < self._replica_count:
+            message = f"the files of only {len(self._replicas)} of {self._replica_count} replicas were found"
+            self._findings.add_limit("P3", message)
+
+    def _compare_logs(self) -> None:
+        for (first_id, first), (second_id, second) in combinations(self._replicas.items(), 2):
+            commit_index = min(first.commit_index, second.commit_index)
+            for index, checksum in first.entry_checksums.items():
+                if index <= commit_index and second.entry_checksums.get(index, checksum) != checksum:
+                    message = f"coordinator-{first_id} and coordinator-{second_id} committed different entries"
+                    self._findings.add_violation("P3", f"{message} at index={index}")
+                    break
+
+    def _index_updates(self) -> None:
+        for node, directory, _ in self._history.logs:
+            for round_id, location in index_updates(directory, self._findings):
+                if self._updates[round_id].setdefault(node.node_id, location) is not location:
+                    self._findings.add_violation("P1", f"{node} masked two updates in round_id={round_id}")
+
+    def _check_versions(self, round_id: int) -> None:
+        round_facts = self._facts.rounds[round_id]
+        if not round_facts.shown_digests or any(
+            round_id in each.reissued_round_ids for each in self._replicas.values()
+        ):
+            return
+        digests = round_facts.shown_digests.keys() | {save.model_digest for save in round_facts.saves}
+        names = " and ".join(f"hospital-{hospital_id}" for hospital_id in round_facts.shown_digests.values())
+        if len(digests) > 1:
+            self._findings.add_violation("P4", f"round_id={round_id}, shown by {names}, has {len(digests)} models")
+        if not round_facts.saves:
+            self._findings.add_absence(
+                "P3",
+                f"{names} showed round_id={round_id}, which no coordinator's events or files record as saved",
+                is_proven=round_facts.is_abandoned or len(self._replicas) >= self._majority,
+            )
+
+    def _check_acknowledgements(self, save: SavedRound) -> None:
+        """Order needs no clock: a replica records its fsync before it acknowledges, and the leader's log is ordered."""
+        name = f"the aggregate of round_id={save.round_id}"
+        acknowledgers = self._facts.acknowledgers_at_save.get(save)
+        if acknowledgers == 0:
+            self._findings.add_gap("P3", f"the leader's log has no acknowledgement of {name} before the commit")
+        elif acknowledgers is not None and acknowledgers.bit_count() < self._majority:
+            self._findings.add_violation(
+                "P3",
+                f"round_id={save.round_id} counted as saved when only coordinator_ids={list_ids(acknowledgers)} "
+                f"of {self._replica_count} had its aggregate",
+            )
+        writer_count = self._facts.blob_writers[save.aggregate_digest].bit_count()
+        # A live deployment's replica files reach back further than its rotated logs.
+        if writer_count < self._majority and (self._history.is_recorded or acknowledgers):
+            self._findings.add_gap("P3", f"only {writer_count} replicas' logs have the fsync of {name}")
+
+    def _check_copies(self, save: SavedRound) -> bytes | None:
+        """Count the replicas that hold both the log entry and the aggregate. Return the aggregate."""
+        blobs = {node_id: replica.read_blob(save.aggregate_digest) for node_id, replica in self._replicas.items()}
+        holders = build_mask(
+            node_id
+            for node_id, replica in self._replicas.items()
+            if save in replica.saves and (blobs[node_id] is not None or save.round_id <= self._pruned_round_id)
+        )
+        former_holders = self._facts.blob_writers[save.aggregate_digest]
+        former_holders |= self._facts.blob_acknowledgers[save.aggregate_digest]
+        repairing = build_mask(node_id for node_id in self._replicas if self._is_repairing(node_id, save))
+        # Copies that were lost with a disk count until the repair ends, while another copy is left to repair from.
+        count = (holders | former_holders & repairing).bit_count() if holders else 0
+        if count < self._majority and (self._replicas or self._history.is_recorded):
+            self._findings.add_absence(
+                "P3",
+                f"the saved round_id={save.round_id} is on disk only at coordinator_ids={list_ids(holders)}, "
+                f"of {self._replica_count} replicas",
+                is_proven=count + self._replica_count - len(self._replicas) < self._majority,
+            )
+        return next((blob for blob in blobs.values() if blob is not None), None)
+
+    def _is_repairing(self, coordinator_id: int, save: SavedRound) -> bool:
+        """Return whether the replica may have lost its disk and has not yet caught up with `save`."""
+        if self._history.is_recorded and f"coordinator-{coordinator_id}" not in self._history.disk_loss_names:
+            return False
+        is_caught_up = self._facts.last_replica_states.get(coordinator_id) in CAUGHT_UP_STATES
+        return not is_caught_up or save not in self._replicas[coordinator_id].saves
+
+    def _check_aggregate(self, save: SavedRound, blob: bytes | None) -> None:
+        if blob is None:
+            if self._history.is_recorded:
+                self._findings.add_gap("P5", f"no replica's files have the aggregate of round_id={save.round_id}")
+        elif (aggregate := parse_aggregate(blob)) is None:
+            self._findings.add_violation("P5", f"the aggregate of round_id={save.round_id} has an unknown format")
+        else:
+            self._check_pad_size(save.round_id, aggregate)
+            if self._history.is_recorded:
+                self._check_sum(save, aggregate)
+
+    def _check_pad_size(self, round_id: int, aggregate: NDArray[np.signedinteger[Any]]) -> None:
+        """Pads with less entropy than their share of the aggregate cannot have been one-time pads."""
+        round_facts = self._facts.rounds[round_id]
+        if round_facts.plan is None or round_facts.min_pad_size is None:
+            return
+        value_range = int(aggregate.max(initial=0)) - int(aggregate.min(initial=0)) + 1
+        min_size = len(aggregate) * math.log2(value_range) / 8 / max(count_stripes(round_facts.plan), 1)
+        if round_facts.min_pad_size < min_size:
+            message = f"a pad of {round_facts.min_pad_size} bytes, but its aggregate needs {math.ceil(min_size)}"
+            self._findings.add_violation("P7", f"round_id={round_id} drew {message}")
+
+    def _check_sum(self, save: SavedRound, aggregate: NDArray[np.signedinteger[Any]]) -> None:
+        name = f"the aggregate of round_id={save.round_id}"
+        locations = self._updates[save.round_id]
+        if len(set(save.participant_ids)) != len(save.participant_ids):
+            self._findings.add_violation("P5", f"{name} lists a hospital twice")
+        if missing_ids := [hospital_id for hospital_id in save.participant_ids if hospital_id not in locations]:
+            maskers = self._facts.rounds[save.round_id].maskers
+            self._findings.add_absence(
+                "P5",
+                f"{name} lists hospital_ids={missing_ids}, which recorded no update",
+                is_proven=any(
+                    not maskers >> hospital_id & 1 and self._facts.is_log_complete(hospital_id, save.round_id)
+                    for hospital_id in missing_ids
+                ),
+            )
+            return
+        self._summed_count += 1
+        total = np.zeros(len(aggregate), np.int64)
+        for hospital_id in save.participant_ids:
+            if (count := locations[hospital_id].value_count) != len(total):
+                self._findings.add_violation(
+                    "P5", f"{name} has {len(total)} values; hospital-{hospital_id} had {count}"
+                )
+                return
+            total += read_update(locations[hospital_id])
+        if len(indexes := np.flatnonzero(total != aggregate)):
+            self._findings.add_violation(
+                "P5",
+                f"{name} differs from the sum of the listed updates in {len(indexes)} of {len(total)} values: "
+                f"index={indexes[0]} is {aggregate[indexes[0]]}, expected {total[indexes[0]]}",
+            )

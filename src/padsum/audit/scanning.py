@@ -1,0 +1,247 @@
+"""One pass over each node's events: checks what that log alone decides, and collects the rest as Facts."""
+
+import math
+from collections.abc import Sequence
+
+from padsum import events
+from padsum.audit.facts import Facts, MalformedEventError, build_mask
+from padsum.audit.findings import PROMISES, Findings
+from padsum.audit.history import History, Node, Thresholds, read_events
+from padsum.audit.key_usage import KEY_ID_SIZE, UNKNOWN_ROUND_ID, KeyLedger, Step
+from padsum.audit.replicas import SavedRound
+
+# A key request may return after its round has ended, so a pad may outlast the acceptance of the next plan.
+MAX_PLANS_WHILE_HOLDING = 2
+
+
+def scan_logs(history: History, ledger: KeyLedger, findings: Findings) -> Facts:
+    facts = Facts()
+    for log in history.logs:
+        scanner = _SCANNERS[log.node.role](log.node, history, facts, ledger, findings)
+        for event in read_events(log.paths, findings):
+            if event is None or isinstance(event, events.NodeStarted):
+                scanner.restart(is_process_start=event is not None)
+                continue
+            try:
+                if not 0 <= (getattr(event, "round_id", None) or 0) < 2**63:
+                    raise MalformedEventError("round_id is out of range")
+                scanner.handle_event(event)
+            except MalformedEventError as error:
+                findings.add_shared_gap(tuple(PROMISES), f"{log.node} has a malformed {type(event).__name__}: {error}")
+                scanner.restart(is_process_start=False)
+        scanner.restart(is_process_start=False)
+    return facts
+
+
+def _build_peer_mask(peer_ids: Sequence[int], key_ids: Sequence[bytes]) -> int:
+    """Validate the parallel fields of a key event, and return its peers."""
+    if len(peer_ids) != len(key_ids) or any(not size or size % KEY_ID_SIZE for size in set(map(len, key_ids))):
+        raise MalformedEventError(f"key_ids is not one multiple of {KEY_ID_SIZE} bytes per peer")
+    return build_mask(peer_ids)
+
+
+class _Scanner:
+    def __init__(self, node: Node, history: History, facts: Facts, ledger: KeyLedger, findings: Findings) -> None:
+        self._name = str(node)
+        self._node_id = node.node_id
+        self._node_bit = 1 << node.node_id
+        self._history = history
+        self._facts = facts
+        self._ledger = ledger
+        self._findings = findings
+        self._initialize()
+
+    def _initialize(self) -> None:
+        """Create the state of a subclass."""
+
+    def restart(self, *, is_process_start: bool) -> None:
+        """Forget the state of one process, because another has started or because events may be missing."""
+
+    def handle_event(self, event: events.Event) -> None:
+        raise NotImplementedError
+
+
+class _KeyServerScanner(_Scanner):
+    def handle_event(self, event: events.Event) -> None:
+        if not isinstance(event, events.KeysDelivered):
+            return
+        _build_peer_mask(event.peer_ids, event.key_ids)
+        build_mask([event.hospital_id])
+        if len(event.remaining_lifetimes_s) != len(event.key_ids):
+            raise MalformedEventError("remaining_lifetimes_s does not have one value per peer")
+        step = Step.SENDER_DELIVERY if event.operation == "enc_keys" else Step.RECIPIENT_DELIVERY
+        round_id = UNKNOWN_ROUND_ID if event.round_id is None else event.round_id
+        lifetimes_s = event.remaining_lifetimes_s
+        self._ledger.add_rows(step, event.hospital_id, round_id, event.peer_ids, event.key_ids, lifetimes_s)
+        if event.round_id is not None and event.key_ids:
+            facts = self._facts.rounds[event.round_id]
+            facts.min_pad_size = min(event.size_bytes, facts.min_pad_size or event.size_bytes)
+
+
+class _CoordinatorScanner(_Scanner):
+    def _initialize(self) -> None:
+        self._acknowledgers: dict[bytes, int] = {}
+
+    def restart(self, *, is_process_start: bool) -> None:
+        self._acknowledgers = {}
+
+    def handle_event(self, event: events.Event) -> None:
+        rounds = self._facts.rounds
+        match event:
+            case events.BlobWritten():
+                self._facts.blob_writers[event.digest] |= self._node_bit
+            case events.BlobsReplicated():
+                acknowledgers = build_mask(event.coordinator_ids)
+                for digest in event.digests:
+                    self._acknowledgers[digest] = self._acknowledgers.get(digest, 0) | acknowledgers
+                    self._facts.blob_acknowledgers[digest] |= acknowledgers
+            case events.RoundOpenCommitted():
+                rounds[event.round_id].plan_hashes.setdefault(event.plan_hash, self._name)
+            case events.RoundCloseCommitted():
+                rounds[event.round_id].add_list(event.participant_ids, self._name)
+            case events.RoundSaveCommitted():
+                save = SavedRound(event.round_id, event.participant_ids, event.aggregate_digest, event.model_digest)
+                rounds[event.round_id].add_save(save, self._name)
+                self._facts.acknowledgers_at_save[save] = self._acknowledgers.get(event.aggregate_digest, 0)
+                self._acknowledgers = {}
+            case events.RoundAbandonCommitted():
+                rounds[event.round_id].is_abandoned = True
+            case events.ReplicaStateChanged():
+                self._facts.last_replica_states[self._node_id] = event.state
+
+
+class _HospitalScanner(_Scanner):
+    def _initialize(self) -> None:
+        # These outlast a restart.
+        self._version_round_id = -1
+        self._last_plan: events.PlanAccepted | None = None
+        # These belong to one process, or to the part of its log since events went missing.
+        self._is_whole_process = False
+        self._accepted_round_ids: list[int] = []
+        self._held_pads: dict[int, dict[bytes, float]] = {}  # Round ID -> key ID -> time of the request.
+        self._update_rounds: dict[int, int] = {}
+
+    def restart(self, *, is_process_start: bool) -> None:
+        if self._accepted_round_ids:
+            self._facts.complete_ranges[self._node_id].append(
+                range(self._accepted_round_ids[0], self._accepted_round_ids[-1])
+            )
+        for round_id, pads in self._held_pads.items():
+            later_round_ids = self._accepted_round_ids[-MAX_PLANS_WHILE_HOLDING - 1 :]
+            if pads and len(later_round_ids) > MAX_PLANS_WHILE_HOLDING and later_round_ids[0] > round_id:
+                message = f"{self._name} still held {len(pads)} pads of round_id={round_id} in {later_round_ids[-1]}"
+                self._findings.add_violation("P2", message)
+        self._is_whole_process = is_process_start
+        self._accepted_round_ids, self._held_pads, self._update_rounds = [], {}, {}
+
+    def handle_event(self, event: events.Event) -> None:
+        match event:
+            case events.PadsReceived():
+                _build_peer_mask(event.peer_ids, event.key_ids)
+                self._held_pads.setdefault(event.round_id, {}).update(dict.fromkeys(event.key_ids, event.requested_at))
+            case events.PadsUsed():
+                self._handle_use(event)
+            case events.PadsDestroyed():
+                self._release_pads(event.round_id, event.key_ids)
+            case events.PlanAccepted():
+                self._handle_plan(event)
+            case events.UpdateMasked():
+                self._handle_update(event)
+            case events.ListConfirmed() | events.ResponseSent():
+                self._handle_list(event)
+            case events.VersionShown() | events.VersionAdopted():
+                self._handle_version(event)
+
+    def _release_pads(self, round_id: int, key_ids: Sequence[bytes]) -> list[float]:
+        """Return the time at which each pad was requested, or infinity if the process does not hold it."""
+        pads = self._held_pads.get(round_id, {})
+        request_times = [pads.pop(key_id, math.inf) for key_id in key_ids]
+        if not pads:
+            self._held_pads.pop(round_id, None)
+        return request_times
+
+    def _handle_use(self, event: events.PadsUsed) -> None:
+        peers = _build_peer_mask(event.peer_ids, event.key_ids)
+        ages_s = [event.used_at - requested_at for requested_at in self._release_pads(event.round_id, event.key_ids)]
+        if -math.inf in ages_s and (self._is_whole_process or event.round_id in self._accepted_round_ids[-2:]):
+            self._findings.add_violation(
+                "P2",
+                f"{self._name} used, in round_id={event.round_id}, {ages_s.count(-math.inf)} pads that it had already "
+                "used or destroyed, or that this process did not receive for this round",
+            )
+        step = Step.MASK if event.purpose == "mask" else Step.RESPONSE
+        self._ledger.add_rows(step, self._node_id, event.round_id, event.peer_ids, event.key_ids, ages_s)
+        facts = self._facts.rounds[event.round_id]
+        peer_masks = facts.mask_peers if event.purpose == "mask" else facts.response_peers
+        if self._node_id in peer_masks:
+            self._findings.add_violation(
+                "P1", f"{self._name} made a second {event.purpose} in round_id={event.round_id}"
+            )
+        peer_masks[self._node_id] = peers
+
+    def _handle_plan(self, plan: events.PlanAccepted) -> None:
+        build_mask(plan.holder_ids)
+        facts = self._facts.rounds[plan.round_id]
+        facts.plans.setdefault(plan, self._name)
+        facts.plan_hashes.setdefault(plan.plan_hash, self._name)
+        if self._accepted_round_ids and plan.round_id <= self._accepted_round_ids[-1]:
+            message = f"{self._name} accepted round_id={plan.round_id} after round_id={self._accepted_round_ids[-1]}"
+            self._findings.add_violation("P1", message)
+        self._accepted_round_ids.append(plan.round_id)
+        # A live deployment's configuration may be newer than its logs, so only a benchmark's is compared.
+        configured = self._history.policies.get(self._node_id) if self._history.is_recorded else None
+        self._check_thresholds(plan, configured, "its configuration")
+        self._check_thresholds(plan, self._last_plan, "its previous round")
+        self._last_plan = plan
+
+    def _check_thresholds(
+        self, plan: events.PlanAccepted, reference: Thresholds | events.PlanAccepted | None, source: str
+    ) -> None:
+        for name in ("collusion_threshold", "min_participants"):
+            if reference is not None and getattr(plan, name) < getattr(reference, name):
+                self._findings.add_violation(
+                    "P7",
+                    f"{self._name} accepted {name}={getattr(plan, name)} in round_id={plan.round_id}, "
+                    f"below the {getattr(reference, name)} of {source}",
+                )
+
+    def _handle_update(self, event: events.UpdateMasked) -> None:
+        self._facts.rounds[event.round_id].maskers |= self._node_bit
+        if event.update_id in self._update_rounds:
+            self._findings.add_violation(
+                "P1",
+                f"{self._name} masked update_id={event.update_id} twice, "
+                f"in round_id={self._update_rounds[event.update_id]} and in round_id={event.round_id}",
+            )
+        self._update_rounds[event.update_id] = event.round_id
+
+    def _handle_list(self, event: events.ListConfirmed | events.ResponseSent) -> None:
+        facts = self._facts.rounds[event.round_id]
+        facts.add_list(event.participant_ids, self._name)
+        facts.plan_hashes.setdefault(event.plan_hash, self._name)
+        if isinstance(event, events.ListConfirmed):
+            facts.confirmers |= self._node_bit
+        else:
+            facts.responders |= self._node_bit
+            facts.signer_sets.setdefault(build_mask(event.signer_ids), self._node_id)
+
+    def _handle_version(self, event: events.VersionShown | events.VersionAdopted) -> None:
+        """An adopted version may repeat the last one, as after a restart. A shown version must be later."""
+        is_shown = isinstance(event, events.VersionShown)
+        self._facts.version_count += 1
+        if event.round_id < self._version_round_id + is_shown:
+            self._findings.add_violation(
+                "P4",
+                f"{self._name} {'showed' if is_shown else 'adopted'} round_id={event.round_id} "
+                f"after round_id={self._version_round_id}",
+            )
+        self._version_round_id = event.round_id
+        if is_shown:
+            self._facts.rounds[event.round_id].shown_digests.setdefault(event.model_digest, self._node_id)
+
+
+_SCANNERS: dict[str, type[_Scanner]] = {
+    "key-server": _KeyServerScanner,
+    "coordinator": _CoordinatorScanner,
+    "hospital": _HospitalScanner,
+}

@@ -1,0 +1,61 @@
+"""`padsum verify`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+if TYPE_CHECKING:
+    from padsum.audit.findings import Verification
+
+STATUS_COLORS = {"held": "green", "violated": "red", "incomplete": "yellow", "not shown": "yellow"}
+
+
+def verify_promises(
+    directories: Annotated[
+        list[Path],
+        typer.Argument(
+            metavar="DIR...",
+            help="The output of `padsum bench`, or directories that hold the nodes' audit logs and replica files.",
+        ),
+    ],
+    require_complete: Annotated[
+        bool, typer.Option("--require-complete", help="Also exit 1 unless the evidence shows every promise in full.")
+    ] = False,
+    as_json: Annotated[bool, typer.Option("--json", help="Print the result as JSON.")] = False,
+) -> None:
+    """Check a recorded history or audit logs against the promises P1 to P7. Exit 1 on a violation."""
+    import msgspec
+
+    from padsum.audit.checker import verify_history
+
+    verification = verify_history(*directories)
+    if as_json:
+        typer.echo(msgspec.json.format(msgspec.json.encode(verification)).decode())
+    else:
+        print_verification(verification)
+    is_complete = all(result.status == "held" for result in verification.promises.values())
+    if verification.violations or (require_complete and not is_complete):
+        raise typer.Exit(1)
+
+
+def print_verification(verification: "Verification") -> None:
+    from padsum.audit.findings import PROMISES
+
+    results = verification.promises
+    for promise, result in results.items():
+        status = typer.style(f"{result.status:<10}", fg=STATUS_COLORS[result.status])
+        typer.echo(f"{promise}  {status}  {PROMISES[promise]} ({result.checked_count:,} {result.unit})")
+    limits = [f"{promise}: {limit}" for promise, result in results.items() for limit in result.limits]
+    for title, messages in [
+        ("Violations", verification.violations),
+        ("Missing evidence", verification.gaps),
+        ("Limits of this evidence", limits),
+    ]:
+        if messages:
+            typer.echo(f"\n{title}:\n" + "\n".join(f"  {message}" for message in messages))
+    violation_count = sum(result.violation_count for result in results.values())
+    summary = f"Violations: {violation_count:,}." if violation_count else "No violation."
+    if unshown := [promise for promise, result in results.items() if result.status in ("incomplete", "not shown")]:
+        summary += f" Not shown in full: {', '.join(unshown)}."
+    typer.echo(f"\n{summary}")
