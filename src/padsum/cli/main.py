@@ -25,6 +25,7 @@ COMMANDS: tuple[tuple[str, str, str], ...] = (
     ("hospital", "nodes:start_hospital", "Run"),
     ("key-server", "nodes:start_key_server", "Run"),
     # Operate
+    ("status", "status:show_status", "Operate"),
     ("member", "member:app", "Operate"),
     ("certificate", "certificate:app", "Operate"),
     ("backup", "upkeep:back_up_log", "Operate"),

@@ -1,12 +1,16 @@
 """The state of the federation, as one coordinator sees it."""
 
+import asyncio
+
 import msgspec
 
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.replication.messages import ReplicationStatus
 from padsum.coordinator.replication.replica import Replica
-from padsum.learning.model import GlobalModel, JobProgress
+from padsum.learning.model import GlobalModel
+from padsum.learning.privacy.accounting import compute_spent_epsilon
+from padsum.learning.progress import JobProgress
 from padsum.protocol.leader.machine import Leader
 from padsum.protocol.policy import Policy
 from padsum.protocol.roster import Member
@@ -49,6 +53,8 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
     waiting_cause: str
     waiting_for: str
     job: JobProgress | None = None
+    # The job's record-level epsilon so far, or None without privacy.
+    epsilon: float | None = None
     is_job_finished: bool = False
     expired_key_bytes: int = 0
     hospitals: tuple[HospitalStatus, ...] = ()
@@ -56,7 +62,7 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
     links: tuple[LinkStatus, ...] = ()
 
 
-def build_status(
+async def build_status(
     config: CoordinatorConfig, replica: Replica, leader: Leader | None, include_links: bool
 ) -> FederationStatus:
     state, replication = replica.state, replica.get_status()
@@ -84,10 +90,11 @@ def build_status(
         return status
     now = get_monotonic_time()
     model = leader.history.model if leader.history is not None else None
+    progress = model.progress if isinstance(model, GlobalModel) else None
     live_ids = leader.sessions.get_live_statuses(leader.state, now).keys()
-    return msgspec.structs.replace(
+    status = msgspec.structs.replace(
         status,
-        job=model.get_status() if isinstance(model, GlobalModel) else None,
+        job=progress,
         is_job_finished=model is not None and model.is_finished,
         expired_key_bytes=sum(leader.sessions.expired_key_bytes.values()),
         hospitals=tuple(
@@ -100,6 +107,11 @@ def build_status(
         ),
         links=tuple(leader.scheduler.get_link_table(now)) if include_links else (),
     )
+    if progress is None or not progress.job.privacy.enabled:
+        return status
+    # The first call imports SciPy, which would stall the rounds on the event loop.
+    epsilon = await asyncio.to_thread(compute_spent_epsilon, progress, state.job_closed_round_count)
+    return msgspec.structs.replace(status, epsilon=epsilon)
 
 
 def _describe_wait(replication: ReplicationStatus, leader: Leader | None) -> tuple[str, str]:

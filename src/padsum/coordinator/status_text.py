@@ -1,0 +1,87 @@
+"""A federation's status as plain text."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from rich.filesize import decimal as format_bytes
+
+from padsum.coordinator.status import FederationStatus
+
+MAX_PROBLEM_LINE_COUNT = 20
+LABEL_WIDTH = 12
+
+
+def format_status(status: FederationStatus) -> str:
+    """Names and problem texts come from other nodes, so control characters are replaced."""
+    lines = (f"{label:<{LABEL_WIDTH}}{text}" for label, text in _iterate_rows(status))
+    return "\n".join("".join(char if char.isprintable() else " " for char in line) for line in lines)
+
+
+def _iterate_rows(status: FederationStatus) -> Iterator[tuple[str, str]]:
+    policy = status.policy
+    yield (
+        "Federation",
+        f"{status.federation_name}: roster version {status.roster_version}, {status.scheme} masks, "
+        f"collusion threshold {policy.collusion_threshold}, at least {policy.min_participants} participants",
+    )
+    yield "Next round", status.waiting_for
+    yield (
+        "Rounds",
+        f"{status.saved_round_count} saved with {status.update_count} updates, "
+        f"{status.abandoned_round_count} abandoned; model version {status.version_round_id}",
+    )
+    yield from _iterate_job_rows(status)
+    yield (
+        "Key",
+        f"{format_bytes(status.used_key_bytes)} used, {format_bytes(status.drawn_key_bytes - status.used_key_bytes)} "
+        f"destroyed, {format_bytes(status.expired_key_bytes)} expired",
+    )
+    yield (
+        "Replicas",
+        ", ".join(f"coordinator-{item.coordinator_id} {item.state}" for item in status.replication.replicas),
+    )
+    if status.hospitals:
+        counts = Counter(hospital.state for hospital in status.hospitals)
+        yield "Hospitals", ", ".join(f"{count} {state}" for state, count in counts.most_common())
+    problems = list(_iterate_problems(status))
+    for index, problem in enumerate(problems[:MAX_PROBLEM_LINE_COUNT]):
+        yield "" if index else "Problems", problem
+    if len(problems) > MAX_PROBLEM_LINE_COUNT:
+        yield "", f"and {len(problems) - MAX_PROBLEM_LINE_COUNT} more; --json lists them all"
+
+
+def _iterate_job_rows(status: FederationStatus) -> Iterator[tuple[str, str]]:
+    if (progress := status.job) is None:
+        return
+    job = progress.job
+    state = "finished" if progress.is_finished else status.job_status
+    yield (
+        "Job",
+        f"{job.name}: {state}, round {progress.round_count} of {job.rounds}; "
+        f"{progress.clipped_fraction:.1%} of the values clipped",
+    )
+    if status.epsilon is None:
+        yield "Privacy", "differential privacy is OFF: many sums together can reveal a hospital's update"
+    else:
+        yield (
+            "Privacy",
+            f"record-level epsilon {status.epsilon:.2f} of {job.privacy.epsilon:g} at delta {job.privacy.delta:g}",
+        )
+    if progress.evaluations:
+        latest = progress.evaluations[-1]
+        auc = "undefined" if latest.mean_auc is None else f"{latest.mean_auc:.3f} +- {latest.standard_error:.3f}"
+        yield "Validation", f"mean AUC {auc} at round {latest.round_count}"
+
+
+def _iterate_problems(status: FederationStatus) -> Iterator[str]:
+    for item in status.link_problems:
+        yield f"link {item.link[0]}-{item.link[1]}: {item.reason}; quarantined, next try in {item.retry_in_s:.0f} s"
+    for replica in status.replication.replicas:
+        if replica.damaged_file_count:
+            yield f"coordinator-{replica.coordinator_id}: {replica.damaged_file_count} damaged files await repair"
+    for hospital in status.hospitals:
+        if hospital.problem:
+            yield f"hospital {hospital.hospital_id} ({hospital.name}) is {hospital.state}: {hospital.problem}"
+    for hospital in status.hospitals:
+        if hospital.state == "disconnected" and not hospital.problem:
+            yield f"hospital {hospital.hospital_id} ({hospital.name}) is disconnected"
