@@ -40,13 +40,8 @@ def provision_bundles(
         print(f"Keep {output_directory / AUTHORITY_DIRECTORY_NAME} away from the coordinators: it can add hospitals.")
 
 
-def provide_etcd() -> None:
+def locate_etcd() -> None:
     """Print the path of etcd. If there is none, install it from conda-forge or Debian first; needs no root access."""
-    from padsum.config.etcd import EtcdNotFoundError, find_etcd, install_etcd
+    from padsum.config.etcd import provide_etcd
 
-    try:
-        path = find_etcd()
-    except EtcdNotFoundError:
-        typer.echo("etcd was not found; installing it through conda-forge or Debian.", err=True)
-        path = install_etcd()
-    print(f"etcd: {path}")
+    print(f"etcd: {provide_etcd(print)}")

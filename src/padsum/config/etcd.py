@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 
 from padsum.errors import ConfigError, PadsumError
@@ -30,6 +31,15 @@ def find_etcd(configured_path: Path | None = None) -> Path:
     if (path := shutil.which("etcd", path=os.pathsep.join(search_path))) is None:
         raise EtcdNotFoundError(f"etcd was not found: run `padsum install-etcd`, or {_MANUAL_INSTALL_HINT}")
     return Path(path).absolute()
+
+
+def provide_etcd(report: Callable[[str], object]) -> Path:
+    """Return the path of etcd, after installing it if there is none."""
+    try:
+        return find_etcd()
+    except EtcdNotFoundError:
+        report("etcd was not found; installing it from conda-forge or Debian.")
+        return install_etcd()
 
 
 def install_etcd() -> Path:

@@ -1,0 +1,84 @@
+"""The result of `padsum demo`."""
+
+import statistics
+from pathlib import Path
+
+import msgspec
+
+from padsum.coordinator.status import FederationStatus
+from padsum.learning.datasets.dataset import Examples
+from padsum.learning.evaluation import compute_exact_auc
+from padsum.learning.head import BuiltinHead
+from padsum.learning.job import JobSpec
+from padsum.learning.model import GlobalModel
+from padsum.learning.privacy.accounting import compute_spent_epsilon
+from padsum.learning.weights import get_weights, serialize_weights
+from padsum.protocol.policy import Policy
+from padsum.storage import write_durably
+
+REPORT_FILE_NAME = "report.json"
+MODEL_FILE_NAME = "model.safetensors"
+
+
+class DemoReport(msgspec.Struct, frozen=True, kw_only=True):
+    """`test_auc` is the final model's mean AUC over the labels that have both classes in the central test split.
+
+    `validation_auc` holds the round count and the noisy federated estimate of each evaluation.
+    """
+
+    format_version: int = 1
+    saved_rounds: int
+    abandoned_rounds: int
+    test_auc: float | None
+    test_auc_by_label: dict[str, float | None]
+    test_examples: int
+    validation_auc: list[tuple[int, float | None]]
+    spent_epsilon: float | None
+    is_synthetic: bool
+    hospitals: int
+    mean_participants: float
+    key_bytes_per_round: float
+    initial_key_age_s: float
+    training_s: float
+    policy: Policy
+    scheme: str
+    job: JobSpec
+
+
+def build_report(
+    status: FederationStatus,
+    model: GlobalModel,
+    test: Examples,
+    *,
+    is_synthetic: bool,
+    initial_key_age_s: float,
+    training_s: float,
+) -> DemoReport:
+    job, progress = model.job, model.get_status()
+    aucs: list[float | None] = [None] * len(job.labels)
+    if len(test):
+        aucs = compute_exact_auc(BuiltinHead(job).compute_logits(model.parameters, test.features), test.labels)
+    defined_aucs = [auc for auc in aucs if auc is not None]
+    return DemoReport(
+        saved_rounds=status.saved_round_count,
+        abandoned_rounds=status.abandoned_round_count,
+        test_auc=statistics.fmean(defined_aucs) if defined_aucs else None,
+        test_auc_by_label=dict(zip(job.labels, aucs, strict=True)),
+        test_examples=len(test),
+        validation_auc=[(evaluation.round_count, evaluation.mean_auc) for evaluation in progress.evaluations],
+        spent_epsilon=compute_spent_epsilon(progress) if job.privacy.enabled else None,
+        is_synthetic=is_synthetic,
+        hospitals=len(status.hospitals),
+        mean_participants=status.update_count / status.saved_round_count,
+        key_bytes_per_round=status.drawn_key_bytes / status.saved_round_count,
+        initial_key_age_s=initial_key_age_s,
+        training_s=training_s,
+        policy=status.policy,
+        scheme=status.scheme,
+        job=job,
+    )
+
+
+def write_results(output_directory: Path, report: DemoReport, model: GlobalModel) -> None:
+    write_durably(output_directory / MODEL_FILE_NAME, serialize_weights(get_weights(model)))
+    write_durably(output_directory / REPORT_FILE_NAME, msgspec.json.format(msgspec.json.encode(report)) + b"\n")

@@ -1,0 +1,171 @@
+"""The steps of `padsum demo`, and what it tells the user about each."""
+
+import asyncio
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from padsum.config.etcd import provide_etcd
+from padsum.config.federation import Federation
+from padsum.config.toml import Table
+from padsum.coordinator.client import OperatorClient
+from padsum.coordinator.status import FederationStatus
+from padsum.errors import ConfigError
+from padsum.launcher.cluster import LocalCluster
+from padsum.launcher.demo.display import Display
+from padsum.launcher.demo.report import MODEL_FILE_NAME, REPORT_FILE_NAME, DemoReport, build_report, write_results
+from padsum.launcher.demo.setup import build_federation, prepare_dataset
+from padsum.launcher.demo.training import STALL_TIMEOUT_S, Dropouts, Training, count_connected_hospitals, describe_wait
+from padsum.learning.datasets.dataset import Dataset
+from padsum.learning.datasets.partition import partition_dataset
+from padsum.learning.datasets.writer import save_dataset
+from padsum.learning.job import JobSpec
+from padsum.learning.model import GlobalModel
+
+CLUSTER_DIRECTORY_NAME = "cluster"
+DATA_DIRECTORY_NAME = "data"
+
+
+@dataclass(frozen=True)
+class DemoOptions:
+    output_directory: Path
+    source_path: Path | None
+    backbone_name: str
+    hospital_count: int
+    round_count: int
+    dropout_count: int
+    seed: int
+    overrides: Table
+
+
+def run_demo(options: DemoOptions) -> DemoReport:
+    display = Display()
+    _check_options(options)
+    provide_etcd(display.print_line)
+    dataset, data_directories = _prepare_data(options, display)
+    federation = build_federation(
+        options.hospital_count, options.round_count, options.overrides, data_directories, dataset
+    )
+    job = _get_job(federation)
+    with LocalCluster(options.output_directory / CLUSTER_DIRECTORY_NAME) as cluster:
+        federation = cluster.provision(replace(federation, job=None))
+        cluster.start()
+        _describe_federation(federation, job, display)
+        stall_timeout_s = STALL_TIMEOUT_S + federation.rounds.interval_s
+        status, model, training_s = asyncio.run(_train_model(cluster, job, options, stall_timeout_s, display))
+    report = build_report(
+        status,
+        model,
+        dataset.test,
+        is_synthetic=options.source_path is None,
+        initial_key_age_s=federation.key.initial_age_s,
+        training_s=training_s,
+    )
+    write_results(options.output_directory, report, model)
+    _describe_report(report, options.output_directory, display)
+    return report
+
+
+def _get_job(federation: Federation) -> JobSpec:
+    if federation.job is None or not federation.job.has_builtin_head:
+        raise ConfigError("job.trainer: the demo trains the built-in head; use `padsum up` and `padsum job start`")
+    return federation.job
+
+
+def _check_options(options: DemoOptions) -> None:
+    federation = build_federation(options.hospital_count, options.round_count, options.overrides)
+    _get_job(federation)
+    if federation.get_hospital_count() != options.hospital_count or federation.hospitals:
+        raise ConfigError("--set cannot change the hospitals; use --hospitals")
+    min_participants = federation.get_policy().min_participants
+    if options.hospital_count - options.dropout_count < min_participants:
+        raise ConfigError(
+            f"--dropouts {options.dropout_count} leaves fewer than policy.min_participants={min_participants} "
+            f"of the {options.hospital_count} hospitals"
+        )
+    if options.source_path is not None and not options.source_path.exists():
+        raise ConfigError(f"--data {options.source_path} does not exist")
+    for name in (CLUSTER_DIRECTORY_NAME, REPORT_FILE_NAME, MODEL_FILE_NAME):
+        if (options.output_directory / name).exists():
+            raise ConfigError(f"--output {options.output_directory} already holds {name}; choose a new directory")
+
+
+def _prepare_data(options: DemoOptions, display: Display) -> tuple[Dataset, list[Path]]:
+    if options.source_path is None:
+        display.print_line("Data: SYNTHETIC chest images, drawings without medical meaning. --data takes real ones.")
+    else:
+        display.print_line(f"Data: {options.source_path}")
+    directory = options.output_directory / DATA_DIRECTORY_NAME
+    with display.show_progress("Embedding") as report_progress:
+        dataset = prepare_dataset(options.source_path, directory / "all", options.backbone_name, report_progress)
+    parts = partition_dataset(dataset, options.hospital_count, options.seed)
+    data_directories = [directory / f"hospital-{hospital_id}" for hospital_id in range(len(parts))]
+    for part, data_directory in zip(parts, data_directories, strict=True):
+        save_dataset(data_directory, part)
+    sizes = [len(part.train) for part in parts]
+    display.print_line(
+        f"Split: {sum(sizes):,} training images, {min(sizes)} to {max(sizes)} per hospital; "
+        f"{len(dataset.test):,} test images are held out. Backbone: {dataset.backbone}."
+    )
+    return dataset, data_directories
+
+
+def _describe_federation(federation: Federation, job: JobSpec, display: Display) -> None:
+    policy, supply = federation.get_policy(), federation.key
+    display.print_line(
+        f"Cluster: {len(federation.hospitals)} hospitals, {len(federation.coordinators)} coordinators with etcd and "
+        f"{len(federation.key_servers)} key server(s), each a process with mutual TLS on loopback."
+    )
+    pool_state = "FULL" if supply.initial_age_s >= supply.lifetime_s else f"with {supply.initial_age_s:g} s of key"
+    display.print_line(
+        f"Key: {supply.rate_bytes_per_s:,.0f} B/s per link. The pools start {pool_state}"
+        + (", so rounds run faster than the links could sustain." if supply.initial_age_s else ".")
+    )
+    privacy = f"differential privacy at epsilon {job.privacy.epsilon:g}" if job.privacy.enabled else "NO noise"
+    display.print_line(
+        f"Privacy: collusion threshold {policy.collusion_threshold}, at least {policy.min_participants} hospitals "
+        f"per sum, {privacy}."
+    )
+
+
+async def _train_model(
+    cluster: LocalCluster, job: JobSpec, options: DemoOptions, stall_timeout_s: float, display: Display
+) -> tuple[FederationStatus, GlobalModel, float]:
+    operator_config = cluster.load_operator_config()
+    async with OperatorClient(operator_config) as client:
+        training = Training(cluster, client, stall_timeout_s)
+        with display.show_progress("Hospitals connected") as report_progress:
+            await training.start_job(
+                job, lambda status: report_progress(count_connected_hospitals(status), options.hospital_count)
+            )
+        started_at, evaluated_round_count = time.monotonic(), 0
+        with display.show_progress("Rounds") as report_progress:
+
+            def report_status(status: FederationStatus) -> None:
+                nonlocal evaluated_round_count
+                report_progress(status.saved_round_count, job.rounds, describe_wait(status))
+                for evaluation in status.job.evaluations if status.job else ():
+                    if evaluation.round_count > evaluated_round_count:
+                        evaluated_round_count = evaluation.round_count
+                        auc_text = _format_auc(evaluation.mean_auc)
+                        display.print_line(f"After round {evaluation.round_count}: validation AUC {auc_text}")
+
+            dropouts = Dropouts(cluster, options.dropout_count, options.seed)
+            status, model = await training.finish_job(dropouts, report_status)
+    return status, model, time.monotonic() - started_at
+
+
+def _describe_report(report: DemoReport, output_directory: Path, display: Display) -> None:
+    display.print_line(
+        f"Saved {report.saved_rounds} rounds ({report.abandoned_rounds} abandoned) in {report.training_s:.0f} s, with "
+        f"{report.mean_participants:.1f} hospitals and {report.key_bytes_per_round / 1e6:.1f} MB of key per round."
+    )
+    kind = "synthetic " if report.is_synthetic else ""
+    display.print_line(f"Test AUC on {report.test_examples:,} {kind}images: {_format_auc(report.test_auc)}")
+    display.print_line(f"Wrote {output_directory / REPORT_FILE_NAME} and {output_directory / MODEL_FILE_NAME}.")
+
+
+def _format_auc(auc: float | None) -> str:
+    return "undefined" if auc is None else f"{auc:.3f}"

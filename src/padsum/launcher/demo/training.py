@@ -1,0 +1,102 @@
+"""Runs the demo's job on a started cluster."""
+
+import asyncio
+import random
+import time
+from collections.abc import Callable
+
+from padsum.coordinator.client import CoordinatorsUnavailableError, OperatorClient
+from padsum.coordinator.status import FederationStatus
+from padsum.errors import PadsumError
+from padsum.launcher.cluster import LOG_DIRECTORY_NAME, LocalCluster
+from padsum.launcher.process import NodeProcess
+from padsum.learning.job import JobSpec
+from padsum.learning.model import GlobalModel, create_model, load_model
+
+POLL_INTERVAL_S = 0.2
+STALL_TIMEOUT_S = 300.0
+DROPOUT_DURATION_S = 1.0
+
+StatusCallback = Callable[[FederationStatus], None]
+
+
+class Dropouts:
+    """Keeps `count` random hospitals paused, and draws them again every DROPOUT_DURATION_S."""
+
+    def __init__(self, cluster: LocalCluster, count: int, seed: int) -> None:
+        self._hospitals = [node for name, node in cluster.nodes.items() if name.startswith("hospital-")]
+        self._count = count
+        self._random = random.Random(seed)
+
+    async def run(self) -> None:
+        while self._count:
+            paused: list[NodeProcess] = self._random.sample(self._hospitals, self._count)
+            try:
+                for node in paused:
+                    node.pause()
+                await asyncio.sleep(DROPOUT_DURATION_S)
+            finally:
+                for node in paused:
+                    node.resume()
+
+
+class Training:
+    def __init__(self, cluster: LocalCluster, client: OperatorClient, stall_timeout_s: float) -> None:
+        self._cluster = cluster
+        self._client = client
+        self._stall_timeout_s = stall_timeout_s
+
+    async def start_job(self, job: JobSpec, report_status: StatusCallback) -> None:
+        """Start `job` once every hospital is connected, so that the first rounds include all of them."""
+        model_task = asyncio.create_task(asyncio.to_thread(create_model, job))
+        try:
+            await self._wait_until(
+                lambda status: status.is_leader and count_connected_hospitals(status) == len(status.hospitals),
+                report_status,
+            )
+        finally:
+            model = await model_task
+        await self._client.start_job(model.serialize())
+
+    async def finish_job(
+        self, dropouts: Dropouts, report_status: StatusCallback
+    ) -> tuple[FederationStatus, GlobalModel]:
+        dropout_task = asyncio.create_task(dropouts.run())
+        try:
+            status = await self._wait_until(lambda status: status.is_job_finished, report_status)
+        finally:
+            dropout_task.cancel()
+        return status, load_model((await self._client.get_model()).model)
+
+    async def _wait_until(
+        self, is_done: Callable[[FederationStatus], bool], report_status: StatusCallback
+    ) -> FederationStatus:
+        saved_round_count, progress_time = 0, time.monotonic()
+        while True:
+            self._cluster.check_nodes()
+            try:
+                status = await self._client.get_status()
+            except CoordinatorsUnavailableError as error:
+                reason = str(error)
+            else:
+                report_status(status)
+                if is_done(status):
+                    return status
+                reason = describe_wait(status)
+                if status.saved_round_count > saved_round_count:
+                    saved_round_count, progress_time = status.saved_round_count, time.monotonic()
+            if time.monotonic() - progress_time > self._stall_timeout_s:
+                raise PadsumError(
+                    f"no round was saved in {self._stall_timeout_s:g} s: {reason}. "
+                    f"The logs are in {self._cluster.directory / LOG_DIRECTORY_NAME}"
+                )
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+
+def count_connected_hospitals(status: FederationStatus) -> int:
+    return sum(hospital.state != "disconnected" for hospital in status.hospitals)
+
+
+def describe_wait(status: FederationStatus) -> str:
+    problems = [f"{hospital.name}: {hospital.problem}" for hospital in status.hospitals if hospital.problem]
+    return "; ".join([status.waiting_for, *problems[:1]])

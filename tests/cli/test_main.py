@@ -1,0 +1,47 @@
+import json
+import subprocess
+import sys
+
+import pytest
+
+from padsum.cli.main import COMMANDS
+from tests.support.cluster import run_padsum
+
+HEAVY_LIBRARIES = {"aiohttp", "cryptography", "numpy", "PIL", "scipy", "torch"}
+
+
+def test_building_the_command_line_imports_no_heavy_library():
+    script = "import sys; from padsum.cli.main import create_app; create_app(); print(*sys.modules)"
+    output = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=True).stdout
+    assert HEAVY_LIBRARIES & set(output.split()) == set()
+
+
+def test_help_lists_every_command():
+    words = run_padsum("--help").stdout.split()
+    assert [name for name, _, _ in COMMANDS if name not in words] == []
+
+
+@pytest.mark.parametrize("command", ["hospital", "coordinator", "key-server", "up"])
+def test_missing_bundle_is_a_configuration_error(tmp_path, command):
+    error_text = run_padsum(command, tmp_path, expected_exit_code=2).stderr
+    assert error_text.startswith(f"error: {tmp_path}")
+
+
+def test_init_refuses_a_wrong_value_and_writes_nothing(tmp_path):
+    (tmp_path / "federation.toml").write_text("hospital_count = 40\njob.clip_norm = 0.0")
+    result = run_padsum("init", tmp_path / "federation.toml", "--output", tmp_path / "output", expected_exit_code=2)
+    assert "job.clip_norm=0.0" in result.stderr
+    assert not (tmp_path / "output").exists()
+
+
+def test_doctor_names_each_problem_of_a_bundle(tmp_path):
+    (tmp_path / "federation.toml").write_text("hospital_count = 11\nlearning.data = 'missing'")
+    run_padsum("init", tmp_path / "federation.toml", "--output", tmp_path / "output")
+    (tmp_path / "output" / "hospital-0" / "tls" / "private-key.pem").chmod(0o644)
+    result = run_padsum("doctor", tmp_path / "output" / "hospital-0", "--json", expected_exit_code=1)
+    failures = {item["check"]: item["detail"] for item in json.loads(result.stdout) if item["severity"] == "failure"}
+    assert failures.keys() == {"secrets", "data", "coordinators", "key links"}
+    assert "mode=644" in failures["secrets"]
+    assert failures["coordinators"].startswith("0 of 3 reachable")
+    assert failures["key links"].startswith("0 of 10 have key")
+    run_padsum("doctor", tmp_path / "output" / "coordinator-0", "--offline")
