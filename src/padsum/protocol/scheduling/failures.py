@@ -36,7 +36,7 @@ class _RoundFailures:
 
     def scale_count(self, holder_count: int) -> int:
         """Return the failures to expect among `holder_count` holders. A small change in size is ignored."""
-        return math.ceil(len(self.failed_ids) * max(1.0, 0.8 * holder_count / self.holder_count))
+        return math.floor(len(self.failed_ids) * max(1.0, 0.8 * holder_count / self.holder_count))
 
 
 class FailureHistory:

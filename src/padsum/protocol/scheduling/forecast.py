@@ -24,7 +24,7 @@ class Forecast:
 
     period_s: float
     contributor_count: int
-    mean_contributor_count: float
+    value: float
 
 
 def list_holder_sets(supply: Floats) -> list[Mask]:
@@ -60,7 +60,9 @@ class FluidModel:
         rates: Floats = (self._cumulative_capacities[:, first:] / used_counts).min(axis=1)
         return rates / float(self._holding_fraction)
 
-    def predict(self, skip_limit: int, pad_bytes: int, full_sender_count: int, min_count: int) -> Forecast | None:
+    def predict(
+        self, skip_limit: int, pad_bytes: int, full_sender_count: int, min_count: int, min_period_s: float
+    ) -> Forecast | None:
         """Return the best forecast with at least `min_count` contributors, or None if the links sustain none."""
         rates = self._compute_byte_rates(skip_limit * max(1 - full_sender_count / self._ready_count, 0))
         if skip_limit:
@@ -75,9 +77,11 @@ class FluidModel:
         # A round at the rate of sender j waits for the j fastest senders. Slower ones join when they can pay.
         scale = self._ready_count / len(self._cumulative_capacities)
         counts = scale * np.arange(1, len(rates) + 1)
-        mean_counts = counts + scale * OPPORTUNISTIC_SENDER_WEIGHT * (rates.sum() - np.cumsum(rates)) / rates
-        values = np.where(counts >= min_count - 1e-9, mean_counts**PARTICIPATION_EXPONENT * rates, 0)
+        slower_sums = np.append(np.cumsum(rates[:0:-1])[::-1], 0)
+        mean_counts = counts + scale * OPPORTUNISTIC_SENDER_WEIGHT * slower_sums / rates
+        values = mean_counts**PARTICIPATION_EXPONENT * np.minimum(rates, 1 / min_period_s)
+        values[counts < min_count - 1e-9] = 0
         best = int(np.argmax(values))
         if values[best] == 0:
             return None
-        return Forecast(1 / float(rates[best]), round(counts[best]), float(mean_counts[best]))
+        return Forecast(1 / float(rates[best]), round(counts[best]), float(values[best]))

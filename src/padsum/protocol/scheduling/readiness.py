@@ -12,6 +12,10 @@ PARTICIPATION_EXPONENT = 1.5
 PRIOR_DELAY_S = 0.5
 MIN_GRACE_S = 0.25
 UNSAFE_ROUND_VALUE = 0.25
+# However short the rounds are, one waits this long to reach this fraction of the hospitals that are about to be ready.
+# Otherwise a hospital that fails would always miss the next round too.
+SHORT_DELAY_S = 0.6
+MIN_READY_FRACTION = 0.92
 
 
 @dataclass(frozen=True)
@@ -27,6 +31,7 @@ class ReadinessTracker:
         self._absences: dict[int, _Absence] = {}
         self._training_delays: defaultdict[int, deque[float]] = defaultdict(lambda: deque(maxlen=2))
         self._recovery_delays: deque[float] = deque(maxlen=32)
+        self._observed_at = -np.inf
 
     def record_round_end(self, contributor_ids: Set[int], now: float) -> None:
         for hospital_id in contributor_ids:
@@ -42,9 +47,12 @@ class ReadinessTracker:
         for hospital_id in self._absences.keys() & ready_ids:
             absence = self._absences.pop(hospital_id)
             delays = self._recovery_delays if absence.is_failure else self._training_delays[hospital_id]
-            delays.append(now - absence.started_at)
+            # Nothing is observed during a round. Taking `now` would overstate the delay of a hospital that returned
+            # during one, so that it would never be waited for, and the estimate would never be corrected.
+            delays.append((max(self._observed_at, absence.started_at) + now) / 2 - absence.started_at)
         for hospital_id in member_ids - ready_ids - self._absences.keys():
             self._absences[hospital_id] = _Absence(now, is_failure=False)
+        self._observed_at = now
 
     def _predict_arrivals(self, now: float) -> list[tuple[float, int]]:
         """Return (seconds until ready, hospital ID), sorted. A hospital that is long overdue is not expected."""
@@ -75,5 +83,6 @@ class ReadinessTracker:
         delays = np.array([0.0] + [delay_s for delay_s, _ in arrivals])
         counts = ready_count + np.arange(len(delays))
         values = counts**PARTICIPATION_EXPONENT / np.maximum(elapsed_s + delays, max(period_s, 1e-3))
+        values[counts < MIN_READY_FRACTION * counts[delays <= SHORT_DELAY_S].max()] = 0
         best = int(np.argmax(np.where(counts < safe_count, UNSAFE_ROUND_VALUE, 1) * values))
         return float(delays[best]), tuple(sorted(hospital_id for _, hospital_id in arrivals[:best]))

@@ -18,15 +18,15 @@ from padsum.protocol.scheduling.stock import Floats, Mask, Network
 from padsum.protocol.task import Task
 
 MAX_HOLDER_COUNT = 64
-SKIP_LIMITS = (0, 1, 2, 3, 4, 6, 8, 10, 13, 16, 20, 24, 28, 33, 38, 44)
 # Below this period the CPU limits the rounds, so skips that would save key only add work.
 MIN_PERIOD_S = 0.1
 # Paced rounds spend at most this fraction of the interval's key on a round with extra spares.
 PACED_KEY_FRACTION = 0.7
 OUTLOOK_PERIODS = 1.0
 MIN_OVERDUE_ROUNDS = 2
-# A round with fewer stripes, made for a hospital that is left out, may cost this fraction of the key since its last.
-MAX_INCLUSION_OVERHEAD = 0.1
+# Each round earns this fraction of its key as credit for rounds with fewer stripes, made for a left-out hospital.
+INCLUSION_CREDIT = 0.1
+MAX_INCLUSION_ATTEMPTS = 3
 
 
 @dataclass(frozen=True)
@@ -36,6 +36,7 @@ class _Target:
     pad_bytes: int
     period_s: float
     value: float
+    inclusion_overhead: float = 0.0
 
 
 class StripedPlanner:
@@ -46,11 +47,15 @@ class StripedPlanner:
         self._settings = settings
         self._failures = failures
         self._left_out_counts: Counter[int] = Counter()
+        self._inclusion_credit = 0.0
+        self._proposed_overhead = 0.0
 
     def record_open(self, layout: Layout, ready_ids: tuple[int, ...]) -> None:
         self._left_out_counts.update(ready_ids)
         for hospital_id in layout.contributor_ids:
             del self._left_out_counts[hospital_id]
+        credit = max(self._inclusion_credit - self._proposed_overhead, 0) + INCLUSION_CREDIT
+        self._inclusion_credit = credit if self._left_out_counts else min(credit, INCLUSION_CREDIT)
 
     def propose_round(self, network: Network, task: Task, lookahead_periods: float) -> Proposal:
         holder_count = min(len(network.hospital_ids), self._get_max_holder_count())
@@ -65,12 +70,17 @@ class StripedPlanner:
         packing = _pack_target(network, target, 0)
         if packing is None:
             return Proposal(None, target.period_s, 2 * target.pad_bytes)
+        self._proposed_overhead = target.inclusion_overhead
         if self._settings.interval_s:
             target, packing = self._add_spares(network, task, target, packing)
         return Proposal(_build_layout(network, target, packing), target.period_s, 2 * target.pad_bytes)
 
     def _get_max_holder_count(self) -> int:
         return max(MAX_HOLDER_COUNT, 4 * self._policy.collusion_threshold)
+
+    def _get_min_period_s(self) -> float:
+        """Return the period below which key is not what limits the rounds."""
+        return max(PACED_KEY_FRACTION * self._settings.interval_s, MIN_PERIOD_S)
 
     def _compute_pad_bytes(self, network: Network, task: Task, stripe_count: int) -> int:
         """Return the pad size for all ready hospitals, which bounds the size for any subset of them."""
@@ -87,19 +97,18 @@ class StripedPlanner:
         min_count = self._failures.count_needed_senders(self._policy.min_participants, ready_count)
         full_sender_count = self._failures.count_needed_senders(threshold + 1, ready_count)
         failure_rates = self._failures.get_failure_rates(network.hospital_ids)
-        min_period_s = max(PACED_KEY_FRACTION * self._settings.interval_s, MIN_PERIOD_S)
+        min_period_s = self._get_min_period_s()
         no_hospitals = np.zeros_like(network.is_ready)
         targets = []
         for can_hold in list_holder_sets(supply):
             holder_count = min(int(can_hold.sum()), self._get_max_holder_count())
             spare_count = self._failures.choose_spare_count(holder_count, int(can_hold.sum()), threshold)
             model = FluidModel(supply, network.is_ready, can_hold, holder_count)
-            for skip_limit in SKIP_LIMITS:
-                stripe_count = holder_count - spare_count - threshold - skip_limit
-                if stripe_count < 1:
-                    break
+            max_stripe_count = holder_count - spare_count - threshold
+            for stripe_count in _list_stripe_counts(max_stripe_count):
+                skip_limit = max_stripe_count - stripe_count
                 pad_bytes = self._compute_pad_bytes(network, task, stripe_count)
-                forecast = model.predict(skip_limit, pad_bytes, full_sender_count, min_count)
+                forecast = model.predict(skip_limit, pad_bytes, full_sender_count, min_count, min_period_s)
                 if forecast is None:
                     continue
                 demand = Demand(
@@ -112,8 +121,7 @@ class StripedPlanner:
                     can_hold=can_hold,
                     failure_rates=failure_rates,
                 )
-                value = forecast.mean_contributor_count**PARTICIPATION_EXPONENT / max(forecast.period_s, min_period_s)
-                targets.append(_Target(demand, spare_count, pad_bytes, forecast.period_s, value))
+                targets.append(_Target(demand, spare_count, pad_bytes, forecast.period_s, forecast.value))
         return sorted(targets, key=lambda target: (-target.value, target.pad_bytes))
 
     def _select_target(self, network: Network, targets: list[_Target], lookahead_periods: float) -> _Target | None:
@@ -158,18 +166,18 @@ class StripedPlanner:
         if (can_hold != target.demand.can_hold).any() and _pack_target(network, saving_target, lookahead_periods):
             target = saving_target
 
-        overheads = pad_sizes / target.pad_bytes - 1
-        is_option = can_pay & (overheads <= MAX_INCLUSION_OVERHEAD * left_out_counts[overdue, None])
-        is_option &= is_option.any(axis=1, keepdims=True)
-        rows = np.flatnonzero(is_option.any(axis=1))
-        for row in rows[np.argsort(-left_out_counts[overdue[rows]], kind="stable")][:2]:
+        rows = np.flatnonzero(can_pay.any(axis=1))
+        for row in rows[np.argsort(-left_out_counts[overdue[rows]], kind="stable")][:MAX_INCLUSION_ATTEMPTS]:
             is_required = np.arange(len(can_hold)) == overdue[row]
-            options = np.flatnonzero(is_option[row])
-            for index in dict.fromkeys(options[[0, len(options) // 2, -1]].tolist()):
-                inclusive_target = _resize_target(target, int(share_counts[index]), int(pad_sizes[index]))
-                inclusive_target = _change_demand(inclusive_target, is_required=is_required)
-                if _pack_target(network, inclusive_target, lookahead_periods):
-                    return inclusive_target
+            options = np.flatnonzero(can_pay[row])
+            for index in dict.fromkeys(options[[0, len(options) // 4, len(options) // 2, -1]].tolist()):
+                overhead = pad_sizes[index] / target.pad_bytes - 1
+                candidate = _resize_target(target, int(share_counts[index]), int(pad_sizes[index]))
+                candidate = replace(_change_demand(candidate, is_required=is_required), inclusion_overhead=overhead)
+                if _pack_target(network, candidate, lookahead_periods):
+                    is_affordable = overhead <= self._inclusion_credit or candidate.period_s <= self._get_min_period_s()
+                    # If the credit is too low it is saved for this hospital, so that cheaper ones cannot starve it.
+                    return candidate if is_affordable else target
         return target
 
     def _add_spares(self, network: Network, task: Task, target: _Target, packing: Packing) -> tuple[_Target, Packing]:
@@ -179,12 +187,20 @@ class StripedPlanner:
         for extra_count in range(min(max_spare_count - target.spare_count, stripe_count // 2), 0, -1):
             pad_bytes = self._compute_pad_bytes(network, task, stripe_count - extra_count)
             safer_target = _resize_target(target, target.demand.share_count, pad_bytes)
-            if safer_target.period_s > PACED_KEY_FRACTION * self._settings.interval_s:
+            if safer_target.period_s > self._get_min_period_s():
                 continue
             safer_target = _change_demand(safer_target, min_count=len(packing.contributors))
             if safer_packing := _pack_target(network, safer_target, 0):
                 return replace(safer_target, spare_count=target.spare_count + extra_count), safer_packing
         return target, packing
+
+
+def _list_stripe_counts(max_count: int) -> list[int]:
+    """Return the candidates from `max_count` down to 1, densest at both ends, where one stripe matters most."""
+    counts = [max_count] if max_count > 0 else []
+    while counts and counts[-1] > 1:
+        counts.append(counts[-1] - max(min((max_count - counts[-1]) // 3, counts[-1] // 5), 1))
+    return counts
 
 
 def _change_demand(target: _Target, min_count: int | None = None, is_required: Mask | None = None) -> _Target:
