@@ -14,6 +14,7 @@ BLAS_THREAD_VARIABLES = ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THR
 # (command name, "module in padsum.cli:function or Typer group", help panel)
 COMMANDS: tuple[tuple[str, str, str], ...] = (
     # Set up
+    ("plan", "plan:plan_key_budget", "Set up"),
     ("init", "init:provision_bundles", "Set up"),
     ("doctor", "doctor:check_installation", "Set up"),
     ("install-etcd", "init:locate_etcd", "Set up"),

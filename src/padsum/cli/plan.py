@@ -1,0 +1,93 @@
+"""`padsum plan`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+DEFAULT_HOSPITAL_COUNT = 40
+DEFAULT_RATE_BYTES_PER_S = 10_000.0
+
+
+def plan_key_budget(
+    hospital_count: Annotated[
+        int | None, typer.Option("--hospitals", help="Number of hospitals. Default: those in --links, or 40.")
+    ] = None,
+    rate_text: Annotated[
+        str | None,
+        typer.Option(
+            "--rate",
+            metavar="RATE",
+            help="Key rate of each link, both directions together: 10000 (B/s, the default), '10 KB/s' or '80 kbit/s'. "
+            "With --links, the rate of the links that the table omits.",
+        ),
+    ] = None,
+    table_path: Annotated[
+        Path | None,
+        typer.Option("--links", metavar="FILE.csv", help="A table with the columns hospital_a, hospital_b and rate."),
+    ] = None,
+    parameter_count: Annotated[int, typer.Option("--parameters", help="Values in one update.")] = 150_000,
+    bits: Annotated[int, typer.Option(help="Bits per value: 8, 4 or 2.")] = 8,
+    coordinate_fraction: Annotated[float, typer.Option(help="Share of the values that each round carries.")] = 1.0,
+    collusion_threshold: Annotated[
+        int | None,
+        typer.Option("--threshold", help="Hospitals that may collude. Default: a tenth, from 1 to 8."),
+    ] = None,
+    dropout_count: Annotated[
+        int | None, typer.Option("--dropouts", min=0, help="Hospitals that fail in each round. Default: one in eight.")
+    ] = None,
+    cadence_s: Annotated[float, typer.Option("--cadence", help="Seconds between rounds to plan for.")] = 180.0,
+    lifetime_s: Annotated[float, typer.Option("--lifetime", help="Seconds until key expires.")] = 900.0,
+    round_count: Annotated[int, typer.Option("--rounds", help="Rounds of the job.")] = 600,
+    epsilon: Annotated[float, typer.Option(help="Record-level privacy budget of the job.")] = 8.0,
+    is_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False,
+) -> None:
+    """Calculate the key budget of a federation for each masking scheme, without a cluster.
+
+    Prints the key per round, the fastest cadence, the slowest link that sustains --cadence, and the limiting links.
+    """
+    import msgspec
+
+    from padsum.cli.plan_report import build_report, print_report
+    from padsum.config.link_table import MAX_PLANNED_HOSPITALS, create_uniform_rates, parse_rate, read_link_rates
+    from padsum.config.toml import convert_table
+    from padsum.errors import ConfigError
+    from padsum.learning.job import JobSpec, check_range
+    from padsum.protocol.policy import MIN_HONEST_PARTICIPANTS, RoundSettings, create_policy
+
+    if hospital_count is not None:
+        check_range("--hospitals", hospital_count, MIN_HONEST_PARTICIPANTS + 1, MAX_PLANNED_HOSPITALS)
+    check_range("--cadence", cadence_s, 0.01, 1e7)
+    check_range("--lifetime", lifetime_s, RoundSettings().stock_lifetime_s + 1, 1e9)
+    try:
+        rate = None if rate_text is None else parse_rate(rate_text)
+    except ValueError as error:
+        raise ConfigError(f"--rate: {error}") from None
+    if table_path is None:
+        rate = DEFAULT_RATE_BYTES_PER_S if rate is None else rate
+        links = create_uniform_rates(hospital_count or DEFAULT_HOSPITAL_COUNT, rate)
+    else:
+        links = read_link_rates(table_path, hospital_count, rate)
+    hospital_count = len(links.names)
+    policy = create_policy(hospital_count, collusion_threshold)
+    max_dropout_count = hospital_count - policy.min_participants
+    if dropout_count is None:
+        dropout_count = min(hospital_count // 8, max_dropout_count)
+    elif dropout_count > max_dropout_count:
+        raise ConfigError(
+            f"--dropouts={dropout_count} of {hospital_count} hospitals leaves fewer than "
+            f"min_participants={policy.min_participants}"
+        )
+    job_table = {
+        "rounds": round_count,
+        "parameter_count": parameter_count,
+        "bits": bits,
+        "coordinate_fraction": coordinate_fraction,
+        "privacy": {"epsilon": epsilon},
+    }
+    job = convert_table(job_table, JobSpec, "the options")
+    report = build_report(links, policy, job, dropout_count, cadence_s, lifetime_s)
+    if is_json:
+        print(msgspec.json.format(msgspec.json.encode(report).decode()))
+    else:
+        print_report(report)

@@ -1,0 +1,113 @@
+"""The key budget of a federation, from running the real scheduler on modelled links."""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from padsum.protocol.policy import Policy, RoundSettings
+from padsum.protocol.scheduling.cost import estimate_pad_bytes
+from padsum.protocol.scheduling.decisions import Link
+from padsum.protocol.scheduling.failures import PRIOR_ROUND_COUNT
+from padsum.protocol.scheduling.simulation import PHASES, Dropouts, Environment, Simulation
+from padsum.protocol.scheduling.stock import Floats
+from padsum.protocol.scheduling.striped_planner import MAX_HOLDER_COUNT
+from padsum.protocol.task import Task
+
+# Large federations average over many links in each round, so they need fewer simulated rounds.
+SIMULATED_UPDATE_COUNT = 1200
+MIN_MEASURED_ROUNDS = 4
+MAX_SIMULATED_PERIODS = 600
+LIMITING_UTILIZATION = 0.9
+
+
+@dataclass(frozen=True)
+class Budget:
+    """Means over the rounds that open when only key limits them. `saved_fraction` of those rounds are saved."""
+
+    period_s: float
+    round_bytes: float
+    max_link_bytes: float  # per round, on the busiest link
+    participant_count: float
+    saved_fraction: float
+    holder_count: int
+    spare_count: int
+    skip_limit: int
+    limiting_links: tuple[Link, ...]  # almost fully used, the slowest first
+    left_out_ids: tuple[int, ...]
+
+    @property
+    def updates_per_hour(self) -> float:
+        return 3600 / self.period_s * self.participant_count * self.saved_fraction
+
+
+def choose_sparse_degree(hospital_count: int, policy: Policy) -> int:
+    """Return a degree that stays (T+1)-connected when a fifth of the hospitals, up to 8, are missing."""
+    return min(policy.collusion_threshold + 1 + min(hospital_count // 5, 8), hospital_count - 1)
+
+
+def compute_budget(
+    rates: Floats, policy: Policy, settings: RoundSettings, task: Task, dropout_count: int
+) -> Budget | None:
+    """Return the budget on links with the symmetric `rates`, or None if they sustain no round. No key expires."""
+    if not rates.any():
+        return None
+    count = len(rates)
+    is_striped = settings.scheme == "striped"
+    # Time is scaled so that a round takes about a second, which the scheduler's retry intervals suit.
+    time_scale = _estimate_link_bytes(count, settings, task) / float(np.median(rates[rates > 0]))
+    # The graph scheme draws the same key with or without dropouts, and its losses have a closed form.
+    dropouts = (Dropouts(dropout_count, duration_s=0),) if is_striped else ()
+    environment = Environment(rates * time_scale, lifetime_s=1e9, training_s=0, round_s=0, dropouts=dropouts)
+    simulation = Simulation(policy, RoundSettings(settings.scheme, settings.graph_degree, 0), task, environment)
+
+    def run_rounds(round_count: int) -> Floats:
+        """Return the seconds of each link's key that the first `round_count` rounds have used."""
+        simulation.run_until(lambda _: len(simulation.rounds) >= round_count or simulation.now > MAX_SIMULATED_PERIODS)
+        unused_s = np.full_like(rates, simulation.now)
+        np.divide(simulation.stock_bytes, environment.rates, out=unused_s, where=rates > 0)
+        return (simulation.now - unused_s) * time_scale
+
+    warm_up_s = run_rounds(PRIOR_ROUND_COUNT if is_striped else 0)
+    warm_up_count = len(simulation.rounds)
+    used_s = run_rounds(warm_up_count + max(SIMULATED_UPDATE_COUNT // count, MIN_MEASURED_ROUNDS))
+    if len(simulation.rounds) == warm_up_count:
+        warm_up_s, warm_up_count = np.zeros_like(used_s), 0
+    rounds = simulation.rounds[warm_up_count:]
+    saved_rounds = [simulated for simulated in rounds if simulated.participant_ids]
+    if not saved_rounds:
+        return None
+
+    participant_count = float(np.mean([len(simulated.participant_ids) for simulated in saved_rounds]))
+    saved_fraction = len(saved_rounds) / len(rounds)
+    if not is_striped:
+        # A dropout in the last of the phases is listed and does not respond; an earlier one is not listed.
+        participant_count -= dropout_count
+        saved_fraction *= (1 - 1 / len(PHASES)) ** dropout_count * (participant_count >= policy.min_participants)
+    is_limiting = np.triu(used_s >= LIMITING_UTILIZATION * used_s.max(), 1)
+    limiting_links = np.argwhere(is_limiting)[np.argsort(rates[is_limiting], kind="stable")]
+    layout = rounds[-1].layout
+    return Budget(
+        period_s=float(used_s.max() - warm_up_s.max()) / len(rounds),
+        round_bytes=float(np.mean([simulated.drawn_bytes for simulated in rounds])),
+        max_link_bytes=float(((used_s - warm_up_s) * rates).max()) / len(rounds),
+        participant_count=max(participant_count, 0),
+        saved_fraction=saved_fraction,
+        holder_count=len(layout.holder_ids),
+        spare_count=layout.spare_count,
+        skip_limit=layout.skip_limit,
+        limiting_links=tuple((int(low), int(high)) for low, high in limiting_links),
+        left_out_ids=tuple(
+            sorted(set(range(count)).difference(*(r.layout.contributor_ids for r in simulation.rounds)))
+        ),
+    )
+
+
+def _estimate_link_bytes(hospital_count: int, settings: RoundSettings, task: Task) -> float:
+    """Return the rough key per link and round."""
+    vector_bytes = estimate_pad_bytes(task, hospital_count)
+    if settings.scheme == "graph":
+        return vector_bytes * min((settings.graph_degree or math.inf) / (hospital_count - 1), 1)
+    holder_count = min(hospital_count, MAX_HOLDER_COUNT)
+    pad_bytes = estimate_pad_bytes(task, hospital_count, holder_count, 3 * holder_count // 4)
+    return 2 * pad_bytes * holder_count / hospital_count
