@@ -26,7 +26,7 @@ def verify_history(*directories: Path) -> Verification:
     with ExitStack() as stack:
         ledger = KeyLedger(log_bytes // LOG_BYTES_PER_PARTITION + 1, stack)
         facts = scan_logs(history, ledger, findings)
-        ledger.check(findings, requires_deliveries=history.is_recorded)
+        ledger.check(findings)
     # The replicas' files are read after the events, so that a running replica's files cover every event.
     SavedRoundChecker(history, facts, findings).check()
     check_privacy(facts, findings)

@@ -98,18 +98,19 @@ class KeyLedger:
             file.write(part.tobytes())
         self._key_ids, self._peer_ids, self._seconds, self._groups = [], [], [], []
 
-    def check(self, findings: Findings, *, requires_deliveries: bool) -> None:
+    def check(self, findings: Findings) -> None:
         self._write_batch()
         for file in self._files:
             file.seek(0)
             self._check_partition(_sort_rows(np.frombuffer(file.read(), ROW_DTYPE)), findings)
         findings.set_checked("P2", self._use_count, "key uses")
+        findings.add_limit("P2", "logs hold key IDs, so a key source that repeats bytes under a new ID goes unnoticed")
         if count := self._undelivered_counts.total():
             message = (
                 f"expiry is not shown for {count} key uses, for example by hospital-{min(self._undelivered_counts)}: "
                 "no key server log has their delivery"
             )
-            (findings.add_gap if requires_deliveries else findings.add_limit)("P2", message)
+            findings.add_gap("P2", message)
 
     def _check_partition(self, rows: Rows, findings: Findings) -> None:
         previous, current = rows[:-1], rows[1:]
