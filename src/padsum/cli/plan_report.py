@@ -105,7 +105,9 @@ def build_report(
 ) -> PlanReport:
     def describe_scheme(settings: RoundSettings, job: JobSpec) -> SchemeReport | None:
         budget = compute_budget(links.rates, policy, settings, _get_task(job), dropout_count)
-        return budget and _describe_budget(budget, links, cadence_s, lifetime_s - settings.stock_lifetime_s)
+        if budget is None:
+            return None
+        return _describe_budget(budget, links, cadence_s, lifetime_s - settings.stock_lifetime_s)
 
     count = len(links.names)
     degree = choose_sparse_degree(count, policy)
@@ -221,9 +223,9 @@ def print_report(report: PlanReport) -> None:
     rates = " to ".join(dict.fromkeys(map(_format_rate, (report.min_rate_bytes_per_s, report.max_rate_bytes_per_s))))
     dead_links = f" ({report.dead_link_count:,} dead)" if report.dead_link_count else ""
     console.print(
-        f"{report.hospital_count} hospitals, {report.link_count:,} links at {rates}{dead_links}, "
-        f"{report.value_count:,} values per round\ncollusion_threshold {report.policy.collusion_threshold}, "
-        f"min_participants {report.policy.min_participants}, {report.dropout_count} dropouts per round\n"
+        f"{report.hospital_count} hospitals, {report.link_count:,} links at {rates}{dead_links}\n"
+        f"{report.value_count:,} values and {report.dropout_count} dropouts per round\ncollusion_threshold {report.policy.collusion_threshold}, "
+        f"min_participants {report.policy.min_participants}\n"
     )
     console.print(_build_table(report))
     console.print("\nLimiting links")

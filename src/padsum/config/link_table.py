@@ -83,7 +83,7 @@ def _find_header(path: Path) -> tuple[str, int, list[str], list[int]]:
 
 
 def _choose_decimal_mark(path: Path, separator: str, rows: list[_Row]) -> str:
-    """Return the decimal mark under which every rate is a number. Refuse a table that the two marks read differently."""
+    """Return the decimal mark under which every rate is a number. Refuse an ambiguous table."""
 
     def read_rate(text: str, decimal_mark: str) -> float | None:
         try:
@@ -174,8 +174,9 @@ def read_link_rates(path: Path, hospital_count: int | None, default_rate: float 
     for (first, second), (_, rate) in links.items():
         rates[indexes[first], indexes[second]] = rates[indexes[second], indexes[first]] = rate
     if len(missing := np.argwhere(np.isnan(rates))):
+        first, second = (names[keys[index]] for index in missing[0])
         raise ConfigError(
-            f"{path} omits {len(missing) // 2} links, such as {names[keys[missing[0][0]]]}-{names[keys[missing[0][1]]]}; "
+            f"{path} omits {len(missing) // 2} links, such as {first}-{second}; "
             "add them, or give their rate with --rate (0 if they do not exist)"
         )
     return LinkRates(tuple(names[key] for key in keys), rates)

@@ -16,7 +16,8 @@ from padsum.protocol.task import Task
 
 # Large federations average over many links in each round, so they need fewer simulated rounds.
 SIMULATED_UPDATE_COUNT = 1200
-MIN_MEASURED_ROUNDS = 4
+MIN_STRIPED_ROUNDS = 12
+MAX_MEASURED_ROUNDS = 30
 MAX_SIMULATED_PERIODS = 600
 LIMITING_UTILIZATION = 0.9
 
@@ -58,19 +59,23 @@ def compute_budget(
     time_scale = _estimate_link_bytes(count, settings, task) / float(np.median(rates[rates > 0]))
     # The graph scheme draws the same key with or without dropouts, and its losses have a closed form.
     dropouts = (Dropouts(dropout_count, duration_s=0),) if is_striped else ()
-    environment = Environment(rates * time_scale, lifetime_s=1e9, training_s=0, round_s=0, dropouts=dropouts)
+    # Rounds on a sparse graph start only once the links hold a whole pad.
+    is_sparse = not is_striped and 0 < settings.graph_degree < count - 1
+    initial_age_s = count / settings.graph_degree if is_sparse else 0
+    environment = Environment(rates * time_scale, 1e9, initial_age_s, training_s=0, round_s=0, dropouts=dropouts)
     simulation = Simulation(policy, RoundSettings(settings.scheme, settings.graph_degree, 0), task, environment)
 
     def run_rounds(round_count: int) -> Floats:
         """Return the seconds of each link's key that the first `round_count` rounds have used."""
         simulation.run_until(lambda _: len(simulation.rounds) >= round_count or simulation.now > MAX_SIMULATED_PERIODS)
-        unused_s = np.full_like(rates, simulation.now)
+        unused_s = np.full_like(rates, initial_age_s + simulation.now)
         np.divide(simulation.stock_bytes, environment.rates, out=unused_s, where=rates > 0)
-        return (simulation.now - unused_s) * time_scale
+        return (initial_age_s + simulation.now - unused_s) * time_scale
 
     warm_up_s = run_rounds(PRIOR_ROUND_COUNT if is_striped else 0)
     warm_up_count = len(simulation.rounds)
-    used_s = run_rounds(warm_up_count + max(SIMULATED_UPDATE_COUNT // count, MIN_MEASURED_ROUNDS))
+    round_count = max(SIMULATED_UPDATE_COUNT // count, MIN_STRIPED_ROUNDS if is_striped else 1)
+    used_s = run_rounds(warm_up_count + min(round_count, MAX_MEASURED_ROUNDS))
     if len(simulation.rounds) == warm_up_count:
         warm_up_s, warm_up_count = np.zeros_like(used_s), 0
     rounds = simulation.rounds[warm_up_count:]
@@ -87,10 +92,18 @@ def compute_budget(
     is_limiting = np.triu(used_s >= LIMITING_UTILIZATION * used_s.max(), 1)
     limiting_links = np.argwhere(is_limiting)[np.argsort(rates[is_limiting], kind="stable")]
     layout = rounds[-1].layout
+    link_bytes = (used_s - warm_up_s) * rates / len(rounds)
+    period_s = float(used_s.max() - warm_up_s.max()) / len(rounds)
+    if np.ptp(rates[np.triu_indices(count, 1)]) == 0:
+        # Rounds use equal links equally in the long run, which a short simulation understates.
+        link_bytes[:] = link_bytes.sum() / (count * (count - 1))
+        period_s = float(link_bytes.max() / rates.max())
+    elif is_sparse:
+        period_s = float((link_bytes.sum(axis=1) / np.maximum(rates.sum(axis=1), 1e-30)).max())
     return Budget(
-        period_s=float(used_s.max() - warm_up_s.max()) / len(rounds),
+        period_s=period_s,
         round_bytes=float(np.mean([simulated.drawn_bytes for simulated in rounds])),
-        max_link_bytes=float(((used_s - warm_up_s) * rates).max()) / len(rounds),
+        max_link_bytes=float(link_bytes.max()),
         participant_count=max(participant_count, 0),
         saved_fraction=saved_fraction,
         holder_count=len(layout.holder_ids),

@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from dataclasses import replace
 
 import numpy as np
 
@@ -33,7 +34,7 @@ class GraphPlanner:
         for hospital_id in layout.contributor_ids:
             del self._left_out_counts[hospital_id]
 
-    def propose_round(self, network: Network, task: Task, lookahead_periods: float) -> Proposal:
+    def propose_round(self, network: Network, task: Task, lookahead: float) -> Proposal:
         ready = np.flatnonzero(network.is_ready)
         hospital_ids = network.hospital_ids[ready]
         pad_bytes = estimate_pad_bytes(task, len(ready))
@@ -50,16 +51,18 @@ class GraphPlanner:
             return Proposal(None, period_s, pad_bytes)
 
         # A link that cannot pay within the lookahead is not waited for.
-        is_usable = pad_counts + lookahead_periods * period_s * pad_rates >= 1
+        rotation_length = 1.0 if is_complete else (len(ready) - 1) / self._degree
+        waiting = Proposal(None, period_s, pad_bytes, rotation_length)
+        is_usable = pad_counts + lookahead * rotation_length * period_s * pad_rates >= 1
         members = _peel_graph(is_usable, members, None if is_complete else self._degree)
         if len(members) < self._policy.min_participants:
-            return Proposal(None, math.inf if lookahead_periods == 0 else period_s, pad_bytes)
+            return waiting if lookahead else Proposal(None, math.inf, pad_bytes)
         pad_counts, pad_rates = pad_counts[members][:, members], pad_rates[members][:, members]
         can_pay = pad_counts >= 1
         if can_pay.sum(axis=1).min() < (len(members) - 1 if is_complete else self._degree):
-            return Proposal(None, period_s, pad_bytes)
+            return waiting
         edges = can_pay if is_complete else self._choose_edges(can_pay, pad_counts + period_s * pad_rates)
-        return Proposal(None if edges is None else _build_layout(hospital_ids[members], edges), period_s, pad_bytes)
+        return waiting if edges is None else replace(waiting, layout=_build_layout(hospital_ids[members], edges))
 
     def _choose_clique(self, supply: Floats, left_out_counts: Indexes) -> tuple[Indexes, float]:
         """Return the best clique on the way down from all hospitals, removing an end of the slowest link each time."""

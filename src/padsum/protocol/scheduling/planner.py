@@ -7,8 +7,8 @@ from padsum.protocol.plan import Layout
 from padsum.protocol.scheduling.stock import Network
 from padsum.protocol.task import Task
 
-# A round is worth waiting for only if the links can pay for it within this many of its periods.
-LOOKAHEAD_PERIODS = 3.0
+# A round is worth waiting for only if the links can pay for it within this many rotations.
+LOOKAHEAD_ROTATIONS = 3.0
 
 
 @dataclass(frozen=True)
@@ -16,16 +16,18 @@ class Proposal:
     """A planner's answer: a `layout` that the measured stock pays for, or None and the round to wait for.
 
     `period_s` is the time in which the links generate the key of that round, and infinite if they never will.
-    `link_bytes` is the key that the round takes from a link that it uses in full.
+    `link_bytes` is the key that the round takes from a link that it uses in full. If rounds take turns on the
+    links, each link generates that key only once in `rotation_length` rounds.
     """
 
     layout: Layout | None
     period_s: float
     link_bytes: int
+    rotation_length: float = 1.0
 
 
 class Planner(Protocol):
-    def propose_round(self, network: Network, task: Task, lookahead_periods: float) -> Proposal:
-        """Return the best round that the links can pay for within `lookahead_periods` of its periods."""
+    def propose_round(self, network: Network, task: Task, lookahead: float) -> Proposal:
+        """Return the best round that the links can pay for within `lookahead` rotations."""
 
     def record_open(self, layout: Layout, ready_ids: tuple[int, ...]) -> None: ...

@@ -11,7 +11,7 @@ from padsum.protocol.policy import Policy, RoundSettings
 from padsum.protocol.scheduling.decisions import Link, LinkStatus, RoundResult, Wait, WaitCause
 from padsum.protocol.scheduling.failures import FailureHistory
 from padsum.protocol.scheduling.graph_planner import GraphPlanner
-from padsum.protocol.scheduling.planner import LOOKAHEAD_PERIODS, Planner
+from padsum.protocol.scheduling.planner import LOOKAHEAD_ROTATIONS, Planner
 from padsum.protocol.scheduling.readiness import ReadinessTracker
 from padsum.protocol.scheduling.reasons import explain_missing_hospitals, explain_missing_key, format_hospitals
 from padsum.protocol.scheduling.stock import Network, StockTable
@@ -46,10 +46,10 @@ class Scheduler:
         self._ready_ids: tuple[int, ...] = ()
         self._opened_at = self._ended_at = -math.inf
         self._first_decided_at = math.inf
-        self._period_s = 0.0
+        self._period_s = self._rotation_s = 0.0
         self._key_wait: Wait | None = None
         self._proposed_at = math.inf
-        self._waited_periods = 0.0
+        self._waited_rotations = 0.0
 
     def observe_stock(
         self, hospital_id: int, peer_ids: ArrayLike, stock_bytes: ArrayLike, rates: ArrayLike, now: float
@@ -121,12 +121,13 @@ class Scheduler:
         # The lookahead shrinks while the expected key does not arrive, for example because a slow link's key expires
         # before it fills a pad. In the end only the measured stock counts, so a possible round always opens.
         if now > self._proposed_at:
-            self._waited_periods += (now - self._proposed_at) / self._period_s
-        proposal = self._planner.propose_round(network, task, max(LOOKAHEAD_PERIODS - self._waited_periods, 0))
+            self._waited_rotations += (now - self._proposed_at) / self._rotation_s
+        proposal = self._planner.propose_round(network, task, max(LOOKAHEAD_ROTATIONS - self._waited_rotations, 0))
         if math.isinf(proposal.period_s):
-            self._proposed_at, self._waited_periods = math.inf, 0.0
+            self._proposed_at, self._waited_rotations = math.inf, 0.0
         else:
             self._proposed_at, self._period_s = now, proposal.period_s
+            self._rotation_s = proposal.period_s * proposal.rotation_length
         if proposal.layout is not None:
             return proposal.layout
         retry_s = min(max(proposal.period_s / ATTEMPTS_PER_PERIOD, MIN_RETRY_S), IDLE_RETRY_S)
@@ -138,7 +139,7 @@ class Scheduler:
         self._stock.debit_round(layout, get_pad_bytes(build_scheme(layout, task, self._policy)))
         self._planner.record_open(layout, self._ready_ids)
         self._open_layout, self._opened_at = layout, now
-        self._key_wait, self._proposed_at, self._waited_periods = None, math.inf, 0.0
+        self._key_wait, self._proposed_at, self._waited_rotations = None, math.inf, 0.0
 
     def record_result(self, result: RoundResult, now: float) -> None:
         """Record the end of the open round. A round that an earlier leader opened is ignored."""

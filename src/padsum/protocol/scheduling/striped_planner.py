@@ -38,6 +38,10 @@ class _Target:
     value: float
     inclusion_overhead: float = 0.0
 
+    @property
+    def rotation_length(self) -> float:
+        return max(int(self.demand.can_hold.sum()) / self.demand.max_holder_count, 1)
+
 
 class StripedPlanner:
     """The link rates decide which round to aim for; the measured stock decides when and how it is packed."""
@@ -57,19 +61,19 @@ class StripedPlanner:
         credit = max(self._inclusion_credit - self._proposed_overhead, 0) + INCLUSION_CREDIT
         self._inclusion_credit = credit if self._left_out_counts else min(credit, INCLUSION_CREDIT)
 
-    def propose_round(self, network: Network, task: Task, lookahead_periods: float) -> Proposal:
+    def propose_round(self, network: Network, task: Task, lookahead: float) -> Proposal:
         holder_count = min(len(network.hospital_ids), self._get_max_holder_count())
         threshold = self._policy.collusion_threshold
         spare_count = self._failures.choose_spare_count(holder_count, len(network.hospital_ids), threshold)
         min_pad_bytes = self._compute_pad_bytes(network, task, holder_count - spare_count - threshold)
         targets = self._list_targets(network, task, network.compute_supply(min_pad_bytes))
-        target = self._select_target(network, targets, lookahead_periods)
+        target = self._select_target(network, targets, lookahead)
         if target is None:
             return Proposal(None, math.inf, 2 * min_pad_bytes)
-        target = self._include_overdue(network, task, target, lookahead_periods)
+        target = self._include_overdue(network, task, target, lookahead)
         packing = _pack_target(network, target, 0)
         if packing is None:
-            return Proposal(None, target.period_s, 2 * target.pad_bytes)
+            return Proposal(None, target.period_s, 2 * target.pad_bytes, target.rotation_length)
         self._proposed_overhead = target.inclusion_overhead
         if self._settings.interval_s:
             target, packing = self._add_spares(network, task, target, packing)
@@ -124,7 +128,7 @@ class StripedPlanner:
                 targets.append(_Target(demand, spare_count, pad_bytes, forecast.period_s, forecast.value))
         return sorted(targets, key=lambda target: (-target.value, target.pad_bytes))
 
-    def _select_target(self, network: Network, targets: list[_Target], lookahead_periods: float) -> _Target | None:
+    def _select_target(self, network: Network, targets: list[_Target], lookahead: float) -> _Target | None:
         """Return the best target that can be packed in time. The fluid model does not see the pattern of dead links."""
         min_count = self._failures.count_needed_senders(self._policy.min_participants, int(network.is_ready.sum()))
         best = None
@@ -132,7 +136,7 @@ class StripedPlanner:
             if best is not None and best.value >= target.value:
                 break
             relaxed_target = _change_demand(target, min_count=min_count)
-            packing = _pack_target(network, relaxed_target, lookahead_periods)
+            packing = _pack_target(network, relaxed_target, lookahead)
             if packing is None:
                 continue
             fraction = len(packing.contributors) / target.demand.min_contributor_count
@@ -143,7 +147,7 @@ class StripedPlanner:
                 best = target
         return best
 
-    def _include_overdue(self, network: Network, task: Task, target: _Target, lookahead_periods: float) -> _Target:
+    def _include_overdue(self, network: Network, task: Task, target: _Target, lookahead: float) -> _Target:
         """Return a target that includes the hospital that key has left out longest, as far as its links allow.
 
         A hospital with many dead links needs a round with fewer stripes. One whose links cannot pay for any round
@@ -163,7 +167,7 @@ class StripedPlanner:
         can_hold = target.demand.can_hold.copy()
         can_hold[overdue[~can_pay.any(axis=1)]] = False
         saving_target = replace(target, demand=replace(target.demand, can_hold=can_hold))
-        if (can_hold != target.demand.can_hold).any() and _pack_target(network, saving_target, lookahead_periods):
+        if (can_hold != target.demand.can_hold).any() and _pack_target(network, saving_target, lookahead):
             target = saving_target
 
         rows = np.flatnonzero(can_pay.any(axis=1))
@@ -174,7 +178,7 @@ class StripedPlanner:
                 overhead = pad_sizes[index] / target.pad_bytes - 1
                 candidate = _resize_target(target, int(share_counts[index]), int(pad_sizes[index]))
                 candidate = replace(_change_demand(candidate, is_required=is_required), inclusion_overhead=overhead)
-                if _pack_target(network, candidate, lookahead_periods):
+                if _pack_target(network, candidate, lookahead):
                     is_affordable = overhead <= self._inclusion_credit or candidate.period_s <= self._get_min_period_s()
                     # If the credit is too low it is saved for this hospital, so that cheaper ones cannot starve it.
                     return candidate if is_affordable else target
@@ -217,10 +221,10 @@ def _resize_target(target: _Target, share_count: int, pad_bytes: int) -> _Target
     return replace(target, demand=demand, pad_bytes=pad_bytes, period_s=target.period_s * pad_bytes / target.pad_bytes)
 
 
-def _pack_target(network: Network, target: _Target, elapsed_periods: float) -> Packing | None:
-    """Pack `target` on the stock that is expected after `elapsed_periods`; 0 uses only the measured stock."""
+def _pack_target(network: Network, target: _Target, rotation_count: float) -> Packing | None:
+    """Pack `target` on the stock that is expected after `rotation_count` rotations; 0 uses only the measured stock."""
     pads_per_period = network.rates * (target.period_s / target.pad_bytes)
-    pad_counts = network.stock_bytes / target.pad_bytes + elapsed_periods * pads_per_period
+    pad_counts = network.stock_bytes / target.pad_bytes + rotation_count * target.rotation_length * pads_per_period
     np.fill_diagonal(pad_counts, np.inf)
     return pack_round(target.demand, pad_counts, pad_counts + OUTLOOK_PERIODS * pads_per_period)
 
