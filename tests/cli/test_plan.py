@@ -1,0 +1,62 @@
+import json
+
+import pytest
+from typer.testing import CliRunner
+
+from padsum.cli.main import create_app
+from padsum.errors import ConfigError
+
+
+def run_plan(*arguments):
+    return CliRunner().invoke(create_app(), ["plan", *map(str, arguments)], catch_exceptions=False).output
+
+
+def test_uniform_links_match_the_closed_form():
+    schemes = json.loads(run_plan("--dropouts", 0, "--json"))["schemes"]
+
+    vector_bytes = 150_000 * 5 / 3
+    assert schemes["graph, complete"]["fastest_cadence_s"] == pytest.approx(vector_bytes / 10_000, rel=0.01)
+    assert schemes["graph, degree 13"]["fastest_cadence_s"] == pytest.approx(vector_bytes / 30_000, rel=0.01)
+    assert schemes["striped"]["key_bytes_per_link"] == pytest.approx(2 * vector_bytes / (40 - 2 - 4), rel=0.02)
+    assert schemes["striped"]["min_rate_bytes_per_s"] == pytest.approx(2 * vector_bytes / 34 / 180, rel=0.02)
+
+
+def test_recommended_compression_sustains_the_cadence():
+    arguments = ("--hospitals", 16, "--rate", "50 B/s", "--json")
+    report = json.loads(run_plan(*arguments))
+    assert report["schemes"]["striped"]["fastest_cadence_s"] > 180
+    assert report["schemes"]["graph, complete"]["does_key_expire_first"]
+
+    compressed = json.loads(run_plan(*arguments, "--coordinate-fraction", report["recommended_coordinate_fraction"]))
+    assert compressed["schemes"]["striped"]["fastest_cadence_s"] <= 180
+
+
+def test_limiting_link_is_named_as_text(tmp_path):
+    path = tmp_path / "links.csv"
+    path.write_text("hospital_a,hospital_b,rate\n[bold]North,South,9000\n")
+
+    output = run_plan("--links", path, "--hospitals", 11, "--rate", 10_000)
+
+    assert "graph, complete: [bold]North - South (9.0 KB/s)" in output
+    assert "epsilon 8" in output
+
+
+def test_dead_network_sustains_no_round():
+    assert json.loads(run_plan("--rate", 0, "--json"))["schemes"]["striped"] is None
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        (("--hospitals", 5000), "--hospitals=5000"),
+        (("--rate", "fast"), "--rate: rate 'fast'"),
+        (("--dropouts", 30), "--dropouts=30"),
+        (("--threshold", 0), "collusion_threshold=0"),
+        (("--cadence", "nan"), "--cadence=nan"),
+        (("--bits", 5), "bits"),
+        (("--links", "missing.csv"), "missing.csv"),
+    ],
+)
+def test_bad_option_is_refused_by_name(arguments, message):
+    with pytest.raises(ConfigError, match=message):
+        run_plan(*arguments)
