@@ -224,8 +224,8 @@ def print_report(report: PlanReport) -> None:
     dead_links = f" ({report.dead_link_count:,} dead)" if report.dead_link_count else ""
     console.print(
         f"{report.hospital_count} hospitals, {report.link_count:,} links at {rates}{dead_links}\n"
-        f"{report.value_count:,} values and {report.dropout_count} dropouts per round\ncollusion_threshold {report.policy.collusion_threshold}, "
-        f"min_participants {report.policy.min_participants}\n"
+        f"{report.value_count:,} values and {report.dropout_count} dropouts per round\n"
+        f"collusion_threshold {report.policy.collusion_threshold}, min_participants {report.policy.min_participants}\n"
     )
     console.print(_build_table(report))
     console.print("\nLimiting links")

@@ -1,6 +1,7 @@
 """Key rates as planners write them: one rate with a unit, or a CSV table with one row per link."""
 
 import re
+import unicodedata
 from dataclasses import dataclass
 from itertools import islice
 from pathlib import Path
@@ -52,7 +53,7 @@ def _get_unit_factor(match: re.Match[str] | None, default: float) -> float:
 
 def parse_rate(text: str, decimal_mark: str = ".", unit_factor: float = 1.0) -> float:
     """Return the bytes per second in `text`, such as `10000`, `10 KB/s` or `80 kbit/s`. Raise ValueError."""
-    match = _RATE_PATTERN.fullmatch(text.strip())
+    match = _RATE_PATTERN.fullmatch(unicodedata.normalize("NFKC", text).strip())
     try:
         number = re.sub(r"[^\d.,eE+-]", "", match["number"] if match else "")
         if _GROUPED_PATTERNS[decimal_mark].fullmatch(number):

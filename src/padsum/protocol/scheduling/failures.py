@@ -34,6 +34,11 @@ class _RoundFailures:
     holder_count: int
     failed_ids: set[int]
 
+    @property
+    def is_survivable(self) -> bool:
+        """No spare count survives the loss of half of the holders, so such a round says nothing about spares."""
+        return 2 * len(self.failed_ids) < self.holder_count
+
     def scale_count(self, holder_count: int) -> int:
         """Return the failures to expect among `holder_count` holders. A small change in size is ignored."""
         return math.floor(len(self.failed_ids) * max(1.0, 0.8 * holder_count / self.holder_count))
@@ -68,7 +73,8 @@ class FailureHistory:
             self._raised_rounds_left -= 1
         else:
             self.consecutive_loss_count += 1
-            self._raised_spare_count = max(layout.spare_count, len(failed_holder_ids)) + self.consecutive_loss_count
+            covered_count = max(layout.spare_count, len(failed_holder_ids) if self._rounds[-1].is_survivable else 0)
+            self._raised_spare_count = covered_count + self.consecutive_loss_count
             self._raised_rounds_left = ROUNDS_WITH_RAISED_SPARES
         return failed_ids
 
@@ -94,11 +100,11 @@ class FailureHistory:
 
     def choose_spare_count(self, holder_count: int, candidate_count: int, collusion_threshold: int) -> int:
         """Return the spares for `holder_count` holders that are drawn from `candidate_count` hospitals."""
-        counts = sorted(failures.scale_count(holder_count) for failures in self._rounds)
+        counts = sorted(failures.scale_count(holder_count) for failures in self._rounds if failures.is_survivable)
         # A spare costs about 3% of every round's key, so a failure count that occurred only once is not covered.
         expected_count = counts[-2] if len(counts) > 1 else sum(counts)
         sampling_variance = holder_count * (1 - holder_count / candidate_count)
-        if len(counts) < WINDOW_ROUND_COUNT and counts:
+        if len(self._rounds) < WINDOW_ROUND_COUNT and counts:
             rate = sum(counts) / len(counts) / holder_count
             expected_count = max(expected_count, _estimate_tail(holder_count, sampling_variance, rate))
         if len(counts) < PRIOR_ROUND_COUNT:
