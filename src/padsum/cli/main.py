@@ -36,6 +36,9 @@ COMMANDS: tuple[tuple[str, str, str], ...] = (
     ("move-coordinator", "upkeep:move_coordinator", "Operate"),
     ("recover", "upkeep:recover_log", "Operate"),
     # Use the model
+    ("job", "job:app", "Use the model"),
+    ("history", "history:show_history", "Use the model"),
+    ("export", "export:export_model", "Use the model"),
     ("predict", "predict:predict_images", "Use the model"),
     # Measure
     ("bench", "bench:run_scenario", "Measure"),

@@ -73,6 +73,10 @@ class BuiltinHead:
             total += inputs.T @ unit_errors
         return total.ravel()
 
+    def project_onto_mean_unit(self, updates: FloatArray) -> FloatArray:
+        """Return each row's coordinates in the subspace where a label's units change alike, as they mostly do."""
+        return (updates.reshape(-1, self._units_per_label) @ self._output_weights).reshape(len(updates), -1)
+
     def _run_forward(self, parameters: FloatArray, features: FloatArray) -> tuple[FloatArray, FloatArray, FloatArray]:
         """Return the inputs, each logit's derivative by its units' pre-activations, and the logits."""
         inputs = np.full((len(features), self.center_count + 1), _BIAS_INPUT, np.float32)

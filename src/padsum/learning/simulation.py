@@ -9,10 +9,10 @@ from numpy.typing import NDArray
 from padsum.learning.contributor import Contribution, Contributor
 from padsum.learning.datasets.dataset import Dataset
 from padsum.learning.job import JobSpec
-from padsum.learning.model import GlobalModel, create_model
+from padsum.learning.model import GlobalModel
 from padsum.learning.settings import LearningSettings
 from padsum.protocol.policy import create_policy
-from padsum.protocol.task import RoundSummary
+from padsum.protocol.task import IntegerVector, RoundSummary
 
 
 @dataclass(frozen=True)
@@ -30,47 +30,53 @@ class Participation:
 
 
 @dataclass(frozen=True)
-class SimulatedRound:
+class SavedRound:
     """`exact_values` are the participants' values before noise and rounding, which never leave a real hospital."""
 
     base_model: GlobalModel
     exact_values: dict[int, NDArray[np.floating]]
-    total: NDArray[np.int32]
+    total: IntegerVector
     model: GlobalModel
 
 
-def simulate_job(job: JobSpec, datasets: Sequence[Dataset], participation: Participation) -> Iterator[SimulatedRound]:
-    """Run the built-in head's `job` to its end, with the default policy and one hospital per data set."""
+def create_contributors(job: JobSpec, datasets: Sequence[Dataset]) -> list[Contributor]:
+    """Return one hospital per data set, which accepts `job`, has the default policy and stores nothing."""
     settings = LearningSettings(privacy=job.privacy, lifetime_epsilon=job.privacy.epsilon)
     policy = create_policy(len(datasets))
-    contributors = [Contributor(settings, policy, None, index, dataset) for index, dataset in enumerate(datasets)]
+    return [Contributor(settings, policy, None, index, dataset) for index, dataset in enumerate(datasets)]
+
+
+def simulate_rounds(
+    model: GlobalModel, contributors: Sequence[Contributor], participation: Participation
+) -> Iterator[SavedRound]:
+    """Run the model's job to its end. Between rounds, the caller may use `contributors` for abandoned rounds."""
     generator = np.random.default_rng(participation.seed)
-    model = create_model(job)
-    pending: dict[int, tuple[int, Contribution]] = {}
+    slow_contributions: dict[int, tuple[int, Contribution]] = {}
+
+    def get_contribution(hospital_id: int, is_absent: bool) -> Contribution | None:
+        if not (delay := participation.delays.get(hospital_id, 0)):
+            return None if is_absent else contributors[hospital_id].compute(model)
+        if model.progress.kind != "training":
+            return None
+        if hospital_id not in slow_contributions:
+            slow_contributions[hospital_id] = model.round_count + delay, contributors[hospital_id].compute(model)
+        if is_absent or slow_contributions[hospital_id][0] > model.round_count:
+            return None
+        return slow_contributions.pop(hospital_id)[1]
+
     while not model.is_finished:
-        round_index = model.round_count
-        absent_ids = set(generator.choice(len(datasets), participation.dropout_count, replace=False).tolist())
+        absent_ids = generator.choice(len(contributors), participation.dropout_count, replace=False)
         exact_values = {}
         total = np.zeros(model.task.length, np.int32)
         for hospital_id, contributor in enumerate(contributors):
-            if round_index < participation.join_rounds.get(hospital_id, 0):
+            if model.round_count < participation.join_rounds.get(hospital_id, 0):
                 continue
-            if delay := participation.delays.get(hospital_id, 0):
-                if hospital_id not in pending and model.progress.kind == "training":
-                    pending[hospital_id] = round_index + delay, contributor.compute(model)
-                if hospital_id in absent_ids or model.progress.kind != "training":
-                    continue
-                if pending[hospital_id][0] > round_index:
-                    continue
-                contribution = pending.pop(hospital_id)[1]
-            elif hospital_id in absent_ids:
-                continue
-            else:
-                contribution = contributor.compute(model)
-            assert contribution.values is not None
-            exact_values[hospital_id] = contribution.values
-            total += contributor.encode(contribution, model)
-            contributor.settle(included=True)
-        next_model = model.apply_aggregate(total, RoundSummary(round_index + 1, len(exact_values), round_index + 1))
-        yield SimulatedRound(model, exact_values, total, next_model)
+            contribution = get_contribution(hospital_id, hospital_id in absent_ids)
+            if contribution is not None and contribution.values is not None:
+                exact_values[hospital_id] = contribution.values
+                total += contributor.encode(contribution, model)
+                contributor.settle(included=True)
+        round_id = model.round_count + 1
+        next_model = model.apply_aggregate(total, RoundSummary(round_id, len(exact_values), round_id))
+        yield SavedRound(model, exact_values, total, next_model)
         model = next_model

@@ -1,0 +1,32 @@
+"""`padsum history`: the job's federated validation results."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from padsum.cli.job import call_coordinators, fetch_progress
+from padsum.cli.status import OperatorArgument
+from padsum.errors import ConfigError
+
+
+def show_history(
+    directory: OperatorArgument,
+    plot_path: Annotated[Path | None, typer.Option("--plot", metavar="FILE.svg", help="Write the curve.")] = None,
+    as_json: Annotated[bool, typer.Option("--json", help="Print every label of every evaluation as JSON.")] = False,
+) -> None:
+    """Show the validation AUC of each evaluation, and of each label in the latest one."""
+    import msgspec
+
+    from padsum.learning.curve import draw_curve, format_history
+
+    if plot_path is not None and plot_path.suffix.lower() != ".svg":
+        raise ConfigError(f"--plot={plot_path} does not end in .svg")
+    progress = call_coordinators(directory, fetch_progress)
+    if as_json:
+        fields = {"labels": progress.job.labels, "evaluations": progress.evaluations, "best": progress.best_evaluation}
+        typer.echo(msgspec.json.encode(fields))
+    else:
+        typer.echo(format_history(progress))
+    if plot_path is not None:
+        plot_path.write_bytes(draw_curve(progress))

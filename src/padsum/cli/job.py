@@ -1,0 +1,165 @@
+"""`padsum job`: start, change, pause, resume and stop the training job."""
+
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any, TypeVar
+
+import typer
+
+from padsum.cli.status import OperatorArgument
+from padsum.errors import ConfigError, PadsumError
+
+if TYPE_CHECKING:
+    from padsum.coordinator.client import OperatorClient
+    from padsum.learning.job import JobSpec
+    from padsum.learning.progress import JobProgress
+    from padsum.learning.trainer import FloatArray
+
+app = typer.Typer(help="Start, change, pause, resume or stop the training job. One job runs at a time.")
+
+Result = TypeVar("Result")
+JobFileArgument = Annotated[
+    Path | None, typer.Argument(metavar="[JOB.toml]", help="Job keys, at the top level or in a [job] table.")
+]
+AssignmentsOption = Annotated[
+    list[str] | None, typer.Option("--set", metavar="KEY=VALUE", help="A job key, such as rounds=300. Repeatable.")
+]
+
+
+def call_coordinators(directory: Path, call: Callable[["OperatorClient"], Awaitable[Result]]) -> Result:
+    """Run `call` with the operator client of `directory`."""
+    import asyncio
+
+    from padsum.config.nodes import load_operator_config
+    from padsum.coordinator.client import OperatorClient
+
+    async def run_call() -> Result:
+        async with OperatorClient(load_operator_config(directory)) as client:
+            return await call(client)
+
+    return asyncio.run(run_call())
+
+
+async def fetch_progress(client: "OperatorClient") -> "JobProgress":
+    from padsum.coordinator.requests import GetStatus
+    from padsum.coordinator.status import FederationStatus
+
+    status = await client.call_leader(GetStatus(), FederationStatus)
+    if status.job is None:
+        raise PadsumError(f"the job is not available: {status.waiting_for}")
+    return status.job
+
+
+@app.command("start")
+def start_job(
+    directory: OperatorArgument,
+    job_path: JobFileArgument = None,
+    data_directory: Annotated[
+        Path | None, typer.Option("--data", help="An imported data set whose backbone and labels the job takes.")
+    ] = None,
+    assignments: AssignmentsOption = None,
+    weights_path: Annotated[
+        Path | None, typer.Option("--initial-model", help="Start from this output of `padsum export`.")
+    ] = None,
+) -> None:
+    """Start a new job with a new privacy budget. A plug-in trainer runs here once, for its initial parameters."""
+    from padsum.learning.datasets.dataset import read_manifest
+    from padsum.learning.model import create_model
+
+    base_table: dict[str, Any] = {}
+    if data_directory is not None:
+        manifest = read_manifest(data_directory)
+        base_table = {"backbone": manifest.backbone, "feature_count": manifest.feature_count}
+        base_table["labels"] = list(manifest.label_names)
+    job = _build_job(base_table, job_path, assignments)
+    model = create_model(job, _load_initial_parameters(job, weights_path))
+    call_coordinators(directory, lambda client: client.start_job(model.serialize()))
+    typer.echo(f"Started job {job.name!r}: {job.rounds} rounds, {len(model.parameters)} parameters.")
+    typer.echo(_describe_privacy(model.progress))
+
+
+@app.command("update")
+def update_job(
+    directory: OperatorArgument, job_path: JobFileArgument = None, assignments: AssignmentsOption = None
+) -> None:
+    """Change the given keys of the current job. Its parameters and its spent privacy budget stay."""
+    from padsum.config.toml import build_table
+
+    if job_path is None and not assignments:
+        raise ConfigError("nothing to change; pass JOB.toml or --set KEY=VALUE")
+
+    async def send_update(client: "OperatorClient") -> "JobProgress":
+        await client.update_job(_build_job(build_table((await fetch_progress(client)).job), job_path, assignments))
+        return await fetch_progress(client)
+
+    progress = call_coordinators(directory, send_update)
+    typer.echo(f"Updated job {progress.job.name!r} at round {progress.round_count} of {progress.job.rounds}.")
+    typer.echo(_describe_privacy(progress))
+
+
+@app.command("pause")
+def pause_job(directory: OperatorArgument) -> None:
+    """Open no more rounds until `padsum job resume`."""
+    call_coordinators(directory, lambda client: client.set_job_status("paused"))
+    typer.echo("The job is paused.")
+
+
+@app.command("resume")
+def resume_job(directory: OperatorArgument) -> None:
+    """Continue a paused job."""
+    call_coordinators(directory, lambda client: client.set_job_status("running"))
+    typer.echo("The job is running.")
+
+
+@app.command("stop")
+def stop_job(directory: OperatorArgument) -> None:
+    """End the job for good. Its model can still be exported."""
+    call_coordinators(directory, lambda client: client.set_job_status("stopped"))
+    typer.echo("The job is stopped.")
+
+
+def _build_job(base_table: dict[str, Any], job_path: Path | None, assignments: list[str] | None) -> "JobSpec":
+    from padsum.config.toml import convert_table, merge_tables, read_table
+    from padsum.launcher.demo.setup import parse_overrides
+    from padsum.learning.job import JobSpec
+
+    table = base_table
+    for overrides in ({} if job_path is None else read_table(job_path), parse_overrides(assignments or ())):
+        job_table = overrides.get("job")
+        if isinstance(job_table, dict) and overrides.keys() & {*JobSpec.__struct_fields__} - {"name", "rounds"}:
+            raise ConfigError("job keys are given both inside and outside of the [job] table")
+        table = merge_tables(table, job_table if isinstance(job_table, dict) else overrides)
+    return convert_table(table, JobSpec, job_path or "the job")
+
+
+def _load_initial_parameters(job: "JobSpec", weights_path: Path | None) -> "FloatArray | None":
+    from contextlib import closing
+
+    from padsum.learning.plugins.isolation import IsolatedTrainer
+    from padsum.learning.settings import LearningSettings
+    from padsum.learning.trainer import TrainerContext
+    from padsum.learning.weights import load_weights
+
+    if weights_path is None:
+        if job.has_builtin_head or not job.has_data:
+            return None
+        context = TrainerContext(job.feature_count, job.labels, job.trainer_options)
+        with closing(IsolatedTrainer(job.trainer, context, LearningSettings().trainer_timeout_s)) as trainer:
+            return trainer.get_initial_parameters()
+    weights = load_weights(weights_path)
+    for name in ("backbone", "feature_count", "labels", "trainer"):
+        if getattr(weights.job, name) != getattr(job, name):
+            raise ConfigError(
+                f"job.{name}={getattr(job, name)!r}, but {weights_path} has {getattr(weights.job, name)!r}"
+            )
+    return weights.parameters
+
+
+def _describe_privacy(progress: "JobProgress") -> str:
+    privacy = progress.job.privacy
+    if not privacy.enabled:
+        return "Differential privacy is OFF. Hospitals refuse this job unless they have turned theirs off too."
+    return (
+        f"Record-level epsilon {privacy.epsilon:g} at delta {privacy.delta:g}; "
+        f"the next {progress.kind} round has noise multiplier {progress.noise_multiplier:.1f}."
+    )

@@ -1,0 +1,87 @@
+"""A job's evaluations as a text table and as an SVG plot."""
+
+import math
+from typing import Final
+from xml.etree import ElementTree
+
+from padsum.learning.progress import JobProgress, get_evaluation_interval
+
+_BAR_WIDTH: Final = 30
+_WIDTH, _HEIGHT, _MARGIN = 720, 400, 56
+_MEAN_COLOR, _LABEL_COLOR, _GRID_COLOR = "#0b5cad", "#b9c7d6", "#e3e3e3"
+
+
+def format_history(progress: JobProgress) -> str:
+    job = progress.job
+    lines = [f"Job {job.name!r}: round {progress.round_count} of {job.rounds}"]
+    if not progress.evaluations:
+        interval = get_evaluation_interval(job)
+        return f"{lines[0]}\n" + (
+            f"No evaluation yet; one runs every {interval} rounds." if interval else "No evaluation."
+        )
+    lines += ["", f"{'Round':>8}  {'Hospitals':>9}  {'Clipped':>7}  {'Mean AUC':<14}  0.5{'1':>{_BAR_WIDTH - 3}}"]
+    for evaluation in progress.evaluations:
+        bar = "#" * round(max((evaluation.mean_auc or 0) - 0.5, 0) * 2 * _BAR_WIDTH)
+        line = (
+            f"{evaluation.round_count:>8}  {evaluation.participant_count:>9}  {evaluation.clipped_fraction:>7.2%}  "
+            f"{_format_auc(evaluation.mean_auc, evaluation.standard_error)}  {bar:<{_BAR_WIDTH}}"
+        )
+        lines.append(f"{line}  best" if evaluation == progress.best_evaluation else line.rstrip())
+    lines += [
+        "",
+        f"{'AUC':<14}  {'Positives':>9}  {'Negatives':>9}  Label, at round {progress.evaluations[-1].round_count}",
+    ]
+    for name, result in zip(job.labels, progress.evaluations[-1].labels, strict=True):
+        counts = f"{max(result.positive_count, 0):>9.0f}  {max(result.negative_count, 0):>9.0f}"
+        lines.append(f"{_format_auc(result.auc, result.standard_error)}  {counts}  {_make_printable(name)}")
+    lines += ["", "+- is the standard error from noise. A label is undefined if noise could explain either count."]
+    return "\n".join(lines)
+
+
+def draw_curve(progress: JobProgress) -> bytes:
+    """Plot the mean AUC with its standard error, over one faint line per label."""
+    evaluations = [evaluation for evaluation in progress.evaluations if evaluation.mean_auc is not None]
+    values = [label.auc for evaluation in evaluations for label in evaluation.labels if label.auc is not None]
+    min_tenths = min(math.floor(min(values, default=0.5) * 10), 8)
+    root = ElementTree.Element("svg", xmlns="http://www.w3.org/2000/svg", viewBox=f"0 0 {_WIDTH} {_HEIGHT}")
+    root.set("style", "background: white; font: 13px sans-serif")
+
+    def add_element(tag: str, text: str | None = None, **attributes: object) -> None:
+        names = {name.replace("_", "-"): str(value) for name, value in attributes.items()}
+        ElementTree.SubElement(root, tag, names).text = text
+
+    def get_x(round_count: float) -> float:
+        return round(_MARGIN + (_WIDTH - 2 * _MARGIN) * round_count / progress.job.rounds, 1)
+
+    def get_y(auc: float) -> float:
+        height = min(max((auc * 10 - min_tenths) / (10 - min_tenths), 0), 1)
+        return round(_HEIGHT - _MARGIN - (_HEIGHT - 2 * _MARGIN) * height, 1)
+
+    def add_line(points: list[tuple[int, float | None]], color: str, width: float) -> None:
+        coordinates = " ".join(f"{get_x(x)},{get_y(y)}" for x, y in points if y is not None)
+        add_element("polyline", points=coordinates, fill="none", stroke=color, stroke_width=width)
+
+    title = f"{_make_printable(progress.job.name)}: mean validation AUC, with the standard error from noise"
+    add_element("text", title, x=_MARGIN, y=30)
+    add_element("text", "Saved rounds", x=_WIDTH / 2, y=_HEIGHT - 12, text_anchor="middle")
+    for tenths in range(min_tenths, 11):
+        add_line([(0, tenths / 10), (progress.job.rounds, tenths / 10)], _GRID_COLOR, 1)
+        add_element("text", f"{tenths / 10:.1f}", x=_MARGIN - 8, y=get_y(tenths / 10) + 4, text_anchor="end")
+    for round_count in sorted({progress.job.rounds * index // 5 for index in range(6)}):
+        add_element("text", str(round_count), x=get_x(round_count), y=_HEIGHT - _MARGIN + 20, text_anchor="middle")
+    for index in range(len(progress.job.labels)):
+        add_line([(item.round_count, item.labels[index].auc) for item in evaluations], _LABEL_COLOR, 1)
+    add_line([(item.round_count, item.mean_auc) for item in evaluations], _MEAN_COLOR, 2)
+    for item in evaluations:
+        auc = item.mean_auc or 0.0
+        add_line([(item.round_count, auc + sign * item.standard_error) for sign in (-1, 1)], _MEAN_COLOR, 1)
+        add_element("circle", cx=get_x(item.round_count), cy=get_y(auc), r=3, fill=_MEAN_COLOR)
+    return bytes(ElementTree.tostring(root, encoding="utf-8"))
+
+
+def _format_auc(auc: float | None, standard_error: float) -> str:
+    return f"{'undefined':<14}" if auc is None else f"{auc:.3f} +- {standard_error:.3f}"
+
+
+def _make_printable(text: str) -> str:
+    return "".join(character if character.isprintable() else " " for character in text)

@@ -1,0 +1,169 @@
+"""Estimates of single hospitals' updates from many sums, scored against the truth. See journal/leakage-defence.md.
+
+A score is the cosine between an estimate and the hospital's update before noise. Least squares identifies only the
+differences between hospitals, so its estimates and their targets are centered over the hospitals.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Final
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from padsum.errors import PadsumError
+from padsum.learning import encoding
+from padsum.learning.contributor import Contributor
+from padsum.learning.head import BuiltinHead
+from padsum.learning.model import GlobalModel
+from padsum.learning.simulation import SavedRound
+from padsum.learning.trainer import FloatArray
+from padsum.protocol.policy import MIN_HONEST_PARTICIPANTS
+
+MAX_VALUE_COUNT: Final = 500_000_000  # The sums of all training rounds stay in memory, as float32.
+_SEGMENT_COUNT: Final = 6
+_DRIFT_ROUND_COUNT: Final = 10  # The regression has one intercept per this many rounds, for the common drift.
+_DIRECTION_COUNTS: Final = (1, 3, 10, 30)
+_JUMP_WINDOWS: Final = (1, 5, 25)
+
+
+class LeakageScore(msgspec.Struct, frozen=True):
+    """The median and maximum over the hospitals of each one's best cosine among the variants of `estimate`.
+
+    With `uses_head_structure`, the estimate first averages over the head's hidden units, which removes most noise.
+    """
+
+    estimate: str
+    uses_head_structure: bool
+    median_cosine: float
+    max_cosine: float
+
+
+class LeakageProbe:
+    """Observes a job's saved rounds. It repeats a few rounds with `contributors`, as a lying coordinator could."""
+
+    def __init__(self, model: GlobalModel, contributors: Sequence[Contributor]) -> None:
+        job = model.job
+        self._value_count = encoding.get_trained_count(job)
+        if not job.has_builtin_head or job.block_count > 1:
+            raise PadsumError(
+                f"the estimates need the built-in head and coordinate_fraction=1, not trainer={job.trainer!r} "
+                f"and coordinate_fraction={job.coordinate_fraction}"
+            )
+        if job.rounds * self._value_count > MAX_VALUE_COUNT:
+            raise PadsumError(f"rounds={job.rounds} times {self._value_count} parameters exceeds {MAX_VALUE_COUNT}")
+        self._head = BuiltinHead(job)
+        self._contributors = contributors
+        self._segment_length = -(-job.rounds // _SEGMENT_COUNT)
+        self._sums: list[FloatArray] = []
+        self._lists: list[NDArray[np.bool_]] = []
+        self._exact_sums: list[FloatArray] = []  # By segment, with a row per hospital.
+        self._first_updates: dict[int, tuple[int, FloatArray]] = {}
+        self._cosines: defaultdict[tuple[str, bool], dict[int, float]] = defaultdict(dict)
+
+    def observe_round(self, saved_round: SavedRound) -> None:
+        if saved_round.base_model.progress.kind == "training":
+            round_index = len(self._sums)
+            if round_index % self._segment_length == 0:
+                self._exact_sums.append(np.zeros((len(self._contributors), self._value_count), np.float32))
+            self._sums.append(self._decode_values(saved_round.total, saved_round.base_model))
+            self._lists.append(np.isin(np.arange(len(self._contributors)), list(saved_round.exact_values)))
+            for hospital_id, values in saved_round.exact_values.items():
+                self._exact_sums[-1][hospital_id] += values
+                self._first_updates.setdefault(hospital_id, (round_index, values.astype(np.float32)))
+        model = saved_round.model
+        if model.progress.kind == "training" and not model.is_finished:
+            # The first round has the largest updates.
+            if len(self._sums) % (3 * self._segment_length) == 0 or model.progress.remaining_round_count == 2:
+                self._repeat_round(model)
+
+    def compute_scores(self) -> list[LeakageScore]:
+        if not self._sums:
+            raise PadsumError("the job has no saved training round")
+        for first, end in self._iterate_windows():
+            self._regress_window(first, end)
+        self._measure_jumps()
+        return [
+            LeakageScore(name, is_structured, float(np.median(list(cosines.values()))), max(cosines.values()))
+            for (name, is_structured), cosines in sorted(self._cosines.items(), key=lambda item: item[0][::-1])
+        ]
+
+    def _decode_values(self, symbols: NDArray[np.integer], model: GlobalModel) -> FloatArray:
+        step = encoding.build_training_quantizer(model.progress).step
+        return symbols[: self._value_count].astype(np.float32) * np.float32(step)
+
+    def _iterate_windows(self) -> Iterator[tuple[int, int]]:
+        """Yield ranges of segments: the whole job, its first segment and its second half."""
+        count = len(self._exact_sums)
+        yield from {(0, count), (0, 1), (count // 2, count)}
+
+    def _regress_window(self, first_segment: int, end_segment: int) -> None:
+        rounds = slice(first_segment * self._segment_length, end_segment * self._segment_length)
+        sums, lists = np.stack(self._sums[rounds]), np.array(self._lists[rounds], np.float32)
+        hospital_ids = np.flatnonzero(lists.any(axis=0))
+        if not lists.std(axis=0).any():
+            return
+        lists = lists[:, hospital_ids]
+        targets = sum(self._exact_sums[first_segment:end_segment], np.float32(0))[hospital_ids]
+        targets = targets / lists.sum(axis=0)[:, None]
+        targets -= targets.mean(axis=0)
+        intercept_indices = np.arange(len(sums)) // _DRIFT_ROUND_COUNT
+        intercepts = np.eye(intercept_indices[-1] + 1)[intercept_indices]
+        weights = np.linalg.pinv(np.hstack([lists, intercepts]), rcond=1e-8)[: len(hospital_ids)]
+        weights = (weights - weights.mean(axis=0)).astype(np.float32)
+        for is_structured in (False, True):
+            observed_sums = self._head.project_onto_mean_unit(sums) if is_structured else sums
+            estimates = weights @ observed_sums
+            self._record_cosines("least squares", is_structured, hospital_ids, estimates, targets)
+            for rows in (estimates, observed_sums):
+                directions = _find_leading_directions(rows, max(_DIRECTION_COUNTS))
+                for count in _DIRECTION_COUNTS:
+                    projected = estimates @ directions[:count].T @ directions[:count]
+                    self._record_cosines("leading directions", is_structured, hospital_ids, projected, targets)
+
+    def _measure_jumps(self) -> None:
+        for hospital_id, (index, update) in self._first_updates.items():
+            for window in (window for window in _JUMP_WINDOWS if index >= max(window, _DRIFT_ROUND_COUNT)):
+                after, before = self._sums[index : index + window], self._sums[index - window : index]
+                jump = np.mean(after, axis=0) - np.mean(before, axis=0)
+                self._record_both_cosines("late join", [hospital_id], jump[None], update[None])
+
+    def _repeat_round(self, model: GlobalModel) -> None:
+        """Subtract from a sum over the fewest honest hospitals that a list may have, plus one, the sum without it."""
+        exact_rows, sent_rows = [], []
+        for contributor in [*self._contributors, *self._contributors]:
+            contribution = contributor.compute(model)
+            exact_rows.append(np.array(contribution.values, np.float32))
+            sent_rows.append(self._decode_values(contributor.encode(contribution, model), model))
+            contributor.settle(included=False)
+        count = len(self._contributors)
+        first_rows, second_rows = np.split(np.stack(sent_rows), 2)
+        differences = first_rows - second_rows
+        offsets = range(1, min(MIN_HONEST_PARTICIPANTS + 1, count))
+        estimates = sum((np.roll(differences, offset, axis=0) for offset in offsets), first_rows)
+        self._record_both_cosines("repeated round", range(count), estimates, np.stack(exact_rows[:count]))
+
+    def _record_both_cosines(
+        self, name: str, hospital_ids: Iterable[int], estimates: FloatArray, targets: FloatArray
+    ) -> None:
+        self._record_cosines(name, False, hospital_ids, estimates, targets)
+        self._record_cosines(name, True, hospital_ids, self._head.project_onto_mean_unit(estimates), targets)
+
+    def _record_cosines(
+        self, name: str, is_structured: bool, hospital_ids: Iterable[int], estimates: FloatArray, targets: FloatArray
+    ) -> None:
+        norms = np.linalg.norm(estimates, axis=1) * np.linalg.norm(targets, axis=1)
+        visible_targets = self._head.project_onto_mean_unit(targets) if is_structured else targets
+        cosines = np.einsum("ij,ij->i", estimates, visible_targets) / np.maximum(norms, 1e-30)
+        best_cosines = self._cosines[name, is_structured]
+        for hospital_id, cosine in zip(hospital_ids, cosines.tolist(), strict=True):
+            best_cosines[hospital_id] = max(best_cosines.get(hospital_id, -1.0), cosine)
+
+
+def _find_leading_directions(rows: FloatArray, count: int) -> FloatArray:
+    """Return the first `count` right singular vectors of `rows`, which are few and long, as rows."""
+    _, vectors = np.linalg.eigh((rows @ rows.T).astype(np.float64))
+    directions: FloatArray = vectors[:, ::-1][:, :count].T.astype(np.float32) @ rows
+    directions /= np.maximum(np.linalg.norm(directions, axis=1, keepdims=True), 1e-30)
+    return directions
