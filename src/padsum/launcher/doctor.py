@@ -25,10 +25,13 @@ from padsum.config.nodes import (
 from padsum.config.ports import can_listen
 from padsum.config.renewal import check_credentials, describe_expiry, format_time
 from padsum.errors import PadsumError
+from padsum.hospital.state import read_latest_roster
 from padsum.keys.client import KeyClient
 from padsum.launcher.cluster import list_listen_addresses
 from padsum.learning.datasets.dataset import load_dataset
 from padsum.learning.job import BUILTIN_TRAINER
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.messages import Refusal, decode_coordinator_message
 from padsum.protocol.policy import RoundSettings
 from padsum.storage import write_durably
 from padsum.transport.connection import ConnectionClosedError, connect
@@ -156,8 +159,10 @@ async def _check_coordinators(config: HospitalConfig | CoordinatorConfig | Opera
             return str(error)
         try:
             # With TLS 1.3, the server's refusal of this certificate arrives only after the client's handshake.
-            await asyncio.wait_for(connection.receive(), GREETING_TIMEOUT_S)
-        except ConnectionClosedError as error:
+            greeting = decode_coordinator_message(await asyncio.wait_for(connection.receive(), GREETING_TIMEOUT_S))
+            if isinstance(greeting, Refusal):
+                raise ProtocolError(greeting.reason)
+        except (ConnectionClosedError, ProtocolError) as error:
             return f"coordinator-{coordinator_id} at {address} refused {config.name}: {error}"
         except TimeoutError:
             pass
@@ -176,12 +181,13 @@ async def _check_coordinators(config: HospitalConfig | CoordinatorConfig | Opera
 
 
 async def _check_key_links(config: HospitalConfig) -> Outcome:
-    peer_ids = sorted(config.roster.hospital_ids - {config.hospital_id})
+    signed_roster = read_latest_roster(config)
+    peer_ids = sorted(signed_roster.roster.hospital_ids - {config.hospital_id})
     # A running daemon owns the files in the real data directory.
     with tempfile.TemporaryDirectory() as data_directory:
         client = KeyClient(config.hospital_id, config.keys, config.credentials, Path(data_directory))
         try:
-            client.set_roster(config.signed_roster)
+            client.set_roster(signed_roster)
             stock_bytes, rates = await client.get_stock(peer_ids, RoundSettings().stock_lifetime_s)
         finally:
             await client.close()
