@@ -30,7 +30,8 @@ import asyncio, logging
 from padsum.launcher.daemon import run_daemon
 async def serve():
     try:
-        logging.getLogger("test").info("two\\nlines", extra={"loop": type(asyncio.get_running_loop()).__module__})
+        for _ in range(3):
+            logging.getLogger("test").warning("two\\nlines", extra={"loop": type(asyncio.get_running_loop()).__module__})
         await asyncio.Event().wait()
     finally:
         logging.getLogger("test").info("cleaned up")
@@ -77,4 +78,4 @@ def test_daemon_logs_json_lines_and_stops_cleanly(tmp_path):
     records = [json.loads(line) for line in node.read_log_tail().splitlines()]
     assert node.exit_code == 0
     assert [record["message"] for record in records] == ["starting", "two\nlines", "cleaned up", "stopped"]
-    assert (records[1]["node"], records[1]["level"], records[1]["loop"]) == ("hospital-7", "info", "uvloop")
+    assert (records[1]["node"], records[1]["level"], records[1]["loop"]) == ("hospital-7", "warning", "uvloop")

@@ -149,12 +149,12 @@ def _read_scenario(
     duration_s: float | None,
     assignments: list[str] | None,
 ) -> "Scenario":
-    from padsum.bench.scenario import parse_assignments, read_scenario
-    from padsum.config.toml import build_table, merge_tables
+    from padsum.bench.scenario import read_scenario
+    from padsum.config.toml import build_table, merge_tables, parse_overrides
 
     rounds = {"scheme": scheme, "graph_degree": graph_degree}
     options = build_table({"seed": seed, "duration_s": duration_s, "rounds": rounds})
-    return read_scenario(path, merge_tables(parse_assignments(assignments or ()), options))
+    return read_scenario(path, merge_tables(parse_overrides(assignments or ()), options))
 
 
 def _show_progress(text: str) -> None:

@@ -36,8 +36,9 @@ def run_demo(
     ] = None,
 ) -> None:
     """Start a whole cluster on this machine, train a classifier under one-time pads, and write DIR/report.json."""
+    from padsum.config.toml import parse_overrides
     from padsum.launcher.demo import runner
-    from padsum.launcher.demo.setup import choose_hospital_count, parse_overrides
+    from padsum.launcher.demo.setup import choose_hospital_count
     from padsum.launcher.supervisor import interrupt_on_termination
 
     interrupt_on_termination()

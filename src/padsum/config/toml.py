@@ -4,7 +4,7 @@ import json
 import math
 import re
 import tomllib
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -87,6 +87,23 @@ def merge_tables(base: Mapping[str, Any], overrides: Mapping[str, Any]) -> Table
         both_tables = isinstance(value, Mapping) and isinstance(merged.get(key), Mapping)
         merged[key] = merge_tables(merged[key], value) if both_tables else value
     return merged
+
+
+def parse_overrides(assignments: Sequence[str]) -> Table:
+    """Parse KEY=VALUE strings, with dotted keys, into a table. A value that is not valid TOML is a string."""
+    table: Table = {}
+    for assignment in assignments:
+        key, separator, text = assignment.partition("=")
+        if not separator:
+            raise ConfigError(f"--set {assignment}: expected KEY=VALUE, such as job.bits=4")
+        try:
+            value = tomllib.loads(f"value = {text}")["value"]
+        except tomllib.TOMLDecodeError:
+            value = text.strip()
+        for name in reversed(key.strip().split(".")):
+            value = {name: value}
+        table = merge_tables(table, value)
+    return table
 
 
 def _format_value(value: Any) -> Any:

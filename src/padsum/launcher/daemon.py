@@ -13,11 +13,13 @@ from typing import Any
 
 import uvloop
 
+from padsum.clock import get_monotonic_time
 from padsum.config.nodes import NodeConfig, check_secret_permissions
 from padsum.config.renewal import check_credentials, describe_expiry
 from padsum.errors import ConfigError
 
 OPEN_FILE_LIMIT = 65536
+REPEAT_PERIOD_S = 60.0
 CERTIFICATE_CHECK_INTERVAL_S = 3600.0
 _STANDARD_RECORD_FIELDS = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime"}
 
@@ -45,9 +47,30 @@ class JsonFormatter(logging.Formatter):
         return json.dumps(fields, default=str)
 
 
+class RepeatFilter(logging.Filter):
+    """Drops a warning or error that was already logged in this period, so that a retry loop cannot fill the disk."""
+
+    def __init__(self, period_s: float = REPEAT_PERIOD_S) -> None:
+        super().__init__()
+        self._period_s = period_s
+        self._period_end = 0.0
+        self._messages: set[str] = set()
+
+    def filter(self, record: logging.LogRecord) -> bool:
+        if record.levelno < logging.WARNING:
+            return True
+        if (now := get_monotonic_time()) >= self._period_end:
+            self._period_end, self._messages = now + self._period_s, set()
+        message = record.getMessage()
+        is_new = message not in self._messages
+        self._messages.add(message)
+        return is_new
+
+
 def configure_logging(node_name: str, level: str = "info") -> None:
     handler = logging.StreamHandler(sys.stderr)
     handler.setFormatter(JsonFormatter(node_name))
+    handler.addFilter(RepeatFilter())
     logging.basicConfig(level=level.upper(), handlers=[handler], force=True)
     logging.captureWarnings(True)
 

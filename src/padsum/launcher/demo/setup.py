@@ -1,7 +1,6 @@
 """The data and the federation of `padsum demo`."""
 
 import os
-import tomllib
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -10,7 +9,6 @@ import psutil
 from padsum.config.federation import Federation, parse_federation
 from padsum.config.keys import KeySupply
 from padsum.config.toml import Table, merge_tables
-from padsum.errors import ConfigError
 from padsum.learning.datasets.dataset import Dataset, is_dataset, load_dataset
 from padsum.learning.datasets.importer import import_dataset
 from padsum.learning.datasets.synthetic import write_synthetic_archive
@@ -59,23 +57,6 @@ def prepare_dataset(
         return prepare_dataset(archive_path, output_directory, backbone_name, report_progress)
     finally:
         archive_path.unlink(missing_ok=True)
-
-
-def parse_overrides(assignments: Sequence[str]) -> Table:
-    """Parse KEY=VALUE strings, with dotted keys, into a table. A value that is not valid TOML is a string."""
-    table: Table = {}
-    for assignment in assignments:
-        key, separator, text = assignment.partition("=")
-        if not separator:
-            raise ConfigError(f"--set {assignment}: expected KEY=VALUE, such as job.bits=4")
-        try:
-            value = tomllib.loads(f"value = {text}")["value"]
-        except tomllib.TOMLDecodeError:
-            value = text.strip()
-        for name in reversed(key.strip().split(".")):
-            value = {name: value}
-        table = merge_tables(table, value)
-    return table
 
 
 def build_federation(
