@@ -119,8 +119,7 @@ def stop_job(directory: OperatorArgument) -> None:
 
 
 def _build_job(base_table: dict[str, Any], job_path: Path | None, assignments: list[str] | None) -> "JobSpec":
-    from padsum.config.toml import convert_table, merge_tables, read_table
-    from padsum.launcher.demo.setup import parse_overrides
+    from padsum.config.toml import convert_table, merge_tables, parse_overrides, read_table
     from padsum.learning.job import JobSpec
 
     table = base_table

@@ -1,0 +1,151 @@
+"""Malformed and extreme messages get an error, and no node crashes."""
+
+import asyncio
+import contextlib
+import struct
+from collections import Counter
+
+import aiohttp
+import msgspec
+import pytest
+
+from padsum.config.nodes import load_coordinator_config, load_hospital_config
+from padsum.coordinator import requests
+from padsum.coordinator.client import OperatorClient
+from padsum.coordinator.replication import messages as replication_messages
+from padsum.keys import wire
+from padsum.protocol import messages
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.roster import SignedRoster
+from padsum.transport.connection import ConnectionClosedError, connect
+from padsum.transport.rpc import RemoteError
+from padsum.transport.tls import create_client_context
+from tests.support.cluster import WAIT_TIMEOUT_S
+from tests.support.fuzzing import Fuzzer
+
+# Operators' requests whose valid forms leave the job and the coordinators running.
+HARMLESS_OPERATOR_REQUESTS = (
+    *(requests.GetStatus, requests.GetRounds, requests.GetModel, requests.GetAggregate),
+    *(requests.StartJob, requests.ChangeRoster),
+    *(replication_messages.GetLogPosition, replication_messages.FetchRecords, replication_messages.FetchBlob),
+)
+KEY_SERVER_ENDPOINTS = (
+    (f"{wire.EXTENSION_PREFIX}/draw", wire.DrawRequest, msgspec.msgpack),
+    (f"{wire.EXTENSION_PREFIX}/fetch", wire.FetchRequest, msgspec.msgpack),
+    (f"{wire.EXTENSION_PREFIX}/stock", wire.StockRequest, msgspec.msgpack),
+    (wire.ROSTER_PATH, SignedRoster, msgspec.json),
+    (f"{wire.STANDARD_PREFIX}/hospital-4/enc_keys", wire.KeyRequest, msgspec.json),
+    (f"{wire.STANDARD_PREFIX}/hospital-4/dec_keys", wire.KeyIdsRequest, msgspec.json),
+)
+
+
+def generate_frame(fuzzer, message_type, codec=msgspec.msgpack):
+    frame = codec.encode(fuzzer.generate_value(message_type))
+    return fuzzer.damage_bytes(frame) if fuzzer.random.random() < 0.3 else frame
+
+
+@pytest.mark.parametrize(
+    ("message_type", "decode_message"),
+    [
+        (messages.HospitalMessage, messages.decode_hospital_message),
+        (messages.CoordinatorMessage, messages.decode_coordinator_message),
+    ],
+)
+def test_decoder_returns_a_message_or_raises_protocol_error(message_type, decode_message):
+    fuzzer, decoded_count = Fuzzer(seed=1), 0
+    for _ in range(10_000):
+        with contextlib.suppress(ProtocolError):
+            assert isinstance(decode_message(generate_frame(fuzzer, message_type)), message_type)
+            decoded_count += 1
+    assert 1000 < decoded_count < 9000
+
+
+def test_leader_survives_a_hospital_that_sends_random_messages(cluster):
+    status, fuzzer = cluster.wait_for_rounds(), Fuzzer(seed=2)
+    leader = load_coordinator_config(cluster.directory / f"coordinator-{status.replication.leader_id}")
+    context = create_client_context(load_hospital_config(cluster.directory / "hospital-3").credentials)
+    fuzzer.hints = {"sender_id": 3, "roster_version": 1, "is_ready": True}
+    received_counts = Counter()
+
+    def send_messages(connection, count):
+        for _ in range(count):
+            connection.send(generate_frame(fuzzer, messages.HospitalRoundMessage | messages.Witness))
+
+    async def run_session():
+        """Follow the protocol just far enough to be planned into rounds."""
+        connection = await connect(leader.listen_address, context, leader.identity)
+        has_greeted, model_digest = False, b""
+        with contextlib.suppress(ConnectionClosedError), contextlib.closing(connection):
+            while received_counts["Open"] < 8:
+                message = messages.decode_coordinator_message(await connection.receive())
+                received_counts[type(message).__name__] += 1
+                match message:
+                    case messages.Beacon(int(term)) if not has_greeted:
+                        hello, has_greeted = messages.Hello(term, fuzzer.random.randbytes(16), True, 1, b""), True
+                        connection.send(messages.encode_message(hello))
+                    case messages.Welcome():
+                        model_digest = message.version.digest
+                        fuzzer.hints["ended_round_id"] = message.ended_round_id
+                    case messages.Publish(entry):
+                        model_digest, fuzzer.hints["ended_round_id"] = entry.body.model_digest, entry.body.round_id
+                    case messages.Open(plan):
+                        fuzzer.hints |= {"round_id": plan.round_id, "plan_hash": plan.plan_hash}
+                        send_messages(connection, 6)
+                    case messages.Manifests() | messages.Close() | messages.Unmask():
+                        send_messages(connection, 6)
+                if model_digest and isinstance(message, messages.Welcome | messages.Publish | messages.Beacon):
+                    round_id, stock = fuzzer.hints["ended_round_id"], struct.pack("<8f", *[1e6] * 8)
+                    connection.send(generate_frame(fuzzer, messages.Status | messages.StockReport))
+                    connection.send(messages.encode_message(messages.Status(round_id, model_digest, True)))
+                    connection.send(messages.encode_message(messages.StockReport(round_id, 1, stock, stock)))
+
+    async def run_sessions():
+        async with asyncio.timeout(WAIT_TIMEOUT_S):
+            while received_counts["Open"] < 8:
+                await run_session()
+
+    cluster.nodes["hospital-3"].stop()
+    try:
+        asyncio.run(run_sessions())
+    finally:
+        cluster.nodes["hospital-3"].start()
+    assert received_counts["Refusal"] > 0
+    assert cluster.wait_for_rounds().saved_round_count > status.saved_round_count
+    cluster.check_nodes()
+
+
+def test_leader_survives_random_operator_requests(cluster):
+    leader_id, fuzzer, outcomes = cluster.wait_for_rounds().replication.leader_id, Fuzzer(seed=3), Counter()
+
+    async def send_requests(client: OperatorClient):
+        for _ in range(600):
+            request = fuzzer.generate_value(fuzzer.random.choice(HARMLESS_OPERATOR_REQUESTS))
+            try:
+                await client.coordinators[leader_id].call(request, msgspec.Raw, WAIT_TIMEOUT_S)
+                outcomes["answered"] += 1
+            except RemoteError:
+                outcomes["refused"] += 1
+
+    cluster.call_operator(send_requests)
+    assert outcomes.keys() == {"answered", "refused"}
+    cluster.wait_for_rounds()
+    cluster.check_nodes()
+
+
+def test_key_server_answers_random_requests_without_an_internal_error(cluster):
+    config, fuzzer, statuses = load_hospital_config(cluster.directory / "hospital-3"), Fuzzer(seed=4), Counter()
+    fuzzer.hints = {"peer_ids": [4, 5], "void_round_ids": [], "additional_slave_SAE_IDs": []}
+
+    async def send_requests():
+        connector = aiohttp.TCPConnector(ssl=create_client_context(config.credentials))
+        async with aiohttp.ClientSession(f"https://{config.keys.shards[0].address}", connector=connector) as session:
+            for _ in range(2000):
+                path, request_type, codec = fuzzer.random.choice(KEY_SERVER_ENDPOINTS)
+                async with session.post(path, data=generate_frame(fuzzer, request_type, codec)) as response:
+                    await response.read()
+                    statuses[response.status, path if response.status == 500 else ""] += 1
+
+    asyncio.run(send_requests())
+    assert {(200, ""), (400, "")} <= statuses.keys() <= {(status, "") for status in (200, 400, 401, 413, 503)}
+    cluster.wait_for_rounds()
+    cluster.check_nodes()
