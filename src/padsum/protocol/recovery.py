@@ -90,7 +90,7 @@ def has_complete_log(replica_ids: Collection[int], summaries: Sequence[LogSummar
     max_loss_count = len(replica_ids) - majority
     empty_count = sum(not summary.has_state for summary in summaries)
     if empty_count > max_loss_count:
-        return empty_count == len(replica_ids)
+        return len(summaries) == len(replica_ids) and not any(summary.last_index for summary in summaries)
     excluded_id_sets = select_source(summaries).excluded_id_sets
     writer_ids = {replica_id for ids in excluded_id_sets for replica_id in replica_ids if replica_id not in ids}
     present = [summary for summary in summaries if summary.replica_id in writer_ids]
@@ -134,7 +134,7 @@ def decide_recovery(
         return RecoveryPlan(source.replica_id, "quorum")
 
     empty_ids = [summary.replica_id for summary in summaries if not summary.has_state]
-    if len(empty_ids) == len(summaries):
+    if source.last_index == 0:
         return RecoveryWait(f"waiting for {absent}: the first start needs all coordinators; {advice}")
     if len(empty_ids) >= majority:
         return RecoveryWait(

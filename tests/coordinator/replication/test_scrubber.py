@@ -1,3 +1,5 @@
+import shutil
+
 import pytest
 
 from padsum.coordinator.replication import scrubber
@@ -40,6 +42,7 @@ async def test_corrupt_and_missing_files_are_repaired(cluster):
 
 
 async def test_prune_keeps_checkpoint_and_later_aggregates(cluster):
+    await cluster.wait_until_healthy()
     for has_checkpoint in (False, False, True, False, False, True, False):
         leader_id, follower_id, _ = await cluster.save_rounds(1, has_checkpoint=has_checkpoint)
     entries = cluster.saved_entries
@@ -57,3 +60,29 @@ async def test_prune_keeps_checkpoint_and_later_aggregates(cluster):
     await cluster.assert_no_loss()
     await wait_until(lambda: not any(path.exists() for path in pruned_paths), "the pruned aggregates were deleted")
     assert all(cluster.get_blob_path(key, entries[0].body.model_digest).exists() for key in range(3))
+
+
+async def test_prune_frees_space_at_replica_that_cannot_catch_up(cluster, monkeypatch):
+    await cluster.save_rounds(2)
+    await cluster.wait_until_healthy()
+    leader_id, full_id, _ = await cluster.save_rounds(1)
+    old_path, get_usage = (
+        cluster.get_blob_path(full_id, cluster.saved_entries[0].body.aggregate_digest),
+        shutil.disk_usage,
+    )
+
+    def get_usage_until_pruned(path):
+        is_full = path == cluster.get_directory(full_id) and old_path.exists()
+        return get_usage(path)._replace(free=0) if is_full else get_usage(path)
+
+    monkeypatch.setattr(shutil, "disk_usage", get_usage_until_pruned)
+    await wait_until(
+        lambda: cluster.replicas[leader_id].get_status().replicas[full_id].state == "disk full", "a report"
+    )
+    leader_id, *_ = await cluster.save_rounds(2, has_checkpoint=True)
+    assert cluster.replicas[full_id].state.index < cluster.saved_entries[-1].index
+
+    await cluster.replicas[leader_id].handle_operator_request(PruneAggregates(cluster.saved_entries[-1].body.round_id))
+
+    del cluster.saved_entries[:-1]
+    await cluster.assert_no_loss()

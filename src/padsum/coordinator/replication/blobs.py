@@ -4,18 +4,9 @@ import os
 from collections.abc import Collection
 from pathlib import Path
 
-from padsum.protocol.log import Entry, LogState, RoundClosed, get_blob_digests
+from padsum.protocol.log import Entry, RoundClosed
 from padsum.protocol.signing import compute_digest
 from padsum.storage import create_directory, remove_temporary_files, write_durably
-
-
-def get_needed_digests(entry: Entry, state: LogState) -> tuple[bytes, ...]:
-    """Return the blobs of `entry` that a replica with the committed `state` must hold."""
-    if entry.index <= state.index:
-        is_active = state.closed_entry is not None and state.closed_entry.index == entry.index
-        if not is_active and (isinstance(entry.body, RoundClosed) or entry.index < state.pruned_index):
-            return ()
-    return get_blob_digests(entry.body)
 
 
 class BlobFiles:

@@ -7,6 +7,7 @@ The replica with the newest log proposes. It collects promises, as in the first 
 import asyncio
 import contextlib
 import logging
+import math
 import secrets
 from collections.abc import Sequence
 
@@ -86,13 +87,13 @@ class Generations:
         node.announce()
 
     async def run(self) -> None:
-        node, leader_at = self._node, get_monotonic_time()
+        node, leader_at, installed_at = self._node, get_monotonic_time(), -math.inf
         while True:
             await node.changed.wait(TICK_S)
             if self._installation is not None:
                 (source_id, request), self._installation = self._installation, None
                 await self._install(source_id, request)
-                leader_at = get_monotonic_time()
+                leader_at = installed_at = get_monotonic_time()
                 continue
             reports = node.get_all_reports()
             leaderless = [report for report in reports if report.leader_id is None]
@@ -101,20 +102,28 @@ class Generations:
             if has_leader or is_installing or len(leaderless) < node.majority:
                 leader_at = get_monotonic_time()
             is_overdue = get_monotonic_time() - leader_at > ELECTION_TIMEOUT_FACTOR * node.peers.failure_timeout_s
+            # The peers' reports may predate the installation. Acting on them would replace each generation at once.
+            is_settling = get_monotonic_time() - installed_at < node.peers.failure_timeout_s
             if self._is_forced and not is_installing:
                 await self._recover(reports)
             elif has_leader:
                 self._stop_proposing(None)
             elif is_installing:
                 self._stop_proposing("the coordinators are copying the newest log")
-            elif self._can_elect(reports) and not is_overdue:
+            elif is_settling or (self._can_elect(reports) and not is_overdue):
                 self._stop_proposing(node.etcd.failure or "the coordinators are electing a leader")
             else:
                 await self._recover(leaderless)
 
     def _can_elect(self, reports: Sequence[Report]) -> bool:
-        numbers = [report.generation for report in reports if report.generation and report.is_etcd_running]
-        return any(numbers.count(number) >= self._node.majority for number in numbers)
+        for number in {report.generation for report in reports} - {0}:
+            members = [report for report in reports if report.generation == number]
+            # Until its first entry, a generation's etcd cluster has only the founding member.
+            is_new = all(report.summary.last_ballot.generation != number for report in members)
+            running_count = sum(report.is_etcd_running for report in members)
+            if len(members) >= self._node.majority and running_count >= (1 if is_new else self._node.majority):
+                return True
+        return False
 
     def _stop_proposing(self, waiting_for: str | None) -> None:
         self._proposal, self.needs_witnesses, self._needs_jump = None, False, False
@@ -182,11 +191,16 @@ class Generations:
         try:
             if replica_id == node.replica_id:
                 return await self.promise(proposal)
-            report = await node.peers.by_id[replica_id].control.call(proposal, Report, node.peers.failure_timeout_s)
+            return await self._call_peer(replica_id, proposal)
         except PadsumError as error:
             logger.info("no promise from coordinator-%d: %s", replica_id, error)
             return None
-        node.peers.receive_report(report)
+
+    async def _call_peer(self, replica_id: int, request: Promise | Install) -> Report:
+        peers = self._node.peers
+        peers.receive_report(
+            report := await peers.by_id[replica_id].control.call(request, Report, peers.failure_timeout_s)
+        )
         return report
 
     def _build_generation(
@@ -221,7 +235,7 @@ class Generations:
                 if replica_id == node.replica_id:
                     self.accept_installation(replica_id, request)
                 else:
-                    await node.peers.by_id[replica_id].control.call(request, type(None), node.peers.failure_timeout_s)
+                    await self._call_peer(replica_id, request)
 
         self._forced_until = 0.0
         await asyncio.gather(*map(send_request, members))
@@ -231,14 +245,17 @@ class Generations:
         if node.installing_generation != generation.number:
             return
         require_epoch = node.create_epoch_guard()
-        peer_urls = {f"coordinator-{key}-{generation.token[:8]}": node.etcd_urls[key] for key in request.incarnations}
+        founder_id = source_id if source_id in request.incarnations else min(request.incarnations)
         try:
             if source_id != node.replica_id:
                 async with node.store.lock:
                     source = node.peers.by_id[source_id]
                     await node.copy_log(source, generation.base_index, generation.base_hash, require_epoch)
-            name = f"{node.config.name}-{generation.token[:8]}"
-            await node.etcd.start(name, peer_urls, generation.token, require_epoch)
+            # The others join as learners. Members that bootstrap together would wait 1 s for each other in turn.
+            if founder_id == node.replica_id:
+                name = f"{node.config.name}-{generation.token[:8]}"
+                await node.etcd.start(name, {name: node.etcd_urls[founder_id]}, generation.token, require_epoch)
+            require_epoch()
             node.start_voting(generation, generation.base_term, generation.base_index)
         except (PadsumError, OSError) as error:
             logger.warning("cannot start generation %d: %s", generation.number, error)

@@ -36,7 +36,7 @@ from padsum.protocol.recovery import Ballot, describe_conflict, get_voter_ids
 from padsum.protocol.signing import compute_digest
 
 # A slower follower gets no more proposals, and fetches the committed entries instead.
-MAX_UNANSWERED_PROPOSAL_COUNT = 2
+MAX_UNANSWERED_PROPOSAL_COUNT = 4
 RETRY_INTERVAL_S = 0.05
 COMMIT_TIMEOUT_S = 60.0
 # A replica that has resigned leaves the next election to the others.
@@ -44,6 +44,10 @@ CANDIDACY_DELAY_S = 1.5
 
 Result = TypeVar("Result")
 logger = logging.getLogger(__name__)
+
+
+def _can_write(report: Report, needs_space: bool) -> bool:
+    return report.has_space if needs_space else report.summary.is_writable
 
 
 class Leadership:
@@ -202,11 +206,7 @@ class Leadership:
     def _require_writable_majority(self, voter_ids: Collection[int], needs_space: bool) -> None:
         """Raise if full disks block a commit. Without a majority of live replicas, the term ends instead."""
         reports = [report for report in self.get_member_reports() if report.replica_id in voter_ids]
-        full_ids = sorted(
-            report.replica_id
-            for report in reports
-            if not (report.has_space if needs_space else report.summary.is_writable)
-        )
+        full_ids = sorted(report.replica_id for report in reports if not _can_write(report, needs_space))
         if self._node.replica_id in full_ids and len(reports) - len(full_ids) >= self._node.majority:
             raise DiskWriteError("this coordinator's disk is full, and a majority can write without it")
         if full_ids and len(reports) - len(full_ids) < self._node.majority:
@@ -227,10 +227,11 @@ class Leadership:
                 await node.store.append([record], blobs)
             node.require_term(self.generation.number, self.term)
 
-        async def send_proposal(peer: Peer, is_needed: Callable[[], bool]) -> bool:
-            async with self._slots[peer.replica_id]:
-                if not is_needed() or not (peer.report and peer.report.summary.is_writable):
-                    return False
+        async def send_proposal(peer: Peer) -> bool:
+            slots = self._slots[peer.replica_id]
+            if slots.locked() or peer.report is None or not _can_write(peer.report, bool(blobs)):
+                return False
+            async with slots:
                 await peer.call(request, type(None))
                 return True
 
@@ -245,7 +246,7 @@ class Leadership:
 
     async def _collect_majority(
         self,
-        send_request: Callable[[Peer, Callable[[], bool]], Awaitable[bool]],
+        send_request: Callable[[Peer], Awaitable[bool]],
         voter_ids: frozenset[int],
         check_progress: Callable[[], None] = lambda: None,
     ) -> set[int]:
@@ -260,7 +261,7 @@ class Leadership:
             while not has_ended:
                 with contextlib.suppress(PadsumError):
                     is_member = peer.report is not None and peer.report.generation == self.generation.number
-                    if is_member and not peer.is_down and await send_request(peer, lambda: not has_ended):
+                    if is_member and not peer.is_down and await send_request(peer):
                         acknowledged_ids.add(peer.replica_id)
                         if len(acknowledged_ids & voter_ids) >= node.majority:
                             is_complete.set()
@@ -280,7 +281,7 @@ class Leadership:
             has_ended = True
 
     async def _confirm(self, requested_at: float) -> None:
-        async def send_confirmation(peer: Peer, _: Callable[[], bool]) -> bool:
+        async def send_confirmation(peer: Peer) -> bool:
             request = ConfirmTerm(self.generation.number, self.term)
             await peer.control.call(request, type(None), self._node.peers.failure_timeout_s)
             return True

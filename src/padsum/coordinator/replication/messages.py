@@ -46,6 +46,7 @@ class Report(Request, frozen=True, kw_only=True):
     leader_id: int | None
     commit_index: int
     commit_hash: bytes
+    pruned_index: int
     is_etcd_running: bool
     # Set while its etcd member votes and answers.
     etcd_member_id: str | None
@@ -134,7 +135,7 @@ class Promise(Request, frozen=True):
 
 
 class Install(Request, frozen=True):
-    """Starts `generation` from the sender's log. `incarnations` names its members."""
+    """Starts `generation` from the sender's log. `incarnations` names its members. The reply is a Report."""
 
     generation: Generation
     incarnations: dict[int, str]

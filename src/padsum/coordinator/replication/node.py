@@ -106,6 +106,7 @@ class Node:
             leader_id=self.leader_id,
             commit_index=store.state.index,
             commit_hash=store.state.head_hash,
+            pruned_index=store.state.pruned_index,
             is_etcd_running=self.etcd.is_running,
             etcd_member_id=self.etcd.voter_id,
             etcd_size_bytes=self.etcd.status.database_size_bytes if self.etcd.status else 0,
@@ -128,6 +129,9 @@ class Node:
 
     def _observe_report(self, report: Report) -> None:
         self.observe_term(report.generation, report.term)
+        if report.is_leader and report.pruned_index != self.store.leader_pruned_index:
+            self.store.leader_pruned_index = report.pruned_index
+            self.store.changed.notify()
 
     def require_term(self, generation: int, term: int) -> None:
         self.observe_term(generation, term)

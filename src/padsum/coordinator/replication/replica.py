@@ -201,6 +201,7 @@ class Replica:
                 return await self._generations.promise(request)
             case messages.Install():
                 self._generations.accept_installation(peer.replica_id, request)
+                return node.build_report()
         return None
 
     async def _read_files(self, request: messages.FetchRecords | messages.FetchBlob | messages.FetchSegment) -> object:

@@ -7,7 +7,6 @@ import logging
 from collections.abc import AsyncIterator
 
 from padsum.coordinator.replication import segments
-from padsum.coordinator.replication.blobs import get_needed_digests
 from padsum.coordinator.replication.errors import DamagedLogError, ReplicationError
 from padsum.coordinator.replication.messages import FetchSegment
 from padsum.coordinator.replication.node import Node
@@ -47,11 +46,11 @@ async def verify_segment(store: ReplicaStore, first_index: int) -> AsyncIterator
         last_index, last_hash = await get_segment_end(store, first_index)
         await store.run(lambda: store.segments.verify_segment(first_index, last_index, last_hash))
         async for entry in iterate_entries(store, first_index, last_index + 1):
-            for digest in get_needed_digests(entry, store.state):
+            for digest in store.get_needed_digests(entry):
                 size_bytes = await store.run(functools.partial(store.blobs.verify, entry, digest))
                 if size_bytes is not None:
                     yield size_bytes
-                elif get_needed_digests(entry, store.state) and await store.contains(entry.index, entry.entry_hash):
+                elif store.get_needed_digests(entry) and await store.contains(entry.index, entry.entry_hash):
                     store.damaged_blobs[digest] = entry
 
 
@@ -63,8 +62,12 @@ def list_segments(store: ReplicaStore) -> range:
 async def scrub_files(node: Node) -> None:
     """Verify all files, over and over."""
     store = node.store
+    await store.changed.wait_until(lambda: node.is_trusted)
+    with contextlib.suppress(ReplicationError):
+        for prefix in range(256):
+            async with store.lock:
+                await store.run_write(functools.partial(store.blobs.remove_temporary_files, prefix))
     while True:
-        await store.changed.wait_until(lambda: node.is_trusted)
         total_bytes = 0
         for first_index in list_segments(store):
             total_bytes += 2**20
@@ -72,10 +75,6 @@ async def scrub_files(node: Node) -> None:
             async for size_bytes in verify_segment(store, first_index):
                 total_bytes += size_bytes
                 await asyncio.sleep(size_bytes / PEAK_BYTES_PER_S)
-        with contextlib.suppress(ReplicationError):
-            for prefix in range(256):
-                async with store.lock:
-                    await store.run_write(functools.partial(store.blobs.remove_temporary_files, prefix))
         await asyncio.sleep(max(total_bytes / AVERAGE_BYTES_PER_S, MIN_PASS_INTERVAL_S))
 
 
@@ -139,11 +138,9 @@ async def watch_disk(node: Node) -> None:
 async def delete_pruned_blobs(node: Node) -> None:
     store = node.store
     while True:
-        await store.changed.wait_until(
-            lambda: node.is_trusted and store.progress.pruned_index < store.state.pruned_index
-        )
+        await store.changed.wait_until(lambda: store.progress.pruned_index < store.pruned_index)
         try:
-            await _delete_batch(store, min(store.state.pruned_index, store.progress.pruned_index + PRUNE_BATCH_COUNT))
+            await _delete_batch(store, min(store.pruned_index, store.progress.pruned_index + PRUNE_BATCH_COUNT))
         except ReplicationError as error:
             logger.warning("cannot delete pruned aggregates: %s", error)
             await asyncio.sleep(MIN_PASS_INTERVAL_S)
@@ -157,7 +154,7 @@ async def _delete_batch(store: ReplicaStore, end_index: int) -> None:
         if not isinstance(entry.body, RoundClosed)
         for digest in get_blob_digests(entry.body)
     }
-    scanned_index = store.state.pruned_index
+    scanned_index = store.pruned_index
 
     async def keep_named_blobs() -> None:
         nonlocal scanned_index

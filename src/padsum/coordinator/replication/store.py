@@ -11,7 +11,8 @@ from typing import Self, TypeVar
 
 import msgspec
 
-from padsum.coordinator.replication.blobs import BlobFiles, get_needed_digests
+from padsum.clock import get_monotonic_time
+from padsum.coordinator.replication.blobs import BlobFiles
 from padsum.coordinator.replication.errors import DamagedLogError, DiskWriteError, ReplicationError
 from padsum.coordinator.replication.segments import (
     FORMAT_VERSION,
@@ -32,6 +33,7 @@ CACHED_RECORD_COUNT = 64
 # Blobs are refused below this much free space. The rest lets etcd allocate a 64 MB log file and a prune be committed.
 RESERVED_BYTES = 96 * 2**20
 PROBE_BYTES = 2**20
+WRITE_TIMEOUT_S = 20.0
 
 Result = TypeVar("Result")
 logger = logging.getLogger(__name__)
@@ -59,7 +61,10 @@ class ReplicaStore:
         self.state = LogState()
         self.pending: list[tuple[Record, LogState]] = []
         self.progress = Progress(FORMAT_VERSION)
-        self.write_error: str | None = None
+        # A replica with a full disk cannot catch up to the AggregatesPruned entry before it has deleted blobs.
+        self.leader_pruned_index = 0
+        self._write_error: str | None = None
+        self._write_start_times: list[float] = []
         self.free_bytes = RESERVED_BYTES
         # What a reader has found damaged and the scrubber has not yet repaired.
         self.damaged_segments: set[int] = set()
@@ -83,8 +88,27 @@ class ReplicaStore:
         return (self.state.excluded_ids, *(state.excluded_ids for _, state in self.pending))
 
     @property
+    def write_error(self) -> str | None:
+        if self._write_start_times and get_monotonic_time() - self._write_start_times[0] > WRITE_TIMEOUT_S:
+            return f"a write to {self.directory} has not ended in {WRITE_TIMEOUT_S:g} s"
+        return self._write_error
+
+    @property
     def has_space(self) -> bool:
         return self.write_error is None and self.free_bytes >= RESERVED_BYTES
+
+    @property
+    def pruned_index(self) -> int:
+        """The blobs of the entries before this index are released."""
+        return max(self.state.pruned_index, min(self.leader_pruned_index, self.state.index + 1))
+
+    def get_needed_digests(self, entry: Entry) -> tuple[bytes, ...]:
+        """Return the blobs of `entry` that this replica must hold."""
+        closed_entry = self.state.closed_entry
+        is_active = entry.index > self.state.index or (closed_entry is not None and closed_entry.index == entry.index)
+        if not is_active and (isinstance(entry.body, RoundClosed) or entry.index < self.pruned_index):
+            return ()
+        return get_blob_digests(entry.body)
 
     def get_state(self, index: int) -> LogState:
         """Return the state after the last committed entry or a pending one."""
@@ -125,13 +149,16 @@ class ReplicaStore:
             raise
 
     async def run_write(self, function: Callable[[], None]) -> None:
+        self._write_start_times.append(started_at := get_monotonic_time())
         try:
             await self.run(function)
         except OSError as error:
-            if self.write_error is None:
+            if self._write_error is None:
                 logger.error("cannot write to %s: %s", self.directory, error)
-            self.write_error = f"cannot write to {self.directory}: {error}"
-            raise DiskWriteError(self.write_error) from error
+            self._write_error = f"cannot write to {self.directory}: {error}"
+            raise DiskWriteError(self._write_error) from error
+        finally:
+            self._write_start_times.remove(started_at)
 
     async def probe_disk(self) -> None:
         """Refresh `free_bytes`, and clear `write_error` if a write succeeds again."""
@@ -142,9 +169,9 @@ class ReplicaStore:
             (self.directory / "probe").unlink()
 
         with contextlib.suppress(DiskWriteError, OSError):
-            if self.write_error is not None or not self.directory.exists():
+            if self._write_error is not None or not self.directory.exists():
                 await self.run_write(write_probe)
-                self.write_error = None
+                self._write_error = None
             self.free_bytes = (await self.run(lambda: shutil.disk_usage(self.directory))).free
 
     async def save_progress(self, **changes: int) -> None:
@@ -213,7 +240,7 @@ class ReplicaStore:
             kept_digests = [body.masked_sum_digest for body in bodies if isinstance(body, RoundClosed)]
             await self.run_write(lambda: self.blobs.delete_masked_sums(kept_digests))
         self.damaged_blobs = {
-            digest: entry for digest, entry in self.damaged_blobs.items() if get_needed_digests(entry, self.state)
+            digest: entry for digest, entry in self.damaged_blobs.items() if self.get_needed_digests(entry)
         }
 
     async def _read_state(self, index: int) -> LogState:

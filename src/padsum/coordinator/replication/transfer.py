@@ -4,7 +4,6 @@ import contextlib
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Protocol, TypeVar
 
-from padsum.coordinator.replication.blobs import get_needed_digests
 from padsum.coordinator.replication.errors import ReplicationError
 from padsum.coordinator.replication.messages import MAX_FETCHED_RECORD_COUNT, FetchBlob, FetchRecords, RecordBatch
 from padsum.coordinator.replication.store import ReplicaStore
@@ -26,11 +25,11 @@ async def read_batch(store: ReplicaStore, request: FetchRecords) -> RecordBatch:
     batch, size_bytes = RecordBatch([], {}, []), 0
     for record in await store.read_records(request.first_index, request.count):
         batch.records.append(record)
-        for digest in get_needed_digests(record.entry, store.state) if request.with_blobs else ():
+        for digest in store.get_needed_digests(record.entry) if request.with_blobs else ():
             if (data := await store.read_blob(digest)) is not None:
                 batch.blobs[digest] = data
                 size_bytes += len(data)
-            elif get_needed_digests(record.entry, store.state):
+            elif store.get_needed_digests(record.entry):
                 store.damaged_blobs[digest] = record.entry
                 batch.missing_digests.append(digest)
         if size_bytes >= BATCH_BLOB_BYTES:
@@ -65,7 +64,8 @@ async def copy_log(
     common_index = min(store.head_state.index, index - 1)
     is_prefix_verified = False
     while common_index < index:
-        count = min(index - common_index, MAX_FETCHED_RECORD_COUNT)
+        # Without space only entries without blobs can be stored, so a whole batch would be fetched in vain.
+        count = min(index - common_index, MAX_FETCHED_RECORD_COUNT if store.has_space else 1)
         batch = await source.call(FetchRecords(common_index + 1, count), RecordBatch)
         if not batch.records:
             raise ReplicationError(f"the source has no entry with index={common_index + 1}")

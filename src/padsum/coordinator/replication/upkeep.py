@@ -13,6 +13,7 @@ from padsum.coordinator.replication.errors import ReplicationError
 from padsum.coordinator.replication.generations import FORCE_DURATION_S
 from padsum.coordinator.replication.messages import ReplicationStatus
 from padsum.errors import PadsumError
+from padsum.protocol.recovery import get_majority
 from padsum.transport.rpc import RpcClient, RpcUnavailableError
 from padsum.transport.tls import Identity, create_client_context
 
@@ -104,7 +105,13 @@ class UpkeepClient:
             await asyncio.sleep(POLL_INTERVAL_S)
 
     async def force_recovery(self) -> None:
-        for key in await self.get_statuses():
+        statuses = await self.get_statuses()
+        if len(statuses) < get_majority(len(self.replicas)):
+            raise ReplicationError(
+                f"only {len(statuses)} of {len(self.replicas)} coordinators answer: start replacements first, "
+                "with empty disks if need be"
+            )
+        for key in statuses:
             await self.replicas[key].call(messages.ForceRecovery(), type(None))
         await self.wait_until(describe_problem, FORCE_DURATION_S + REJOIN_TIMEOUT_S)
 

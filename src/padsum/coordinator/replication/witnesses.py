@@ -1,7 +1,10 @@
 """Compares the signed entries that hospitals hold with this replica's log."""
 
+import contextlib
+
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
+from padsum.coordinator.replication.errors import DamagedLogError
 from padsum.coordinator.replication.store import ReplicaStore
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.log import Entry, verify_entry
@@ -26,7 +29,11 @@ class Witnesses:
         """Return the validly signed entries that the log lacks. Only a leader or the newest log can judge that."""
         for hospital_id, statement in list(self._unchecked.items()):
             entry = statement[1]
-            is_known = entry is None or await self._contains(entry)
+            try:
+                is_known = entry is None or await self._contains(entry)
+            except DamagedLogError:
+                # The entry is compared once the segment is repaired.
+                continue
             if self._unchecked.get(hospital_id) is statement:
                 del self._unchecked[hospital_id]
             if entry is not None and not is_known:
@@ -38,8 +45,9 @@ class Witnesses:
                     self._unknown[hospital_id] = entry
             self._checked[hospital_id] = statement
         for hospital_id, entry in list(self._unknown.items()):
-            if await self._contains(entry) or is_loss_accepted(self._store.head_state, entry):
-                self._unknown.pop(hospital_id, None)
+            with contextlib.suppress(DamagedLogError):
+                if is_loss_accepted(self._store.head_state, entry) or await self._contains(entry):
+                    self._unknown.pop(hospital_id, None)
         return tuple(self._unknown.values())
 
     async def collect_evidence(self, since: float) -> WitnessEvidence:

@@ -1,0 +1,72 @@
+"""The upkeep commands on a federation that keeps training."""
+
+import shutil
+
+from padsum.config.ports import PortAllocator
+from tests.support.cluster import run_padsum, wait_until
+
+COORDINATOR_NAMES = [f"coordinator-{key}" for key in range(3)]
+
+
+def wait_until_healthy(cluster):
+    return cluster.wait_for_status(
+        lambda status: all(replica.state in ("leader", "follower") for replica in status.replication.replicas),
+        "all replicas are healthy",
+    )
+
+
+def test_rolling_restart_keeps_saved_rounds(cluster):
+    before = wait_until_healthy(cluster)
+    model = cluster.call_operator(lambda client: client.get_model(before.version_round_id))
+
+    assert run_padsum("restart", cluster.directory).stdout.count("has restarted") == 3
+
+    after = cluster.wait_for_rounds()
+    incarnations = {replica.incarnation for status in (before, after) for replica in status.replication.replicas}
+    assert len(incarnations) == 6
+    assert cluster.call_operator(lambda client: client.get_model(before.version_round_id)) == model
+    assert "Nothing was changed" in run_padsum("recover", cluster.directory, "--yes").stdout
+
+
+def test_restore_of_old_backup_needs_explicit_recovery(cluster, tmp_path):
+    run_padsum("backup", cluster.directory, tmp_path / "backup")
+    lost_round_id = cluster.wait_for_rounds(2).version_round_id
+    assert (
+        "in use"
+        in run_padsum("restore", cluster.directory / "coordinator-0", tmp_path / "backup", expected_exit_code=1).stderr
+    )
+    for name in COORDINATOR_NAMES:
+        cluster.nodes[name].kill()
+    for name in COORDINATOR_NAMES:
+        shutil.rmtree(cluster.directory / name / "data")
+        run_padsum("restore", cluster.directory / name, tmp_path / "backup")
+    cluster.start()
+    status = cluster.wait_for_status(lambda status: "padsum recover" in status.waiting_for, "the loss is noticed")
+    assert status.version_round_id < lost_round_id
+
+    run_padsum("recover", cluster.directory, "--yes")
+
+    assert cluster.wait_for_rounds(2).version_round_id > lost_round_id
+
+
+def test_coordinator_is_replaced_at_new_address(cluster):
+    with PortAllocator() as port_allocator:
+        address = port_allocator.allocate_address()
+    cluster.nodes["coordinator-0"].kill()
+    shutil.rmtree(cluster.directory / "coordinator-0" / "data")
+    run_padsum("move-coordinator", cluster.directory, 3, address, expected_exit_code=2)
+    wait_until(lambda: not cluster.get_status().replication.replicas[0].is_voter, "the absence is noticed")
+
+    run_padsum("move-coordinator", cluster.directory, 0, address)
+    for name, node in cluster.nodes.items():
+        if name.startswith(("hospital", "coordinator")):
+            node.kill()
+    cluster.start()
+
+    wait_until_healthy(cluster)
+    cluster.wait_for_rounds()
+    assert cluster.load_operator_config().coordinator_addresses[0] == address
+
+
+def test_prune_stops_at_checkpoint(cluster):
+    assert "Nothing was pruned" in run_padsum("prune", cluster.directory, "--before-round", 1, "--yes").stdout
