@@ -3,7 +3,7 @@ from pathlib import Path
 import pytest
 
 from padsum.bench.provision import build_federation
-from padsum.bench.scenario import parse_assignments, read_scenario
+from padsum.bench.scenario import read_scenario
 from padsum.errors import ConfigError
 
 SCENARIO_PATHS = sorted((Path(__file__).parents[2] / "scenarios").glob("*.toml"))
@@ -62,9 +62,7 @@ def test_invalid_scenario_is_refused_by_key(tmp_path, text, expected_message):
     assert expected_message in str(error.value)
 
 
-def test_assignments_replace_single_keys(tmp_path):
+def test_overrides_replace_single_keys(tmp_path):
     path = write_scenario(tmp_path, "[key]\nlifetime_s = 90\nrate_sigma = 0.3")
-    scenario = read_scenario(path, parse_assignments(["key.rate_sigma=0.6", "dropout=[{count=2}]"]))
+    scenario = read_scenario(path, {"key": {"rate_sigma": 0.6}, "dropout": [{"count": 2}]})
     assert (scenario.key.lifetime_s, scenario.key.rate_sigma, scenario.dropouts[0].count) == (90, 0.6, 2)
-    with pytest.raises(ConfigError, match="text is quoted"):
-        parse_assignments(["name=unquoted"])

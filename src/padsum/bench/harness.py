@@ -26,10 +26,11 @@ from padsum.clock import get_monotonic_time
 from padsum.config.federation import Federation
 from padsum.coordinator.client import OperatorClient
 from padsum.errors import PadsumError
-from padsum.launcher.cluster import LocalCluster
+from padsum.launcher.cluster import LOG_DIRECTORY_NAME, LocalCluster
 from padsum.launcher.supervisor import RESTART_DELAY_S
 
 STARTUP_TIMEOUT_S = 120.0  # Without any further node becoming ready.
+PROBLEM_TIMEOUT_S = 20.0  # The same, while a hospital says why it cannot contribute.
 POLL_INTERVAL_S = 0.25
 MIN_SAMPLE_INTERVAL_S = 2.0
 MAX_SAMPLE_COUNT = 300
@@ -145,12 +146,17 @@ class Harness:
             self._start_task(self._restart_crashed_nodes())
         self._start_task(self._create_injector(client).run(self._started_at))
         self._start_task(self._sample_resources())
+        is_job_finished = False
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(self._started_at + self._scenario.duration_s - get_monotonic_time()):
                 await self._sample_status(client)
+                is_job_finished = True
         ended_at = min(get_monotonic_time(), self._started_at + self._scenario.duration_s)
-        self._record_sample(records.IntervalEnded(ended_at + wall_offset_s))
+        self._record_sample(records.IntervalEnded(ended_at + wall_offset_s, is_job_finished))
         self._record_resources({})
+        if is_job_finished and start_time is not None:
+            # The other machines learn from the leader that the job has finished, so it must outlast their next sample.
+            await asyncio.sleep(2 * self._get_sample_interval_s())
         if self._scenario.training.data is not None and format_node_name("coordinator", 0) in self._nodes:
             try:
                 self._layout.model_path.write_bytes((await client.get_model()).model)
@@ -199,13 +205,17 @@ class Harness:
             names = [name for name, node in self._nodes.items() if not node.is_ready]
             if names != unready_names:
                 unready_names, changed_at = names, get_monotonic_time()
-            if not unready_names and (await fetch_snapshot(client)).are_replicas_ready:
+            snapshot = await fetch_snapshot(client)
+            if not unready_names and snapshot.are_replicas_ready:
                 return
-            if get_monotonic_time() - changed_at > STARTUP_TIMEOUT_S:
+            problems = snapshot.fields.get("hospital_problems", {})
+            timeout_s = PROBLEM_TIMEOUT_S if problems else STARTUP_TIMEOUT_S
+            if get_monotonic_time() - changed_at > timeout_s:
+                cause = next(iter(problems.values()), snapshot.summary)
                 raise PadsumError(
-                    f"no progress in {STARTUP_TIMEOUT_S:g} s of start-up; not ready: "
-                    f"{', '.join(unready_names[:10]) or 'the replicas'}; logs: {self.cluster.directory}/logs; "
-                    f"{(await fetch_snapshot(client)).summary}"
+                    f"start-up made no progress for {timeout_s:g} s: {cause}; "
+                    f"not ready: {', '.join(unready_names[:5]) or 'the replicas'}; "
+                    f"see {self.cluster.directory / LOG_DIRECTORY_NAME}"
                 )
             await asyncio.sleep(POLL_INTERVAL_S)
 

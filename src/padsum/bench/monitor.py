@@ -42,6 +42,8 @@ def _compact_status(status: FederationStatus) -> dict[str, Any]:
         ids_by_state.setdefault(hospital.state, []).append(hospital.hospital_id)
     fields: dict[str, Any] = msgspec.to_builtins(status)
     del fields["links"], fields["policy"], fields["federation_name"], fields["scheme"]
+    if status.job is not None:
+        fields["job"] = {name: fields["job"][name] for name in ("round_count", "spent_costs", "clipped_fraction")}
     return fields | {
         "hospitals": {state: " ".join(map(str, hospital_ids)) for state, hospital_ids in ids_by_state.items()},
         "hospital_problems": {each.hospital_id: each.problem for each in status.hospitals if each.problem},

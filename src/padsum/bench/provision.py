@@ -13,8 +13,8 @@ from padsum.config.ports import PortAllocator
 from padsum.config.provision import provision_federation
 from padsum.config.toml import Table, build_table, merge_tables
 from padsum.errors import ConfigError
-from padsum.learning.datasets.dataset import Dataset, is_dataset, load_dataset
-from padsum.learning.datasets.importer import import_dataset
+from padsum.launcher.demo.setup import prepare_dataset
+from padsum.learning.datasets.dataset import Dataset, is_dataset
 from padsum.learning.datasets.partition import partition_dataset
 from padsum.learning.datasets.writer import save_dataset
 from padsum.learning.job import create_vector_job
@@ -129,10 +129,9 @@ def _provision_run(
 
 
 def _import_training_data(source_path: Path, backbone_name: str, layout: RunLayout) -> Dataset:
-    if not is_dataset(source_path):
-        return import_dataset(source_path, layout.dataset_directory, backbone_name).dataset
-    dataset = load_dataset(source_path)
-    save_dataset(layout.dataset_directory, dataset)
+    dataset = prepare_dataset(source_path, layout.dataset_directory, backbone_name, lambda done, total: None)
+    if not is_dataset(layout.dataset_directory):
+        save_dataset(layout.dataset_directory, dataset)
     return dataset
 
 

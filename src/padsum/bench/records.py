@@ -41,7 +41,9 @@ class IntervalStarted(BaseSample, frozen=True):
 
 
 class IntervalEnded(BaseSample, frozen=True):
-    pass
+    """With `is_job_finished`, the measured interval has ended earlier, with the last saved round."""
+
+    is_job_finished: bool = False
 
 
 class NodeCrashed(BaseSample, frozen=True):

@@ -15,6 +15,10 @@ from padsum.bench.layout import RunLayout, format_node_name
 from padsum.bench.records import read_records
 from padsum.config.nodes import load_coordinator_config
 from padsum.errors import PadsumError
+from padsum.learning.datasets.dataset import load_dataset
+from padsum.learning.evaluation import compute_exact_auc
+from padsum.learning.head import BuiltinHead
+from padsum.learning.model import load_model
 
 REPORT_FORMAT_VERSION = 1
 TIMED_HOSPITAL_COUNT = 4  # The hospitals whose events give the timings inside a round.
@@ -45,10 +49,13 @@ def build_report(layout: RunLayout, verification: Verification) -> Report:
     starts = [sample for sample in samples if isinstance(sample, records.IntervalStarted)]
     if not starts:
         raise PadsumError(f"{layout.samples_directory} holds no measured interval: the run has not started")
-    end_times = [sample.wall_time for sample in samples if isinstance(sample, records.IntervalEnded)]
-    interval = Interval(starts[0].wall_time, max(end_times, default=samples[-1].wall_time))
+    ends = [sample for sample in samples if isinstance(sample, records.IntervalEnded)]
+    interval = Interval(starts[0].wall_time, (ends or samples)[-1].wall_time)
     coordinator_records = [record for record in _read_events(layout, "coordinator-*") if record.wall_time in interval]
     coordinator_records.sort(key=lambda record: record.wall_time)
+    save_times = [each.wall_time for each in coordinator_records if isinstance(each.event, events.RoundSaveCommitted)]
+    if save_times and any(end.is_job_finished for end in ends):
+        interval = Interval(interval.start_time, save_times[-1])
     rounds = _summarize_rounds(coordinator_records, interval, scenario.federation.hospitals)
     return {
         "format_version": REPORT_FORMAT_VERSION,
@@ -58,13 +65,14 @@ def build_report(layout: RunLayout, verification: Verification) -> Report:
         "graph_degree": config.rounds.graph_degree,
         "collusion_threshold": config.policy.collusion_threshold,
         "duration_s": round(interval.duration_s, 3),
-        "is_complete": bool(end_times),
+        "is_complete": bool(ends),
         "startup_s": round(max(start.startup_s for start in starts), 1),
         "cpu_count": starts[0].cpu_count,
         **rounds,
         **_summarize_key(layout, interval, rounds["updates"]),
         **_summarize_faults(layout, interval),
         **_summarize_resources(samples_by_harness),
+        "test_auc": _compute_test_auc(layout),
         "violations": list(verification.violations),
         "evidence_gaps": list(verification.gaps),
         "promises": msgspec.to_builtins(verification.promises),
@@ -74,6 +82,18 @@ def build_report(layout: RunLayout, verification: Verification) -> Report:
         "resource_samples": _build_timeline(samples, records.ResourceSample, interval),
         "status_samples": _build_timeline(samples, records.StatusSample, interval),
     }
+
+
+def _compute_test_auc(layout: RunLayout) -> float | None:
+    """Return the mean over the labels that have both classes in the test split, for the built-in head only."""
+    if not layout.model_path.exists():
+        return None
+    model, test = load_model(layout.model_path.read_bytes()), load_dataset(layout.dataset_directory).test
+    if not model.job.has_builtin_head or not len(test):
+        return None
+    aucs = compute_exact_auc(BuiltinHead(model.job).compute_logits(model.parameters, test.features), test.labels)
+    defined_aucs = [auc for auc in aucs if auc is not None]
+    return round(sum(defined_aucs) / len(defined_aucs), 4) if defined_aucs else None
 
 
 def _read_events(layout: RunLayout, node_pattern: str, marker: bytes = b"") -> Iterator[events.AuditRecord]:
@@ -249,6 +269,7 @@ def format_report(report: Report) -> str:
         f"  peak RSS (MB)  {format_roles(report['peak_rss_mb'])}",
         f"  CPU (s)        {format_roles(report['cpu_s'])}",
         f"  faults         {report['faults_injected']} injected, {len(report['crashes'])} unexpected process exits",
+        *([] if report["test_auc"] is None else [f"  test AUC       {report['test_auc']}"]),
         f"  violations     {len(report['violations'])}",
         *(f"    {violation}" for violation in report["violations"][:10]),
         *(f"  evidence gap   {gap}" for gap in report["evidence_gaps"][:5]),

@@ -1,7 +1,5 @@
 """Scenario files: a federation, its key supply and its faults. docs/scenarios.md describes every key."""
 
-import tomllib
-from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
@@ -9,7 +7,6 @@ from msgspec import Meta, Struct, field
 
 from padsum.config.federation import HOSPITALS_PER_KEY_SERVER, MAX_DEFAULT_KEY_SERVER_COUNT
 from padsum.config.toml import Table, convert_table, merge_tables, read_table
-from padsum.errors import ConfigError
 
 MAX_DURATION_S = 365 * 86400
 
@@ -191,19 +188,6 @@ class Scenario(Section, frozen=True, kw_only=True):
             "key_server": self.key_server_count,
             "link": hospital_count * (hospital_count - 1) // 2,
         }[target]
-
-
-def parse_assignments(assignments: Iterable[str]) -> Table:
-    """Return the table of assignments such as "key.rate_sigma=0.6"."""
-    table: Table = {}
-    for assignment in assignments:
-        try:
-            table = merge_tables(table, tomllib.loads(assignment))
-        except tomllib.TOMLDecodeError as error:
-            raise ConfigError(
-                f"{assignment!r} is not KEY=VALUE in TOML syntax, where text is quoted: {error}"
-            ) from None
-    return table
 
 
 def read_scenario(path: Path, overrides: Table | None = None) -> Scenario:
