@@ -2,7 +2,7 @@
 
 from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any, TypeVar
+from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
 
@@ -63,15 +63,9 @@ def start_job(
     ] = None,
 ) -> None:
     """Start a new job with a new privacy budget. A plug-in trainer runs here once, for its initial parameters."""
-    from padsum.learning.datasets.dataset import read_manifest
     from padsum.learning.model import create_model
 
-    base_table: dict[str, Any] = {}
-    if data_directory is not None:
-        manifest = read_manifest(data_directory)
-        base_table = {"backbone": manifest.backbone, "feature_count": manifest.feature_count}
-        base_table["labels"] = list(manifest.label_names)
-    job = _build_job(base_table, job_path, assignments)
+    job = build_job(job_path, assignments, data_directory=data_directory)
     model = create_model(job, _load_initial_parameters(job, weights_path))
     call_coordinators(directory, lambda client: client.start_job(model.serialize()))
     typer.echo(f"Started job {job.name!r}: {job.rounds} rounds, {len(model.parameters)} parameters.")
@@ -83,13 +77,11 @@ def update_job(
     directory: OperatorArgument, job_path: JobFileArgument = None, assignments: AssignmentsOption = None
 ) -> None:
     """Change the given keys of the current job. Its parameters and its spent privacy budget stay."""
-    from padsum.config.toml import build_table
-
     if job_path is None and not assignments:
         raise ConfigError("nothing to change; pass JOB.toml or --set KEY=VALUE")
 
     async def send_update(client: "OperatorClient") -> "JobProgress":
-        await client.update_job(_build_job(build_table((await fetch_progress(client)).job), job_path, assignments))
+        await client.update_job(build_job(job_path, assignments, base_job=(await fetch_progress(client)).job))
         return await fetch_progress(client)
 
     progress = call_coordinators(directory, send_update)
@@ -118,11 +110,24 @@ def stop_job(directory: OperatorArgument) -> None:
     typer.echo("The job is stopped.")
 
 
-def _build_job(base_table: dict[str, Any], job_path: Path | None, assignments: list[str] | None) -> "JobSpec":
-    from padsum.config.toml import convert_table, merge_tables, parse_overrides, read_table
+def build_job(
+    job_path: Path | None,
+    assignments: list[str] | None,
+    *,
+    base_job: "JobSpec | None" = None,
+    data_directory: Path | None = None,
+) -> "JobSpec":
+    """Return `base_job` or the defaults, overridden in turn by the data set, the file and the assignments."""
+    from padsum.config.toml import build_table, convert_table, merge_tables, read_table
+    from padsum.launcher.demo.setup import parse_overrides
+    from padsum.learning.datasets.dataset import read_manifest
     from padsum.learning.job import JobSpec
 
-    table = base_table
+    table = {} if base_job is None else build_table(base_job)
+    if data_directory is not None:
+        manifest = read_manifest(data_directory)
+        table |= {"backbone": manifest.backbone, "feature_count": manifest.feature_count}
+        table["labels"] = list(manifest.label_names)
     for overrides in ({} if job_path is None else read_table(job_path), parse_overrides(assignments or ())):
         job_table = overrides.get("job")
         if isinstance(job_table, dict) and overrides.keys() & {*JobSpec.__struct_fields__} - {"name", "rounds"}:

@@ -45,6 +45,7 @@ COMMANDS: tuple[tuple[str, str, str], ...] = (
     ("bench-machines", "bench:machines_app", "Measure"),
     ("bench", "bench:run_scenario", "Measure"),
     ("verify", "verify:verify_promises", "Measure"),
+    ("leakage", "leakage:measure_leakage", "Measure"),
 )
 
 

@@ -73,10 +73,10 @@ class LeakageProbe:
                 self._exact_sums[-1][hospital_id] += values
                 self._first_updates.setdefault(hospital_id, (round_index, values.astype(np.float32)))
         model = saved_round.model
-        if model.progress.kind == "training" and not model.is_finished:
-            # The first round has the largest updates.
-            if len(self._sums) % (3 * self._segment_length) == 0 or model.progress.remaining_round_count == 2:
-                self._repeat_round(model)
+        # The first round, which has the largest updates, one in the middle, and the last one.
+        is_repeated = len(self._sums) % (3 * self._segment_length) == 0 or model.progress.remaining_round_count == 2
+        if is_repeated and model.progress.kind == "training" and not model.is_finished:
+            self._repeat_round(model)
 
     def compute_scores(self) -> list[LeakageScore]:
         if not self._sums:
@@ -105,7 +105,7 @@ class LeakageProbe:
         if not lists.std(axis=0).any():
             return
         lists = lists[:, hospital_ids]
-        targets = sum(self._exact_sums[first_segment:end_segment], np.float32(0))[hospital_ids]
+        targets = np.sum(self._exact_sums[first_segment:end_segment], axis=0)[hospital_ids]
         targets = targets / lists.sum(axis=0)[:, None]
         targets -= targets.mean(axis=0)
         intercept_indices = np.arange(len(sums)) // _DRIFT_ROUND_COUNT
