@@ -70,8 +70,10 @@ class Health:
                 for hospital_id, bad_count in Counter(pad[end] for pad in bad_pads).items():
                     if bad_count > max(good_counts[hospital_id], 1):
                         failures[hospital_id] = f"{bad_count} of the pads that it {action} were missing or corrupt"
-        for hospital_id in working_ids - failures.keys():
-            self.hospital_penalties.pop(hospital_id, None)
+        for hospital_id in working_ids.intersection(self.hospital_penalties) - failures.keys():
+            # A wrong checksum in this same round may have just suspended it.
+            if now >= self.hospital_penalties[hospital_id].ends_at:
+                del self.hospital_penalties[hospital_id]
         for link in list(self.link_penalties):
             if {link, link[::-1]} & observations.verified_pads and not {link, link[::-1]} & bad_pads:
                 del self.link_penalties[link]

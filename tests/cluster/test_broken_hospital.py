@@ -1,0 +1,129 @@
+"""One hospital sends wrong messages. The rounds go on for the others, and the status names it."""
+
+import asyncio
+import contextlib
+import os
+import threading
+
+import pytest
+from msgspec.structs import replace
+
+from padsum.config.nodes import load_hospital_config
+from padsum.hospital.daemon import run_hospital
+from padsum.protocol import messages
+from padsum.transport.connection import HEADER, PROTOCOL_VERSION, ConnectionClosedError, connect
+from padsum.transport.tls import Identity, create_client_context
+from tests.support.cluster import start_cluster
+
+HOSPITAL_COUNT = 16
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    overrides = {"hospital_count": HOSPITAL_COUNT, "rounds": {"interval_s": 0.1}}
+    with start_cluster(tmp_path_factory.mktemp("broken"), overrides) as running_cluster:
+        running_cluster.wait_for_rounds()
+        yield running_cluster
+
+
+@contextlib.contextmanager
+def replace_hospital(cluster, hospital_id, alter_message):
+    """Run the real daemon in a thread, with `alter_message(message, signer)` applied to all that it sends."""
+    node = cluster.nodes[f"hospital-{hospital_id}"]
+    node.kill()
+    config = load_hospital_config(cluster.directory / f"hospital-{hospital_id}")
+    signer, is_stopping = config.load_signer(), threading.Event()
+
+    async def connect_altering(address, context, peer):
+        connection = await connect(address, context, peer)
+        send = connection.send
+        connection.send = lambda frame: send(
+            messages.encode_message(alter_message(messages.decode_hospital_message(frame), signer))
+        )
+        return connection
+
+    async def serve():
+        daemon = asyncio.create_task(run_hospital(config, connect=connect_altering))
+        await asyncio.to_thread(is_stopping.wait)
+        daemon.cancel()
+
+    thread = threading.Thread(target=asyncio.run, args=(serve(),))
+    thread.start()
+    try:
+        yield
+    finally:
+        is_stopping.set()
+        thread.join()
+        node.start()
+
+
+def invent_key_ids(message, signer):
+    if not isinstance(message, messages.Upload):
+        return message
+    manifest = message.signed_manifest.manifest
+    manifest = replace(manifest, key_ids=tuple(os.urandom(16) for _ in manifest.key_ids))
+    return replace(message, signed_manifest=messages.SignedManifest(manifest, signer.sign("manifest", manifest)))
+
+
+def truncate_upload(message, signer):
+    return replace(message, payload=message.payload[:-2]) if isinstance(message, messages.Upload) else message
+
+
+def zero_upload(message, signer):
+    return replace(message, payload=bytes(len(message.payload))) if isinstance(message, messages.Upload) else message
+
+
+@pytest.mark.parametrize(
+    ("hospital_id", "alter_message", "expected_problem"),
+    [
+        (3, invent_key_ids, "pads that it drew were missing or corrupt"),
+        (4, truncate_upload, "bytes, expected"),
+        (5, zero_upload, "the checksum fails"),
+    ],
+)
+def test_broken_hospital_is_named_and_left_out(cluster, hospital_id, alter_message, expected_problem):
+    with replace_hospital(cluster, hospital_id, alter_message):
+        status = cluster.wait_for_status(
+            lambda status: (
+                status.hospitals[hospital_id].state == "left out"
+                and expected_problem in status.hospitals[hospital_id].problem
+            ),
+            "the broken hospital is left out",
+        )
+        later_status = cluster.wait_for_rounds(5)
+    included_round_ids = [item.hospitals[hospital_id].last_included_round_id for item in (status, later_status)]
+    assert included_round_ids[0] == included_round_ids[1]
+    assert not later_status.link_problems
+
+
+def test_malformed_and_oversized_messages_get_errors_and_harm_no_round(cluster):
+    config = load_hospital_config(cluster.directory / "hospital-0")
+    status = cluster.get_status()
+    leader_id = status.replication.leader_id
+
+    async def exchange_messages():
+        context = create_client_context(config.credentials)
+        address, peer = config.coordinator_addresses[leader_id], Identity("coordinator", str(leader_id))
+        connection = await connect(address, context, peer)
+
+        async def get_refusal(frame):
+            connection.send(frame)
+            while not isinstance(
+                reply := messages.decode_coordinator_message(await connection.receive()), messages.Refusal
+            ):
+                pass
+            return reply.reason
+
+        assert "malformed message" in await get_refusal(b"\xc1 not MessagePack")
+        assert "malformed message" in await get_refusal(messages.encode_message(messages.Abandon(1)))
+        second_copy = messages.Hello(status.replication.term, bytes(16), True, 1, b"")
+        assert "another copy of hospital_id=0" in await get_refusal(messages.encode_message(second_copy))
+        connection._transport.write(HEADER.pack(PROTOCOL_VERSION, 2**31))
+        with pytest.raises(ConnectionClosedError):
+            while True:
+                await connection.receive()
+
+    asyncio.run(exchange_messages())
+    log_text = (cluster.directory / "logs" / f"coordinator-{leader_id}.log").read_text()
+    assert f"frame_bytes={2**31}, above the limit" in log_text
+    cluster.wait_for_inclusion(0)

@@ -1,0 +1,286 @@
+"""Real hospital and key server processes against a coordinator that lies. After each test, the rank test covers every
+upload and response that the coordinator has obtained."""
+
+import asyncio
+import itertools
+
+import msgspec
+import pytest
+import pytest_asyncio
+from msgspec.structs import replace
+
+from padsum.config.federation import parse_federation
+from padsum.config.nodes import load_coordinator_config, load_hospital_config
+from padsum.events import AuditRecord, MessageRefused
+from padsum.launcher.cluster import LocalCluster, list_daemon_names
+from padsum.protocol.messages import Acknowledge, Decline, Open, Response, SignedManifest
+from padsum.protocol.policy import Policy
+from tests.support.cluster import build_federation_table
+from tests.support.lying_coordinator import LyingCoordinator
+
+ALL_IDS = tuple(range(14))
+COLLUDER_IDS = (0, 1)
+HONEST_IDS = ALL_IDS[2:]
+VICTIM_ID = 5
+WITHOUT_VICTIM_IDS = tuple(key for key in ALL_IDS if key != VICTIM_ID)
+
+pytestmark = pytest.mark.asyncio(loop_scope="module")
+both_schemes = pytest.mark.parametrize("scheme", ["striped", "graph"])
+
+
+@pytest.fixture(scope="module")
+def sites(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("lying")
+    table = build_federation_table(directory, {"hospital_count": len(ALL_IDS), "policy": {"collusion_threshold": 2}})
+    with LocalCluster(directory / "federation") as cluster:
+        cluster.provision(parse_federation(table, "test federation"))
+        cluster.start([name for name in list_daemon_names(cluster.directory) if not name.startswith("coordinator")])
+        yield cluster
+
+
+@pytest_asyncio.fixture(scope="module", loop_scope="module")
+async def running_coordinator(sites):
+    coordinator = LyingCoordinator(load_coordinator_config(sites.directory / "coordinator-0"))
+    server = asyncio.create_task(coordinator.serve())
+    yield coordinator
+    server.cancel()
+
+
+@pytest_asyncio.fixture(loop_scope="module")
+async def coordinator(running_coordinator):
+    await running_coordinator.start_round()
+    first_round_id = running_coordinator.round_id
+    yield running_coordinator
+    # Hospitals answer in order, so their next Status follows everything that they will send for this test.
+    await running_coordinator.start_round()
+    view, revealed_lists = running_coordinator.build_view(first_round_id)
+    if view is not None:
+        for colluder_ids in [COLLUDER_IDS, *itertools.islice(itertools.combinations(ALL_IDS, 2), 7, None, 9)]:
+            assert view.count_leaked_symbols(colluder_ids, revealed_lists) == 0
+    assert all(len(listed) >= running_coordinator.config.policy.min_participants for listed in revealed_lists)
+
+
+def read_refusals(sites, hospital_id):
+    directory = load_hospital_config(sites.directory / f"hospital-{hospital_id}").audit_directory
+    lines = [line for path in sorted(directory.iterdir()) for line in path.read_bytes().split(b"\n")[:-1]]
+    events = (msgspec.json.decode(line, type=AuditRecord).event for line in lines)
+    return [event for event in events if isinstance(event, MessageRefused)]
+
+
+async def expect_refusals(coordinator, sites, hospital_ids, expected_reason):
+    """Each hospital must decline, and give the reason in its audit log and in its log."""
+    for hospital_id, decline in (await coordinator.receive(hospital_ids, Decline)).items():
+        assert expected_reason in decline.reason
+        assert MessageRefused("coordinator-0", coordinator.round_id, decline.reason) in read_refusals(
+            sites, hospital_id
+        )
+        assert expected_reason in (sites.directory / "logs" / f"hospital-{hospital_id}.log").read_text()
+
+
+def sign_as_colluders(sites, plan, participant_ids):
+    signers = {key: load_hospital_config(sites.directory / f"hospital-{key}").load_signer() for key in COLLUDER_IDS}
+    return {key: signer.sign("list", (plan.plan_hash, participant_ids)) for key, signer in signers.items()}
+
+
+@both_schemes
+async def test_honest_round_reveals_the_sum(coordinator, scheme):
+    plan = coordinator.create_plan(scheme)
+    await coordinator.distribute_pads(plan)
+    coordinator.send_signatures(ALL_IDS, await coordinator.collect_signatures(ALL_IDS, plan, ALL_IDS))
+    await coordinator.receive(ALL_IDS, Response)
+    view, _ = coordinator.build_view(plan.round_id)
+    assert view.count_visible_symbols(COLLUDER_IDS) > 0
+
+
+@both_schemes
+@pytest.mark.parametrize("first_count", [6, 7])
+async def test_split_lists_unmask_at_most_one_list(coordinator, sites, scheme, first_count):
+    """The colluders sign both lists. With 14 holders and T = 2, a list needs 9 signatures."""
+    plan = coordinator.create_plan(scheme)
+    await coordinator.distribute_pads(plan)
+    first_ids, second_ids = HONEST_IDS[:first_count], HONEST_IDS[first_count:]
+    first = await coordinator.collect_signatures(first_ids, plan, ALL_IDS) | sign_as_colluders(sites, plan, ALL_IDS)
+    second = await coordinator.collect_signatures(second_ids, plan, WITHOUT_VICTIM_IDS)
+    second |= sign_as_colluders(sites, plan, WITHOUT_VICTIM_IDS)
+
+    coordinator.send_signatures(first_ids, first)
+    if len(first) >= plan.confirmation_threshold:
+        await coordinator.receive(first_ids, Response)
+    else:
+        await expect_refusals(coordinator, sites, first_ids, "signature_count=8 is below confirmation_threshold=9")
+    coordinator.send_signatures(second_ids, second)
+    await expect_refusals(coordinator, sites, second_ids, "is below confirmation_threshold=9")
+    coordinator.send_signatures(second_ids, first | second)
+    await expect_refusals(coordinator, sites, second_ids, "the list signature of hospital_id=")
+
+
+@both_schemes
+async def test_second_list_is_refused(coordinator, sites, scheme):
+    plan = coordinator.create_plan(scheme)
+    await coordinator.distribute_pads(plan)
+    coordinator.send_signatures(ALL_IDS, await coordinator.collect_signatures(ALL_IDS, plan, ALL_IDS))
+    await coordinator.receive(ALL_IDS, Response)
+    coordinator.send_list(ALL_IDS, plan, WITHOUT_VICTIM_IDS)
+    await expect_refusals(coordinator, sites, ALL_IDS, "already confirmed another list")
+
+
+@both_schemes
+async def test_split_plans_are_refused(coordinator, sites, scheme):
+    plan = coordinator.create_plan(scheme)
+    victim_plan = coordinator.create_plan(scheme, holder_ids=ALL_IDS[::-1])
+    manifests = await coordinator.collect_manifests(plan, WITHOUT_VICTIM_IDS)
+    victim_manifests = await coordinator.collect_manifests(victim_plan, [VICTIM_ID])
+    coordinator.send_manifests(ALL_IDS, manifests | victim_manifests)
+    await expect_refusals(coordinator, sites, ALL_IDS, "belongs to another plan")
+    coordinator.send([VICTIM_ID], Open(plan))
+    await expect_refusals(coordinator, sites, [VICTIM_ID], "does not exceed the last round_id")
+
+
+@both_schemes
+@pytest.mark.parametrize(
+    ("policy", "expected_reason"),
+    [(Policy(1, 12), "collusion_threshold=1 is below"), (Policy(2, 10), "min_participants=10 is below")],
+)
+async def test_lowered_policy_is_refused(coordinator, sites, scheme, policy, expected_reason):
+    coordinator.send(ALL_IDS, Open(replace(coordinator.create_plan(scheme), policy=policy)))
+    await expect_refusals(coordinator, sites, ALL_IDS, expected_reason)
+
+
+@both_schemes
+@pytest.mark.parametrize(
+    ("participant_ids", "expected_reason"),
+    [
+        (ALL_IDS[:9], "participant_count=9 is below min_participants=12"),
+        ((*ALL_IDS[:9], 8, 8, 8), "not sorted and distinct"),
+        ((*ALL_IDS[:9], 100, 101, 102), "hospital_ids=[100, 101, 102] are listed without a signed manifest"),
+    ],
+)
+async def test_short_list_is_refused(coordinator, sites, scheme, participant_ids, expected_reason):
+    plan = coordinator.create_plan(scheme)
+    await coordinator.distribute_pads(plan)
+    coordinator.send_list(ALL_IDS, plan, participant_ids)
+    await expect_refusals(coordinator, sites, ALL_IDS, expected_reason)
+    coordinator.send_signatures(ALL_IDS, {})
+    await expect_refusals(coordinator, sites, ALL_IDS, "confirmed no list")
+
+
+@both_schemes
+async def test_invented_participants_are_refused(coordinator, sites, scheme):
+    coordinator.send(ALL_IDS, Open(coordinator.create_plan(scheme, contributor_ids=(*ALL_IDS, 99))))
+    await expect_refusals(coordinator, sites, ALL_IDS, "hospital_ids=[99] are not in roster")
+
+    manifests = await coordinator.collect_manifests(coordinator.create_plan(scheme), WITHOUT_VICTIM_IDS)
+    forged = replace(manifests[0].manifest, sender_id=VICTIM_ID)
+    manifests[VICTIM_ID] = SignedManifest(forged, coordinator.signer.sign("manifest", forged))
+    coordinator.send_manifests(WITHOUT_VICTIM_IDS, manifests)
+    await expect_refusals(coordinator, sites, WITHOUT_VICTIM_IDS, "manifest signature of hospital_id=5 is invalid")
+
+
+@both_schemes
+async def test_swapped_and_replayed_key_ids_are_refused(coordinator, sites, scheme):
+    old_manifests = await coordinator.collect_manifests(coordinator.create_plan(scheme))
+    await coordinator.start_round()
+    manifests = await coordinator.collect_manifests(coordinator.create_plan(scheme))
+    signed = manifests[VICTIM_ID]
+    for key_ids in (signed.manifest.key_ids[::-1], old_manifests[VICTIM_ID].manifest.key_ids):
+        altered = replace(signed, manifest=replace(signed.manifest, key_ids=key_ids))
+        coordinator.send_manifests(ALL_IDS, manifests | {VICTIM_ID: altered})
+        await expect_refusals(coordinator, sites, ALL_IDS, "manifest signature of hospital_id=5 is invalid")
+    coordinator.send_manifests(ALL_IDS, manifests | {VICTIM_ID: old_manifests[VICTIM_ID]})
+    await expect_refusals(coordinator, sites, ALL_IDS, "belongs to another plan")
+
+
+async def test_key_ids_that_a_colluder_replays_yield_no_pad(coordinator, sites):
+    old_manifests = await coordinator.collect_manifests(coordinator.create_plan("striped"))
+    await coordinator.start_round()
+    plan = coordinator.create_plan("striped")
+    manifests = await coordinator.collect_manifests(plan)
+    replayed = replace(old_manifests[0].manifest, plan_hash=plan.plan_hash)
+    signer = load_hospital_config(sites.directory / "hospital-0").load_signer()
+    coordinator.send_manifests(HONEST_IDS, manifests | {0: SignedManifest(replayed, signer.sign("manifest", replayed))})
+    for acknowledgement in (await coordinator.receive(HONEST_IDS, Acknowledge)).values():
+        assert acknowledgement.missing_ids == (0,)
+
+
+async def test_too_few_hospitals_without_skips_are_refused(coordinator, sites):
+    skips = {key: (HONEST_IDS[(index + 1) % len(HONEST_IDS)],) for index, key in enumerate(HONEST_IDS)}
+    plan = coordinator.create_plan("striped", skip_limit=1, skips=skips)
+    await coordinator.distribute_pads(plan)
+    coordinator.send_list(ALL_IDS, plan, ALL_IDS)
+    await expect_refusals(coordinator, sites, ALL_IDS, "2 participants skip no link")
+
+
+async def test_skips_above_the_limit_are_refused(coordinator, sites):
+    coordinator.send([VICTIM_ID], Open(coordinator.create_plan("striped", skip_limit=1, skips={VICTIM_ID: (6, 7)})))
+    await expect_refusals(coordinator, sites, [VICTIM_ID], "skip_limit=1")
+
+
+async def test_graph_that_the_colluders_can_cut_is_refused(coordinator, sites):
+    ring = {key: (ALL_IDS[(key + 1) % len(ALL_IDS)],) for key in ALL_IDS}
+    plan = coordinator.create_plan("graph", recipients=ring)
+    await coordinator.distribute_pads(plan)
+    coordinator.send_list(ALL_IDS, plan, ALL_IDS)
+    await expect_refusals(coordinator, sites, ALL_IDS, "not 3-connected")
+
+
+@both_schemes
+async def test_duplicate_holders_are_refused(coordinator, sites, scheme):
+    coordinator.send(ALL_IDS, Open(coordinator.create_plan(scheme, holder_ids=(*ALL_IDS, 0, 0, 1, 1))))
+    await expect_refusals(coordinator, sites, ALL_IDS, "contains a duplicate")
+
+
+@both_schemes
+async def test_restarted_holder_signs_no_second_list(coordinator, sites, scheme):
+    plan = coordinator.create_plan(scheme)
+    await coordinator.distribute_pads(plan)
+    await coordinator.collect_signatures(ALL_IDS, plan, ALL_IDS)
+    holder_id, node = 7, sites.nodes["hospital-7"]
+    node.kill()
+    del coordinator.statuses[holder_id]
+    node.start()
+    await coordinator.wait_until(lambda: holder_id in coordinator.statuses)
+    coordinator.send([holder_id], Open(plan))
+    await expect_refusals(coordinator, sites, [holder_id], "does not have this process's boot nonce")
+    coordinator.send_list([holder_id], plan, WITHOUT_VICTIM_IDS)
+    await expect_refusals(coordinator, sites, [holder_id], "is not active at this hospital")
+
+
+@both_schemes
+async def test_old_model_is_refused(coordinator, sites, scheme):
+    old_version, old_model = coordinator.version, coordinator.model
+    coordinator.install_model(coordinator.create_step(1)[1])
+    await coordinator.start_round()
+    coordinator.send(ALL_IDS, Open(replace(coordinator.create_plan(scheme), model_digest=old_model.digest)))
+    await expect_refusals(coordinator, sites, ALL_IDS, "is not this hospital's current one")
+
+    refusal_count = len(read_refusals(sites, VICTIM_ID))
+    del coordinator.statuses[VICTIM_ID]
+    coordinator.send([VICTIM_ID], coordinator.create_welcome(old_version, old_model))
+    await coordinator.wait_until(lambda: VICTIM_ID in coordinator.statuses)
+    [refusal] = read_refusals(sites, VICTIM_ID)[refusal_count:]
+    assert f"model version round_id={old_version.round_id} does not follow" in refusal.reason
+    assert coordinator.statuses[VICTIM_ID].model_digest == coordinator.model.digest
+
+
+@both_schemes
+async def test_different_model_for_one_hospital_is_refused(coordinator, sites, scheme):
+    (step, model), (victim_step, victim_model) = coordinator.create_step(1), coordinator.create_step(-50)
+    coordinator.send(WITHOUT_VICTIM_IDS, step)
+    coordinator.send([VICTIM_ID], victim_step)
+    coordinator.model = model
+    await coordinator.wait_until(
+        lambda: all(
+            status.ended_round_id == step.entry.body.round_id and status.is_ready
+            for status in coordinator.statuses.values()
+        )
+    )
+    coordinator.round_id += 1
+    plan = coordinator.create_plan(scheme)
+    coordinator.send([VICTIM_ID], Open(plan))
+    await expect_refusals(coordinator, sites, [VICTIM_ID], "is not this hospital's current one")
+
+    manifests = await coordinator.collect_manifests(plan, WITHOUT_VICTIM_IDS)
+    manifests |= await coordinator.collect_manifests(replace(plan, model_digest=victim_model.digest), [VICTIM_ID])
+    coordinator.send_manifests(ALL_IDS, manifests)
+    await expect_refusals(coordinator, sites, ALL_IDS, "belongs to another plan")
+    coordinator.install_model(model)

@@ -1,0 +1,199 @@
+"""A coordinator with real credentials that sends whatever a test tells it to, and keeps all that it receives."""
+
+import asyncio
+from collections import defaultdict
+
+import numpy as np
+from msgspec.structs import replace
+
+from padsum.learning.model import create_model
+from padsum.masking.field import Field
+from padsum.masking.graph import GraphScheme
+from padsum.masking.striped import StripedScheme
+from padsum.protocol import messages
+from padsum.protocol.aggregate import encode_aggregate
+from padsum.protocol.log import LogState, ModelVersion, RoundClosed, RoundSaved, create_entry
+from padsum.protocol.plan import Layout, RoundPlan
+from padsum.protocol.signing import compute_digest
+from padsum.protocol.task import RoundSummary
+from padsum.transport.connection import serve_connections
+from padsum.transport.tls import create_server_context
+from tests.masking.rank import View
+from tests.support.cluster import WAIT_TIMEOUT_S
+
+TERM = 1
+PROBE_FIELD = Field(10321)
+
+
+class LyingCoordinator:
+    def __init__(self, config):
+        self.config = config
+        self.hospital_ids = tuple(sorted(config.roster.hospital_ids))
+        self.model = create_model(config.job)
+        self.version = ModelVersion(0, 1, self.model.digest)
+        self.round_id = 0
+        self.boot_nonces = {}
+        self.statuses = {}
+        self.received = defaultdict(list)
+        self.signer = config.load_signer()
+        self._connections = {}
+        self._plans = {}
+        self._confirmed_lists = {}
+        self._transcript = []
+
+    async def serve(self):
+        context = create_server_context(self.config.credentials)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(serve_connections(self.config.listen_address, context, self._serve_hospital))
+            while True:
+                self.send(tuple(self._connections), messages.Beacon(TERM))
+                await asyncio.sleep(0.2)
+
+    def send(self, hospital_ids, message):
+        for hospital_id in hospital_ids:
+            self._connections[hospital_id].send(messages.encode_message(message))
+
+    async def wait_until(self, is_true):
+        async with asyncio.timeout(WAIT_TIMEOUT_S):
+            while not is_true():
+                await asyncio.sleep(0.01)
+
+    async def receive(self, hospital_ids, message_type):
+        """Return, and remove from the inbox, each hospital's next message of `message_type` in the current round."""
+        await self.wait_until(lambda: all(self.received[self.round_id, key, message_type] for key in hospital_ids))
+        return {key: self.received[self.round_id, key, message_type].pop(0) for key in hospital_ids}
+
+    async def start_round(self):
+        """Abandon the last round, and wait until every hospital has a new update."""
+        self.send(tuple(self.statuses), messages.Abandon(self.round_id))
+        expected = messages.Status(self.round_id, self.model.digest, is_ready=True)
+        await self.wait_until(lambda: all(self.statuses.get(key) == expected for key in self.hospital_ids))
+        self.round_id += 1
+
+    def create_plan(self, scheme, **layout_changes):
+        ids = self.hospital_ids
+        if scheme == "graph":
+            layout = Layout(scheme, ids, ids, recipients={key: ids[index + 1 :] for index, key in enumerate(ids)})
+            # Every hospital draws at least one pad.
+            layout.recipients[ids[0]], layout.recipients[ids[-1]] = ids[1:-1], ids[:1]
+        else:
+            layout = Layout(scheme, ids, ids, spare_count=4)
+        return RoundPlan(
+            round_id=self.round_id,
+            term=TERM,
+            roster_version=self.config.roster.version,
+            model_digest=self.model.digest,
+            task=self.model.task,
+            policy=self.config.policy,
+            layout=replace(layout, **layout_changes),
+            boot_nonces=dict(self.boot_nonces),
+            timeout_s=300.0,
+        )
+
+    async def collect_manifests(self, plan, hospital_ids=None):
+        """Show `plan` to `hospital_ids`, and return their signed manifests."""
+        hospital_ids = self.hospital_ids if hospital_ids is None else hospital_ids
+        self._plans[plan.plan_hash] = plan
+        self.send(hospital_ids, messages.Open(plan))
+        uploads = await self.receive(hospital_ids, messages.Upload)
+        return {hospital_id: upload.signed_manifest for hospital_id, upload in uploads.items()}
+
+    def send_manifests(self, holder_ids, manifests):
+        self.send(holder_ids, messages.Manifests(self.round_id, tuple(manifests.values())))
+
+    async def distribute_pads(self, plan):
+        """Run the open phase honestly."""
+        self.send_manifests(self.hospital_ids, await self.collect_manifests(plan))
+        await self.receive(self.hospital_ids, messages.Acknowledge)
+
+    def send_list(self, holder_ids, plan, participant_ids):
+        body = RoundClosed(plan.round_id, plan.plan_hash, tuple(participant_ids), b"")
+        self.send(holder_ids, messages.Close(plan.round_id, self._create_entry(body)))
+
+    async def collect_signatures(self, holder_ids, plan, participant_ids):
+        self.send_list(holder_ids, plan, participant_ids)
+        confirmations = await self.receive(holder_ids, messages.Confirm)
+        self._confirmed_lists |= {(plan.round_id, key): (plan.plan_hash, tuple(participant_ids)) for key in holder_ids}
+        return {holder_id: confirmation.signature for holder_id, confirmation in confirmations.items()}
+
+    def send_signatures(self, holder_ids, signatures):
+        self.send(holder_ids, messages.Unmask(self.round_id, signatures))
+
+    def create_step(self, value):
+        """Return the publication of a made-up aggregate for the current round, and the model that it leads to."""
+        aggregate_values = np.full(self.model.task.length, value, np.int16)
+        aggregate = encode_aggregate(aggregate_values)
+        summary = RoundSummary(self.round_id, len(self.hospital_ids), self.round_id)
+        model = self.model.apply_aggregate(aggregate_values, summary)
+        body = RoundSaved(
+            self.round_id, self.hospital_ids, self.round_id, compute_digest(aggregate), model.digest, False
+        )
+        return messages.Publish(self._create_entry(body), aggregate), model
+
+    def install_model(self, model):
+        """Move every hospital to `model`, as the version of the current round."""
+        self.model = model
+        self.version = ModelVersion(self.round_id, self.version.entry_index + 2, model.digest)
+        self.send(self.hospital_ids, self.create_welcome(self.version, model))
+
+    def create_welcome(self, version, model):
+        return messages.Welcome(
+            version=version,
+            version_entry=None,
+            missed=(),
+            snapshot=model.serialize(),
+            signed_roster=None,
+            is_job_running=True,
+            ended_round_id=self.round_id,
+            closed_round_count=0,
+            included_round_id=0,
+            report_interval_s=5.0,
+            stock_lifetime_s=30.0,
+        )
+
+    def build_view(self, first_round_id):
+        """Return every upload and response since `first_round_id` as a View, and the lists that had a response.
+
+        The probed scheme has each plan's layout with a short vector. The key IDs show that no pad was used twice.
+        """
+        view, uploads, key_ids, revealed_lists = View(), {}, [], {}
+        inbox = [item for item in self._transcript if item[1].round_id >= first_round_id]
+        for hospital_id, message in inbox:
+            if isinstance(message, messages.Upload):
+                manifest = message.signed_manifest.manifest
+                scheme = _build_probe_scheme(self._plans[manifest.plan_hash])
+                assert (manifest.plan_hash, hospital_id) not in uploads
+                uploads[manifest.plan_hash, hospital_id] = view.add_upload(scheme, hospital_id, manifest.skipped_ids)
+                key_ids += manifest.key_ids
+            elif isinstance(message, messages.Response):
+                plan_hash, participant_ids = self._confirmed_lists[message.round_id, hospital_id]
+                listed_uploads = [uploads[plan_hash, sender_id] for sender_id in participant_ids]
+                view.add_response(hospital_id, listed_uploads)
+                revealed_lists.setdefault(message.round_id, listed_uploads)
+        assert len(key_ids) == len(set(key_ids))
+        return (view if uploads else None), list(revealed_lists.values())
+
+    def _create_entry(self, body):
+        return create_entry(LogState(index=self.version.entry_index), body, TERM, 0, 0.0, self.signer)
+
+    async def _serve_hospital(self, connection):
+        hospital_id = connection.peer.node_id
+        self._connections[hospital_id] = connection
+        while True:
+            message = messages.decode_hospital_message(await connection.receive())
+            if isinstance(message, messages.Hello):
+                self.boot_nonces[hospital_id] = message.boot_nonce
+                self.send([hospital_id], self.create_welcome(self.version, self.model))
+            elif isinstance(message, messages.Status):
+                self.statuses[hospital_id] = message
+            elif isinstance(message, messages.HospitalRoundMessage):
+                self.received[message.round_id, hospital_id, type(message)].append(message)
+                self._transcript.append((hospital_id, message))
+
+
+def _build_probe_scheme(plan):
+    layout, threshold = plan.layout, plan.policy.collusion_threshold
+    if layout.scheme == "graph":
+        return GraphScheme(PROBE_FIELD, 1, threshold, layout.holder_ids, layout.recipients)
+    stripe_count = len(layout.holder_ids) - layout.spare_count - threshold - layout.skip_limit
+    return StripedScheme(PROBE_FIELD, stripe_count, threshold, layout.holder_ids, layout.spare_count, layout.skip_limit)
