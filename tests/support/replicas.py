@@ -181,10 +181,10 @@ class ReplicaCluster:
                 digest = entry.body.aggregate_digest
                 assert compute_digest(self.get_blob_path(key, digest).read_bytes()) == digest
 
-    async def present_witnesses(self, entry, hospital_ids=HOSPITAL_IDS):
-        """Answer every request for witnesses with `entry`, until cancelled."""
+    async def present_witnesses(self, entries_by_hospital):
+        """Answer every request for witnesses, until cancelled."""
         while True:
             for replica in self.replicas.values():
-                for hospital_id in hospital_ids if replica.needs_witnesses else ():
+                for hospital_id, entry in entries_by_hospital.items() if replica.needs_witnesses else ():
                     replica.observe_witness(hospital_id, entry)
             await asyncio.sleep(0.05)

@@ -20,11 +20,11 @@ def no_exclusion(monkeypatch):
 
 
 @pytest.fixture
-async def start_witnesses(cluster):
-    tasks = []
-    yield lambda *arguments: tasks.append(asyncio.create_task(cluster.present_witnesses(*arguments)))
-    for task in tasks:
-        task.cancel()
+async def set_witnesses(cluster):
+    entries_by_hospital = {}
+    task = asyncio.create_task(cluster.present_witnesses(entries_by_hospital))
+    yield lambda entry, hospital_ids=HOSPITAL_IDS: entries_by_hospital.update(dict.fromkeys(hospital_ids, entry))
+    task.cancel()
 
 
 async def force_recovery(cluster):
@@ -75,10 +75,10 @@ async def test_restart_of_all_replicas_with_a_minority_of_empty_disks(cluster):
     assert cluster.saved_entries[-1].body.round_id < RECOVERY_JUMP
 
 
-async def test_round_on_stopped_replica_is_awaited(cluster, no_exclusion, start_witnesses):
+async def test_round_on_stopped_replica_is_awaited(cluster, no_exclusion, set_witnesses):
     stopped_id = await lose_rounds_except_at_leader(cluster)
     await cluster.wait_for_reason(f"waiting for coordinator {stopped_id}")
-    start_witnesses(cluster.saved_entries[-1])
+    set_witnesses(cluster.saved_entries[-1])
     await cluster.wait_for_reason("a hospital holds the signed log entry")
     assert not any(replica.is_caught_up for replica in cluster.replicas.values())
 
@@ -87,11 +87,11 @@ async def test_round_on_stopped_replica_is_awaited(cluster, no_exclusion, start_
     await cluster.assert_no_loss()
 
 
-async def test_forced_recovery_reuses_no_round_id_and_keeps_replaced_entries(cluster, start_witnesses, no_exclusion):
+async def test_forced_recovery_reuses_no_round_id_and_keeps_replaced_entries(cluster, set_witnesses, no_exclusion):
     stopped_id = await lose_rounds_except_at_leader(cluster)
     lost_entry = cluster.saved_entries[-1]
     del cluster.saved_entries[2:]
-    start_witnesses(lost_entry)
+    set_witnesses(lost_entry)
     await cluster.wait_for_reason("`padsum recover`")
 
     await force_recovery(cluster)
@@ -126,30 +126,30 @@ async def test_restart_recovers_without_replica_that_is_gone(cluster):
     await cluster.assert_no_loss()
 
 
-async def test_witnesses_stand_in_for_absent_replica(cluster, no_exclusion, start_witnesses):
+async def test_witnesses_stand_in_for_absent_replica(cluster, no_exclusion, set_witnesses):
     await cluster.save_rounds(3)
     await cluster.wait_until_healthy()
     await cluster.stop()
     cluster.start(0, 1)
     forged_entry = replace(cluster.saved_entries[-1], index=1000)
-    start_witnesses(cluster.saved_entries[-1], HOSPITAL_IDS[3:])
-    start_witnesses(None, [0])
-    start_witnesses(forged_entry, [1])
+    set_witnesses(cluster.saved_entries[-1], HOSPITAL_IDS[3:])
+    set_witnesses(None, [0])
+    set_witnesses(forged_entry, [1])
     await cluster.wait_for_reason("2 of hospitals 0, 1, 2 as witnesses")
 
-    start_witnesses(cluster.saved_entries[0], [1, 2])
+    set_witnesses(cluster.saved_entries[0], [1, 2])
 
     await cluster.assert_no_loss()
     assert cluster.saved_entries[-1].body.round_id > RECOVERY_JUMP
 
 
-async def test_witnesses_cannot_resolve_closed_round(cluster, no_exclusion, start_witnesses):
+async def test_witnesses_cannot_resolve_closed_round(cluster, no_exclusion, set_witnesses):
     await cluster.wait_until_healthy()
     leader_id, leadership = await cluster.find_leader()
     closed_entry = await close_round(cluster.replicas[leader_id], leadership)
     await cluster.stop()
     cluster.start(leader_id, (leader_id + 1) % 3)
-    start_witnesses(closed_entry)
+    set_witnesses(closed_entry)
 
     await cluster.wait_for_reason(f"round {closed_entry.body.round_id} may have been saved")
 
