@@ -91,6 +91,7 @@ class Hospital:
         ("after_key_fetch", "upload"),
         ("after_upload", "own manifest"),
         ("during_unmask", "confirm"),
+        ("after_confirm", "response"),
     ],
 )
 async def test_dropout_is_exact_and_final_for_its_round(phase, first_withheld_name):

@@ -5,7 +5,6 @@ dropouts by itself, on one machine or many, and the count per round is exact wit
 """
 
 from collections.abc import Collection
-from typing import get_args
 
 import numpy as np
 from msgspec import Struct
@@ -13,7 +12,8 @@ from msgspec import Struct
 from padsum.bench.scenario import DropoutAction, DropoutPhase, Scenario
 from padsum.bench.seeding import Stream, create_generator
 
-PHASES: tuple[DropoutPhase, ...] = get_args(DropoutPhase)
+# What phase="any" draws from.
+PHASES: tuple[DropoutPhase, ...] = ("before_key_fetch", "after_key_fetch", "after_upload", "during_unmask")
 
 
 class RoundDropout(Struct, frozen=True):

@@ -16,6 +16,7 @@ from padsum.transport.tls import Address, Identity
 # An `after_upload` dropout applies when the leader relays the hospital's manifest, which proves that the upload
 # arrived. A hospital that receives no manifests drops out this long, plus a round trip, after its upload.
 UPLOAD_DELIVERY_S = 0.25
+_PHASES_AFTER_CLOSE = ("during_unmask", "after_confirm")
 
 
 class _Members(msgspec.Struct):
@@ -114,7 +115,9 @@ class Interceptor:
             delay_s = UPLOAD_DELIVERY_S + self._scenario.network.round_trip_ms / 1000
             self._upload_timer = asyncio.get_running_loop().call_later(delay_s, self._apply_dropout)
             return True
-        if self._is_closed or (is_upload_decided and phase != "during_unmask"):
+        if phase == "after_confirm" and header.is_a(messages.Confirm):
+            return True
+        if self._is_closed or (is_upload_decided and phase not in _PHASES_AFTER_CLOSE):
             self._apply_dropout()
             return False
         return phase != "after_key_fetch"
@@ -139,7 +142,7 @@ class Interceptor:
             self._clear_pending()
         elif header.is_a(messages.Close):
             self._is_closed = True
-            return dropout.phase != "during_unmask" or not self._is_holder
+            return dropout.phase not in _PHASES_AFTER_CLOSE or not self._is_holder
         elif self._upload_timer is not None:
             message = messages.decode_coordinator_message(frame)
             return isinstance(message, messages.Manifests) and any(

@@ -22,7 +22,7 @@ from padsum.learning.model import load_model
 
 REPORT_FORMAT_VERSION = 1
 TIMED_HOSPITAL_COUNT = 4  # The hospitals whose events give the timings inside a round.
-MAX_TIMELINE_LENGTH = 120
+MAX_TIMELINE_LENGTH = 60
 
 Report = dict[str, Any]
 _event_decoder = msgspec.json.Decoder(events.AuditRecord)

@@ -29,7 +29,7 @@ FaultAction = Literal[
     "link_rate",
     "corrupt_key",
 ]
-DropoutPhase = Literal["before_key_fetch", "after_key_fetch", "after_upload", "during_unmask"]
+DropoutPhase = Literal["before_key_fetch", "after_key_fetch", "after_upload", "during_unmask", "after_confirm"]
 DropoutAction = Literal["disconnect", "pause", "kill"]
 
 COORDINATOR_TARGETS = ("coordinator", "leader", "follower")
