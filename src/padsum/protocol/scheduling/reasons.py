@@ -48,6 +48,8 @@ def explain_missing_key(network: Network, proposal: Proposal, interval_s: float,
     rows, columns = np.nonzero(is_short)
     rates = network.rates[is_short]
     delays = (proposal.link_bytes - network.stock_bytes[is_short]) / np.maximum(rates, 1e-9)
+    if math.isfinite(proposal.period_s):
+        delays[rates == 0] = 0  # The round that is awaited does without the dead links.
     slowest = np.argsort(-delays, kind="stable")[:MAX_NAMED_COUNT]
     links: tuple[Link, ...] = tuple(zip(network.get_ids(rows[slowest]), network.get_ids(columns[slowest]), strict=True))
     names = [f"{low}-{high} ({format_bytes(rate)}/s)" for (low, high), rate in zip(links, rates[slowest], strict=True)]
