@@ -46,6 +46,7 @@ def replace_hospital(cluster, hospital_id, alter_message):
         daemon = asyncio.create_task(run_hospital(config, connect=connect_altering))
         await asyncio.to_thread(is_stopping.wait)
         daemon.cancel()
+        await asyncio.wait([daemon])
 
     thread = threading.Thread(target=asyncio.run, args=(serve(),))
     thread.start()

@@ -94,16 +94,22 @@ class OpenRound:
             self._acknowledge_timer.record_arrival(holder_id, now)
 
     def handle_decline(self, hospital_id: int, message: Decline, now: float) -> None:
-        self.observations.failures[hospital_id] = message.reason
+        if not self._is_decided:
+            self.observations.failures.setdefault(hospital_id, message.reason)
         self._upload_timer.remove(hospital_id, now)
         if not message.is_holding:
             self.handle_disconnect(hospital_id, now)
 
     def handle_disconnect(self, hospital_id: int, now: float) -> None:
-        self.holder_ids.discard(hospital_id)
+        if not self._is_decided:
+            self.holder_ids.discard(hospital_id)
         self._upload_timer.remove(hospital_id, now)
         if self._acknowledge_timer is not None:
             self._acknowledge_timer.remove(hospital_id, now)
+
+    def has_sent_manifests(self, holder_id: int) -> bool:
+        """Return whether this holder has been sent every manifest, without which it cannot confirm a list."""
+        return holder_id in self.holder_ids or len(self._answered_ids.get(holder_id, ())) == len(self.uploads)
 
     def get_complete_holder_ids(self, participant_ids: Collection[int]) -> set[int]:
         """Return the connected holders that have acknowledged every pad of this list."""

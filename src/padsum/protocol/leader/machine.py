@@ -205,7 +205,7 @@ class Leader:
     def _welcome(self, hospital_id: int) -> None:
         self._effects.append(Send([hospital_id], self.sessions.build_welcome(hospital_id, self.state, self.history)))
         if self.round is not None and hospital_id in self.sessions.select_planned_ids(self.round.plan):
-            self._effects += self.round.handle_reconnect(hospital_id)
+            self._effects += self.round.add_holders([hospital_id])
 
     def _observe_stock(self, hospital_id: int, report: StockReport, now: float) -> None:
         """A report from before the last round ended may miss that round's draws, so it is only a heartbeat."""

@@ -73,7 +73,7 @@ class LeaderRound:
         phase = self.closed_phase = ClosedRound(
             self.plan, self.scheme, self._roster, entry, decode_aggregate(masked_sum), timeout_at, reconnect_timeout_s
         )
-        effects = phase.add_holders(set(self.plan.layout.holder_ids).intersection(connected_ids))
+        effects = self.add_holders(connected_ids)
         if self.open_phase is not None:
             effects.insert(0, Record(RoundCloseCommitted(self.plan.round_id, phase.participant_ids)))
         return effects
@@ -104,10 +104,12 @@ class LeaderRound:
         if self.closed_phase is not None:
             self.closed_phase.handle_disconnect(hospital_id)
 
-    def handle_reconnect(self, hospital_id: int) -> list[Effect]:
-        if self.closed_phase is None or hospital_id not in self.plan.layout.holder_ids:
-            return []
-        return self.closed_phase.add_holders([hospital_id])
+    def add_holders(self, connected_ids: Collection[int]) -> list[Effect]:
+        """Bring holders into a closed round. One that was cut off from the manifests could only refuse the list."""
+        holder_ids = set(self.plan.layout.holder_ids).intersection(connected_ids)
+        if self.open_phase is not None:
+            holder_ids = set(filter(self.open_phase.has_sent_manifests, holder_ids))
+        return self.closed_phase.add_holders(holder_ids) if self.closed_phase is not None and holder_ids else []
 
     def poll(self, state: LogState, model: Model, now: float) -> list[Effect]:
         """Return the effects that are due. No commit may be in progress."""
