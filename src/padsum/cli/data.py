@@ -44,7 +44,7 @@ WorkersOption = Annotated[
 
 
 @contextmanager
-def show_progress(description: str) -> Iterator[Callable[[int, int], None]]:
+def show_progress(description: str, enabled: bool = True) -> Iterator[Callable[[int, int], None]]:
     """Yield a callback (completed_count, total_count) that drives a progress bar on a terminal's standard error."""
     from rich.console import Console
     from rich.progress import MofNCompleteColumn, Progress
@@ -52,7 +52,7 @@ def show_progress(description: str) -> Iterator[Callable[[int, int], None]]:
     console = Console(stderr=True)
     columns = (*Progress.get_default_columns(), MofNCompleteColumn())
     with Progress(
-        *columns, console=console, transient=True, redirect_stdout=False, disable=not console.is_terminal
+        *columns, console=console, transient=True, redirect_stdout=False, disable=not (enabled and console.is_terminal)
     ) as progress:
         task_id = progress.add_task(description, total=None)
         yield lambda completed_count, total_count: progress.update(
@@ -104,9 +104,8 @@ def import_data(
     _print_findings(report.source)
     if report.source.problems:
         print(f"Skipped {len(report.source.problems)} inputs; {output_directory / PROBLEMS_NAME} lists them.")
-    print(
-        f"Imported {len(report.source.labels)} examples ({report.source.embedded_count} newly embedded) to {output_directory}."
-    )
+    example_count, embedded_count = len(report.source.labels), report.source.embedded_count
+    print(f"Imported {example_count} examples ({embedded_count} newly embedded) to {output_directory}.")
 
 
 @app.command("check")
@@ -143,7 +142,7 @@ def check_data(
     print(describe_labels(report.label_names, [report.labels[report.split_indices == index] for index in range(3)]))
     _print_findings(report)
     if report.problems:
-        raise PadsumError(f"{len(report.problems)} of the inputs cannot be used")
+        raise PadsumError(f"{len(report.problems)} of the inputs cannot be used; the first is {report.problems[0]}")
     if not len(report.labels):
         raise PadsumError(f"{source} has no usable example")
     print(f"All {len(report.labels)} examples can be used.")

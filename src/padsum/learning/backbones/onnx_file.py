@@ -4,6 +4,7 @@ import hashlib
 from pathlib import Path
 
 import numpy as np
+import onnx
 import onnxruntime
 from numpy.typing import NDArray
 
@@ -20,9 +21,8 @@ class OnnxBackbone:
         options = onnxruntime.SessionOptions()
         options.intra_op_num_threads = options.inter_op_num_threads = 1
         options.log_severity_level = 4
-        # External weight files must not be found: the identity covers only the bytes of `path`.
-        options.add_session_config_entry("session.model_external_initializers_file_folder_path", str(path))
-        content = path.read_bytes()
+        # Loading inlines external weight files, which torch.onnx.export writes by default, so the identity covers them.
+        content = onnx.load(path, format="protobuf").SerializeToString(deterministic=True)
         self._session = onnxruntime.InferenceSession(content, options, providers=["CPUExecutionProvider"])
         inputs = self._session.get_inputs()
         shape = inputs[0].shape if len(inputs) == 1 and inputs[0].type == "tensor(float)" else []

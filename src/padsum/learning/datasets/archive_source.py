@@ -68,7 +68,8 @@ def open_archive_source(path: Path, options: SourceOptions) -> Source:
     prefixes = [prefix for prefix in _PREFIXES if f"{prefix}{kind}" in keys or f"{prefix}labels" in keys]
     shapes = [_read_item_shape(path, prefix + kind, is_image=kind == "images") for prefix in prefixes]
     counts = [shape[0] for shape in shapes]
-    label_arrays, patient_ids = [], []
+    label_arrays = []
+    patient_ids: list[str] = []
     for prefix, count in zip(prefixes, counts, strict=True):
         label_arrays.append(_read_rows(path, f"{prefix}labels", count))
         has_patients = f"{prefix}patient_ids" in keys

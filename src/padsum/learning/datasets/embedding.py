@@ -52,7 +52,7 @@ class EmbeddingTarget:
 
     backbone_name: str | None
     backbone_identity: str
-    cache_path: Path
+    cache_path: Path | None = None
 
 
 class _BatchReader:
@@ -61,7 +61,9 @@ class _BatchReader:
     def __init__(self, target: EmbeddingTarget | None, backbone: Backbone | None = None) -> None:
         self._target = target
         self._backbone = backbone
-        self._cache = EmbeddingCache(target.cache_path, target.backbone_identity) if target else None
+        self._cache = (
+            EmbeddingCache(target.cache_path, target.backbone_identity) if target and target.cache_path else None
+        )
 
     def read_batch(self, items: list[SourceItem]) -> list[ReadResult]:
         results: list[ReadResult] = []

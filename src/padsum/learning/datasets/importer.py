@@ -87,9 +87,10 @@ def import_dataset(
     options = options or SourceOptions()
     source = _open_source(source_path, options)
     backbone, identity, feature_count = _select_backbone(source, backbone_name)
-    target = EmbeddingTarget(backbone_name if backbone else None, identity, output_directory / CACHE_NAME)
+    cache_path = output_directory / CACHE_NAME
+    target = EmbeddingTarget(backbone_name if backbone else None, identity, cache_path)
     worker_count = worker_count or (choose_worker_count(len(source.labels)) if backbone else 1)
-    with lock_directory(output_directory), closing(EmbeddingCache(target.cache_path, identity)) as cache:
+    with lock_directory(output_directory), closing(EmbeddingCache(cache_path, identity)) as cache:
         if not skip_invalid and source.problems:
             _record_problems(output_directory, source.problems, skip_invalid)  # Before the slow part.
         batches = read_items(source.iterate_items(), target, backbone, worker_count)

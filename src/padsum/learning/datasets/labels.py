@@ -24,10 +24,11 @@ _METADATA_COLUMNS: Final = (
 _NO_FINDING_NAMES: Final = {"no_finding", "no_findings", "normal", "none"}
 
 _NEGATIVE, _POSITIVE, _UNCERTAIN, _BLANK, _UNKNOWN = 0, 1, 2, 3, MISSING_LABEL
-_CODES: Final = {
-    **dict.fromkeys(("1", "+1", "true", "yes", "y", "positive"), _POSITIVE),
-    **dict.fromkeys(("0", "false", "no", "n", "negative"), _NEGATIVE),
-    **dict.fromkeys(("-1", "\N{MINUS SIGN}1", "uncertain"), _UNCERTAIN),
+_CODES_BY_NUMBER: Final = {1.0: _POSITIVE, 0.0: _NEGATIVE, -1.0: _UNCERTAIN}
+_CODES_BY_WORD: Final = {
+    **dict.fromkeys(("true", "yes", "y", "positive"), _POSITIVE),
+    **dict.fromkeys(("false", "no", "n", "negative"), _NEGATIVE),
+    "uncertain": _UNCERTAIN,
     **dict.fromkeys(("", "nan", "na", "n/a", "#n/a", "null"), _BLANK),
     **dict.fromkeys(("missing", "unknown"), _UNKNOWN),
 }
@@ -48,36 +49,65 @@ def is_chexpert_layout(table: LabelTable) -> bool:
 
 def read_labels(table: LabelTable, options: SourceOptions) -> Labels:
     """Without `options.label_names`, labels are in NIH order for that layout and otherwise sorted by name."""
+    names = options.label_names
+    if names and set(names) <= set(table.columns):
+        return _read_label_columns(table, {name: table.get_column_index(name) for name in names}, options)
+    label_columns, other_columns = _classify_columns(table, options)
     finding_index = table.find_column(_FINDING_COLUMNS)
-    names_are_columns = bool(options.label_names) and set(options.label_names) <= set(table.columns)
-    if finding_index is not None and not names_are_columns:
-        cells = (cells[finding_index] for _, cells in table.iterate_rows())
-        if any(_parse_code(cell) is None and re.search(r"[^\W\d]", cell) for cell in cells):
-            return _read_finding_lists(table, finding_index, options)
-    return _read_label_columns(table, options)
+    has_finding_lists = finding_index is not None and table.columns[finding_index] in other_columns
+    if finding_index is not None and (_is_nih_layout(table) or (has_finding_lists and (names or not label_columns))):
+        return _read_finding_lists(table, finding_index, options)
+    if finding_index is not None and len(names) == 1:  # A column called "label" takes the name that --label gives.
+        return _read_label_columns(table, {names[0]: finding_index}, options)
+    if names:
+        return _read_label_columns(table, {name: table.get_column_index(name) for name in names}, options)
+    labels = _read_label_columns(table, label_columns, options)
+    if other_columns:
+        labels.notes.append(f"These columns hold no 0 or 1 and are not labels: {', '.join(other_columns)}.")
+    return labels
+
+
+def _is_nih_layout(table: LabelTable) -> bool:
+    return {"image_index", "finding_labels"} <= set(table.columns)
 
 
 @lru_cache(maxsize=256)
 def _parse_code(cell: str) -> int | None:
-    return _CODES.get(re.sub(r"(?<=\d)[.,]0+$", "", cell.casefold()))
+    text = cell.casefold().replace("\N{MINUS SIGN}", "-")
+    if re.fullmatch(r"[+-]?\d([.,]0*)?(e[+-]?0+)?", text):
+        return _CODES_BY_NUMBER.get(float(text.replace(",", ".")))
+    return _CODES_BY_WORD.get(text)
 
 
-def _read_label_columns(table: LabelTable, options: SourceOptions) -> Labels:
-    other_columns = (*FILE_COLUMNS, *PATIENT_COLUMNS, *SPLIT_COLUMNS, *_METADATA_COLUMNS, options.patient_column or "")
-    other_indices = {table.file_index, *(table.find_column([name]) for name in other_columns)}
-    names = options.label_names or tuple(
-        sorted(name for index, name in enumerate(table.columns) if name and index not in other_indices)
-    )
+def _classify_columns(table: LabelTable, options: SourceOptions) -> tuple[dict[str, int], list[str]]:
+    """Return the label columns, and the names of those that have values but not one valid label among them."""
+    known_names = (*FILE_COLUMNS, *PATIENT_COLUMNS, *SPLIT_COLUMNS, *_METADATA_COLUMNS, options.patient_column)
+    known_indices = {table.file_index, *(table.find_column([name]) for name in known_names if name)}
+    candidates = {name: index for index, name in enumerate(table.columns) if name and index not in known_indices}
+    undecided_indices, invalid_indices = set(candidates.values()), set()
+    for _, cells in table.iterate_rows():
+        for index in tuple(undecided_indices):
+            if (code := _parse_code(cells[index])) is None:
+                invalid_indices.add(index)
+            elif code in (_NEGATIVE, _POSITIVE):
+                undecided_indices.remove(index)
+        if not undecided_indices:
+            break
+    other_names = [table.columns[index] for index in sorted(undecided_indices & invalid_indices)]
+    return {name: candidates[name] for name in sorted(candidates) if name not in other_names}, other_names
+
+
+def _read_label_columns(table: LabelTable, indices_by_name: dict[str, int], options: SourceOptions) -> Labels:
+    names = tuple(indices_by_name)
     _check_label_count(table, len(names))
-    indices = [table.get_column_index(name) for name in names]
     codes = bytearray()
     for line_number, cells in table.iterate_rows():
-        for name, index in zip(names, indices, strict=True):
+        for index in indices_by_name.values():
             if (code := _parse_code(cells[index])) is None:
                 raise table.create_error(
                     line_number,
-                    f"column {name!r} has the value {cells[index]!r}; a label is 1, 0, -1 (uncertain) or empty. "
-                    "If this column is not a label, list the label columns with --label",
+                    f"column {table.columns[index]!r} has the value {cells[index]!r}; a label is 1, 0, -1 (uncertain) "
+                    "or empty. If this column is not a label, list the label columns with --label",
                 )
             codes.append(code % 256)
     values = np.frombuffer(codes, np.int8).reshape(-1, len(names))
@@ -114,7 +144,7 @@ def _check_negatives_are_explicit(
 
 
 def _read_finding_lists(table: LabelTable, finding_index: int, options: SourceOptions) -> Labels:
-    is_nih = {"image_index", "finding_labels"} <= set(table.columns)
+    is_nih = _is_nih_layout(table)
     findings_by_cell: dict[str, frozenset[str] | None] = {}
     rows = []
     for line_number, cells in table.iterate_rows():
@@ -151,5 +181,6 @@ def _read_finding_lists(table: LabelTable, finding_index: int, options: SourceOp
 def _check_label_count(table: LabelTable, label_count: int) -> None:
     if not 1 <= label_count <= MAX_LABEL_COUNT:
         raise DataError(
-            f"{table.path} has {label_count} labels; expected 1 to {MAX_LABEL_COUNT}. List the labels with --label"
+            f"{table.path} has {label_count} labels; expected 1 to {MAX_LABEL_COUNT}. A label is a column of 1 and 0, "
+            "or a name in a column called findings; --label selects among them"
         )

@@ -51,5 +51,5 @@ def partition_dataset(
 def _choose_classes(labels: NDArray[np.int8], positive_counts: NDArray[np.int64]) -> NDArray[np.intp]:
     """Return the index of each row's rarest positive label, or the label count for a row without positives."""
     is_positive = labels == 1
-    rarest = np.where(is_positive, positive_counts, np.inf).argmin(axis=1)
-    return np.where(is_positive.any(axis=1), rarest, labels.shape[1])
+    rarest: NDArray[np.intp] = np.where(is_positive, positive_counts, np.inf).argmin(axis=1)
+    return np.where(is_positive.any(axis=1), rarest, labels.shape[1]).astype(np.intp)

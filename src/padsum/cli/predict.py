@@ -1,0 +1,130 @@
+"""`padsum predict`: classify images with an exported model."""
+
+import csv
+import os
+import sys
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from padsum.cli.data import WorkersOption, show_progress
+from padsum.errors import ConfigError, PadsumError
+
+if TYPE_CHECKING:
+    from padsum.learning.job import JobSpec
+    from padsum.learning.plugins.prediction import Predictor
+
+
+def predict_images(
+    model_path: Annotated[Path, typer.Argument(metavar="MODEL", help="A safetensors file from `padsum export`.")],
+    paths: Annotated[list[Path], typer.Argument(help="Image files, directories of them, or one imported data set.")],
+    backbone: Annotated[
+        str | None, typer.Option(help="Where the model's backbone is; needed only for onnx:FILE[@SIZE].")
+    ] = None,
+    trainer: Annotated[str | None, typer.Option(help="The import path of the model's plug-in, if it has one.")] = None,
+    worker_count: WorkersOption = None,
+) -> None:
+    """Print each image's probability per label as CSV. For an imported data set, print the AUC per label."""
+    from padsum.learning.datasets.dataset import is_dataset
+    from padsum.learning.plugins.prediction import open_predictor
+    from padsum.learning.weights import load_weights
+
+    weights = load_weights(model_path)
+    if not weights.job.has_data:
+        raise PadsumError(f"{model_path} has backbone={weights.job.backbone!r}, so it cannot classify images")
+    with open_predictor(weights, trainer) as predict:
+        if len(paths) == 1 and is_dataset(paths[0]):
+            _print_auc(weights.job, predict, paths[0])
+        else:
+            _print_probabilities(weights.job, predict, _find_files(paths), backbone, worker_count)
+
+
+def _find_files(paths: list[Path]) -> list[str]:
+    from padsum.learning.datasets.images import find_images
+
+    file_paths = []
+    for path in paths:
+        if not path.is_dir():
+            file_paths.append(str(path))
+        elif relative_paths := find_images(path):
+            file_paths += [os.path.join(path, relative_path) for relative_path in relative_paths]
+        else:
+            raise PadsumError(f"{path} contains no DICOM, PNG or JPEG files")
+    return file_paths
+
+
+def _print_probabilities(
+    job: "JobSpec", predict: "Predictor", file_paths: list[str], backbone_name: str | None, worker_count: int | None
+) -> None:
+    from contextlib import closing
+
+    import numpy as np
+
+    from padsum.learning.backbones.loading import load_backbone
+    from padsum.learning.datasets.embedding import EmbeddingTarget, choose_worker_count, read_items
+    from padsum.learning.datasets.importer import EMBEDDINGS_PREFIX
+
+    if job.backbone.startswith(EMBEDDINGS_PREFIX):
+        raise PadsumError(f"the model takes {job.backbone!r}, not images; import the embeddings and pass that data set")
+    if backbone_name is None and job.backbone.startswith("onnx:"):
+        raise ConfigError(f"the model needs the backbone {job.backbone!r}; name its file with --backbone onnx:FILE")
+    backbone_name = backbone_name or job.backbone
+    backbone = load_backbone(backbone_name)
+    _check_match("backbone", backbone.identity, job.backbone)
+    _check_match("feature_count", backbone.feature_count, job.feature_count)
+
+    writer = csv.writer(sys.stdout, lineterminator="\n")
+    writer.writerow(["file", *(_escape_formula(label, "'") for label in job.labels)])
+    target = EmbeddingTarget(backbone_name, backbone.identity)
+    batches = read_items(map(Path, file_paths), target, backbone, worker_count or choose_worker_count(len(file_paths)))
+    completed_count = failure_count = 0
+    with closing(batches), show_progress("Classifying", enabled=not sys.stdout.isatty()) as report_progress:
+        for batch in batches:
+            names, rows = [], []
+            for file_path, result in zip(
+                file_paths[completed_count : completed_count + len(batch)], batch, strict=True
+            ):
+                name = file_path.encode(errors="backslashreplace").decode()
+                if isinstance(result, str):
+                    print(f"problem: {name}: {result}", file=sys.stderr)
+                    failure_count += 1
+                else:
+                    names.append(_escape_formula(name, "./"))
+                    rows.append(np.frombuffer(result.features or b"", "<f4"))
+            for name, scores in zip(names, predict(np.stack(rows)) if rows else (), strict=True):
+                writer.writerow([name, *(f"{score:.6f}" for score in scores)])
+            completed_count += len(batch)
+            report_progress(completed_count, len(file_paths))
+    if failure_count:
+        raise PadsumError(f"{failure_count} of {len(file_paths)} images could not be classified")
+
+
+def _print_auc(job: "JobSpec", predict: "Predictor", directory: Path) -> None:
+    from padsum.learning.datasets.dataset import load_dataset
+    from padsum.learning.evaluation import compute_exact_auc
+
+    dataset = load_dataset(directory)
+    _check_match("backbone", dataset.backbone, job.backbone)
+    _check_match("feature_count", dataset.feature_count, job.feature_count)
+    _check_match("labels", dataset.label_names, job.labels)
+    columns = [
+        compute_exact_auc(predict(examples.features), examples.labels) if len(examples) else [None] * len(job.labels)
+        for examples in dataset.splits.values()
+    ]
+    writer = csv.writer(sys.stdout, lineterminator="\n")
+    writer.writerow(["label", *(f"{name}_auc" for name in dataset.splits)])
+    for label, *values in zip(job.labels, *columns, strict=True):
+        writer.writerow(
+            [_escape_formula(label, "'"), *("undefined" if auc is None else f"{auc:.4f}" for auc in values)]
+        )
+
+
+def _check_match(name: str, value: object, model_value: object) -> None:
+    if value != model_value:
+        raise PadsumError(f"{name}={value!r} differs from the model's {model_value!r}")
+
+
+def _escape_formula(text: str, prefix: str) -> str:
+    """Keep a spreadsheet from evaluating the cell. With the prefix "./", a relative path stays valid."""
+    return prefix + text if text.startswith(("=", "+", "-", "@", "\t", "\r")) else text

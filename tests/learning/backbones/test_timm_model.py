@@ -1,0 +1,33 @@
+"""These tests download ResNet-18 from the model hub."""
+
+import numpy as np
+import pytest
+from PIL import Image
+
+from padsum.learning.backbones.backbone import BackboneError
+from padsum.learning.backbones.loading import load_backbone
+from padsum.learning.datasets.importer import import_dataset
+from padsum.learning.datasets.synthetic import write_synthetic_archive
+from tests.support.images import draw_image
+
+timm = pytest.importorskip("timm")
+
+
+def test_features_equal_those_of_timm_with_its_own_preprocessing():
+    model = timm.create_model("resnet18.a1_in1k", pretrained=True, num_classes=0).eval()
+    config = timm.data.resolve_model_data_config(model) | {"input_size": (3, 96, 96), "crop_pct": 1}
+    batch = timm.data.create_transform(**config)(Image.fromarray(draw_image()).convert("RGB")).unsqueeze(0)
+    actual = load_backbone("timm:resnet18.a1_in1k@96").compute_features(np.float32(draw_image()[None] / 255))
+    np.testing.assert_allclose(actual, model(batch).detach().numpy(), atol=1e-3)
+
+
+def test_import_records_an_identity_with_explicit_weights(tmp_path):
+    write_synthetic_archive(tmp_path / "images.npz", 40)
+    dataset = import_dataset(tmp_path / "images.npz", tmp_path / "dataset", "timm:resnet18@96", worker_count=2).dataset
+    assert (dataset.backbone, dataset.feature_count) == ("timm:resnet18.a1_in1k@96", 512)
+
+
+@pytest.mark.parametrize("name", ["no_such_model", "resnet18.no_such_tag"])
+def test_unknown_model_is_refused_by_name(name):
+    with pytest.raises(BackboneError, match=name):
+        load_backbone(f"timm:{name}")
