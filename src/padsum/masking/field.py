@@ -19,8 +19,8 @@ MAX_PRIME = 2**24 - 3
 _MAX_WORD_BITS = 64
 _MAX_BIT_PLANES = 4
 _EXACT_FLOAT_LIMIT = 2**52
-# Elements per block of a blocked operation: the float64 temporaries then stay in the L2 cache.
-BLOCK_ELEMENTS = 2**15
+# Elements per block of a blocked operation: larger blocks cost memory and page faults (journal/masking-arithmetic.md).
+BLOCK_ELEMENTS = 2**16
 
 
 def _is_prime(number: int) -> bool:
