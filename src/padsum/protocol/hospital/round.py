@@ -185,14 +185,17 @@ class HospitalRound:
         if (sender_ids := self._find_sender_ids(())) is None:
             return []
         scheme = self._scheme
-        pads = [self._held_pads.pop(sender_id) for sender_id in sender_ids]
+        # The pads stay listed until the last check has passed, so that a failure records their destruction.
+        pads = [self._held_pads[sender_id] for sender_id in sender_ids]
         pad_symbols = consume_pads(pads, scheme.field, scheme.pad_length, self._clock())
         symbols = scheme.compute_response(self._hospital_id, self._participant_ids, pad_symbols, self._retained)
         pad_symbols.fill(0)
         response = Response(self.round_id, scheme.field.encode(symbols))
-        destruction = self._destroy_secrets()
         used_at = self._clock()
         check_expiry(pads + self._drawn_pads, used_at)
+        for sender_id in sender_ids:
+            del self._held_pads[sender_id]
+        destruction = self._destroy_secrets()
         self._response = response
         self._response_expires_at = min((pad.expires_at for pad in pads + self._drawn_pads), default=math.inf)
         return [
