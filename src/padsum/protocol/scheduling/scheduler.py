@@ -21,7 +21,7 @@ from padsum.protocol.task import Task
 
 IDLE_RETRY_S = 0.5
 # Key that arrives while a round opens late is kept for the next round, so a coarse retry costs no throughput.
-ATTEMPTS_PER_PERIOD = 8
+ATTEMPTS_PER_ROTATION = 8
 MIN_RETRY_S = 0.02
 
 
@@ -130,7 +130,9 @@ class Scheduler:
             self._rotation_s = proposal.period_s * proposal.rotation_length
         if proposal.layout is not None:
             return proposal.layout
-        retry_s = min(max(proposal.period_s / ATTEMPTS_PER_PERIOD, MIN_RETRY_S), IDLE_RETRY_S)
+        retry_s = min(
+            max(proposal.period_s * proposal.rotation_length / ATTEMPTS_PER_ROTATION, MIN_RETRY_S), IDLE_RETRY_S
+        )
         self._key_wait = explain_missing_key(network, proposal, self._settings.interval_s, now + retry_s)
         return self._key_wait
 

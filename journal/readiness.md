@@ -1,0 +1,38 @@
+# Waiting for hospitals before a round
+
+## Problem
+
+A hospital that dropped out is back after 0.1 to 3 s, and one that trains is ready after 0.2 s or ten minutes. Opening as
+soon as `min_participants` are ready makes small rounds, which spend more key per update. Waiting for everyone lets one
+straggler set the pace. A fixed grace period fits only one time scale.
+
+## Design
+
+The scheduler learns each hospital's delay from the end of a round until it is ready (the lower of its last two), and one
+pooled delay for recovering from a failure. It picks the wait that maximizes participants^1.5 / cycle time. Waiting is
+free up to the period that key imposes anyway. A hospital that is overdue by half of its delay plus 0.25 s is no longer
+expected, and remains a holder. Independently, a round waits up to 0.6 s to reach 92% of the hospitals about to be ready.
+
+## Result
+
+Simulated; updates per hour and mean participants:
+
+| Case | No waiting | Value rule only | With the 92% rule |
+|---|---|---|---|
+| Five dropouts of 1 s | 79,560; 37.2 | 80,380; 37.6 | 80,380; 37.6 |
+| Kills and pauses of 3 s | 59,920; 30.6 | 62,820; 32.1 | 62,820; 32.1 |
+| Plentiful key, 0.2 s rounds, dropouts of 0.1 s | 595,800; 33.4 | 595,800; 33.4 | 635,940; 37.6 |
+| 150 hospitals, 19 dropouts | 274,620; 62.1 | 390,380; 122.0 | 333,900; 132.5 |
+
+The 92% rule costs 14% of the updates at 150 hospitals. It stays, because without it a hospital that fails always misses
+the next round as well: the least-included hospital is in 35% of the rounds with it and in 26% without.
+
+## A wrong estimate that confirmed itself
+
+At 150 hospitals the scheduler never waited for dropouts, whatever the weights. It observes nothing during a round, so a
+hospital that returned during one was recorded as returning at its end: 1.15 s instead of 0.8 s. That was too long to wait
+for, so the next round opened early and the next sample was just as late. Recording the midpoint of the unobserved
+interval raised the participants from 121.6 to 135.1.
+
+A first draft on paper also waited forever for a dead half of the federation: the expected remaining delay and the elapsed
+cycle grew together, so waiting always looked worthwhile. Hence the cut-off for overdue hospitals.

@@ -1,0 +1,89 @@
+# Choosing holders and skips for striped rounds
+
+## Problem
+
+With uneven links, a round that uses every link runs at the speed of the slowest. Skips relieve slow links, but each
+unit of `skip_limit` removes a stripe and so enlarges every pad. At least T + 1 listed hospitals must skip nothing, and
+with 20 dead links only about 14 of 40 hospitals have no dead link. The scheduler must choose all of this in
+milliseconds, from stock reports that are up to half a second old.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Open whatever the stock pays for now, with the most updates per elapsed second. | Rejected on paper: from empty pools it always sees a small round first, and that round empties the links which the large round needs. |
+| A price per link that falls with its stock (backpressure). | Rejected on paper: it needs a stock of several rounds to converge, and a key-bound system has less than one. |
+| Solve the linear program below for each round. | Too slow (1,641 variables at 40 hospitals, 160,000 at 400), and its answer is fractional. Kept as the yardstick. |
+| Rates choose the round; stock chooses the moment and the assignment. | Built. |
+
+## The design
+
+1. **One control variable.** Dropping a holder and letting everyone skip one more holder cost the same stripe. So the
+   planner fixes only the stripe count, which fixes the pad size. Packing then trades holders for skips freely.
+2. **A fluid model picks it** (`forecast.py`). A sender with sorted link capacities c_1 <= c_2 <= ... that skips E links
+   per round sustains min over t > E of (c_1 + ... + c_t) / (t - E). One sort serves all candidates. The model also
+   tries holder sets without the sites whose links are mostly slow. The objective is participants^1.5 per second.
+3. **A trial packing checks it** on the stock expected three rotations later, because the fluid model does not see the
+   pattern of dead links. The lookahead shrinks to zero while the round fails to open, which guarantees progress.
+4. **Packing on measured stock** (`packing.py`). A link holds 0, 1, or at least 2 pads. Senders that skip nothing are
+   chosen first, and holders that they cannot pay for are replaced. A link with no pad is skipped by both ends. A link
+   with one pad is skipped by one end: a graph orientation with degree limits, solved exactly by augmenting paths.
+   All remaining skips go to the poorest links.
+5. **Fairness.** A hospital that key has left out twice becomes required. If it needs fewer stripes, a credit of 10% of
+   each round's key pays for that round. If it can pay for no round, it stops being a holder and saves its key.
+
+Opening late costs nothing while key is the limit, because the stock carries over. The planner therefore runs only eight
+times per rotation, and never extrapolates stock to open a round.
+
+## Distance from the optimum
+
+The yardstick is a linear program over long-run skip fractions: 40 holders, 6 spares, 8 senders that skip nothing, the
+best fixed `skip_limit`, 37.5 participants. The scheduler ran in `simulation.py` for 180 s from empty pools, with five
+dropouts per round. Updates per hour:
+
+| Links | No skips | Scheduler | Linear program (best `skip_limit`) | Ratio |
+|---|---|---|---|---|
+| uniform | 80,380 | 80,380 | 82,507 (0) | 97% |
+| sigma 0.3 | 37,960 | 68,340 | 68,743 (6) | 99% |
+| sigma 0.6 | 18,820 | 55,540 | 59,066 (10) | 94% |
+| sigma 1.2 | | 32,100 | 30,833 (8) | 104%, by dropping holders |
+| 10 dead | | 77,340 | 79,335 (2) | 97% |
+| 40 dead | | 62,360 | 0; 74,128 if every sender could skip | 84% of the latter |
+| sigma 0.6, 22 dead | 0 | 47,260 | 31,643 (4); 66,157 if every sender could skip | 71% of the latter |
+
+With dead links the program is no bound, since it keeps all 40 holders. The scheduler keeps about 33 and beats it by
+half. What remains is the price of the senders that must skip nothing.
+
+## What each part gains alone
+
+Each row turns off one part; the other cells did not change by more than 2%.
+
+| Turned off | Case | With | Without |
+|---|---|---|---|
+| Holder sets without slow sites | three sites at 0.1, 0.3 and 0.6 of the rate | 70,820; slowest site in 19% of rounds | 62,600; 8% |
+| Fairness | one site with 15 dead links | 74,240; that site in 10% of rounds | 76,220; never |
+| Lookahead | uniform | 80,380 with 37.6 participants | 81,440 with 34.5 |
+| Lookahead | one site with 15 dead links | that site in 10% of rounds | 1% |
+| Skips | 150 hospitals, sigma 0.6 | 333,900 | 92,660 |
+
+Without the lookahead the count of updates is as high, which was a surprise. It buys full rounds and fairness, not
+throughput.
+
+## What did not matter, and what went wrong
+
+- Ranking links by the stock 0, 1 or 4 periods ahead: within 2%. Weighting the median sender by 0.6 or 0.85: within 3%.
+- Three candidate skip limits (0, 6, 13) instead of about twenty: within 5%. The optimum is flat. The finer list stays
+  for networks where only a few stripes are possible (two regions joined by slow links: 7,800 to 9,140).
+- Accepting a 2% risk, not 0.4%, that too few unskipping senders are listed gained 3% with dead links and lost about one
+  round in 70. Not taken: a lost round also costs every hospital a training run and privacy budget.
+- With plentiful key the planner chose 6 skips for no reason: rounding noise of 1e-15 in a cumulative sum broke the tie
+  between equally fast candidates. That took 442 KB of key per update instead of 338, and the CPU to match.
+- The lookahead was first three round periods. With 64 holders of 400, a link needs six periods to fill one pad, so the
+  planner settled for 342 participants instead of 378. It is now counted in rotations.
+
+## Known weak cases
+
+- 150 of 780 links dead: about 3,700 updates/h. Eight senders with no dead link to any holder leave about 17 holders and
+  2 stripes. The sparse graph would do as well here.
+- Two regions of 20, joined by links at a tenth of the rate: 9,100 updates/h. Alternating rounds within each region would
+  give about 25,000, but the planner does not look for clusters.
