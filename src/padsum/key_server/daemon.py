@@ -13,7 +13,6 @@ from padsum.key_server.application import create_application
 from padsum.key_server.links import LinkTable
 from padsum.key_server.membership import ROSTER_FILE_NAME, Membership, load_newest_roster
 from padsum.key_server.service import KeyService
-from padsum.keys.tls import RenewingContext
 from padsum.storage import lock_directory
 from padsum.transport.connection import LISTEN_BACKLOG
 from padsum.transport.tls import create_server_context
@@ -44,7 +43,7 @@ async def run_key_server(
         observer.record(NodeStarted(config.name))
         service = KeyService(links or create_link_table(config), observer)
         application = create_application(service, Membership(config, service), config.name)
-        tls = RenewingContext(create_server_context(config.credentials), config.credentials)
+        context = create_server_context(config.credentials)
         runner = web.AppRunner(
             application,
             access_log=None,
@@ -55,9 +54,7 @@ async def run_key_server(
         await runner.setup()
         try:
             address = config.listen_address
-            site = web.TCPSite(
-                runner, address.host, address.port, ssl_context=tls.get_context(), backlog=LISTEN_BACKLOG
-            )
+            site = web.TCPSite(runner, address.host, address.port, ssl_context=context, backlog=LISTEN_BACKLOG)
             try:
                 await site.start()
             except OSError as error:
@@ -66,7 +63,6 @@ async def run_key_server(
                 observer.record(KeyTotals(*service.links.get_totals()))
                 await asyncio.sleep(MAINTENANCE_INTERVAL_S)
                 service.copies.void_overdue(service.links.clock())
-                tls.get_context()
         finally:
             observer.record(KeyTotals(*service.links.get_totals()))
             await runner.cleanup()

@@ -1,6 +1,7 @@
 """A hospital's access to the key of all its links."""
 
 import asyncio
+import ssl
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
@@ -13,7 +14,7 @@ from padsum.keys import batch, standard
 from padsum.keys.endpoint import Endpoint
 from padsum.keys.seen_ids import SeenKeyIds
 from padsum.keys.source import KeySource
-from padsum.keys.tls import RenewingContext, create_device_context, get_device_credentials
+from padsum.keys.tls import create_device_context, get_device_credentials
 from padsum.keys.wire import HEALTH_PATH, ROSTER_PATH
 from padsum.masking.pad import Pad
 from padsum.protocol.roster import SignedRoster
@@ -35,7 +36,7 @@ class KeyClient:
         self._credentials = credentials
         self._data_directory = data_directory
         self._roster: SignedRoster | None = None
-        self._contexts: dict[Credentials, RenewingContext] = {}
+        self._contexts: dict[Credentials, ssl.SSLContext] = {}
         self._seen_ids: SeenKeyIds | None = None
         self._sources: list[tuple[KeyDevice, KeySource]] = []
         self._sources_by_peer: dict[int, KeySource] = {}
@@ -127,17 +128,15 @@ class KeyClient:
             self._contexts[credentials] = create_device_context(
                 credentials, is_federation_authority=credentials.authority_path == self._credentials.authority_path
             )
-        get_context = self._contexts[credentials].get_context
+        context = self._contexts[credentials]
         source: KeySource
         if device.standard_only:
             seen_ids = self._open_seen_ids()
             probe_path = standard.get_call_path(device, peer_id, "status")
-            endpoint = Endpoint(
-                device.address, get_context, probe_path, keepalive_timeout_s=standard.KEEPALIVE_TIMEOUT_S
-            )
+            endpoint = Endpoint(device.address, context, probe_path)
             source = standard.StandardSource(endpoint, device, seen_ids)
         else:
-            source = batch.BatchSource(Endpoint(device.address, get_context, HEALTH_PATH))
+            source = batch.BatchSource(Endpoint(device.address, context, HEALTH_PATH))
         source.endpoint.start_probe()
         self._sources.append((device, source))
         return source

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import ssl
-from collections.abc import Callable, Coroutine
+from collections.abc import Coroutine
 from typing import Any, NamedTuple
 
 import aiohttp
@@ -25,8 +25,8 @@ LATENCY_HALF_LIFE_S = 30.0
 LATE_REPLY_TIMEOUT_S = 5.0
 PROBE_TIMEOUT_S = 2.0
 MAX_ERROR_BYTES = 4096
-# Below the key server's keep-alive timeout, so that the client closes an idle connection first.
-KEEPALIVE_TIMEOUT_S = 3000.0
+# Above the default round interval, and below the time after which firewalls commonly drop an idle connection silently.
+KEEPALIVE_TIMEOUT_S = 240.0
 
 
 class Reply(NamedTuple):
@@ -38,22 +38,14 @@ class Reply(NamedTuple):
 class Endpoint:
     """Sends each request at most once: the server removes a key on delivery, so a retry would draw it again."""
 
-    def __init__(
-        self,
-        address: Address,
-        get_ssl_context: Callable[[], ssl.SSLContext],
-        probe_path: str,
-        *,
-        keepalive_timeout_s: float = KEEPALIVE_TIMEOUT_S,
-    ) -> None:
+    def __init__(self, address: Address, context: ssl.SSLContext, probe_path: str) -> None:
         self.address = address
         # The roster version in the last reply. A third-party device sends none.
         self.roster_version: int | None = None
-        self._get_ssl_context = get_ssl_context
         self._probe_path = probe_path
         self._session = aiohttp.ClientSession(
             f"https://{address}",
-            connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=keepalive_timeout_s),
+            connector=aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=KEEPALIVE_TIMEOUT_S),
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
             skip_auto_headers=("Accept-Encoding", "User-Agent"),
@@ -147,7 +139,6 @@ class Endpoint:
                     path,
                     data=body,
                     headers={"Content-Type": content_type},
-                    ssl=self._get_ssl_context(),
                     allow_redirects=False,
                 ) as response,
             ):

@@ -32,8 +32,6 @@ from padsum.masking.pad import Pad
 
 Message = TypeVar("Message")
 
-# Below the idle timeout of common web servers, so that a delivering call rarely meets a closing connection.
-KEEPALIVE_TIMEOUT_S = 4.0
 MAX_STATUS_BYTES = 64 << 10
 # What one key may add to a reply beside its base64 text: its ID, white space and the vendor's extensions.
 _OVERHEAD_BYTES_PER_KEY = 1024
