@@ -1,6 +1,7 @@
 """Restarts with old and empty disks. Each test ends by looking for every saved round at every replica."""
 
 import asyncio
+import socket
 
 import pytest
 from msgspec.structs import replace
@@ -187,4 +188,31 @@ async def test_witness_stops_rounds_after_all_disks_have_gone_back(cluster):
     with pytest.raises(StorageUnavailableError, match="a hospital holds"):
         await leadership.confirm()
     await force_recovery(cluster)
+    await cluster.assert_no_loss()
+
+
+async def test_proposers_that_cannot_hear_each_other_take_turns(cluster, no_exclusion):
+    await cluster.wait_until_healthy()
+    await cluster.save_rounds(1)
+    await cluster.wait_until_healthy()
+    for source_id, target_id in ((0, 1), (1, 0)):
+        peer = cluster.replicas[source_id]._node.peers.by_id[target_id]
+        for client in (peer.control, peer.transfer):
+            client.address = cluster.configs[target_id].dashboard_address  # Reserved, and nothing listens there.
+            client.close()
+    for replica in cluster.replicas.values():
+        replica._node.etcd.kill()
+
+    await cluster.save_rounds(2)
+
+    assert cluster.saved_entries[-1].term > cluster.saved_entries[0].term
+
+
+async def test_status_names_cause_when_etcd_cannot_start(cluster):
+    await cluster.stop()
+    address = cluster.configs[0].etcd.peer_listen_address
+    with socket.create_server((address.host, address.port)):
+        cluster.start()
+        await cluster.wait_for_reason("address already in use")
+        await cluster.save_rounds(1)
     await cluster.assert_no_loss()

@@ -5,6 +5,7 @@ import contextlib
 import ctypes
 import logging
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -23,9 +24,20 @@ ELECTION_TIMEOUT_MS = 600
 STATUS_INTERVAL_S = 0.4
 STARTUP_STATUS_INTERVAL_S = 0.05
 UNRESPONSIVE_TIMEOUT_S = 30.0
+MAX_OUTPUT_LENGTH = 300
 _PR_SET_PDEATHSIG = 1
 
 logger = logging.getLogger(__name__)
+
+
+def _read_output(process: subprocess.Popen[bytes]) -> str:
+    """Drain etcd's standard error, and return the start of the first fatal message or else of the last line."""
+    if process.stderr is None or process.stderr.closed:
+        return ""
+    lines = (process.stderr.read() or b"").decode(errors="replace").splitlines() or [""]
+    for line in filter(None, lines):
+        logger.debug("etcd: %s", line)
+    return next((line for line in lines if re.search("fatal|panic|not defined", line)), lines[-1])[:MAX_OUTPUT_LENGTH]
 
 
 class EtcdProcess:
@@ -82,12 +94,15 @@ class EtcdProcess:
             self._process = subprocess.Popen(
                 self._build_command(name, peer_urls, token),
                 stdin=subprocess.DEVNULL,
+                stderr=subprocess.PIPE,
                 # etcd refuses to start if a variable repeats a flag. More threads only add scheduling overhead.
                 env={key: value for key, value in os.environ.items() if not key.startswith("ETCD_")}
                 | {"GOMAXPROCS": "2"},
                 umask=0o077,
                 preexec_fn=bind_to_parent,
             )
+            assert self._process.stderr is not None
+            os.set_blocking(self._process.stderr.fileno(), False)
             self.is_voter, self._answered_at = token is not None, get_monotonic_time()
 
     def kill(self) -> None:
@@ -101,6 +116,8 @@ class EtcdProcess:
             self.kill()
             if self._process is not None:
                 await asyncio.to_thread(self._process.wait)
+                if self._process.stderr is not None:
+                    self._process.stderr.close()
             if self._client is not None:
                 await self._client.close()
             self._process = self._client = None
@@ -114,8 +131,9 @@ class EtcdProcess:
                     status = await self.client.get_status()
                     if process is self._process:
                         self.status, self._answered_at, self.failure = status, get_monotonic_time(), None
-                if (exit_code := process.poll()) not in (None, -signal.SIGKILL):
-                    self.failure = f"etcd at {self._config.name} exited with code {exit_code}; see that node's log"
+                exit_code, output = process.poll(), _read_output(process)
+                if exit_code not in (None, -signal.SIGKILL):
+                    self.failure = f"etcd at {self._config.name} exited with code {exit_code}: {output}"
                     logger.error("%s", self.failure)
                 elif exit_code is None and get_monotonic_time() - self._answered_at > UNRESPONSIVE_TIMEOUT_S:
                     logger.warning("etcd has not answered for %g s and is replaced", UNRESPONSIVE_TIMEOUT_S)

@@ -32,6 +32,9 @@ ELECTION_TIMEOUT_FACTOR = 4
 # Without all replicas, a recovery first gives hospitals this long to reconnect and to contradict the log.
 WITNESS_DELAY_S = 2.0
 FORCE_DURATION_S = 20.0
+MAX_FOUNDER_LAG = 8
+# Two proposers that cannot hear each other would preempt each other for ever, so each gets a turn of this length.
+PROPOSER_TURN_S = 10.0
 
 logger = logging.getLogger(__name__)
 
@@ -43,7 +46,7 @@ class Generations:
         self._installation: tuple[int, Install] | None = None
         self._proposal: Promise | None = None
         self._previous_incarnations: dict[int, str] = {}
-        self._fenced_at = 0.0
+        self._fenced_at = self._turn_started_at = 0.0
         self._needs_jump = False
         self.needs_witnesses = False
 
@@ -62,6 +65,8 @@ class Generations:
                 raise ReplicationError(f"{node.config.name} has promised generation={request.number} or a later one")
             if not request.is_forced and node.leader_id is not None:
                 raise ReplicationError(f"{node.config.name} follows coordinator-{node.leader_id}")
+            if node.promise is None or node.promise.proposer_id != request.proposer_id:
+                self._start_turn()
             node.promise = request
             node.stop_voting()
         node.promised_at = get_monotonic_time()
@@ -73,6 +78,13 @@ class Generations:
         if request != node.promise:
             raise ReplicationError(f"{node.config.name} has left generation={request.number}")
         return node.build_report()
+
+    def _start_turn(self) -> None:
+        node, now = self._node, get_monotonic_time()
+        is_renewed = now - node.promised_at < node.peers.failure_timeout_s / 2
+        if node.promise is not None and is_renewed and now - self._turn_started_at < PROPOSER_TURN_S:
+            raise ReplicationError(f"{node.config.name} has a promise to coordinator-{node.promise.proposer_id}")
+        self._turn_started_at = now
 
     def accept_installation(self, source_id: int, request: Install) -> None:
         node = self._node
@@ -144,7 +156,7 @@ class Generations:
         proposal = self._proposal
         if proposal is None or proposal.number < highest_number or proposal.is_forced != self._is_forced:
             number = highest_number + (RECOVERY_JUMP if self._needs_jump else 1)
-            proposal = self._proposal = Promise(number, secrets.token_hex(16), self._is_forced)
+            proposal = self._proposal = Promise(number, secrets.token_hex(16), node.replica_id, self._is_forced)
             self._previous_incarnations = {}
         await self._propose(proposal, reports)
         await asyncio.sleep(TICK_S)
@@ -225,7 +237,10 @@ class Generations:
     async def _start_generation(self, generation: Generation, granted: Sequence[Report]) -> None:
         node = self._node
         members = {report.replica_id: report.incarnation for report in granted if report.summary.is_writable}
-        request = Install(generation, members)
+        # The founder has little to copy. It rotates, so that one whose etcd cannot start does not block the others.
+        indexes = {report.replica_id: report.summary.last_index for report in granted if report.replica_id in members}
+        founder_ids = sorted(key for key, index in indexes.items() if index >= max(indexes.values()) - MAX_FOUNDER_LAG)
+        request = Install(generation, members, founder_ids[(generation.number - 1) % len(founder_ids)])
         logger.warning(
             "starting generation %d at index %d (basis: %s)", generation.number, generation.base_index, generation.basis
         )
@@ -245,16 +260,15 @@ class Generations:
         if node.installing_generation != generation.number:
             return
         require_epoch = node.create_epoch_guard()
-        founder_id = source_id if source_id in request.incarnations else min(request.incarnations)
         try:
             if source_id != node.replica_id:
                 async with node.store.lock:
                     source = node.peers.by_id[source_id]
                     await node.copy_log(source, generation.base_index, generation.base_hash, require_epoch)
             # The others join as learners. Members that bootstrap together would wait 1 s for each other in turn.
-            if founder_id == node.replica_id:
+            if request.founder_id == node.replica_id:
                 name = f"{node.config.name}-{generation.token[:8]}"
-                await node.etcd.start(name, {name: node.etcd_urls[founder_id]}, generation.token, require_epoch)
+                await node.etcd.start(name, {name: node.etcd_urls[node.replica_id]}, generation.token, require_epoch)
             require_epoch()
             node.start_voting(generation, generation.base_term, generation.base_index)
         except (PadsumError, OSError) as error:

@@ -131,6 +131,7 @@ class Promise(Request, frozen=True):
 
     number: int
     token: str
+    proposer_id: int
     is_forced: bool
 
 
@@ -139,6 +140,8 @@ class Install(Request, frozen=True):
 
     generation: Generation
     incarnations: dict[int, str]
+    # The member that starts the etcd cluster.
+    founder_id: int
 
 
 PeerRequest = (
