@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from padsum.errors import ConfigError
 from padsum.learning.datasets.dataset import DataError
-from padsum.learning.datasets.label_table import _SEPARATORS, _iterate_rows
+from padsum.learning.datasets.label_table import SEPARATORS, iterate_csv_rows
 
 MAX_PLANNED_HOSPITALS = 1000
 MAX_TABLE_BYTES = 50_000_000
@@ -70,8 +70,8 @@ def parse_rate(text: str, decimal_mark: str = ".", unit_factor: float = 1.0) -> 
 
 def _find_header(path: Path) -> tuple[str, int, list[str], list[int]]:
     """Return the separator, the header's line number and cells, and the columns of both ends and the rate."""
-    for separator in _SEPARATORS:
-        for line_number, cells in islice(_iterate_rows(path, separator), _MAX_TITLE_ROWS):
+    for separator in SEPARATORS:
+        for line_number, cells in islice(iterate_csv_rows(path, separator), _MAX_TITLE_ROWS):
             end_columns = [index for index, cell in enumerate(cells) if _END_COLUMN_PATTERN.fullmatch(cell.lower())]
             rate_columns = [
                 index
@@ -113,7 +113,7 @@ def _read_rows(path: Path) -> tuple[list[_Row], str, float]:
         raise ConfigError(f"{path} is larger than {MAX_TABLE_BYTES} bytes")
     separator, header_line_number, header, columns = _find_header(path)
     rows = []
-    for line_number, cells in _iterate_rows(path, separator):
+    for line_number, cells in iterate_csv_rows(path, separator):
         if line_number <= header_line_number or cells == header:
             continue
         selected = [cells[column] if column < len(cells) else "" for column in columns]

@@ -1,5 +1,7 @@
 """A pretrained timm model as a backbone."""
 
+from typing import Final
+
 import numpy as np
 import timm
 import torch
@@ -7,9 +9,15 @@ from numpy.typing import NDArray
 
 from padsum.learning.backbones.backbone import DEFAULT_IMAGE_SIZE, BackboneError
 
+_STAGE_COUNT: Final = 3
+
 
 class TimmBackbone:
-    """The pooled features of a model from timm's registry. timm downloads and caches the weights."""
+    """A model from timm's registry, which downloads and caches the weights.
+
+    A convolutional network gives the spatial means of its last three stages, because the last one alone is specific to
+    the pretraining classes (journal/backbones.md). A transformer, which has a fixed input size, gives its pooled output.
+    """
 
     def __init__(self, name: str, image_size: int | None) -> None:
         # A name with a source prefix, such as "local-dir:", would not identify the weights across sites.
@@ -18,8 +26,10 @@ class TimmBackbone:
         torch.set_num_threads(1)
         self.image_size = image_size or DEFAULT_IMAGE_SIZE
         config = timm.get_pretrained_cfg(name)
-        size_options = {"img_size": self.image_size} if config.fixed_input_size else {}
-        self._model = timm.create_model(name, pretrained=True, num_classes=0, **size_options).eval()
+        if config.fixed_input_size:
+            self._model = timm.create_model(name, pretrained=True, num_classes=0, img_size=self.image_size).eval()
+        else:
+            self._model = timm.create_model(name, pretrained=True, features_only=True).eval()
         self._mean = torch.tensor(config.mean).reshape(1, -1, 1, 1)
         self._deviation = torch.tensor(config.std).reshape(1, -1, 1, 1)
         # The tag is always explicit, because the default weights of an architecture change between timm releases.
@@ -31,4 +41,8 @@ class TimmBackbone:
     def compute_features(self, images: NDArray[np.float32]) -> NDArray[np.float32]:
         with torch.inference_mode():
             batch = (torch.tensor(images).unsqueeze(1) - self._mean) / self._deviation
-            return np.asarray(self._model(batch), np.float32)
+            output = self._model(batch)
+            if not isinstance(output, torch.Tensor):
+                spatial_axes = (1, 2) if getattr(self._model, "output_fmt", None) == "NHWC" else (2, 3)
+                output = torch.cat([stage.mean(spatial_axes) for stage in output[-_STAGE_COUNT:]], dim=1)
+            return np.asarray(output, np.float32)

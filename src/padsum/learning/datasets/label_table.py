@@ -24,7 +24,7 @@ FILE_COLUMNS: Final = (
     "imageid",
     "dicomid",
 )
-_SEPARATORS: Final = ",;\t|"
+SEPARATORS: Final = ",;\t|"
 _MAX_TITLE_ROWS: Final = 50
 
 
@@ -40,7 +40,7 @@ class LabelTable:
 
     def iterate_rows(self) -> Iterator[tuple[int, list[str]]]:
         """Yield the line number and the cells of each data row, padded to the header's length."""
-        for line_number, cells in _iterate_rows(self.path, self.separator):
+        for line_number, cells in iterate_csv_rows(self.path, self.separator):
             if line_number <= self.header_line_number:
                 continue
             if any(cells[len(self.columns) :]):
@@ -67,8 +67,8 @@ def open_label_table(path: Path, file_column: str | None) -> LabelTable:
     """Find the header: the first row that has a file name column and another column, under any separator."""
     file_columns = [file_column] if file_column else FILE_COLUMNS
     tables = []
-    for separator in _SEPARATORS:
-        for line_number, cells in islice(_iterate_rows(path, separator), _MAX_TITLE_ROWS):
+    for separator in SEPARATORS:
+        for line_number, cells in islice(iterate_csv_rows(path, separator), _MAX_TITLE_ROWS):
             columns = tuple(map(normalize_name, cells))
             file_index = _find_column(columns, file_columns)
             if file_index is not None and sum(map(bool, columns)) > 1:
@@ -94,7 +94,7 @@ def _find_column(columns: Sequence[str], names: Sequence[str]) -> int | None:
     return None
 
 
-def _iterate_rows(path: Path, separator: str) -> Iterator[tuple[int, list[str]]]:
+def iterate_csv_rows(path: Path, separator: str) -> Iterator[tuple[int, list[str]]]:
     try:
         with path.open(encoding="utf-8-sig", newline="") as file:
             reader = csv.reader(file, delimiter=separator, skipinitialspace=True)

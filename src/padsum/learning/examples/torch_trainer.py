@@ -16,6 +16,7 @@ class TorchTrainer:
         self._step_count = int(context.options.get("step_count", 5))
         self._batch_size = int(context.options.get("batch_size", 32))
         self._learning_rate = float(context.options.get("learning_rate", 0.05))
+        torch.set_num_threads(1)  # On matrices this small, more threads only wait for each other.
         torch.manual_seed(0)
         self._model = nn.Sequential(
             nn.Linear(context.feature_count, hidden_size), nn.GELU(), nn.Linear(hidden_size, len(context.label_names))
