@@ -23,6 +23,7 @@ from padsum.transport.tls import create_client_context
 from tests.support.cluster import WAIT_TIMEOUT_S
 from tests.support.fuzzing import Fuzzer
 
+FUZZED_HOSPITAL_COUNT = 3
 # Operators' requests whose valid forms leave the job and the coordinators running.
 HARMLESS_OPERATOR_REQUESTS = (
     *(requests.GetStatus, requests.GetRounds, requests.GetModel, requests.GetAggregate),
@@ -35,7 +36,7 @@ KEY_SERVER_ENDPOINTS = (
     (f"{wire.EXTENSION_PREFIX}/stock", wire.StockRequest, msgspec.msgpack),
     (wire.ROSTER_PATH, SignedRoster, msgspec.json),
     (f"{wire.STANDARD_PREFIX}/hospital-4/enc_keys", wire.KeyRequest, msgspec.json),
-    (f"{wire.STANDARD_PREFIX}/hospital-4/dec_keys", wire.KeyIdsRequest, msgspec.json),
+    (f"{wire.STANDARD_PREFIX}/hospital-4/dec_keys", wire.KeyIds, msgspec.json),
 )
 
 
@@ -60,57 +61,60 @@ def test_decoder_returns_a_message_or_raises_protocol_error(message_type, decode
     assert 1000 < decoded_count < 9000
 
 
-def test_leader_survives_a_hospital_that_sends_random_messages(cluster):
-    status, fuzzer = cluster.wait_for_rounds(), Fuzzer(seed=2)
-    leader = load_coordinator_config(cluster.directory / f"coordinator-{status.replication.leader_id}")
-    context = create_client_context(load_hospital_config(cluster.directory / "hospital-3").credentials)
-    fuzzer.hints = {"sender_id": 3, "roster_version": 1, "is_ready": True}
-    received_counts = Counter()
+async def send_random_messages(connection, fuzzer, stock, received_counts):
+    """Follow the protocol just far enough to be planned into a round, and return when that round ends."""
+    model_digest = b""
+    while True:
+        message = messages.decode_coordinator_message(await connection.receive())
+        received_counts[type(message)] += 1
+        match message:
+            case messages.Beacon(int(term)) if not model_digest:
+                connection.send(messages.encode_message(messages.Hello(term, bytes(16), True, 1, b"")))
+            case messages.Welcome():
+                model_digest, fuzzer.hints["ended_round_id"] = message.version.digest, message.ended_round_id
+            case messages.Publish(entry):
+                model_digest, fuzzer.hints["ended_round_id"] = entry.body.model_digest, entry.body.round_id
+            case messages.Abandon(round_id):
+                fuzzer.hints["ended_round_id"] = round_id
+            case messages.Open(plan):
+                fuzzer.hints |= {"round_id": plan.round_id, "plan_hash": plan.plan_hash}
+        if isinstance(message, messages.Open | messages.LeaderRoundMessage):
+            for _ in range(4):
+                connection.send(generate_frame(fuzzer, messages.HospitalRoundMessage | messages.Witness))
+        elif model_digest and not isinstance(message, messages.Refusal):
+            round_id = fuzzer.hints["ended_round_id"]
+            if round_id >= fuzzer.hints.get("round_id", round_id + 1):
+                return
+            connection.send(generate_frame(fuzzer, messages.Status | messages.StockReport))
+            connection.send(messages.encode_message(messages.Status(round_id, model_digest, True)))
+            connection.send(messages.encode_message(messages.StockReport(round_id, 1, stock, stock)))
 
-    def send_messages(connection, count):
-        for _ in range(count):
-            connection.send(generate_frame(fuzzer, messages.HospitalRoundMessage | messages.Witness))
 
-    async def run_session():
-        """Follow the protocol just far enough to be planned into rounds."""
-        connection = await connect(leader.listen_address, context, leader.identity)
-        has_greeted, model_digest = False, b""
-        with contextlib.suppress(ConnectionClosedError), contextlib.closing(connection):
-            while received_counts["Open"] < 8:
-                message = messages.decode_coordinator_message(await connection.receive())
-                received_counts[type(message).__name__] += 1
-                match message:
-                    case messages.Beacon(int(term)) if not has_greeted:
-                        hello, has_greeted = messages.Hello(term, fuzzer.random.randbytes(16), True, 1, b""), True
-                        connection.send(messages.encode_message(hello))
-                    case messages.Welcome():
-                        model_digest = message.version.digest
-                        fuzzer.hints["ended_round_id"] = message.ended_round_id
-                    case messages.Publish(entry):
-                        model_digest, fuzzer.hints["ended_round_id"] = entry.body.model_digest, entry.body.round_id
-                    case messages.Open(plan):
-                        fuzzer.hints |= {"round_id": plan.round_id, "plan_hash": plan.plan_hash}
-                        send_messages(connection, 6)
-                    case messages.Manifests() | messages.Close() | messages.Unmask():
-                        send_messages(connection, 6)
-                if model_digest and isinstance(message, messages.Welcome | messages.Publish | messages.Beacon):
-                    round_id, stock = fuzzer.hints["ended_round_id"], struct.pack("<8f", *[1e6] * 8)
-                    connection.send(generate_frame(fuzzer, messages.Status | messages.StockReport))
-                    connection.send(messages.encode_message(messages.Status(round_id, model_digest, True)))
-                    connection.send(messages.encode_message(messages.StockReport(round_id, 1, stock, stock)))
+@pytest.mark.parametrize("hospital_id", range(FUZZED_HOSPITAL_COUNT))
+def test_leader_survives_a_hospital_that_sends_random_messages(cluster, hospital_id):
+    leader_id, fuzzer, received_counts = cluster.wait_for_rounds().replication.leader_id, Fuzzer(hospital_id), Counter()
+    leader = load_coordinator_config(cluster.directory / f"coordinator-{leader_id}")
+    config = load_hospital_config(cluster.directory / f"hospital-{hospital_id}")
+    fuzzer.hints = {"sender_id": hospital_id, "roster_version": 1, "is_ready": True}
+    stock = struct.pack("<f", 1e6) * (len(config.roster.hospitals) - 1 - hospital_id)
 
     async def run_sessions():
+        """The leader closes a connection after a number of refused messages."""
         async with asyncio.timeout(WAIT_TIMEOUT_S):
-            while received_counts["Open"] < 8:
-                await run_session()
+            while not received_counts[messages.Open]:
+                connection = await connect(
+                    leader.listen_address, create_client_context(config.credentials), leader.identity
+                )
+                with contextlib.suppress(ConnectionClosedError), contextlib.closing(connection):
+                    await send_random_messages(connection, fuzzer, stock, received_counts)
 
-    cluster.nodes["hospital-3"].stop()
+    cluster.nodes[config.name].kill()
     try:
         asyncio.run(run_sessions())
     finally:
-        cluster.nodes["hospital-3"].start()
-    assert received_counts["Refusal"] > 0
-    assert cluster.wait_for_rounds().saved_round_count > status.saved_round_count
+        cluster.nodes[config.name].start()
+    assert received_counts[messages.Refusal] > 0
+    cluster.wait_for_inclusion(hospital_id)
     cluster.check_nodes()
 
 
