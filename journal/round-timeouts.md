@@ -1,0 +1,25 @@
+# How long a round waits
+
+**Problem.** A reset connection is noticed at once, but a paused hospital is not. A fixed timeout is either seconds lost in
+every round on a fast network, or a site left out for good on a slow one. The same code must run at 0.1 s per round on 32
+cores and at several seconds on 2.
+
+| Option | Why not |
+|---|---|
+| Fixed timeout | as above |
+| Close as soon as the minimum has uploaded | wastes the key of everyone else, and always loses the same slow sites |
+| A percentile of past rounds | wrong after each change of load, and a new leader has no past |
+| Relative to this round, plus each site's own history | chosen |
+
+Once 60% of the awaited hospitals have answered, the rest get as long again plus 0.3 s. A site that usually takes longer gets
+1.5 times its usual latency if that is at most 1 s; beyond that it gets its time in one round of six, so it neither sets the
+pace nor stays out. Late messages still count as measurements, which is what tells a slow site from a silent one. Confirm
+and Unmask need only thresholds and never wait for stragglers.
+
+**Counting failed holders.** The leader saves as soon as it has enough responses, so at that moment it cannot tell a spare
+from a paused holder. In `crashes`, counting only resets would see three of the five failures and plan too few spares. The
+result therefore goes to the scheduler only when every holder has answered or reported the round's end, or after 0.3 s.
+Without silent holders this costs nothing, because the next round needs those reports anyway.
+
+**A lost round.** When the connected holders are too few, the leader waits 1 s for reconnections before it abandons. Paced
+rounds wait a tenth of their interval, up to a quarter of the round timeout, since their time is free and their key is not.
