@@ -113,6 +113,7 @@ class StandardSource:
             zero_buffer(reply.body)
 
     async def _read_status(self, peer_id: int) -> Status | None:
+        requested_at = get_monotonic_time()
         status = await self._call(peer_id, "status", None, Status, MAX_STATUS_BYTES)
         if status is None:
             return None
@@ -123,7 +124,7 @@ class StandardSource:
             )
             return None
         self._statuses[peer_id] = status
-        self._estimators[peer_id].observe_stock(_get_stock_bytes(status), get_monotonic_time())
+        self._estimators[peer_id].observe_stock(_get_stock_bytes(status), requested_at, get_monotonic_time())
         return status
 
     async def _get_limits(self, peer_id: int) -> Status | None:
@@ -149,14 +150,16 @@ class StandardSource:
             key_bytes = min(-(-key_bytes // block_bytes) * block_bytes, limits.max_key_size // 8)
         requested_at = get_monotonic_time()
         keys: list[Key] = []
-        while len(keys) < key_count:
-            number = min(key_count - len(keys), limits.max_key_per_request)
-            request = KeyRequest(number=number, size=8 * key_bytes)
-            received = await self._request_keys(peer_id, "enc_keys", request, number, limits)
-            if not received:
-                break
-            self._estimators[peer_id].record_draw(len(received) * key_bytes)
-            keys += received
+        self._estimators[peer_id].start_draw()
+        try:
+            while len(keys) < key_count:
+                number = min(key_count - len(keys), limits.max_key_per_request)
+                request = KeyRequest(number=number, size=8 * key_bytes)
+                if not (received := await self._request_keys(peer_id, "enc_keys", request, number, limits)):
+                    break
+                keys += received
+        finally:
+            self._estimators[peer_id].finish_draw(len(keys) * key_bytes, get_monotonic_time())
         return _join_keys(keys, size_bytes, requested_at)
 
     async def _fetch_keys(self, peer_id: int, key_ids: bytes, size_bytes: int | None) -> _JoinedKeys | None:
