@@ -118,8 +118,7 @@ def build_job(
     data_directory: Path | None = None,
 ) -> "JobSpec":
     """Return `base_job` or the defaults, overridden in turn by the data set, the file and the assignments."""
-    from padsum.config.toml import build_table, convert_table, merge_tables, read_table
-    from padsum.launcher.demo.setup import parse_overrides
+    from padsum.config.toml import build_table, convert_table, merge_tables, parse_overrides, read_table
     from padsum.learning.datasets.dataset import read_manifest
     from padsum.learning.job import JobSpec
 

@@ -60,10 +60,12 @@ def measure_leakage(
         return
     privacy_text = f"record-level epsilon {epsilon:.2f}" if math.isfinite(epsilon) else "no noise"
     typer.echo(f"{progress.round_count} rounds, {privacy_text}. Cosine between the estimate and the true update:\n")
-    typer.echo(f"{'Estimate':<48}{'Median':>8}{'Maximum':>9}")
+    typer.echo(f"{'Estimate':<48}{'Median':>8}{'Maximum':>9}{'Baseline':>10}")
     for score in scores:
         name = score.estimate + (", using the head's structure" if score.uses_head_structure else "")
-        typer.echo(f"{name:<48}{score.median_cosine:>8.2f}{score.max_cosine:>9.2f}")
+        baseline = "" if score.baseline_max_cosine is None else f"{score.baseline_max_cosine:>10.2f}"
+        typer.echo(f"{name:<48}{score.median_cosine:>8.2f}{score.max_cosine:>9.2f}{baseline}")
+    typer.echo("\nThe baseline is the maximum when each estimate is scored against another hospital's update.")
 
 
 def _replay_job(directory: Path) -> tuple["LeakageProbe", "Iterator[SavedRound]"]:

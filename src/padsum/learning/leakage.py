@@ -32,12 +32,15 @@ class LeakageScore(msgspec.Struct, frozen=True):
     """The median and maximum over the hospitals of each one's best cosine among the variants of `estimate`.
 
     With `uses_head_structure`, the estimate first averages over the head's hidden units, which removes most noise.
+    `baseline_max_cosine` is the maximum that results from scoring each estimate against another hospital's update: what
+    the hospitals have in common gives that much without any leak.
     """
 
     estimate: str
     uses_head_structure: bool
     median_cosine: float
     max_cosine: float
+    baseline_max_cosine: float | None
 
 
 class LeakageProbe:
@@ -60,7 +63,10 @@ class LeakageProbe:
         self._lists: list[NDArray[np.bool_]] = []
         self._exact_sums: list[FloatArray] = []  # By segment, with a row per hospital.
         self._first_updates: dict[int, tuple[int, FloatArray]] = {}
-        self._cosines: defaultdict[tuple[str, bool], dict[int, float]] = defaultdict(dict)
+        # The best cosine between the estimate of the row's hospital and the update of the column's hospital.
+        self._cosines: defaultdict[tuple[str, bool], NDArray[np.float64]] = defaultdict(
+            lambda: np.full((len(contributors), len(contributors)), np.nan)
+        )
 
     def observe_round(self, saved_round: SavedRound) -> None:
         if saved_round.base_model.progress.kind == "training":
@@ -85,7 +91,7 @@ class LeakageProbe:
             self._regress_window(first, end)
         self._measure_jumps()
         return [
-            LeakageScore(name, is_structured, float(np.median(list(cosines.values()))), max(cosines.values()))
+            _summarize_cosines(name, is_structured, cosines)
             for (name, is_structured), cosines in sorted(self._cosines.items(), key=lambda item: item[0][::-1])
         ]
 
@@ -153,12 +159,21 @@ class LeakageProbe:
     def _record_cosines(
         self, name: str, is_structured: bool, hospital_ids: Iterable[int], estimates: FloatArray, targets: FloatArray
     ) -> None:
-        norms = np.linalg.norm(estimates, axis=1) * np.linalg.norm(targets, axis=1)
+        norms = np.outer(np.linalg.norm(estimates, axis=1), np.linalg.norm(targets, axis=1))
         visible_targets = self._head.project_onto_mean_unit(targets) if is_structured else targets
-        cosines = np.einsum("ij,ij->i", estimates, visible_targets) / np.maximum(norms, 1e-30)
-        best_cosines = self._cosines[name, is_structured]
-        for hospital_id, cosine in zip(hospital_ids, cosines.tolist(), strict=True):
-            best_cosines[hospital_id] = max(best_cosines.get(hospital_id, -1.0), cosine)
+        cosines = estimates @ visible_targets.T / np.maximum(norms, 1e-30)
+        best_cosines, indices = self._cosines[name, is_structured], np.ix_(list(hospital_ids), list(hospital_ids))
+        best_cosines[indices] = np.fmax(best_cosines[indices], cosines)
+
+
+def _summarize_cosines(name: str, is_structured: bool, cosines: NDArray[np.float64]) -> LeakageScore:
+    is_scored = ~np.isnan(cosines.diagonal())
+    cosines = cosines[np.ix_(is_scored, is_scored)]
+    shifted_maxima = [np.fmax.reduce(np.roll(cosines, shift, axis=1).diagonal()) for shift in range(1, len(cosines))]
+    shifted_maxima = [value for value in shifted_maxima if not np.isnan(value)]
+    baseline = float(np.mean(shifted_maxima)) if shifted_maxima else None
+    own_cosines = cosines.diagonal()
+    return LeakageScore(name, is_structured, float(np.median(own_cosines)), float(own_cosines.max()), baseline)
 
 
 def _find_leading_directions(rows: FloatArray, count: int) -> FloatArray:

@@ -17,7 +17,9 @@ STATE_NAMES: Final[Mapping[str, tuple[str, ...]]] = {
 }
 _FIRST_MOMENT_ROUNDS: Final = 10
 _SECOND_MOMENT_ROUNDS: Final = 100
-_ADAM_OFFSET: Final = 1e-8
+# Keeps Adam from inflating tiny directions. The built-in head's value is about the default noise in a direction.
+_BUILTIN_ADAM_OFFSET: Final = 0.005
+_PLUGIN_ADAM_OFFSET: Final = 1e-6
 
 
 def get_learning_rate(progress: JobProgress) -> float:
@@ -26,7 +28,7 @@ def get_learning_rate(progress: JobProgress) -> float:
     if not job.has_builtin_head:
         return job.learning_rate or (0.003 if job.optimizer == "adam" else 1.0)
     # Under a fixed privacy budget the best sum of all rates is about constant, whatever the number of rounds.
-    default_rate = min(40 / job.rounds, 0.2) if job.optimizer == "adam" else min(6_000 / job.rounds, 100.0)
+    default_rate = min(6_000 / job.rounds, 100.0) * (2 * _BUILTIN_ADAM_OFFSET if job.optimizer == "adam" else 1)
     return (job.learning_rate or default_rate) * progress.remaining_round_count / job.rounds
 
 
@@ -45,8 +47,9 @@ def compute_step(progress: JobProgress, direction: FloatArray, state: Mapping[st
     second_moment = state["second_moment"]
     second_weight = max(min(job.block_count / _SECOND_MOMENT_ROUNDS, 1), 1 / visit_count)
     second_moment += (direction * direction - second_moment) * np.float32(second_weight)
-    step = first_moment * np.float32(rate * job.block_count)
-    step /= np.sqrt(np.abs(second_moment)) + np.float32(_ADAM_OFFSET)
+    step = first_moment * np.float32(rate * math.sqrt(job.block_count))
+    offset = _BUILTIN_ADAM_OFFSET if job.has_builtin_head else _PLUGIN_ADAM_OFFSET
+    step /= np.sqrt(np.abs(second_moment)) + np.float32(offset)
     return step
 
 

@@ -1,0 +1,59 @@
+"""A researcher's commands against a running cluster."""
+
+import json
+
+import pytest
+import safetensors.numpy
+
+from padsum.learning.weights import load_weights
+from tests.support.cluster import run_padsum, start_cluster
+
+
+@pytest.fixture(scope="module")
+def idle_cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("jobs")
+    with start_cluster(directory, {"job": None, "rounds": {"interval_s": 0}}) as cluster:
+        yield cluster, directory / "dataset"
+
+
+def test_job_from_start_to_export(idle_cluster, tmp_path):
+    cluster, data_directory = idle_cluster
+    directory = cluster.directory
+    assert "no job has been started" in run_padsum("history", directory, expected_exit_code=1).stderr
+
+    # Every hospital refuses the labels by name, and only one job runs at a time.
+    run_padsum("job", "start", directory, "--data", data_directory, "--set", 'labels=["mass"]')
+    cluster.wait_for_status(lambda status: any("job.labels" in item.problem for item in status.hospitals), "refusal")
+    assert "stop it first" in run_padsum("job", "start", directory, expected_exit_code=1).stderr
+    run_padsum("job", "stop", directory)
+
+    job_path = tmp_path / "job.toml"
+    job_path.write_text('[job]\nname = "second"\nrounds = 5000\nparameter_count = 500\nevaluation_interval = 5000\n')
+    run_padsum("job", "start", directory, job_path, "--data", data_directory)
+    cluster.wait_for_status(lambda status: status.job.training_count > 0, "a training round is saved")
+    run_padsum("job", "pause", directory)
+    round_count = cluster.get_status().job.round_count
+    assert (
+        "start a new job"
+        in run_padsum("job", "update", directory, "--set", "feature_count=3", expected_exit_code=1).stderr
+    )
+    changes = (f"rounds={round_count + 16}", "coordinate_fraction=0.5", "optimizer=adam", "evaluation_interval=8")
+    run_padsum("job", "update", directory, *(f"--set={change}" for change in changes))
+    assert cluster.get_status().job.round_count == round_count
+    run_padsum("job", "resume", directory)
+    status = cluster.wait_for_status(lambda status: status.is_job_finished, "the job finishes")
+    assert 5 < status.epsilon <= 8
+
+    history = json.loads(run_padsum("history", directory, "--json", "--plot", tmp_path / "auc.svg").stdout)
+    assert [item["round_count"] for item in history["evaluations"]] == [round_count + 8, round_count + 16]
+    assert history["best"]["labels"][0]["auc"] > 0.9
+    assert b"<circle" in (tmp_path / "auc.svg").read_bytes()
+
+    output_path = tmp_path / "output.safetensors"
+    run_padsum("export", directory, "--best", "-o", output_path)
+    assert load_weights(output_path).round_count == history["best"]["round_count"]
+    assert "--overwrite" in run_padsum("export", directory, "-o", output_path, expected_exit_code=2).stderr
+    run_padsum("export", directory, "--aggregate", status.version_round_id, "-o", output_path, "--overwrite")
+    tensors = safetensors.numpy.load_file(output_path)
+    assert len(tensors["participant_ids"]) >= 11
+    assert tensors["aggregate"].any()

@@ -1,0 +1,54 @@
+import math
+import subprocess
+import sys
+
+import dp_accounting
+import pytest
+
+from padsum.learning.job import PrivacySettings
+from padsum.learning.model import create_model
+from padsum.learning.privacy.accounting import calibrate_budget, compute_cost_limit, compute_spent_epsilon
+from tests.support.learning import NO_PRIVACY, advance_model, build_job
+
+
+@pytest.mark.parametrize("epsilon", [0.01, 1, 8, 100, 500])
+@pytest.mark.parametrize("delta", [1e-12, 1e-5, 1e-2])
+def test_hospital_limit_agrees_with_the_library(epsilon, delta):
+    budget = calibrate_budget(PrivacySettings(epsilon=epsilon, delta=delta))
+    assert budget <= compute_cost_limit(epsilon, delta) <= budget * 1.0001
+
+
+@pytest.mark.parametrize("closed_counts", [[1], [1, 1, 3]])
+def test_job_ends_within_its_budget_by_an_independent_accountant(closed_counts):
+    model = create_model(build_job(rounds=24))
+    accountants = {split: dp_accounting.pld.PLDAccountant(value_discretization_interval=2e-3) for split in "tv"}
+    while not model.is_finished:
+        closed_count = closed_counts[model.round_count % len(closed_counts)]
+        event = dp_accounting.GaussianDpEvent(model.progress.noise_multiplier)
+        accountants[model.progress.split[0]].compose(event, closed_count)
+        model = advance_model(model, closed_count=closed_count)
+    expected_epsilon = max(accountant.get_epsilon(1e-5) for accountant in accountants.values())
+    assert 6 < expected_epsilon <= 8
+    assert compute_spent_epsilon(model.progress) == pytest.approx(expected_epsilon, abs=0.01)
+
+
+def test_epsilon_counts_rounds_closed_after_the_version():
+    progress = advance_model(create_model(build_job())).progress
+    assert compute_spent_epsilon(progress, 5) > compute_spent_epsilon(progress, 1) == compute_spent_epsilon(progress)
+
+
+def test_epsilon_is_infinite_without_privacy():
+    assert compute_spent_epsilon(create_model(build_job(privacy=NO_PRIVACY)).progress) == math.inf
+
+
+def test_hospital_does_not_load_scipy(tmp_path):
+    (tmp_path / "model").write_bytes(create_model(build_job()).serialize())
+    script = f"""
+import sys
+from padsum.learning.model import load_model
+from tests.support.learning import advance_model, build_contributor
+model, contributor = load_model(open({str(tmp_path / "model")!r}, "rb").read()), build_contributor()
+advance_model(model, contributor.encode(contributor.compute(model), model))
+print("scipy" in sys.modules)
+"""
+    assert subprocess.check_output([sys.executable, "-c", script], text=True) == "False\n"

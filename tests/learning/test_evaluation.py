@@ -1,0 +1,41 @@
+import numpy as np
+import pytest
+from scipy.stats import mannwhitneyu
+
+from padsum.learning.evaluation import build_histograms, compute_exact_auc, compute_label_results
+
+
+def build_scores(count):
+    """Label 1 has no positives, and label 2 is missing from half of the records."""
+    generator = np.random.default_rng(0)
+    labels = (generator.random((count, 3)) < 0.3).astype(np.int8)
+    scores = 1 / (1 + np.exp(-generator.normal(labels * 3 - 2, 2)))
+    labels[:, 1] = 0
+    labels[::2, 2] = -1
+    return scores, labels
+
+
+def test_exact_auc_counts_ties_as_half():
+    scores, labels = build_scores(300)
+    scores = scores.round(1)
+    positives, negatives = (scores[labels[:, 2] == value, 2] for value in (1, 0))
+    expected_auc = mannwhitneyu(positives, negatives).statistic / (len(positives) * len(negatives))
+    assert compute_exact_auc(scores, labels)[1:] == [None, pytest.approx(expected_auc)]
+
+
+def test_summed_histograms_give_the_pooled_auc():
+    scores, labels = build_scores(2000)
+    total = build_histograms(scores[:700], labels[:700]) + build_histograms(scores[700:], labels[700:])
+    results = compute_label_results(total, 0)
+    assert [result.auc for result in results] == pytest.approx(compute_exact_auc(scores, labels), abs=0.003)
+    assert results[2].positive_count + results[2].negative_count == pytest.approx(1000)
+
+
+def test_noisy_auc_is_unbiased_and_has_the_reported_error():
+    scores, labels = build_scores(2000)
+    total, generator = build_histograms(scores, labels), np.random.default_rng(1)
+    results = [compute_label_results(total + generator.normal(0, 4, len(total)), 4) for _ in range(400)]
+    aucs = [result[0].auc for result in results]
+    assert np.mean(aucs) == pytest.approx(compute_exact_auc(scores, labels)[0], abs=0.005)
+    assert np.mean([result[0].standard_error for result in results]) == pytest.approx(np.std(aucs), rel=0.25)
+    assert all(result[1].auc is None for result in results)

@@ -1,0 +1,78 @@
+from xml.etree import ElementTree
+
+import numpy as np
+import pytest
+
+from padsum.learning.curve import draw_curve, format_history
+from padsum.learning.datasets.partition import partition_dataset
+from padsum.learning.evaluation import compute_exact_auc
+from padsum.learning.head import BuiltinHead
+from padsum.learning.leakage import LeakageProbe
+from padsum.learning.model import create_model
+from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
+from tests.support.learning import NO_PRIVACY, build_dataset, build_job, simulate_job
+
+
+def compute_test_aucs(model, dataset):
+    return compute_exact_auc(
+        BuiltinHead(model.job).predict(model.parameters, dataset.test.features), dataset.test.labels
+    )
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {},
+        {"optimizer": "fedavg"},
+        {"optimizer": "adam"},
+        {"bits": 4},
+        {"bits": 2},
+        {"bits": 2, "privacy": NO_PRIVACY},
+        {"coordinate_fraction": 0.25},
+        {"control_variates": True},
+        {"parameter_count": 1},
+    ],
+    ids=str,
+)
+def test_job_learns_with_dropouts_and_slow_hospitals(fields):
+    dataset = build_dataset()
+    model = simulate_job(build_job(**fields), dataset, delays={0: 3, 1: 8})[-1].model
+    (auc,) = compute_test_aucs(model, dataset)
+    assert auc > 0.95
+    assert model.progress.evaluations[-1].mean_auc == pytest.approx(auc, abs=0.06)
+
+
+def test_fourteen_labels_train_and_one_without_positives_is_undefined():
+    dataset = build_dataset(8000, label_count=14)
+    for examples in dataset.splits.values():
+        examples.labels[:, 13] = 0
+    job = build_job(14, name="<b>\x1b")
+    model = simulate_job(job, dataset)[-1].model
+    assert min(compute_test_aucs(model, dataset)[:13]) > 0.9
+    assert [label.auc is None for label in model.progress.evaluations[-1].labels] == [False] * 13 + [True]
+    assert "undefined" in format_history(model.progress).splitlines()[-3]
+    plot = ElementTree.fromstring(draw_curve(model.progress))
+    assert len(plot.findall("{*}circle")) == 4
+    assert plot.find("{*}text").text.startswith("<b> :")
+
+
+@pytest.mark.parametrize("max_hospital_weight", [10, 100_000])
+def test_scale_adapts_from_a_wrong_start(max_hospital_weight):
+    job = build_job(rounds=100, bits=4, privacy=NO_PRIVACY, max_hospital_weight=max_hospital_weight)
+    fractions = [item.model.progress.clipped_fraction for item in simulate_job(job, build_dataset(1000))]
+    assert np.mean(fractions[-20:]) == pytest.approx(0.01, rel=0.5)
+
+
+@pytest.mark.parametrize("is_private", [False, True])
+def test_estimates_recover_updates_only_without_noise(is_private):
+    job = build_job(rounds=90, parameter_count=30_000, **{} if is_private else {"privacy": NO_PRIVACY})
+    model, contributors = create_model(job), create_contributors(job, partition_dataset(build_dataset(400), 16))
+    probe = LeakageProbe(model, contributors)
+    for saved_round in simulate_rounds(model, contributors, Participation(3, join_rounds={0: 45})):
+        probe.observe_round(saved_round)
+    cosines = {score.estimate: score.max_cosine for score in probe.compute_scores() if not score.uses_head_structure}
+    assert set(cosines) == {"least squares", "leading directions", "late join", "repeated round"}
+    if is_private:
+        assert max(cosines.values()) < 0.3
+    else:
+        assert min(cosines["least squares"], cosines["leading directions"], cosines["repeated round"]) > 0.9

@@ -1,0 +1,66 @@
+"""Small jobs and data sets for the tests of padsum.learning."""
+
+import numpy as np
+
+from padsum.learning.contributor import Contributor
+from padsum.learning.datasets.dataset import Dataset, Examples
+from padsum.learning.datasets.partition import partition_dataset
+from padsum.learning.job import JobSpec, PrivacySettings
+from padsum.learning.model import create_model
+from padsum.learning.settings import LearningSettings
+from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
+from padsum.protocol.policy import create_policy
+from padsum.protocol.task import RoundSummary
+
+FEATURE_COUNT = 24
+NO_PRIVACY = PrivacySettings(enabled=False)
+
+
+def build_job(label_count=1, **fields):
+    labels = tuple(f"label{index}" for index in range(label_count))
+    defaults = {"rounds": 40, "backbone": "test", "feature_count": FEATURE_COUNT, "parameter_count": 1000}
+    return JobSpec(**defaults | {"labels": labels} | fields)
+
+
+def build_examples(count, label_count=1, seed=0):
+    """Feature `i` decides label `i`, and all rows share a large offset, as a backbone's features do."""
+    features = np.random.default_rng(seed).standard_normal((count, FEATURE_COUNT), np.float32)
+    labels = (features[:, :label_count] > 0.3).astype(np.int8)
+    return Examples(features + np.linspace(-3, 3, FEATURE_COUNT, dtype=np.float32), labels)
+
+
+def build_dataset(count=4000, label_count=1):
+    splits = (build_examples(count, label_count, seed) for seed in range(3))
+    return Dataset("test", build_job(label_count).labels, *splits)
+
+
+def build_contributor(data_directory=None, trainer=None, dataset=None, **settings):
+    dataset = dataset or build_dataset(50)
+    return Contributor(LearningSettings(**settings), create_policy(40), data_directory, 0, dataset, trainer)
+
+
+def simulate_job(job, dataset, hospital_count=16, **participation):
+    """Return all saved rounds."""
+    contributors = create_contributors(job, partition_dataset(dataset, hospital_count))
+    return list(simulate_rounds(create_model(job), contributors, Participation(2, **participation)))
+
+
+def advance_model(model, total=None, closed_count=1):
+    """Apply `total` or a zero sum, after `closed_count - 1` rounds that were closed and abandoned."""
+    round_id = model.progress.closed_round_count + closed_count
+    total = np.zeros(model.task.length, np.int32) if total is None else total
+    return model.apply_aggregate(total, RoundSummary(round_id, 14, round_id))
+
+
+def advance_to(model, kind):
+    while model.progress.kind != kind:
+        model = advance_model(model)
+    return model
+
+
+class ConstantTrainer:
+    def __init__(self, update):
+        self.update = np.asarray(update, np.float32)
+
+    def train(self, parameters, examples, seed):
+        return parameters + self.update
