@@ -147,11 +147,40 @@ def test_live_deployment_with_key_devices_that_keep_no_log_names_the_limit(histo
     assert any("expiry is not shown" in gap for gap in verification.gaps)
 
 
-@pytest.mark.parametrize("max_file_count", [2, 3, 5, 8])
-def test_rotated_logs_give_no_false_violation(history, max_file_count):
-    write_audit_logs(history, max_file_bytes=700, max_file_count=max_file_count)
+def test_log_that_starts_at_any_event_gives_no_false_violation(history):
+    write_audit_logs(history)
     history.write_replicas(history.directory)
-    assert verify_history(history.directory).violations == []
+    path = history.directory / "hospital-4" / "audit" / "events-00000000.jsonl"
+    lines = path.read_bytes().splitlines(keepends=True)
+    for start in range(1, 14):
+        path.write_bytes(b"".join(lines[start:]))
+        assert verify_history(history.directory).violations == []
+
+
+def test_rotated_logs_are_read_as_one(history):
+    write_audit_logs(history, max_file_bytes=700, max_file_count=None)
+    history.write_replicas(history.directory)
+    verification = verify_history(history.directory)
+    assert (verification.violations, verification.gaps) == ([], [])
+
+
+@pytest.mark.parametrize("early_ids", [(1, 2), (0, 1, 2)])
+def test_replicas_that_were_copied_early_are_a_gap(history, early_ids):
+    for coordinator_id in early_ids:
+        node_name = f"coordinator-{coordinator_id}"
+        index, _ = history.find_event(node_name, events.BlobWritten, digest=history.blobs[coordinator_id].pop(5)[0])
+        del history.events[node_name][index:], history.log_bodies[coordinator_id][-1]
+    write_audit_logs(history)
+    history.write_replicas(history.directory)
+    assert get_statuses(verify_history(history.directory))["P3"] == "incomplete"
+
+
+def test_live_deployment_that_forgot_a_round_violates_p3(history):
+    for bodies in history.log_bodies.values():
+        del bodies[-1]
+    write_audit_logs(history)
+    history.write_replicas(history.directory)
+    assert get_statuses(verify_history(history.directory))["P3"] == "violated"
 
 
 def test_deleted_file_in_a_log_is_a_gap(history):
@@ -179,6 +208,15 @@ def test_one_hospital_can_check_its_own_log_under_any_name(history):
     directory = (history.directory / "hospital-3" / "audit").rename(history.directory / "collected logs")
     [violation] = verify_history(directory, directory).violations
     assert "was used twice" in violation
+
+
+def test_bundle_is_identified_by_its_configuration(history):
+    write_audit_logs(history)
+    history.write_replicas(history.directory)
+    bundle_directory = (history.directory / "coordinator-1").rename(history.directory / "padsum")
+    (bundle_directory / "node.toml").write_text("coordinator_id = 1\npeers = [{}, {}, {}]")
+    result = verify_history(history.directory).promises["P3"]
+    assert (result.status, result.limits) == ("held", ())
 
 
 def test_command_reports_by_exit_code(history, tmp_path_factory):

@@ -270,7 +270,8 @@ def test_p7_threshold_falls(history, changes):
 
 def test_p7_threshold_below_the_configuration(history):
     (history.directory / "hospital-4").mkdir()
-    (history.directory / "hospital-4" / "node.toml").write_text("policy = {collusion_threshold=3, min_participants=12}")
+    config = "hospital_id = 4\npolicy = {collusion_threshold = 3, min_participants = 12}"
+    (history.directory / "hospital-4" / "node.toml").write_text(config)
     assert_violation(history, "P7", "hospital-4 accepted collusion_threshold=2 .* of its configuration")
 
 

@@ -52,6 +52,8 @@ class Thresholds(msgspec.Struct, frozen=True):
 
 
 class _NodeConfig(msgspec.Struct):
+    coordinator_id: int | None = None
+    hospital_id: int | None = None
     policy: Thresholds | None = None
     peers: list[object] = []
 
@@ -71,6 +73,8 @@ class History:
     replica_count: int | None = None
     disk_loss_names: set[str] = field(default_factory=set)
     is_recorded: bool = False
+    # A bundle that holds its node.toml may have any name.
+    bundle_nodes: dict[Path, Node] = field(default_factory=dict)
 
 
 def find_history(directories: Sequence[Path]) -> History:
@@ -102,33 +106,48 @@ def _parse_node(name: str) -> Node | None:
     return Node(match[1], int(match[2])) if match else None
 
 
+def _find_node(history: History, directory: Path) -> Node | None:
+    """Return the node that owns `directory`, which is at most two levels below the node's own directory."""
+    nodes = (history.bundle_nodes.get(path) or _parse_node(path.name) for path in [directory, *directory.parents[:2]])
+    return next(filter(None, nodes), None)
+
+
 def _add_evidence(history: History, directory: Path, file_names: list[str]) -> bool:
     """Add the files of one directory to `history`. Return whether its subdirectories may hold more."""
-    node = next(filter(None, map(_parse_node, reversed(directory.parts[-3:]))), None)
+    for path in (directory / name for name in file_names):
+        try:
+            if path.name == "node.toml":
+                _add_config(history, path)
+            elif directory.name == "history" and fnmatch(path.name, "faults*.jsonl"):
+                _add_faults(history, path)
+        except (ValueError, msgspec.DecodeError) as error:
+            raise ConfigError(f"{path}: {error}") from None
+    node = _find_node(history, directory)
     if directory.name == "replica" and node is not None and node.role == "coordinator":
-        if history.replica_directories.setdefault(node.node_id, directory) != directory:
-            other = history.replica_directories[node.node_id]
+        if (other := history.replica_directories.setdefault(node.node_id, directory)) != directory:
             raise ConfigError(f"{node} has two replica directories, {other} and {directory}; pass one federation")
         return False
-    paths = [directory / name for name in file_names if re.fullmatch(r"events-\d+\.jsonl", name)]
-    if paths:
+    if paths := [directory / name for name in file_names if re.fullmatch(r"events-\d+\.jsonl", name)]:
         paths.sort(key=_get_file_index)
         history.logs.append(NodeLog(node or _read_node(paths), directory, paths))
         history.is_recorded |= directory.parent.name == "history"
-    for path in (directory / name for name in file_names):
-        try:
-            if path.name == "node.toml" and node is not None:
-                config = msgspec.convert(tomllib.loads(path.read_text(encoding="utf-8-sig")), _NodeConfig)
-                history.replica_count = len(config.peers) or history.replica_count
-                if node.role == "hospital" and config.policy is not None:
-                    history.policies[node.node_id] = config.policy
-            elif directory.name == "history" and fnmatch(path.name, "faults*.jsonl"):
-                for line in path.read_bytes().split(b"\n")[:-1]:
-                    fault = msgspec.json.decode(line, type=_Fault)
-                    history.disk_loss_names.update(fault.targets if fault.action in DISK_LOSS_ACTIONS else ())
-        except (ValueError, msgspec.DecodeError) as error:
-            raise ConfigError(f"{path}: {error}") from None
     return True
+
+
+def _add_config(history: History, path: Path) -> None:
+    config = msgspec.convert(tomllib.loads(path.read_text(encoding="utf-8-sig")), _NodeConfig)
+    history.replica_count = len(config.peers) or history.replica_count
+    if node := _parse_node(f"coordinator-{config.coordinator_id}") or _parse_node(f"hospital-{config.hospital_id}"):
+        history.bundle_nodes[path.parent] = node
+    if config.hospital_id is not None and config.policy is not None:
+        history.policies[config.hospital_id] = config.policy
+
+
+def _add_faults(history: History, path: Path) -> None:
+    for line in path.read_bytes().split(b"\n")[:-1]:
+        fault = msgspec.json.decode(line, type=_Fault)
+        if fault.action in DISK_LOSS_ACTIONS:
+            history.disk_loss_names.update(fault.targets)
 
 
 def _get_file_index(path: Path) -> int:

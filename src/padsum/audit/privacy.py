@@ -123,7 +123,9 @@ class _RoundChecker:
         for sender_id in list_ids(unrecorded):
             self._report_absence("P1", sender_id, "is listed, but recorded no pads on its update")
         for holder_id in list_ids(self._round.responders):
-            peers = self._round.response_peers.get(holder_id, 0)
+            if (peers := self._round.response_peers.get(holder_id)) is None:
+                self._report_absence("P1", holder_id, "responded, but recorded no use of pads")
+                continue
             expected = sum(1 << sender_id for sender_id in sender_ids if mask_peers[sender_id] >> holder_id & 1)
             if extra_ids := list_ids(peers & ~expected & ~unrecorded):
                 self._report("P1", f"has a response of hospital-{holder_id} with unlisted pads of {extra_ids}")

@@ -60,6 +60,7 @@ class Replica:
 
     directory: Path
     commit_index: int = 0
+    last_round_id: int = 0
     entry_checksums: dict[int, int] = field(default_factory=dict)
     saves: dict[SavedRound, int] = field(default_factory=dict)  # -> entry index
     pruned_round_id: int = 0
@@ -107,6 +108,7 @@ def read_replica(directory: Path) -> Replica:
             replica.commit_index = max(replica.commit_index, record.commit_index)
             replica.entry_checksums[entry.index] = zlib.crc32(memoryview(record.entry))
             body = entry.body
+            replica.last_round_id = max(replica.last_round_id, body.round_id)
             if body.type == "RoundSaved":
                 save = SavedRound(body.round_id, body.participant_ids, body.aggregate_digest, body.model_digest)
                 replica.saves[save] = entry.index

@@ -110,7 +110,7 @@ class SavedRoundChecker:
             self._findings.add_absence(
                 "P3",
                 f"{names} showed round_id={round_id}, which no coordinator's events or files record as saved",
-                is_proven=round_facts.is_abandoned or len(self._replicas) >= self._majority,
+                is_proven=round_facts.is_abandoned or self._count_current_replicas(round_id, 0) >= self._majority,
             )
 
     def _check_acknowledgements(self, save: SavedRound) -> None:
@@ -138,19 +138,30 @@ class SavedRoundChecker:
             for node_id, replica in self._replicas.items()
             if save in replica.saves and (blobs[node_id] is not None or save.round_id <= self._pruned_round_id)
         )
-        former_holders = self._facts.blob_writers[save.aggregate_digest]
-        former_holders |= self._facts.blob_acknowledgers[save.aggregate_digest]
+        writers = self._facts.blob_writers[save.aggregate_digest]
+        former_holders = writers | self._facts.blob_acknowledgers[save.aggregate_digest]
         repairing = build_mask(node_id for node_id in self._replicas if self._is_repairing(node_id, save))
         # Copies that were lost with a disk count until the repair ends, while another copy is left to repair from.
         count = (holders | former_holders & repairing).bit_count() if holders else 0
         if count < self._majority and (self._replicas or self._history.is_recorded):
+            unknown_count = self._replica_count - self._count_current_replicas(save.round_id, writers | holders)
             self._findings.add_absence(
                 "P3",
                 f"the saved round_id={save.round_id} is on disk only at coordinator_ids={list_ids(holders)}, "
                 f"of {self._replica_count} replicas",
-                is_proven=count + self._replica_count - len(self._replicas) < self._majority,
+                is_proven=count + unknown_count < self._majority,
             )
         return next((blob for blob in blobs.values() if blob is not None), None)
+
+    def _count_current_replicas(self, round_id: int, witnesses: int) -> int:
+        """Count the replicas whose files were read after the round. Those in `witnesses` have evidence of the round.
+
+        A live deployment's replicas are read, or were copied, at different times.
+        """
+        return sum(
+            self._history.is_recorded or replica.last_round_id > round_id or bool(witnesses >> node_id & 1)
+            for node_id, replica in self._replicas.items()
+        )
 
     def _is_repairing(self, coordinator_id: int, save: SavedRound) -> bool:
         """Return whether the replica may have lost its disk and has not yet caught up with `save`."""
