@@ -140,7 +140,8 @@ class OpenRound:
                 return effects
             self._upload_timer.finish()
             awaited_ids = [key for key in self.holder_ids if len(self._answered_ids[key]) < len(self.uploads)]
-            self._acknowledge_timer = PhaseTimer(self._acknowledge_latencies, awaited_ids, now)
+            answered_count = len(self.holder_ids) - len(awaited_ids)
+            self._acknowledge_timer = PhaseTimer(self._acknowledge_latencies, awaited_ids, now, answered_count)
         self.deadline = min(self._acknowledge_timer.get_deadline(), self._timeout_at)
         if now < self.deadline:
             return effects

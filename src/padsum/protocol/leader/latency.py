@@ -59,13 +59,15 @@ class LatencyHistory:
 class PhaseTimer:
     """Decides when a phase stops waiting: once most hospitals have answered, the rest get as long again."""
 
-    def __init__(self, history: LatencyHistory, awaited_ids: Iterable[int], now: float) -> None:
+    def __init__(self, history: LatencyHistory, awaited_ids: Iterable[int], now: float, arrival_count: int = 0) -> None:
+        """`arrival_count` hospitals have answered before the phase started. They count towards the quorum."""
         self.pending_ids = set(awaited_ids)
         self._history = history
         self._started_at = now
-        self._arrival_count = 0
+        self._arrival_count = arrival_count
         self._default_timeout_s = math.inf
         self._is_finished = False
+        self._check_quorum(now)
 
     def record_arrival(self, hospital_id: int, now: float) -> None:
         """Late arrivals count too: they tell a slow site from a silent one."""
@@ -77,6 +79,9 @@ class PhaseTimer:
     def remove(self, hospital_id: int, now: float) -> None:
         """Stop waiting for a hospital."""
         self.pending_ids.discard(hospital_id)
+        self._check_quorum(now)
+
+    def _check_quorum(self, now: float) -> None:
         quorum = QUORUM_FRACTION * (self._arrival_count + len(self.pending_ids))
         if self._default_timeout_s == math.inf and self._arrival_count >= quorum:
             self._default_timeout_s = 2 * (now - self._started_at) + MIN_SLACK_S
