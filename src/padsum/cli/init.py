@@ -41,7 +41,7 @@ def provision_bundles(
 
 
 def locate_etcd() -> None:
-    """Print the path of etcd. If there is none, install it from conda-forge or Debian first; needs no root access."""
+    """Find etcd, or install it from conda-forge or Debian without root access, and print its path."""
     from padsum.config.etcd import provide_etcd
 
     print(f"etcd: {provide_etcd(print)}")

@@ -3,13 +3,13 @@
 import os
 import sys
 from importlib import import_module
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
+from typer.core import TyperGroup
 
 from padsum.errors import ConfigError, PadsumError
-
-BLAS_THREAD_VARIABLES = ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS")
+from padsum.launcher import BLAS_THREAD_VARIABLES
 
 # (command name, "module in padsum.cli:function or Typer group", help panel)
 COMMANDS: tuple[tuple[str, str, str], ...] = (
@@ -43,10 +43,21 @@ COMMANDS: tuple[tuple[str, str, str], ...] = (
     # Measure
     ("bench", "bench:run_scenario", "Measure"),
     ("bench-machines", "bench:machines_app", "Measure"),
-    ("bench", "bench:run_scenario", "Measure"),
     ("verify", "verify:verify_promises", "Measure"),
     ("leakage", "leakage:measure_leakage", "Measure"),
 )
+
+
+class PanelGroup(TyperGroup):
+    """Lists the commands by panel in plain text. Typer's own panels import Rich, which triples the time of --help."""
+
+    def format_commands(self, ctx: Any, formatter: Any) -> None:
+        rows_by_panel: dict[str, list[tuple[str, str]]] = {}
+        for name, _, panel in COMMANDS:
+            rows_by_panel.setdefault(panel, []).append((name, self.commands[name].get_short_help_str(limit=200)))
+        for panel, rows in rows_by_panel.items():
+            with formatter.section(panel):
+                formatter.write_dl(rows)
 
 
 def print_version(requested: bool) -> None:
@@ -71,20 +82,21 @@ def handle_global_options(
 def create_app() -> typer.Typer:
     app = typer.Typer(
         name="padsum",
+        cls=PanelGroup,
         callback=handle_global_options,
         no_args_is_help=True,
         add_completion=False,
         # A traceback with local variables could print key bytes or an update.
         pretty_exceptions_enable=False,
-        rich_markup_mode="markdown",
+        rich_markup_mode=None,
     )
-    for name, target, panel in COMMANDS:
+    for name, target, _ in COMMANDS:
         module_name, _, attribute_name = target.partition(":")
         command = getattr(import_module(f"padsum.cli.{module_name}"), attribute_name)
         if isinstance(command, typer.Typer):
-            app.add_typer(command, name=name, no_args_is_help=True, rich_help_panel=panel)
+            app.add_typer(command, name=name, no_args_is_help=True)
         else:
-            app.command(name, rich_help_panel=panel)(command)
+            app.command(name)(command)
     return app
 
 

@@ -13,12 +13,12 @@ from typing import Self
 
 import psutil
 
-from padsum.launcher import watchdog
+from padsum.launcher import BLAS_THREAD_VARIABLES, watchdog
 
 STOP_TIMEOUT_S = 5.0
 _POLL_INTERVAL_S = 0.02
 _LOG_TAIL_BYTES = 8192
-_SINGLE_THREAD_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1", "MKL_NUM_THREADS": "1"}
+_SINGLE_THREAD_ENVIRONMENT = dict.fromkeys(BLAS_THREAD_VARIABLES, "1")
 # The child's standard input is the write end of the watchdog's pipe. The child registers itself before it closes
 # that end, so the watchdog cannot see end-of-file between the fork and the registration.
 _REGISTER_AND_EXECUTE = ("/bin/sh", "-c", 'echo "+$$" >&0 && exec "$@" </dev/null', "sh")
