@@ -168,3 +168,13 @@ def test_result_of_an_earlier_leaders_round_is_ignored():
     scheduler.record_result(RoundResult(False, (), ()), 0)
 
     assert isinstance(decide(scheduler, 0), Layout)
+
+
+def test_round_that_may_miss_the_minimum_waits_longer_for_overdue_hospitals():
+    scheduler = create_scheduler()
+    run_round(scheduler, 0)
+    report_stock(scheduler, 1e7, now=3)
+    assert decide(scheduler, 3, ready_ids=range(15)).cause is WaitCause.READINESS
+
+    report_stock(scheduler, 1e7, now=8)
+    assert len(decide(scheduler, 8, ready_ids=range(15)).contributor_ids) == 15

@@ -150,7 +150,17 @@ class OpenRound:
         if self._acknowledge_timer.pending_ids and now < self._timeout_at:
             self.deadline = self._timeout_at
             return effects
-        return [*effects, self._abandon("too few holders have the pads of any safe participant list")]
+        return [*effects, self._abandon(self._explain_missing_list())]
+
+    def _explain_missing_list(self) -> str:
+        layout = self.plan.layout
+        full_count = sum(not upload.skipped_ids for upload in self.uploads.values())
+        return (
+            "too few holders have the pads of any safe participant list: "
+            f"{len(self.holder_ids)} of {len(layout.holder_ids)} holders are connected, "
+            f"{len(self.get_complete_holder_ids(self.uploads))} have every pad, spare_count={layout.spare_count}, "
+            f"{full_count} of {len(self.uploads)} uploads skip no link"
+        )
 
     def _select_participants(self) -> tuple[int, ...] | None:
         if len(self.holder_ids) < self.plan.confirmation_threshold:

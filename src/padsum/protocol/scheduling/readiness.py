@@ -11,6 +11,8 @@ import numpy as np
 PARTICIPATION_EXPONENT = 1.5
 PRIOR_DELAY_S = 0.5
 MIN_GRACE_S = 0.25
+# A round that may miss the minimum would waste its key, so overdue hospitals get longer.
+UNSAFE_GRACE_S = 5.0
 UNSAFE_ROUND_VALUE = 0.25
 # However short the rounds are, one waits this long to reach this fraction of the hospitals that are about to be ready.
 # Otherwise a hospital that fails would always miss the next round too.
@@ -54,7 +56,7 @@ class ReadinessTracker:
             self._absences[hospital_id] = _Absence(now, is_failure=False)
         self._observed_at = now
 
-    def _predict_arrivals(self, now: float) -> list[tuple[float, int]]:
+    def _predict_arrivals(self, grace_s: float, now: float) -> list[tuple[float, int]]:
         """Return (seconds until ready, hospital ID), sorted. A hospital that is long overdue is not expected."""
         recoveries = sorted(self._recovery_delays) or [PRIOR_DELAY_S]
         recovery_delay_s = recoveries[3 * len(recoveries) // 4]
@@ -64,7 +66,7 @@ class ReadinessTracker:
             if absence.is_failure:
                 delay_s = max(delay_s, recovery_delay_s)
             overdue_s = now - absence.started_at - delay_s
-            if overdue_s < MIN_GRACE_S + delay_s / 2:
+            if overdue_s < grace_s + delay_s / 2:
                 # The longer a hospital is overdue, the longer it is likely to take.
                 arrivals.append((max(-overdue_s, overdue_s / 2, 0.005), hospital_id))
         return sorted(arrivals)
@@ -77,7 +79,7 @@ class ReadinessTracker:
         `elapsed_s` is the time since the last round opened. Waiting is free until it reaches `period_s`, the cycle
         that key or pacing imposes anyway. A round with fewer than `safe_count` contributors may miss the minimum.
         """
-        arrivals = self._predict_arrivals(now)
+        arrivals = self._predict_arrivals(UNSAFE_GRACE_S if ready_count < safe_count else MIN_GRACE_S, now)
         if not arrivals:
             return 0.0, ()
         delays = np.array([0.0] + [delay_s for delay_s, _ in arrivals])
