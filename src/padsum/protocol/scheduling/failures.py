@@ -18,7 +18,7 @@ ROUNDS_WITH_RAISED_SPARES = 4
 MIN_SPARE_COUNT = 2
 FAILURE_RATE_WEIGHT = 0.05
 MIN_UPLOAD_FAILURE_RATE = 0.02
-MAX_FULL_SENDER_RISK = 0.004
+MAX_UPLOAD_RISK = 0.004
 SILENCE_TIMEOUT_S = 0.6
 FIRST_BACKOFF_S = 0.25
 MAX_BACKOFF_S = 30.0
@@ -116,15 +116,15 @@ class FailureHistory:
             spare_count = max(spare_count, self._raised_spare_count)
         return min(spare_count, get_max_spare_count(holder_count, collusion_threshold))
 
-    def count_needed_senders(self, listed_count: int, max_count: int) -> int:
-        """Return how many senders to plan so that `listed_count` of them almost surely upload."""
+    def count_needed_senders(self, listed_count: int, max_count: int, max_risk: float = MAX_UPLOAD_RISK) -> int:
+        """Return how many senders to plan so that fewer than `listed_count` upload with at most `max_risk`."""
         rate = max(self._upload_failure_rate, MIN_UPLOAD_FAILURE_RATE)
         for count in range(listed_count, max_count):
             risk = sum(
                 math.comb(count, listed) * (1 - rate) ** listed * rate ** (count - listed)
                 for listed in range(listed_count)
             )
-            if risk <= MAX_FULL_SENDER_RISK:
+            if risk <= max_risk:
                 return count
         return max_count
 

@@ -10,6 +10,8 @@ import numpy as np
 # updates; a larger one prefers fewer, fuller rounds at nearly the same number of updates.
 PARTICIPATION_EXPONENT = 1.5
 PRIOR_DELAY_S = 0.5
+# A longer outage says nothing about how soon the next failed hospital returns.
+MAX_RECOVERY_DELAY_S = 5.0
 MIN_GRACE_S = 0.25
 # A round that may miss the minimum would waste its key, so overdue hospitals get longer.
 UNSAFE_GRACE_S = 5.0
@@ -58,7 +60,9 @@ class ReadinessTracker:
 
     def _predict_arrivals(self, grace_s: float, now: float) -> list[tuple[float, int]]:
         """Return (seconds until ready, hospital ID), sorted. A hospital that is long overdue is not expected."""
-        recoveries = sorted(self._recovery_delays) or [PRIOR_DELAY_S]
+        recoveries = sorted(delay_s for delay_s in self._recovery_delays if delay_s <= MAX_RECOVERY_DELAY_S) or [
+            PRIOR_DELAY_S
+        ]
         recovery_delay_s = recoveries[3 * len(recoveries) // 4]
         arrivals = []
         for hospital_id, absence in self._absences.items():

@@ -23,6 +23,7 @@ IDLE_RETRY_S = 0.5
 # Key that arrives while a round opens late is kept for the next round, so a coarse retry costs no throughput.
 ATTEMPTS_PER_ROTATION = 8
 MIN_RETRY_S = 0.02
+UNSAFE_ROUND_RISK = 0.25
 
 
 class Scheduler:
@@ -105,7 +106,7 @@ class Scheduler:
         return None
 
     def _check_readiness(self, ready_count: int, member_count: int, now: float) -> Wait | None:
-        safe_count = self._failures.count_needed_senders(self._policy.min_participants, member_count)
+        safe_count = self._failures.count_needed_senders(self._policy.min_participants, member_count, UNSAFE_ROUND_RISK)
         if math.isinf(self._opened_at):
             # A new leader has no cycle to compare the delay with; it gives the hospitals time to connect.
             elapsed_s, period_s = now - self._first_decided_at, max(self._settings.interval_s, 1.0)
