@@ -28,7 +28,7 @@ def get_learning_rate(progress: JobProgress) -> float:
     if not job.has_builtin_head:
         return job.learning_rate or (0.003 if job.optimizer == "adam" else 1.0)
     # Under a fixed privacy budget the best sum of all rates is about constant, whatever the number of rounds.
-    default_rate = min(6_000 / job.rounds, 100.0) * (2 * _BUILTIN_ADAM_OFFSET if job.optimizer == "adam" else 1)
+    default_rate = min(4_500 / job.rounds, 100.0) * (2 * _BUILTIN_ADAM_OFFSET if job.optimizer == "adam" else 1)
     return (job.learning_rate or default_rate) * progress.remaining_round_count / job.rounds
 
 
