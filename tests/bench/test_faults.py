@@ -44,7 +44,9 @@ async def inject_faults(nodes, tmp_path, *faults, elapsed_s=0.0):
 
     scenario = Scenario(federation=FederationSection(hospitals=3), faults=faults)
     records = []
-    injector = FaultInjector(scenario, nodes, Network(lambda _: []), tmp_path / "copies", find_leader, records.append)
+    injector = FaultInjector(
+        scenario, nodes, Network(lambda _: {}, can_cut=False), tmp_path / "copies", find_leader, records.append
+    )
     task = asyncio.create_task(injector.run(get_monotonic_time() - elapsed_s))
     yield records
     task.cancel()

@@ -2,7 +2,6 @@ import asyncio
 import os
 import time
 
-import psutil
 import pytest
 
 from padsum.bench.proxy import Network
@@ -15,7 +14,7 @@ class EchoCluster:
     """An echo server named "server" behind a proxy. The test process owns the sockets of the node "client"."""
 
     def __init__(self, allocator):
-        self.network = Network(lambda name: [psutil.Process()] if name == "client" else [])
+        self.network = Network(lambda names: {name: [os.getpid()] for name in names if name == "client"}, can_cut=True)
         self.advertised, self.listen = ((each.host, each.port) for each in (allocator.allocate_address() for _ in "ab"))
         self.received = bytearray()
         self.closed = asyncio.Event()
@@ -62,14 +61,13 @@ async def test_partition_holds_data_and_close_until_it_heals(cluster, side):
     await cluster.start()
     reader, writer = await asyncio.open_connection(*cluster.advertised)
     await exchange(reader, writer, b"a")
-    await cluster.network.add_partition(frozenset(side))
-    writer.write(b"b")
-    writer.close()
-    new_reader, new_writer = await asyncio.open_connection(*cluster.advertised)
-    new_exchange = asyncio.create_task(exchange(new_reader, new_writer, b"b"))
-    await asyncio.sleep(SILENCE_S)
-    assert (cluster.received, cluster.closed.is_set(), new_exchange.done()) == (b"a", False, False)
-    await cluster.network.remove_partition(frozenset(side))
+    with cluster.network.hold_partition(frozenset(side)):
+        writer.write(b"b")
+        writer.close()
+        new_reader, new_writer = await asyncio.open_connection(*cluster.advertised)
+        new_exchange = asyncio.create_task(exchange(new_reader, new_writer, b"b"))
+        await asyncio.sleep(SILENCE_S)
+        assert (cluster.received, cluster.closed.is_set(), new_exchange.done()) == (b"a", False, False)
     await cluster.closed.wait()
     assert await new_exchange == b"b"
     assert cluster.received == b"abb"
@@ -79,9 +77,9 @@ async def test_partition_holds_data_and_close_until_it_heals(cluster, side):
 @pytest.mark.parametrize("side", [{"server", "client"}, {"other"}])
 async def test_nodes_on_one_side_reach_each_other(cluster, side):
     await cluster.start()
-    await cluster.network.add_partition(frozenset(side))
-    reader, writer = await asyncio.open_connection(*cluster.advertised)
-    assert await exchange(reader, writer, b"a") == b"a"
+    with cluster.network.hold_partition(frozenset(side)):
+        reader, writer = await asyncio.open_connection(*cluster.advertised)
+        assert await exchange(reader, writer, b"a") == b"a"
     writer.close()
 
 

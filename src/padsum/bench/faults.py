@@ -122,8 +122,7 @@ class FaultInjector:
                 case "disk_full":
                     undo_stack.enter_context(node.hold_disk_full())
         if fault.action == "partition":
-            undo_stack.push_async_callback(self._network.remove_partition, frozenset(names))
-            await self._network.add_partition(frozenset(names))
+            undo_stack.enter_context(self._network.hold_partition(frozenset(names)))
         if fault.action in ("wipe_disk", "restore_old_disk"):
             for node in nodes:
                 snapshot = snapshot_directory / node.name if fault.action == "restore_old_disk" else None

@@ -5,7 +5,7 @@ import contextlib
 import os
 import socket
 import sys
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Sequence
 from typing import Any
 
 import msgspec
@@ -19,9 +19,10 @@ from padsum.bench.layout import RunLayout, format_node_name, parse_role
 from padsum.bench.monitor import fetch_snapshot
 from padsum.bench.nodes import Node
 from padsum.bench.proxy import Network
-from padsum.bench.resources import BYTES_PER_MB, ResourceMeter
+from padsum.bench.resources import BYTES_PER_MB, ResourceMeter, list_process_groups
 from padsum.bench.scenario import Scenario
 from padsum.bench.shims import get_true_wall_time
+from padsum.bench.sockets import has_socket_diagnostics
 from padsum.clock import get_monotonic_time
 from padsum.config.federation import Federation
 from padsum.coordinator.client import OperatorClient
@@ -44,7 +45,7 @@ class Harness:
         self._show_progress = show_progress
         self._meter = ResourceMeter()
         self._nodes: dict[str, Node] = {}
-        self._network = Network(lambda name: self._nodes[name].get_processes())
+        self._network = Network(self._list_pids, can_cut=has_socket_diagnostics())
         self._file_stem = ""
         self._notice_path = layout.control_directory
         self._started_at = 0.0
@@ -60,7 +61,10 @@ class Harness:
 
     async def add_proxies(self, federation: Federation) -> None:
         """Put a proxy on every advertised address that differs from its listen address."""
-        round_trip_s = self._layout.read_scenario().network.round_trip_ms / 1000
+        scenario = self._layout.read_scenario()
+        if not self._network.can_cut and any(fault.action == "partition" for fault in scenario.faults):
+            raise PadsumError('action="partition" needs a kernel with TCP socket diagnostics (CONFIG_INET_DIAG)')
+        round_trip_s = scenario.network.round_trip_ms / 1000
         routes = [
             (format_node_name("key_server", node_id), spec.address, spec.listen_address, 0.0)
             for node_id, spec in enumerate(federation.key_servers)
@@ -249,6 +253,10 @@ class Harness:
 
     def _get_sample_interval_s(self) -> float:
         return max(MIN_SAMPLE_INTERVAL_S, min(self._scenario.duration_s / MAX_SAMPLE_COUNT, 10.0))
+
+    def _list_pids(self, node_names: Iterable[str]) -> dict[str, list[int]]:
+        groups = list_process_groups()
+        return {name: groups[pid] for name in node_names if (pid := self._nodes[name].process.pid) is not None}
 
     def _get_roles_by_group_id(self) -> dict[int, str]:
         return {node.process.pid: node.role for node in self._nodes.values() if node.process.pid is not None}

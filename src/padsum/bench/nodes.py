@@ -14,7 +14,7 @@ from padsum.bench.control import CONTROL_SIGNAL, NodeControl, write_control
 from padsum.bench.resources import ResourceMeter, list_process_groups
 from padsum.launcher.process import NodeProcess
 
-ETCD_POLL_INTERVAL_S = 0.05
+ETCD_POLL_INTERVAL_S = 0.1
 
 
 class Node:
@@ -45,11 +45,6 @@ class Node:
 
     def get_pids(self) -> list[int]:
         return [] if self.process.pid is None else list_process_groups()[self.process.pid]
-
-    def get_processes(self) -> Iterator[psutil.Process]:
-        for pid in self.get_pids():
-            with contextlib.suppress(psutil.NoSuchProcess):
-                yield psutil.Process(pid)
 
     @contextlib.contextmanager
     def hold_killed(self) -> Iterator[None]:
@@ -121,8 +116,9 @@ class Node:
             self._set_etcd_file_limit(resource.getrlimit(resource.RLIMIT_FSIZE)[0])
 
     def _set_etcd_file_limit(self, limit_bytes: int) -> None:
-        for process in self.get_processes():
+        for pid in self.get_pids():
             with contextlib.suppress(psutil.NoSuchProcess):
+                process = psutil.Process(pid)
                 if process.name() == "etcd":
                     process.rlimit(resource.RLIMIT_FSIZE, (limit_bytes, resource.getrlimit(resource.RLIMIT_FSIZE)[1]))
 

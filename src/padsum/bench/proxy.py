@@ -8,11 +8,13 @@ arrives after the partition heals, as it would through TCP retransmission.
 import asyncio
 import contextlib
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import cast
 
-import psutil
+from padsum.bench.sockets import SocketAddress, find_socket_inode, list_socket_inodes
 
+# During a partition, new connections wait up to this long, so that one search of /proc identifies several.
+IDENTIFICATION_INTERVAL_S = 0.02
 MAX_QUEUED_BYTES = 8 << 20  # Per direction; stands in for the TCP window.
 
 
@@ -89,11 +91,11 @@ class Stream(asyncio.Protocol):
 class Tunnel:
     """One proxied connection."""
 
-    def __init__(self, network: "Network", node_name: str, listen_address: tuple[str, int], delay_s: float) -> None:
+    def __init__(self, network: "Network", node_name: str, listen_address: SocketAddress, delay_s: float) -> None:
         self.loop = asyncio.get_running_loop()
         self.node_name = node_name
         self.one_way_delay_s = delay_s
-        self.client_ports = (0, 0)  # The local and the remote port of the client's socket.
+        self.client_inode: int | None = None  # Of the client's socket; None if it was closed at once.
         self.client_name: str | None = None  # Looked up only once a partition makes it matter.
         self.is_open = False
         self.client, self.server = Stream(self), Stream(self)
@@ -102,16 +104,11 @@ class Tunnel:
         self._listen_address = listen_address
         self._connect_task: asyncio.Task[None] | None = None
 
-    @property
-    def was_abandoned(self) -> bool:
-        """Whether the client closed the connection before the proxy had dialled the server."""
-        return self._connect_task is None and (self.client.transport is None or self.client.transport.is_closing())
-
     def handle_connected(self, stream: Stream) -> None:
         if stream is self.client and stream.transport is not None:
             client_address, proxy_address = map(stream.transport.get_extra_info, ("peername", "sockname"))
             if client_address and proxy_address:
-                self.client_ports = (client_address[1], proxy_address[1])
+                self.client_inode = find_socket_inode(client_address, proxy_address) if self._network.can_cut else None
             self._network.register_tunnel(self)
         else:
             stream.flush()
@@ -145,17 +142,18 @@ class Tunnel:
 class Network:
     """All proxies of a cluster and the partitions in force."""
 
-    def __init__(self, get_processes: Callable[[str], Iterable[psutil.Process]]) -> None:
-        """`get_processes` returns the running processes of a node, by the node's name."""
+    def __init__(self, list_pids: Callable[[Iterable[str]], Mapping[str, Iterable[int]]], can_cut: bool) -> None:
+        """`list_pids` returns the process IDs of the named nodes. Partitions need `can_cut`."""
         self.tunnels: set[Tunnel] = set()
-        self._get_processes = get_processes
+        self.can_cut = can_cut
+        self._list_pids = list_pids
         self._servers: list[asyncio.Server] = []
         self._partitions: list[frozenset[str]] = []
-        self._update_task: asyncio.Task[None] | None = None
-        self._is_update_needed = False
+        self._new_tunnels: list[Tunnel] = []
+        self._timer: asyncio.TimerHandle | None = None
 
     async def add_proxy(
-        self, node_name: str, advertised_address: tuple[str, int], listen_address: tuple[str, int], round_trip_s: float
+        self, node_name: str, advertised_address: SocketAddress, listen_address: SocketAddress, round_trip_s: float
     ) -> None:
         server = await asyncio.get_running_loop().create_server(
             lambda: Tunnel(self, node_name, listen_address, round_trip_s / 2).client, *advertised_address, backlog=4096
@@ -164,54 +162,49 @@ class Network:
 
     def register_tunnel(self, tunnel: Tunnel) -> None:
         self.tunnels.add(tunnel)
-        if self._partitions:
-            self._schedule_update()
-        else:
+        if not self._partitions:
             tunnel.set_open(True)
+            return
+        self._new_tunnels.append(tunnel)
+        self._timer = self._timer or tunnel.loop.call_later(IDENTIFICATION_INTERVAL_S, self._admit_new_tunnels)
 
-    async def add_partition(self, node_names: frozenset[str]) -> None:
+    @contextlib.contextmanager
+    def hold_partition(self, node_names: frozenset[str]) -> Iterator[None]:
         """Let `node_names` reach each other and no other process."""
         self._partitions.append(node_names)
-        await asyncio.shield(self._schedule_update())
-
-    async def remove_partition(self, node_names: frozenset[str]) -> None:
-        self._partitions.remove(node_names)
-        await asyncio.shield(self._schedule_update())
+        try:
+            self._update_tunnels(self.tunnels.difference(self._new_tunnels))
+            yield
+        finally:
+            self._partitions.remove(node_names)
+            self._update_tunnels(self.tunnels.difference(self._new_tunnels))
 
     def close(self) -> None:
-        if self._update_task is not None:
-            self._update_task.cancel()
+        if self._timer is not None:
+            self._timer.cancel()
         for server in self._servers:
             server.close()
         for tunnel in list(self.tunnels):
             tunnel.abort()
 
-    def _schedule_update(self) -> asyncio.Task[None]:
-        self._is_update_needed = True
-        if self._update_task is None or self._update_task.done():
-            self._update_task = asyncio.create_task(self._update_tunnels())
-        return self._update_task
+    def _admit_new_tunnels(self) -> None:
+        tunnels, self._new_tunnels, self._timer = self._new_tunnels, [], None
+        for tunnel in tunnels:
+            # A client that has already left cannot be identified, and it may have been cut off.
+            if tunnel.client_inode is None or tunnel.client.transport is None or tunnel.client.transport.is_closing():
+                tunnel.discard()
+                tunnel.abort()
+        self._update_tunnels(self.tunnels.intersection(tunnels))
 
-    async def _update_tunnels(self) -> None:
-        while self._is_update_needed:
-            self._is_update_needed = False
-            tunnels, partitions = list(self.tunnels), list(self._partitions)
-            names_by_port = await asyncio.to_thread(self._find_port_owners, frozenset[str]().union(*partitions))
-            for tunnel in tunnels:
-                tunnel.client_name = tunnel.client_name or names_by_port.get(tunnel.client_ports)
-                if tunnel.client_name is None and tunnel.was_abandoned:
-                    tunnel.discard()  # The client left before it was identified, so it may have been cut off.
-                    tunnel.abort()
-                    continue
-                tunnel.set_open(all((tunnel.client_name in side) == (tunnel.node_name in side) for side in partitions))
-
-    def _find_port_owners(self, node_names: frozenset[str]) -> dict[tuple[int, int], str]:
-        """Map the (local port, remote port) of each TCP connection of `node_names` to the node that owns it."""
-        names_by_port: dict[tuple[int, int], str] = {}
-        for name in node_names:
-            for process in self._get_processes(name):
-                with contextlib.suppress(psutil.NoSuchProcess):
-                    for connection in process.net_connections("tcp4"):
-                        if connection.laddr and connection.raddr:
-                            names_by_port[connection.laddr.port, connection.raddr.port] = name
-        return names_by_port
+    def _update_tunnels(self, tunnels: Iterable[Tunnel]) -> None:
+        names_by_inode: dict[int | None, str] = {
+            inode: name
+            for name, pids in self._list_pids(frozenset[str]().union(*self._partitions)).items()
+            for pid in pids
+            for inode in list_socket_inodes(pid)
+        }
+        for tunnel in tunnels:
+            tunnel.client_name = tunnel.client_name or names_by_inode.get(tunnel.client_inode)
+            tunnel.set_open(
+                all((tunnel.client_name in side) == (tunnel.node_name in side) for side in self._partitions)
+            )
