@@ -122,9 +122,16 @@ def test_error_feedback_keeps_the_calibrated_sensitivity():
         feedback, squared_norm = Feedback("task", block_count, block_count), 0.0
         for index in range(round_count):
             block_index = index % block_count or (0 if index % (block_count * sent_every) == 0 else 1)
-            values = feedback.exchange_block(np.float32([1, 0, 0, 0]), slice(block_index, None, block_count))
+            values = feedback.exchange_block(np.float32([1, 0, 0, 0]), slice(block_index, None, block_count), 1)
             squared_norm += float(values @ values)
         assert squared_norm <= block_count * round_count
+
+
+def test_cheaply_charged_updates_are_not_sent_with_less_noise():
+    feedback, update = Feedback("task", 2, 2), np.float32([1, 1])
+    feedback.exchange_block(update, slice(0, None, 2), round_cost=0.001)
+    assert feedback.exchange_block(update, slice(1, None, 2), round_cost=1).tolist() == [1]
+    assert feedback.exchange_block(update, slice(0, None, 2), round_cost=1).tolist() == [2]
 
 
 def test_reloaded_error_feedback_is_charged(tmp_path):

@@ -23,7 +23,7 @@ from padsum.learning.optimizers import compute_staleness_weight
 from padsum.learning.privacy.accounting import compute_cost_limit
 from padsum.learning.privacy.ledger import PrivacyLedger
 from padsum.learning.privacy.noise import create_secret_generator
-from padsum.learning.progress import SPLITS, JobProgress
+from padsum.learning.progress import COST_TOLERANCE, SPLITS, JobProgress
 from padsum.learning.settings import LearningSettings
 from padsum.learning.trainer import FloatArray, Trainer, TrainerContext
 from padsum.protocol.policy import Policy
@@ -73,13 +73,13 @@ class Contributor:
         self._plugin: tuple[TrainerContext, Trainer] | None = None
         self._plugin_stack = ExitStack()
         self._ledger = PrivacyLedger(data_directory and data_directory / LEDGER_NAME)
-        self._checked_job_id = ""
+        self._completed_checks: set[tuple[str, bool]] = set()  # Job ID, and whether the log's count was known.
         self._feedback_path = data_directory and data_directory / FEEDBACK_NAME
         self._feedback: Feedback | None = None
         self._feedback_lock = threading.Lock()
         self._pending_actions: dict[bool, Callable[[], None]] = {}
 
-    def check_job(self, model: GlobalModel, closed_round_count: int = 0) -> None:
+    def check_job(self, model: GlobalModel, closed_round_count: int | None = None) -> None:
         """Raise JobRefusedError unless this hospital can take part in the model's next round.
 
         `closed_round_count` is the log's count for the job. A restarted hospital cannot tell whether its ledger is
@@ -87,10 +87,12 @@ class Contributor:
         """
         progress = model.progress
         self._check_compatibility(progress.job)
-        if progress.job_id != self._checked_job_id:
+        check_key = (progress.job_id, closed_round_count is not None)
+        if self._completed_checks.isdisjoint({check_key, (progress.job_id, True)}):
             for split in SPLITS:
-                self._ledger.raise_job_cost(split, progress.job_id, progress.get_spent_cost(split, closed_round_count))
-            self._checked_job_id = progress.job_id
+                log_cost = progress.get_spent_cost(split, closed_round_count or 0)
+                self._ledger.raise_job_cost(split, progress.job_id, log_cost)
+            self._completed_checks.add(check_key)
         # Without validation budget a hospital adds only noise to an evaluation, so that training goes on.
         if progress.split == "train" and not progress.is_finished and (reason := self._find_budget_shortage(progress)):
             raise JobRefusedError(reason)
@@ -104,8 +106,7 @@ class Contributor:
             self._synchronize_feedback(model)
         if progress.job.privacy.enabled:
             round_count = 1 if progress.split == "validation" else int(progress.job.rounds * _RESERVED_ROUND_SHARE)
-            # A later version's cost is no higher than this one's, but for rounding.
-            cost = progress.round_cost * (1 + 1e-6)
+            cost = progress.round_cost * (1 + COST_TOLERANCE)
             reserved_cost = cost * min(max(round_count, 1), _MAX_RESERVED_ROUNDS)
             self._ledger.reserve(progress.split, progress.job_id, cost, reserved_cost)
         return Contribution(model.task.task_id, progress.training_count, values)
@@ -202,16 +203,16 @@ class Contributor:
 
     def _synchronize_feedback(self, model: GlobalModel) -> None:
         """Store the feedback of the model's task, or load it if this process has none yet."""
-        if self._feedback is not None and self._feedback.task_id == model.task.task_id:
+        if self._feedback is not None and self._feedback.task_id == _get_feedback_id(model):
             self._save_feedback()
             return
         progress, job = model.progress, model.job
-        create_feedback = partial(Feedback, model.task.task_id, encoding.get_trained_count(job), job.block_count)
+        create_feedback = partial(Feedback, _get_feedback_id(model), encoding.get_trained_count(job), job.block_count)
         feedback = create_feedback()
         if self._feedback_path is not None:
             feedback.load_state(self._feedback_path)
         # Stored blocks may have been sent after they were stored, so their updates are charged again.
-        cost = self._ledger.get_job_cost("train", progress.job_id) + max(feedback.update_counts) * progress.round_cost
+        cost = self._ledger.get_job_cost("train", progress.job_id) + max(feedback.update_counts) * feedback.round_cost
         allowance = (progress.restore_round_count + 1) * progress.round_cost
         if cost <= min(progress.get_spent_cost("train") + allowance, progress.budget):
             self._ledger.raise_job_cost("train", progress.job_id, cost)
@@ -234,7 +235,7 @@ class Contributor:
             return quantize(update)
         with self._feedback_lock:
             feedback = self._feedback
-            if feedback is None or feedback.task_id != model.task.task_id:
+            if feedback is None or feedback.task_id != _get_feedback_id(model):
                 raise PadsumError(f"the feedback of task_id={model.task.task_id} was replaced by another task's")
             if job.control_variates:
                 symbols = quantize(update, offset=feedback.advance_control(progress.training_count))
@@ -242,10 +243,15 @@ class Contributor:
                 self._pending_actions[True] = partial(feedback.record_sent_values, sent_values)
                 return symbols
             block = encoding.get_block(progress)
-            values = feedback.exchange_block(update, block)
+            values = feedback.exchange_block(update, block, progress.round_cost)
         if not job.privacy.enabled:
             self._pending_actions[False] = partial(feedback.restore_block, values, block)
         return quantize(np.pad(values, (0, math.ceil(len(update) / job.block_count) - len(values))))
+
+
+def _get_feedback_id(model: GlobalModel) -> str:
+    """A forged model can keep the task ID and change the blocks, whose layout the noise depends on."""
+    return f"{model.task.task_id}/{model.job.parameter_count}/{model.job.block_count}"
 
 
 def create_contributor(

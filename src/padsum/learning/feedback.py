@@ -6,6 +6,7 @@ from typing import Final
 import msgspec
 import numpy as np
 
+from padsum.learning.progress import COST_TOLERANCE
 from padsum.learning.trainer import FloatArray
 
 FORMAT_VERSION: Final = 1
@@ -18,6 +19,7 @@ class _StoredFeedback(msgspec.Struct, frozen=True):
     format_version: int
     task_id: str
     training_count: int
+    round_cost: float
     update_counts: list[int]
     values: bytes
 
@@ -26,7 +28,7 @@ class Feedback:
     """A vector over the trained parameters, in the role of either error feedback or a control variate.
 
     `update_counts[block_index]` is the number of updates added since that block was last sent. `training_count` is
-    the training round that the control variate is current for.
+    the training round that the control variate is current for. `round_cost` is what the last update was charged.
     """
 
     def __init__(self, task_id: str, value_count: int, block_count: int) -> None:
@@ -34,13 +36,19 @@ class Feedback:
         self.values = np.zeros(value_count, np.float32)
         self.update_counts = [0] * block_count
         self.training_count = 0
+        self.round_cost = 0.0
 
-    def exchange_block(self, update: FloatArray, block: slice) -> FloatArray:
+    def exchange_block(self, update: FloatArray, block: slice, round_cost: float) -> FloatArray:
         """Add `update`, then remove and return the values of `block`.
 
         A block that missed its round holds more than `block_count` updates. It is scaled down to that many, which
-        keeps the sensitivity that the noise is calibrated to.
+        keeps the sensitivity that the noise is calibrated to. Updates are never sent with less noise than they
+        were charged for; only a forged model asks for that.
         """
+        if round_cost > self.round_cost * (1 + COST_TOLERANCE):
+            self.values[:] = 0
+            self.update_counts = [0] * len(self.update_counts)
+        self.round_cost = min(round_cost, self.round_cost) if any(self.update_counts) else round_cost
         self.values += update
         self.update_counts = [count + 1 for count in self.update_counts]
         values = self.values[block] * np.float32(min(len(self.update_counts) / self.update_counts[block.start], 1))
@@ -66,7 +74,9 @@ class Feedback:
 
     def serialize(self) -> bytes:
         values = self.values.astype("<f4", copy=False).tobytes()
-        stored = _StoredFeedback(FORMAT_VERSION, self.task_id, self.training_count, self.update_counts, values)
+        stored = _StoredFeedback(
+            FORMAT_VERSION, self.task_id, self.training_count, self.round_cost, self.update_counts, values
+        )
         return msgspec.msgpack.encode(stored)
 
     def load_state(self, path: Path) -> None:
@@ -80,3 +90,4 @@ class Feedback:
             self.values = np.frombuffer(stored.values, "<f4").astype(np.float32)
             self.update_counts = stored.update_counts
             self.training_count = stored.training_count
+            self.round_cost = stored.round_cost

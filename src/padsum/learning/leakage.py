@@ -79,8 +79,8 @@ class LeakageProbe:
                 self._exact_sums[-1][hospital_id] += values
                 self._first_updates.setdefault(hospital_id, (round_index, values.astype(np.float32)))
         model = saved_round.model
-        # The first round, which has the largest updates, one in the middle, and the last one.
-        is_repeated = len(self._sums) % (3 * self._segment_length) == 0 or model.progress.remaining_round_count == 2
+        # The first round has the largest updates. With one in the middle, the repeats fit in the job's spare rounds.
+        is_repeated = len(self._sums) in (0, self._segment_length * _SEGMENT_COUNT // 2)
         if is_repeated and model.progress.kind == "training" and not model.is_finished:
             self._repeat_round(model)
 

@@ -16,6 +16,8 @@ Count = Annotated[int, msgspec.Meta(ge=0)]
 Amount = Annotated[float, msgspec.Meta(ge=0, le=1e30)]
 
 SPLITS: Final[tuple[Split, ...]] = ("train", "validation")
+# Within one job revision, a later round costs no more than an earlier one, but for this relative rounding error.
+COST_TOLERANCE: Final = 1e-6
 _CENTERING_SHARE: Final = 0.015
 _DEFAULT_EVALUATION_COUNT: Final = 10
 _MIN_DEFAULT_EVALUATION_INTERVAL: Final = 10
