@@ -48,7 +48,7 @@ def test_results_equal_those_of_a_direct_call(tmp_path):
     ("fault", "message"),
     [
         ("hang", "no result within timeout_s=3"),
-        ("raise", r"RuntimeError: injected failure \(.*faulty_trainer.py line"),
+        ("raise", "RuntimeError; the traceback is in the local log$"),
         ("crash", "ended with status -9"),
         ("nan", "NaN or infinity"),
         ("shape", r"shape \(2,\); expected \(3,\)"),
@@ -96,7 +96,7 @@ IsolatedTrainer({IMPORT_PATH!r}, {create_context(tmp_path)!r}, 600).train(np.zer
     ("import_path", "message"),
     [
         ("trainer", "MODULE:NAME"),
-        ("no_such_module:create", "No module named 'no_such_module'"),
+        ("no_such_module:create", r"ModuleNotFoundError \(no_such_module\)"),
         ("absent.py:create", "absent.py does not exist"),
         ("builtins:repr", "returned a str, which lacks"),
     ],

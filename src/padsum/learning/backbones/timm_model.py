@@ -16,7 +16,7 @@ class TimmBackbone:
     """A model from timm's registry, which downloads and caches the weights.
 
     A convolutional network gives the spatial means of its last three stages, because the last one alone is specific to
-    the pretraining classes (journal/backbones.md). A transformer, which has a fixed input size, gives its pooled output.
+    the pretraining classes (journal/backbones.md). A transformer (fixed input size) gives its pooled output.
     """
 
     def __init__(self, name: str, image_size: int | None) -> None:

@@ -12,7 +12,7 @@ class TorchTrainer:
     """A few SGD steps on a two-layer perceptron. Options: hidden_size, step_count, batch_size and learning_rate."""
 
     def __init__(self, context: TrainerContext) -> None:
-        hidden_size = int(context.options.get("hidden_size", 64))
+        hidden_size = int(context.options.get("hidden_size", 16))
         self._step_count = int(context.options.get("step_count", 5))
         self._batch_size = int(context.options.get("batch_size", 32))
         self._learning_rate = float(context.options.get("learning_rate", 0.05))

@@ -8,7 +8,7 @@ import signal
 import socket
 import sys
 import traceback
-from typing import Any, Final
+from typing import Any
 
 import msgspec
 
@@ -26,8 +26,6 @@ from padsum.learning.plugins.messages import (
     send_message,
 )
 from padsum.learning.trainer import Examples, PredictionUnsupportedError, Trainer, TrainerContext, TrainerError
-
-_MAX_ERROR_LENGTH: Final = 300
 
 
 def terminate_with_parent(parent_pipe: int) -> None:
@@ -52,9 +50,11 @@ class RequestHandler:
         except TrainerError as error:
             return Failure(str(error), isinstance(error, PredictionUnsupportedError))
         except Exception as error:
-            frame = traceback.extract_tb(error.__traceback__)[-1]
-            message = " ".join(str(error).split())[:_MAX_ERROR_LENGTH]
-            return Failure(f"{type(error).__name__}: {message} ({frame.filename} line {frame.lineno})")
+            # A hospital reports the failure to the coordinators. The exception's text may quote records or
+            # parameters, so it goes only to the local standard error.
+            traceback.print_exc()
+            module_name = f" ({error.name})" if isinstance(error, ImportError) and error.name else ""
+            return Failure(f"{type(error).__name__}{module_name}; the traceback is in the local log")
 
     def _call_trainer(self, request: Request) -> Any:
         match request:

@@ -1,0 +1,128 @@
+"""Imported files, optional backbones and plug-in trainers, each through a running cluster."""
+
+import csv
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from padsum.learning.datasets.dataset import load_dataset
+from padsum.learning.datasets.source import NIH_LABEL_NAMES
+from padsum.learning.datasets.synthetic import draw_examples
+from padsum.learning.datasets.writer import save_dataset
+from tests.support import faulty_trainer
+from tests.support.cluster import FEATURE_COUNT, run_padsum, start_cluster, write_dataset
+from tests.support.images import encode_dicom, encode_image, write_onnx_backbone
+
+HOSPITAL_COUNT = 11
+POLICY = {"collusion_threshold": 1, "min_participants": 10}
+
+
+def start_idle_cluster(directory, learning, hospital_count=HOSPITAL_COUNT, **overrides):
+    table = {"hospital_count": hospital_count, "policy": POLICY, "job": None, "rounds": {"interval_s": 0}}
+    return start_cluster(directory, {**table, "learning": learning, **overrides})
+
+
+def start_job(cluster, data_directory, *assignments):
+    options = [part for assignment in assignments for part in ("--set", assignment)]
+    run_padsum("job", "start", cluster.directory, "--data", data_directory, *options)
+
+
+def export_finished_model(cluster):
+    status = cluster.wait_for_status(lambda status: status.is_job_finished, "the job finishes")
+    model_path = cluster.directory / "model.safetensors"
+    run_padsum("export", cluster.directory, "--output", model_path)
+    return status, model_path
+
+
+def read_test_aucs(*arguments):
+    return [float(row["test_auc"]) for row in csv.DictReader(run_padsum("predict", *arguments).stdout.splitlines())]
+
+
+def test_dicom_and_png_files_with_14_labels_train_on_an_onnx_backbone_and_mismatches_are_named(tmp_path):
+    pytest.importorskip("onnxruntime")
+    images, data, backbone = tmp_path / "images", tmp_path / "imported", f"onnx:{tmp_path}/backbone.onnx"
+    images.mkdir()
+    write_onnx_backbone(tmp_path / "backbone.onnx", ("batch", 1, 96, 96))
+    rows = ["Image Index,Finding Labels,Patient ID"]
+    for index, (image, labels) in enumerate(draw_examples(1000, label_count=14)):
+        name = f"{index}.dcm" if index % 2 else f"{index}.png"
+        inverted = 4095 - image.astype(np.uint16) * 16
+        (images / name).write_bytes(encode_dicom(inverted, "MONOCHROME1", 12) if index % 2 else encode_image(image))
+        rows.append(f"{name},{'|'.join(np.array(NIH_LABEL_NAMES)[labels == 1]) or 'No Finding'},{index // 2}")
+    (images / "labels.csv").write_text("\n".join(rows))
+    run_padsum("data", "import", images, "--output", data, "--backbone", backbone, "--workers", 2)
+    dataset = load_dataset(data)
+    save_dataset(tmp_path / "backbone", replace(dataset, backbone="builtin-v1"))
+    save_dataset(tmp_path / "labels", replace(dataset, label_names=(*NIH_LABEL_NAMES[:-1], "fracture")))
+    hospitals = [{"learning": {"data": str(tmp_path / name)}} for name in ("backbone", "labels")]
+
+    with start_idle_cluster(tmp_path, {"data": str(data)}, HOSPITAL_COUNT + 2, hospital=hospitals) as cluster:
+        start_job(cluster, data, "rounds=40", "parameter_count=16000")
+        status = cluster.wait_for_status(
+            lambda status: all(hospital.problem for hospital in status.hospitals[:2]), "two hospitals refuse the job"
+        )
+        assert (
+            f"job.backbone='{dataset.backbone}' differs from this hospital's 'builtin-v1'"
+            in status.hospitals[0].problem
+        )
+        assert "job.labels=" in status.hospitals[1].problem and "fracture" in status.hospitals[1].problem
+        status, model_path = export_finished_model(cluster)
+    assert [hospital.last_included_round_id for hospital in status.hospitals[:2]] == [None, None]
+    assert len(status.job.evaluations[-1].labels) == 14
+    assert np.mean(read_test_aucs(model_path, data)) > 0.65
+    output = run_padsum("predict", model_path, images / "0.png", images / "1.dcm", "--backbone", backbone).stdout
+    assert [len(row) for row in csv.reader(output.splitlines())] == [15, 15, 15]
+
+
+def test_pytorch_trainer_learns(tmp_path):
+    pytest.importorskip("torch")
+    trainer = "padsum.learning.examples.torch_trainer:TorchTrainer"
+    with start_idle_cluster(tmp_path, {"trainer": trainer, "privacy": {"enabled": False}}) as cluster:
+        assignments = (f'trainer="{trainer}"', "rounds=20", "privacy.enabled=false", "trainer_options.step_count=20")
+        start_job(cluster, tmp_path / "dataset", *assignments)
+        status, model_path = export_finished_model(cluster)
+    assert status.job.evaluations[-1].mean_auc > 0.9
+    assert read_test_aucs(model_path, tmp_path / "dataset", "--trainer", trainer)[0] > 0.9
+
+
+def test_unmodified_flower_client_learns(tmp_path):
+    flower_client = pytest.importorskip("tests.support.flower_client")
+    trainer = f"flower:{flower_client.__file__}:client_fn"
+    write_dataset(tmp_path / "own-data")
+    examples = load_dataset(tmp_path / "own-data").train
+    for hospital_id in range(HOSPITAL_COUNT):
+        np.savez(tmp_path / f"{hospital_id}.npz", features=examples.features, labels=examples.labels)
+    options = {"data-directory": f'"{tmp_path}"', "feature-count": FEATURE_COUNT, "learning-rate": 0.5}
+    with start_idle_cluster(tmp_path, {"trainer": trainer, "privacy": {"enabled": False}}) as cluster:
+        assignments = [f"trainer_options.{key}={value}" for key, value in options.items()]
+        start_job(
+            cluster, tmp_path / "dataset", f'trainer="{trainer}"', "rounds=10", "privacy.enabled=false", *assignments
+        )
+        _, model_path = export_finished_model(cluster)
+    scoring_trainer = trainer.replace(":client_fn", ":scoring_client_fn")
+    assert read_test_aucs(model_path, tmp_path / "dataset", "--trainer", scoring_trainer)[0] > 0.9
+
+
+def test_failing_trainers_cost_only_their_own_turns(tmp_path):
+    trainer = f"{faulty_trainer.__file__}:FaultyTrainer"
+    problems = {"hang": "no result within timeout_s=5", "raise": "RuntimeError", "nan": "NaN"}
+    for hospital_id, fault in enumerate(problems):
+        (tmp_path / str(hospital_id)).write_text(fault)
+    learning = {"trainer": trainer, "trainer_timeout_s": 5}
+    with start_idle_cluster(tmp_path, learning, HOSPITAL_COUNT + 3, rounds={"interval_s": 0.5}) as cluster:
+        assignments = (f'trainer="{trainer}"', f'trainer_options.fault_directory="{tmp_path}"', "evaluation_interval=0")
+        start_job(cluster, tmp_path / "dataset", "rounds=100000", *assignments)
+        for hospital_id, problem in enumerate(problems.values()):
+            cluster.wait_for_status(
+                lambda status, index=hospital_id, text=problem: text in status.hospitals[index].problem, problem
+            )
+        status = cluster.wait_for_rounds(3)
+        assert [hospital.last_included_round_id for hospital in status.hospitals[:3]] == [None] * 3
+        # The text of an exception stays at the hospital.
+        assert "injected failure" in (cluster.directory / "logs" / "hospital-1.log").read_text()
+        assert "injected failure" not in status.hospitals[1].problem
+        for hospital_id in range(3):
+            (tmp_path / str(hospital_id)).unlink()
+        for hospital_id in range(3):
+            cluster.wait_for_inclusion(hospital_id)
