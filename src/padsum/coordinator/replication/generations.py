@@ -132,8 +132,9 @@ class Generations:
             members = [report for report in reports if report.generation == number]
             # Until its first entry, a generation's etcd cluster has only the founding member.
             is_new = all(report.summary.last_ballot.generation != number for report in members)
-            running_count = sum(report.is_etcd_running for report in members)
-            if len(members) >= self._node.majority and running_count >= (1 if is_new else self._node.majority):
+            is_founded = is_new and any(report.is_etcd_running for report in members)
+            voter_count = len(members) if is_founded else sum(report.etcd_member_id is not None for report in members)
+            if voter_count >= self._node.majority:
                 return True
         return False
 
