@@ -43,3 +43,13 @@ A wheel cannot carry etcd. `padsum install-etcd` uses a package manager that is 
 beside the virtual environment's Python. `apt-get install etcd-server` was rejected: it needs root and starts a
 system-wide service. The package is downloaded with private package lists and unpacked. With a nearby package cache,
 conda-forge took 0.6 s (3.4.16) and Debian 4.5 s (3.4.23).
+
+## Start-up time
+
+With 27 commands, `padsum --help` took 0.33 s on a loaded machine, and up to 0.58 s at a load of twice the core count,
+against a limit of 0.5 s. The commands already import lazily; the rest was Typer's help renderer, which loads Rich,
+markdown-it and Pygments. Plain text takes 0.13 s. A small group class keeps the panels. Typer 0.20, which Flower pins,
+prints a stray backslash before `[default: ...]` in this mode.
+
+Provisioning 400 hospitals takes 1.3 s. Only the authority's files are fsynced; the bundles are written into a staging
+directory that is renamed at the end.
