@@ -32,6 +32,13 @@ def test_invalid_job_is_refused_by_key(fields, message):
         JobSpec(**fields)
 
 
+def test_private_plugin_gets_a_clip_norm_that_limits_the_collected_noise():
+    job = build_job(trainer="module:factory", rounds=200)
+    assert job.get_clip_norm() == 0.005
+    assert replace(job, privacy=NO_PRIVACY).get_clip_norm() == 0.5
+    assert replace(job, clip_norm=2).get_clip_norm() == 2
+
+
 def test_vector_lengths():
     assert abs(encoding.get_training_task(JobSpec()).length - 150_000) < 100
     assert encoding.get_training_task(create_vector_job(150_000)).length == 150_004

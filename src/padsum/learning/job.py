@@ -13,6 +13,7 @@ MAX_PARAMETER_COUNT: Final = 4_000_000
 MAX_ROUNDS: Final = 100_000_000
 MAX_LABEL_COUNT: Final = 256
 MAX_EPSILON: Final = 500
+_DEFAULT_CLIP_NORM: Final = 0.5
 
 OptimizerName = Literal["fedavg", "momentum", "adam"]
 
@@ -52,7 +53,7 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     optimizer: OptimizerName = "momentum"
     learning_rate: float | None = None
-    clip_norm: float = 0.5
+    clip_norm: float | None = None
     max_hospital_weight: int = 1000
     evaluation_interval: int | None = None
 
@@ -71,9 +72,10 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def __post_init__(self) -> None:
         check_range("job.rounds", self.rounds, 1, MAX_ROUNDS)
         check_range("job.parameter_count", self.parameter_count, 1, MAX_PARAMETER_COUNT)
-        check_range("job.clip_norm", self.clip_norm, 1e-6, 1e6)
         check_range("job.max_hospital_weight", self.max_hospital_weight, 1, 1_000_000)
         check_range("job.coordinate_fraction", self.coordinate_fraction, 0.01, 1)
+        if self.clip_norm is not None:
+            check_range("job.clip_norm", self.clip_norm, 1e-9, 1e6)
         if self.learning_rate is not None:
             check_range("job.learning_rate", self.learning_rate, 1e-9, 1e4)
         if self.evaluation_interval is not None and self.evaluation_interval != 0:
@@ -92,6 +94,14 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         check_range("the length of job.labels", len(self.labels), 1, MAX_LABEL_COUNT)
         if len({label.casefold() for label in self.labels}) < len(self.labels) or not all(self.labels):
             raise ConfigError(f"job.labels={list(self.labels)} has an empty or repeated name")
+
+    def get_clip_norm(self) -> float:
+        """Return the bound on a record's gradient for the built-in head, or on a plug-in's whole update."""
+        if self.clip_norm is not None:
+            return self.clip_norm
+        # The noise that a plug-in's parameters collect over a job grows with clip_norm * rounds.
+        is_private_plugin = self.has_data and not self.has_builtin_head and self.privacy.enabled
+        return min(1 / self.rounds, _DEFAULT_CLIP_NORM) if is_private_plugin else _DEFAULT_CLIP_NORM
 
     @property
     def has_data(self) -> bool:

@@ -29,7 +29,7 @@ def compute_values(model: GlobalModel, dataset: Dataset | None, trainer: Trainer
     if kind == "training" and trainer is not None:
         return _compute_clipped_update(model, examples, trainer)
     if kind == "training":
-        values = BuiltinHead(model.job).sum_clipped_gradients(model.parameters, examples, model.job.clip_norm)
+        values = BuiltinHead(model.job).sum_clipped_gradients(model.parameters, examples, model.job.get_clip_norm())
     elif kind == "centering":
         values = BuiltinHead(model.job).sum_unit_features(examples)
     else:
@@ -49,7 +49,7 @@ def _compute_clipped_update(model: GlobalModel, examples: Examples, trainer: Tra
     norm = math.sqrt(np.einsum("i,i", update, update, dtype=np.float64))
     if not math.isfinite(norm):
         raise NonFiniteUpdateError("the trainer returned NaN or infinite parameters")
-    update *= np.float32(1 / max(norm, model.job.clip_norm))
+    update *= np.float32(1 / max(norm, model.job.get_clip_norm()))
     return update
 
 

@@ -154,7 +154,7 @@ class GlobalModel:
             # The mean record weight per hospital is known from the centering rounds, so no later round reveals counts.
             scale = progress.centering_update_count / max(progress.centering_weight, 1.0)
         else:
-            scale = job.clip_norm
+            scale = job.get_clip_norm()
         direction *= np.float32(min(scale / summary.participant_count, 1e6))
         np.clip(direction, -MAX_MAGNITUDE, MAX_MAGNITUDE, out=direction)
         state = {name: arrays[name][block] for name in optimizers.STATE_NAMES[job.optimizer]}
