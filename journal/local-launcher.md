@@ -52,4 +52,4 @@ markdown-it and Pygments. Plain text takes 0.13 s. A small group class keeps the
 prints a stray backslash before `[default: ...]` in this mode.
 
 Provisioning 400 hospitals takes 1.3 s. Only the authority's files are fsynced; the bundles are written into a staging
-directory that is renamed at the end.
+directory and renamed at the end.

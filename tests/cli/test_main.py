@@ -1,10 +1,12 @@
 import json
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
 from padsum.cli.main import COMMANDS
+from padsum.config.nodes import load_hospital_config
 from tests.support.cluster import run_padsum
 
 HEAVY_LIBRARIES = {"aiohttp", "cryptography", "numpy", "PIL", "scipy", "torch"}
@@ -45,3 +47,12 @@ def test_doctor_names_each_problem_of_a_bundle(tmp_path):
     assert failures["coordinators"].startswith("0 of 3 reachable")
     assert failures["key links"].startswith("0 of 10 have key")
     run_padsum("doctor", tmp_path / "output" / "coordinator-0", "--offline")
+
+
+def test_example_federation_is_provisioned_in_place_but_not_started_locally(tmp_path):
+    inode = tmp_path.stat().st_ino
+    run_padsum("init", Path(__file__).parents[2] / "examples" / "federation.toml", "--output", tmp_path)
+    assert tmp_path.stat().st_ino == inode
+    assert "is not a loopback address" in run_padsum("up", tmp_path, expected_exit_code=2).stderr
+    run_padsum("member", "add", tmp_path, "--offline", "--set", 'key_device=[{address="kme.example.org:443"}]')
+    assert load_hospital_config(tmp_path / "hospital-40").keys.get_device(40, 0).address.host == "kme.example.org"

@@ -50,6 +50,8 @@ def resolve_text(tmp_path, content):
         ("key_server = [{address = 'host:70000'}]", 'key_server[0].address = "host:70000"'),
         ("key_server = [{address = 'host:1'}]", 'address = "host:1" is remote'),
         (REMOTE_SERVERS.replace("keys.example.org:7443", "a.example.org:7402"), '"a.example.org:7402" is used 2 times'),
+        ("[[hospital]]\nkey_device = [{address = 'kme:1', peer_ids = [0]}]", "hospital[0].key_device.peer_ids = [0]"),
+        ("[[hospital]]\nkey_device = [{address = 'kme:1'}]", "hospital 1, which has no key_device for that link"),
         ("[policy", "invalid TOML"),
     ],
 )

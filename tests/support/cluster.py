@@ -90,7 +90,7 @@ class RunningCluster(LocalCluster):
 
         def get_expected_status():
             nonlocal last_reason
-            self.check_nodes([name for name, node in self.nodes.items() if not node.is_running and node.exit_code > 0])
+            self.check_crashes()
             with contextlib.suppress(CoordinatorsUnavailableError):
                 status = self.get_status()
                 last_reason = status.waiting_for

@@ -23,22 +23,27 @@ def add_member(
         typer.Option("--request", help="From `padsum certificate request`. Default: generate the keys here."),
     ] = None,
     data_path: Annotated[Path | None, typer.Option("--data", help="learning.data, as the site sees it.")] = None,
+    assignments: Annotated[
+        list[str] | None,
+        typer.Option("--set", metavar="KEY=VALUE", help="Another key of a [[hospital]] table, such as key_device."),
+    ] = None,
     offline: OfflineOption = False,
 ) -> None:
     """Sign a roster with one more hospital, write its bundle, and send the roster to the cluster."""
     from padsum.config.enrolment import read_request
     from padsum.config.federation import HospitalSpec
     from padsum.config.membership import add_hospital
-    from padsum.config.toml import build_table, convert_table
+    from padsum.config.toml import build_table, convert_table, merge_tables, parse_overrides
     from padsum.launcher.rosters import open_authority
 
     authority = open_authority(directory, is_offline=offline)
     learning = build_table(authority.federation.learning) | ({"data": data_path} if data_path else {})
-    spec = convert_table({"name": name, "request": request_path, "learning": learning}, HospitalSpec, "member add")
+    table = {"name": name, "request": request_path, "learning": learning}
+    spec = convert_table(merge_tables(table, parse_overrides(assignments or ())), HospitalSpec, "member add")
     config = add_hospital(authority, spec)
     print(f"Added {config.name} in roster version {config.roster.version}. Its bundle is {directory / config.name}.")
-    if request_path is not None:
-        print(f"Its fingerprint is {read_request(request_path).fingerprint}.")
+    if spec.request is not None:
+        print(f"Its fingerprint is {read_request(spec.request).fingerprint}.")
     if not offline:
         publish_members(directory)
 

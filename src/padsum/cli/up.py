@@ -14,14 +14,10 @@ def start_federation(directory: FederationArgument) -> None:
     """Run every node of a federation on this machine until Ctrl-C, and restart nodes that exit."""
     import time
 
-    from padsum.config.etcd import find_etcd
-    from padsum.config.nodes import load_coordinator_config
-    from padsum.launcher.cluster import LOG_DIRECTORY_NAME, LocalCluster, list_daemon_names
+    from padsum.launcher.cluster import LOG_DIRECTORY_NAME, LocalCluster, check_local_servers
     from padsum.launcher.supervisor import Supervisor, interrupt_on_termination
 
-    for name in list_daemon_names(directory):
-        if name.startswith("coordinator-"):
-            find_etcd(load_coordinator_config(directory / name).etcd.binary)
+    check_local_servers(directory)
     interrupt_on_termination()
     with LocalCluster(directory) as cluster:
         cluster.start()

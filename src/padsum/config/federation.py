@@ -192,6 +192,7 @@ def resolve_federation(federation: Federation, port_allocator: PortAllocator) ->
         hospitals=tuple(hospitals[: federation.get_hospital_count()]),
     )
     _check_addresses(resolved)
+    _check_key_devices(resolved)
     return resolved
 
 
@@ -239,6 +240,24 @@ def _check_addresses(federation: Federation) -> None:
             f'address = "{remote_addresses[0]}" is remote, but other servers have a loopback address or none; '
             "set address in every [[coordinator]] and [[key_server]] table, or key_server_count = 0 with key devices"
         )
+
+
+def _check_key_devices(federation: Federation) -> None:
+    """Refuse a link whose ends would draw from a real device and from a simulated key server: it has no shared key."""
+    hospitals = federation.hospitals
+    for hospital_id, spec in enumerate(hospitals):
+        for device in spec.key_devices:
+            key = f"hospital[{hospital_id}].key_device"
+            if any(peer_id == hospital_id or peer_id >= len(hospitals) for peer_id in device.peer_ids):
+                raise ConfigError(f"{key}.peer_ids = {list(device.peer_ids)}: expected the IDs of other hospitals")
+            for peer_id in device.peer_ids or range(len(hospitals)):
+                peer_devices = hospitals[peer_id].key_devices
+                has_device = any(not other.peer_ids or hospital_id in other.peer_ids for other in peer_devices)
+                if device.standard_only and not has_device:
+                    raise ConfigError(
+                        f'{key}.address = "{device.address}" serves the link to hospital {peer_id}, '
+                        "which has no key_device for that link"
+                    )
 
 
 def _reject_duplicates(key: str, values: list[str]) -> None:

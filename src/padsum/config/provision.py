@@ -70,7 +70,7 @@ def provision_federation(
 ) -> Federation:
     """Write `authority`, `coordinator-N`, `key-server-N`, `hospital-N` and `operator-NAME` into `output_directory`.
 
-    The directory appears complete or not at all. Free ports stay reserved while `port_allocator` is open.
+    An error leaves no bundle behind. Free ports stay reserved while `port_allocator` is open.
     Return the federation with every address set.
     """
     output_directory = output_directory.resolve()
@@ -78,15 +78,22 @@ def provision_federation(
         raise ConfigError(f"output directory {output_directory} is not empty; its keys and data are never overwritten")
     with PortAllocator() if port_allocator is None else nullcontext(port_allocator) as allocator:
         federation = resolve_federation(federation, allocator)
+    # An existing directory may be a mount point or a shell's working directory, so it is filled, never replaced.
+    is_new = not output_directory.exists()
     output_directory.parent.mkdir(parents=True, exist_ok=True)
-    staging_directory = Path(tempfile.mkdtemp(dir=output_directory.parent, prefix=f".{output_directory.name}-"))
+    staging_directory = Path(
+        tempfile.mkdtemp(dir=output_directory.parent if is_new else output_directory, prefix=".init-")
+    )
     try:
         _write_bundles(create_authority(staging_directory, federation))
-        staging_directory.replace(output_directory)
-    except BaseException:
+        if is_new:
+            staging_directory.rename(output_directory)
+        else:
+            for path in list(staging_directory.iterdir()):
+                path.rename(output_directory / path.name)
+    finally:
         shutil.rmtree(staging_directory, ignore_errors=True)
-        raise
-    sync_directory(output_directory.parent)
+    sync_directory(staging_directory.parent)
     return federation
 
 

@@ -7,7 +7,8 @@ from pathlib import Path
 from types import TracebackType
 from typing import Self
 
-from padsum.config.address import Address
+from padsum.config.address import Address, is_loopback
+from padsum.config.etcd import find_etcd
 from padsum.config.federation import Federation
 from padsum.config.nodes import (
     CONFIG_FILE_NAME,
@@ -61,6 +62,22 @@ def list_listen_addresses(config: NodeConfig) -> dict[str, Address]:
     return {}
 
 
+def check_local_servers(directory: Path) -> None:
+    """Raise ConfigError unless every server in `directory` binds only to loopback and can find etcd."""
+    for name in list_daemon_names(directory):
+        if name.startswith("hospital-"):
+            continue
+        config = load_node_config(directory / name, NodeConfig)
+        for key, address in list_listen_addresses(config).items():
+            if not is_loopback(address):
+                raise ConfigError(
+                    f'{name}: {key} = "{address}" is not a loopback address; '
+                    f"start the nodes of a federation on separate machines with `padsum {config.role} BUNDLE`"
+                )
+        if isinstance(config, CoordinatorConfig):
+            find_etcd(config.etcd.binary)
+
+
 class LocalCluster:
     """A context manager. Node `name` has the bundle `directory/name` and the log `directory/logs/name.log`."""
 
@@ -105,6 +122,12 @@ class LocalCluster:
                 raise NodeExitedError(
                     f"{name} exited with code {node.exit_code}; {node.log_path} ends with:\n{node.read_log_tail()}"
                 )
+
+    def check_crashes(self) -> None:
+        """Like `check_nodes`, but ignore nodes that were stopped or killed by a signal."""
+        self.check_nodes(
+            [name for name, node in self.nodes.items() if not node.is_running and (node.exit_code or 0) > 0]
+        )
 
     def load_operator_config(self) -> OperatorConfig:
         return load_operator_config(self.directory)

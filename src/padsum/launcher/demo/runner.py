@@ -135,7 +135,7 @@ async def _train_model(
 ) -> tuple[FederationStatus, GlobalModel, float]:
     operator_config = cluster.load_operator_config()
     async with OperatorClient(operator_config) as client:
-        training = Training(cluster, client, stall_timeout_s)
+        training = Training(cluster, client, stall_timeout_s, display.print_line)
         with display.show_progress("Hospitals connected") as report_progress:
             await training.start_job(
                 job, lambda status: report_progress(count_connected_hospitals(status), options.hospital_count)

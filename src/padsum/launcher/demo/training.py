@@ -10,6 +10,7 @@ from padsum.coordinator.status import FederationStatus
 from padsum.errors import PadsumError
 from padsum.launcher.cluster import LOG_DIRECTORY_NAME, LocalCluster
 from padsum.launcher.process import NodeProcess
+from padsum.launcher.supervisor import Supervisor
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel, create_model, load_model
 
@@ -41,7 +42,10 @@ class Dropouts:
 
 
 class Training:
-    def __init__(self, cluster: LocalCluster, client: OperatorClient, stall_timeout_s: float) -> None:
+    def __init__(
+        self, cluster: LocalCluster, client: OperatorClient, stall_timeout_s: float, report: Callable[[str], object]
+    ) -> None:
+        self._supervisor = Supervisor(cluster, report)
         self._cluster = cluster
         self._client = client
         self._stall_timeout_s = stall_timeout_s
@@ -73,7 +77,9 @@ class Training:
     ) -> FederationStatus:
         saved_round_count, progress_time = 0, time.monotonic()
         while True:
-            self._cluster.check_nodes()
+            # A node that the user kills comes back, to show the recovery. A crash is a fault and ends the demo.
+            self._cluster.check_crashes()
+            self._supervisor.restart_exited_nodes()
             try:
                 status = await self._client.get_status()
             except CoordinatorsUnavailableError as error:
