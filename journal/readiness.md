@@ -34,5 +34,9 @@ hospital that returned during one was recorded as returning at its end: 1.15 s i
 for, so the next round opened early and the next sample was just as late. Recording the midpoint of the unobserved
 interval raised the participants from 121.6 to 135.1.
 
+Two later corrections came from real clusters. One 20 s outage taught the scheduler to wait 8 s for the next paused
+hospital, so recoveries longer than 5 s are no longer samples. With half of the sites cut off it opened a round with 15
+contributors and five dropouts to come, so overdue hospitals get 5 s while the risk of missing the minimum exceeds 25%.
+
 A first draft on paper also waited forever for a dead half of the federation: the expected remaining delay and the elapsed
 cycle grew together, so waiting always looked worthwhile. Hence the cut-off for overdue hospitals.

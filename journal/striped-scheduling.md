@@ -56,7 +56,7 @@ half. What remains is the price of the senders that must skip nothing.
 
 ## What each part gains alone
 
-Each row turns off one part; the other cells did not change by more than 2%.
+Each row turns off one part.
 
 | Turned off | Case | With | Without |
 |---|---|---|---|
@@ -81,9 +81,28 @@ throughput.
 - The lookahead was first three round periods. With 64 holders of 400, a link needs six periods to fill one pad, so the
   planner settled for 342 participants instead of 378. It is now counted in rotations.
 
-## Known weak cases
+## Fewer holders when key is plentiful
 
-- 150 of 780 links dead: about 3,700 updates/h. Eight senders with no dead link to any holder leave about 17 holders and
-  2 stripes. The sparse graph would do as well here.
-- Two regions of 20, joined by links at a tenth of the rate: 9,100 updates/h. Alternating rounds within each region would
-  give about 25,000, but the planner does not look for clusters.
+The guess was that fewer holders would save CPU once key is no limit: fewer pads, signatures and requests. Measured on a
+real cluster of 150 hospitals with full pools, 45 s each, one run each on a busy machine:
+
+| Holders | Key per update | CPU per update: hospitals | key servers | coordinators | Updates/h |
+|---|---|---|---|---|---|
+| 64 | 476 KB | 60 ms | 11 ms | 10 ms | 287,200 |
+| 40 | 783 KB | 54 ms | 13 ms | 10 ms | 264,640 |
+
+The spares and T take a larger share of fewer holders, so the bytes grow as fast as the fixed costs fall. The limit stays
+at 64 whatever the key supply.
+
+## Regions
+
+Two regions of 20 hospitals, joined by links at a tenth of the rate, gave 9,080 updates/h: the senders that skip nothing
+need the slow links. Offering the richest region as a holder set changed nothing, because one region alone is no better.
+It wins only when its value is multiplied by the number of regions, which use separate links and take turns: 19,220
+updates/h with 21 participants instead of 35. With sigma 0.3 inside the regions the gain is only 5% (8,253 to 8,658),
+since 20 holders leave no stripe to spend on skips. No other case got worse.
+
+## Known weak case
+
+With 150 of 780 links dead the scheduler reaches 5,600 updates/h, and some hospital was in none of the 11 rounds of the
+first 180 s. Eight senders with no dead link to any holder leave about 17 holders and 3 stripes.

@@ -141,3 +141,14 @@ def test_large_federation_rotates_a_subset_of_holders():
     assert get_updates_per_hour(simulation) >= 250_000
     assert count_inclusions(simulation).sum() / len(simulation.rounds) >= 125
     assert max(len(simulated.layout.holder_ids) for simulated in simulation.rounds) <= 64
+
+
+def test_regions_with_slow_links_between_them_take_turns():
+    rates = create_rates()
+    rates[:20, 20:] *= 0.1
+    rates[20:, :20] *= 0.1
+
+    simulation = simulate(Environment(rates, dropouts=FIVE_DROPOUTS), 120)
+
+    assert get_updates_per_hour(simulation) >= 14_000
+    assert count_inclusions(simulation).min() >= len(simulation.rounds) / 4

@@ -16,6 +16,8 @@ MIN_POOLED_RATIO = 0.4
 EXEMPT_SENDER_FACTOR = 0.8
 OPPORTUNISTIC_SENDER_WEIGHT = 0.5
 HOLDER_STRENGTH_THRESHOLDS = (0.0, 0.1, 0.3, 0.6)
+REGION_THRESHOLD = 0.2
+MAX_REGION_FRACTION = 0.75
 
 
 @dataclass(frozen=True)
@@ -27,13 +29,25 @@ class Forecast:
     value: float
 
 
-def list_holder_sets(supply: Floats) -> list[Mask]:
-    """Return candidate sets of holders: all hospitals, then without the sites whose links are mostly slow."""
+def list_holder_sets(supply: Floats) -> list[tuple[Mask, float]]:
+    """Return candidate sets of holders, each with the number of such sets that run on separate links.
+
+    They are all hospitals, those without mostly slow links, and the richest region. `supply` includes stock, so
+    regions with slow links between them take turns at being the richest.
+    """
     count = len(supply)
     strengths = np.partition(supply, 4 * count // 5, axis=1)[:, 4 * count // 5]
     reference = np.sort(strengths)[4 * count // 5]
-    masks = (strengths >= threshold * reference for threshold in HOLDER_STRENGTH_THRESHOLDS)
-    return list({int(mask.sum()): mask for mask in masks}.values())
+    masks = [strengths >= threshold * reference for threshold in HOLDER_STRENGTH_THRESHOLDS]
+    holder_sets = {mask.tobytes(): (mask, 1.0) for mask in masks}
+    richest = int(np.argmax(strengths))
+    region = supply[richest] >= REGION_THRESHOLD * strengths[richest]
+    region[richest] = True
+    if region.sum() <= MAX_REGION_FRACTION * count:
+        is_isolated = supply[region][:, ~region].mean() < REGION_THRESHOLD * supply[region][:, region].mean()
+        region_count = max(masks[-1].sum() / region.sum(), 1) if is_isolated else 1
+        holder_sets[region.tobytes()] = (region, float(region_count))
+    return list(holder_sets.values())
 
 
 class FluidModel:

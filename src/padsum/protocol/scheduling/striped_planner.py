@@ -104,7 +104,7 @@ class StripedPlanner:
         min_period_s = self._get_min_period_s()
         no_hospitals = np.zeros_like(network.is_ready)
         targets = []
-        for can_hold in list_holder_sets(supply):
+        for can_hold, region_count in list_holder_sets(supply):
             holder_count = min(int(can_hold.sum()), self._get_max_holder_count())
             spare_count = self._failures.choose_spare_count(holder_count, int(can_hold.sum()), threshold)
             model = FluidModel(supply, network.is_ready, can_hold, holder_count)
@@ -125,7 +125,9 @@ class StripedPlanner:
                     can_hold=can_hold,
                     failure_rates=failure_rates,
                 )
-                targets.append(_Target(demand, spare_count, pad_bytes, forecast.period_s, forecast.value))
+                # Regions take turns only while key is the limit.
+                value = forecast.value * min(region_count, max(forecast.period_s / min_period_s, 1))
+                targets.append(_Target(demand, spare_count, pad_bytes, forecast.period_s, value))
         return sorted(targets, key=lambda target: (-target.value, target.pad_bytes))
 
     def _select_target(self, network: Network, targets: list[_Target], lookahead: float) -> _Target | None:
