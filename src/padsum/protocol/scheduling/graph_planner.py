@@ -71,8 +71,12 @@ class GraphPlanner:
         is_overdue = left_out_counts >= MAX_LEFT_OUT_ROUNDS
         members = np.arange(len(supply))
         best_members, best_period_s, best_value = members, math.inf, 0.0
+        slowest_peers, max_supply = delays.argmax(axis=1), supply.max()
         while len(members) >= self._policy.min_participants:
-            first, second = np.unravel_index(np.argmax(delays), delays.shape)
+            if len(members) ** PARTICIPATION_EXPONENT * max_supply <= best_value:
+                break
+            first = members[np.argmax(delays[members, slowest_peers[members]])]
+            second = slowest_peers[first]
             period_s = float(delays[first, second])
             value = len(members) ** PARTICIPATION_EXPONENT / period_s
             if value > best_value and period_s < 1e29:
@@ -80,6 +84,8 @@ class GraphPlanner:
             removed = max(first, second, key=lambda node: (not is_overdue[node], delays[node].sum()))
             delays[removed] = delays[:, removed] = 0
             members = members[members != removed]
+            affected = members[slowest_peers[members] == removed]
+            slowest_peers[affected] = delays[affected].argmax(axis=1)
         return best_members, best_period_s
 
     def _choose_sparse_members(self, supply: Floats) -> tuple[Indexes, float]:
