@@ -1,10 +1,13 @@
 import io
+from pathlib import Path
 
 import numpy as np
 import pytest
 from PIL import Image
+from pydicom.data import get_testdata_file
 from pydicom.dataset import Dataset
-from pydicom.uid import RLELossless
+from pydicom.pixels import get_decoder
+from pydicom.uid import JPEGLSLossless, RLELossless
 
 from padsum.learning.datasets.images import ImageError, decode_image, find_images
 from tests.support.images import draw_image, encode_dicom, encode_image
@@ -89,3 +92,12 @@ def test_search_finds_dicom_without_suffix_and_skips_hidden_files_and_link_cycle
     for name in ("A.PNG", "._A.PNG", "notes.txt"):
         (tmp_path / name).write_bytes(b"")
     assert find_images(tmp_path) == ["A.PNG", "study/1.2.840.1"]
+
+
+def test_jpeg_ls_dicom_equals_its_uncompressed_form_or_names_the_extra():
+    compressed, plain = (Path(get_testdata_file(f"MR_small{suffix}.dcm")) for suffix in ("_jpeg_ls_lossless", ""))
+    if get_decoder(JPEGLSLossless).is_available:
+        np.testing.assert_array_equal(*(decode_image(path.read_bytes(), 96).pixels for path in (compressed, plain)))
+    else:
+        with pytest.raises(ImageError, match=r"JPEG-LS.*\[dicom\]"):
+            decode_image(compressed.read_bytes(), 96)

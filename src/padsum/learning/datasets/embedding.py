@@ -127,21 +127,39 @@ def read_items(
         with closing(_BatchReader(target, backbone)) as reader:
             yield from map(reader.read_batch, batches)
         return
+    while unfinished_batches := (yield from _read_until_crash(batches, target, worker_count)):
+        # A native decoder can crash on a damaged file. One item at a time shows which one it was.
+        items_in_doubt = deque([item] for batch in unfinished_batches for item in batch)
+        while items_in_doubt:
+            remaining = (items_in_doubt.popleft() for _ in range(len(items_in_doubt)))
+            if (yield from _read_until_crash(remaining, target, worker_count=1)):
+                yield ["the process that read it crashed or ran out of memory"]
+
+
+def _read_until_crash(
+    batches: Iterator[list[SourceItem]], target: EmbeddingTarget | None, worker_count: int
+) -> Generator[list[ReadResult], None, list[list[SourceItem]]]:
+    """Return the batches that were in progress when a worker died: at most one if `worker_count` is 1."""
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload([__name__])
     executor = ProcessPoolExecutor(worker_count, context, _initialize_worker)
-    pending: deque[Future[list[ReadResult]]] = deque()
     try:
-        for batch in batches:
-            pending.append(executor.submit(_read_batch_in_worker, target, batch))
-            if len(pending) > 2 * worker_count:
-                yield pending.popleft().result()
-        while pending:
-            yield pending.popleft().result()
+        executor.submit(int).result()
     except BrokenProcessPool as error:
-        raise DataError(
-            "a worker process died, probably for lack of memory; run the command again with fewer --workers to resume"
-        ) from error
+        raise DataError("worker processes cannot start; a calling script needs a `__main__` guard") from error
+    unfinished_batches: deque[list[SourceItem]] = deque()
+    futures: deque[Future[list[ReadResult]]] = deque()
+    try:
+        while True:
+            for batch in islice(batches, 2 * worker_count - 1 - len(futures)):
+                unfinished_batches.append(batch)
+                futures.append(executor.submit(_read_batch_in_worker, target, batch))
+            if not futures:
+                return []
+            yield futures.popleft().result()
+            unfinished_batches.popleft()
+    except BrokenProcessPool:
+        return list(unfinished_batches)
     finally:
         executor.shutdown(cancel_futures=True)
 

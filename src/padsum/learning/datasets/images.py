@@ -121,6 +121,7 @@ def _decode_png_or_jpeg(content: bytes, image_size: int) -> NDArray[Any]:
 
 def _decode_dicom(content: bytes, image_size: int) -> DecodedImage:
     import pydicom
+    from pydicom.pixels.decoders.base import get_decoder
     from pydicom.pixels.processing import apply_color_lut, apply_modality_lut, apply_voi_lut
 
     dicom = pydicom.dcmread(io.BytesIO(content))
@@ -129,6 +130,11 @@ def _decode_dicom(content: bytes, image_size: int) -> DecodedImage:
     if (frame_count := int(dicom.get("NumberOfFrames") or 1)) != 1:
         raise ImageError(f"the DICOM file has NumberOfFrames={frame_count}; expected 1")
     _check_pixel_count(dicom.Columns, dicom.Rows)
+    transfer_syntax = dicom.file_meta.TransferSyntaxUID
+    if not get_decoder(transfer_syntax).is_available:
+        raise ImageError(
+            f'{transfer_syntax.name} needs a decoder: run `pip install ".[dicom]"` in the padsum source directory'
+        )
     pixels = dicom.pixel_array
 
     def apply_grayscale_pipeline(values: NDArray[Any]) -> NDArray[np.float32]:
