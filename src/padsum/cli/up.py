@@ -14,6 +14,7 @@ def start_federation(directory: FederationArgument) -> None:
     """Run every node of a federation on this machine until Ctrl-C, and restart nodes that exit."""
     import time
 
+    from padsum.coordinator.dashboard.server import get_dashboard_url
     from padsum.launcher.cluster import LOG_DIRECTORY_NAME, LocalCluster, check_local_servers
     from padsum.launcher.supervisor import Supervisor, interrupt_on_termination
 
@@ -23,6 +24,7 @@ def start_federation(directory: FederationArgument) -> None:
         cluster.start()
         typer.echo(f"Started {len(cluster.nodes)} nodes. Logs: {directory / LOG_DIRECTORY_NAME}")
         typer.echo(f"Watch it with: padsum status {directory} --watch. Stop it with Ctrl-C.")
+        typer.echo(f"Dashboard: {get_dashboard_url(cluster.load_operator_config())}")
         supervisor = Supervisor(cluster, typer.echo)
         while True:
             time.sleep(POLL_INTERVAL_S)

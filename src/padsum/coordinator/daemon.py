@@ -6,6 +6,8 @@ import logging
 from padsum.audit.log import AuditLog
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
+from padsum.coordinator.dashboard.server import serve_dashboard
+from padsum.coordinator.dashboard.snapshot import GetSnapshot, SnapshotSource
 from padsum.coordinator.hospitals import HospitalConnections
 from padsum.coordinator.models import ModelStore
 from padsum.coordinator.operator import OperatorService
@@ -37,12 +39,14 @@ class Coordinator:
         self._models = ModelStore(self._replica)
         self._hospitals = HospitalConnections(self._replica, self._get_roster, observer)
         self._operators = OperatorService(config, self._replica, self._models, lambda: self._hospitals.term)
+        self._snapshots = SnapshotSource(config, self._replica, self._operators)
 
     async def run(self) -> None:
         context = create_server_context(self._config.credentials)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._replica.run())
             tasks.create_task(self._hospitals.send_beacons())
+            tasks.create_task(serve_dashboard(self._config, self._snapshots, self._operators))
             tasks.create_task(
                 serve_connections(self._config.listen_address, context, self._serve_peer, self._get_frame_limit)
             )
@@ -66,7 +70,7 @@ class Coordinator:
             case "hospital":
                 await self._hospitals.serve_hospital(connection)
             case "coordinator":
-                await self._replica.serve_peer(connection)
+                await self._replica.serve_peer(connection, {GetSnapshot: self._snapshots.get_local_snapshot})
             case "operator":
                 await self._operators.serve_operator(connection)
             case role:

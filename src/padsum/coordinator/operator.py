@@ -49,7 +49,7 @@ class OperatorService:
         await term.confirm()
         match request:
             case requests.GetRounds(count, before_index):
-                return await self._read_rounds(count, before_index or self._replica.state.index + 1)
+                return await self.read_rounds(count, before_index)
             case requests.GetModel(None):
                 return requests.StoredModel(term.leader.state.version.round_id, _require_model(term).serialize())
             case requests.GetModel(int(round_id)):
@@ -64,9 +64,10 @@ class OperatorService:
                     await self._change_job(term, request)
         return None
 
-    async def _read_rounds(self, count: int, before_index: int) -> list[requests.RoundInfo]:
+    async def read_rounds(self, count: int, before_index: int | None = None) -> list[requests.RoundInfo]:
         rounds: list[requests.RoundInfo] = []
-        end_index = min(before_index, self._replica.state.index + 1)
+        end_index = self._replica.state.index + 1
+        end_index = min(before_index or end_index, end_index)
         while end_index > 1 and len(rounds) < count:
             first_index = max(end_index - min(ENTRY_BATCH_COUNT, 4 * count), 1)
             for entry in reversed(await self._replica.read_entries(first_index, end_index - first_index)):

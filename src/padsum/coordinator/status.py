@@ -1,10 +1,12 @@
 """The state of the federation, as one coordinator sees it."""
 
 import asyncio
+from datetime import datetime
 
 import msgspec
 
 from padsum.clock import get_monotonic_time
+from padsum.config.certificates import read_certificate
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.replication.messages import ReplicationStatus
 from padsum.coordinator.replication.replica import Replica
@@ -52,6 +54,7 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
     job_status: str | None
     waiting_cause: str
     waiting_for: str
+    certificate_expires_at: datetime
     job: JobProgress | None = None
     # The job's record-level epsilon so far, or None without privacy.
     epsilon: float | None = None
@@ -85,6 +88,7 @@ async def build_status(
         job_status=state.job_status,
         waiting_cause=cause,
         waiting_for=reason,
+        certificate_expires_at=read_certificate(config.credentials.certificate_path).not_valid_after_utc,
     )
     if leader is None:
         return status

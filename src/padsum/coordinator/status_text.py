@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from rich.filesize import decimal as format_bytes
 
+from padsum.config.renewal import describe_expiry
 from padsum.coordinator.status import FederationStatus
 
 MAX_PROBLEM_LINE_COUNT = 20
@@ -43,7 +44,7 @@ def _iterate_rows(status: FederationStatus) -> Iterator[tuple[str, str]]:
     if status.hospitals:
         counts = Counter(hospital.state for hospital in status.hospitals)
         yield "Hospitals", ", ".join(f"{count} {state}" for state, count in counts.most_common())
-    problems = list(_iterate_problems(status))
+    problems = list(iterate_problems(status))
     for index, problem in enumerate(problems[:MAX_PROBLEM_LINE_COUNT]):
         yield "" if index else "Problems", problem
     if len(problems) > MAX_PROBLEM_LINE_COUNT:
@@ -73,7 +74,9 @@ def _iterate_job_rows(status: FederationStatus) -> Iterator[tuple[str, str]]:
         yield "Validation", f"mean AUC {auc} at round {latest.round_count}"
 
 
-def _iterate_problems(status: FederationStatus) -> Iterator[str]:
+def iterate_problems(status: FederationStatus) -> Iterator[str]:
+    if warning := describe_expiry(status.certificate_expires_at):
+        yield f"coordinator-{status.replication.coordinator_id}: {warning}"
     for item in status.link_problems:
         yield f"link {item.link[0]}-{item.link[1]}: {item.reason}; quarantined, next try in {item.retry_in_s:.0f} s"
     for replica in status.replication.replicas:

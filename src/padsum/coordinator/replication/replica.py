@@ -3,6 +3,10 @@
 import asyncio
 import contextlib
 import logging
+import operator
+from collections.abc import Awaitable, Callable, Mapping
+from functools import partial, reduce
+from typing import Any
 
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.replication import messages, scrubber
@@ -149,14 +153,18 @@ class Replica:
             replicas=tuple(self._describe_replica(key, reports.get(key)) for key in sorted(node.replica_ids)),
         )
 
-    async def serve_peer(self, connection: Connection) -> None:
-        """Answer the requests of another coordinator until its connection ends."""
+    async def serve_peer(
+        self, connection: Connection, other_handlers: Mapping[type, Callable[[Any], Awaitable[object]]] | None = None
+    ) -> None:
+        """Answer another coordinator until its connection ends. `other_handlers` adds request types."""
         is_coordinator = connection.peer.role == "coordinator"
         if not is_coordinator or (peer := self._node.peers.by_id.get(connection.peer.node_id)) is None:
             connection.abort(f"{connection.peer} is not a peer of {self._node.config.name}")
             return
         await self._node.opened.wait()
-        await serve_requests(connection, PeerRequest, lambda request: self._handle_peer_request(peer, request))
+        handlers, handle_own = other_handlers or {}, partial(self._handle_peer_request, peer)
+        request_type = reduce(operator.or_, handlers, PeerRequest)
+        await serve_requests(connection, request_type, lambda request: handlers.get(type(request), handle_own)(request))
 
     async def handle_operator_request(self, request: UpkeepRequest) -> object:
         await self._node.opened.wait()

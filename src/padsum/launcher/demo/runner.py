@@ -11,6 +11,7 @@ from padsum.config.etcd import provide_etcd
 from padsum.config.federation import Federation
 from padsum.config.toml import Table
 from padsum.coordinator.client import OperatorClient
+from padsum.coordinator.dashboard.server import get_dashboard_url
 from padsum.coordinator.status import FederationStatus
 from padsum.errors import ConfigError
 from padsum.launcher.cluster import LocalCluster
@@ -53,6 +54,7 @@ def run_demo(options: DemoOptions) -> DemoReport:
         federation = cluster.provision(replace(federation, job=None))
         cluster.start()
         _describe_federation(federation, job, display)
+        display.print_line(f"Dashboard: {get_dashboard_url(cluster.load_operator_config())}")
         stall_timeout_s = STALL_TIMEOUT_S + federation.rounds.interval_s
         status, model, training_s = asyncio.run(_train_model(cluster, job, options, stall_timeout_s, display))
     report = build_report(

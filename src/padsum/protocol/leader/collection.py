@@ -44,7 +44,7 @@ class OpenRound:
     ) -> None:
         self.plan = plan
         self.opened_at = now
-        self.observations = RoundObservations()
+        self.observations = RoundObservations(len(plan.layout.member_ids))
         self.uploads: dict[int, _ReceivedUpload] = {}
         self.masked_sum = scheme.create_masked_sum()
         self.holder_ids = set(plan.layout.holder_ids).intersection(connected_ids)

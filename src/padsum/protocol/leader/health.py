@@ -14,12 +14,15 @@ MAX_SUSPENSION_S = 300.0
 # A restart of a key server loses pads once, so only repeated failures count.
 LINK_FAILURE_LIMIT = 3
 HOSPITAL_FAILURE_LIMIT = 2
+# When more of a round's members fail, they share a cause, such as a key server, and none of them is blamed.
+COMMON_CAUSE_FRACTION = 0.5
 
 
 @dataclass
 class RoundObservations:
     """What the open phase showed. Pads are (sender_id, holder_id)."""
 
+    member_count: int
     verified_pads: set[tuple[int, int]] = field(default_factory=set)
     missing_pads: set[tuple[int, int]] = field(default_factory=set)
     corrupt_pads: set[tuple[int, int]] = field(default_factory=set)
@@ -78,6 +81,8 @@ class Health:
             if {link, link[::-1]} & observations.verified_pads and not {link, link[::-1]} & bad_pads:
                 del self.link_penalties[link]
         events = self._penalize_links((pad for pad in bad_pads if failures.keys().isdisjoint(pad)), observations, now)
+        if len(failures) > max(COMMON_CAUSE_FRACTION * observations.member_count, 2):
+            return events
         for hospital_id, reason in failures.items():
             events += self._penalize_hospital(hospital_id, reason, 1, now)
         return events

@@ -1,0 +1,82 @@
+"""Prometheus metrics. docs/monitoring.md lists them."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
+
+from prometheus_client import CollectorRegistry, Metric, ProcessCollector, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
+from prometheus_client.registry import Collector
+
+from padsum.coordinator.status import FederationStatus
+
+
+class _StatusCollector(Collector):
+    def __init__(self, status: FederationStatus) -> None:
+        self._status = status
+
+    def collect(self) -> Iterable[Metric]:
+        yield from _collect_replica_metrics(self._status)
+        if self._status.is_leader:
+            yield from _collect_leader_metrics(self._status)
+
+
+def render_metrics(status: FederationStatus) -> bytes:
+    registry = CollectorRegistry()
+    ProcessCollector(registry=registry)
+    registry.register(_StatusCollector(status))
+    return generate_latest(registry)
+
+
+def _create_gauge(name: str, description: str, value: float) -> Metric:
+    return GaugeMetricFamily(f"padsum_{name}", description, value)
+
+
+def _create_counter(name: str, description: str, value: float) -> Metric:
+    return CounterMetricFamily(f"padsum_{name}", description, value)
+
+
+def _create_labelled_gauge(name: str, description: str, label: str, values: Mapping[str, float]) -> Metric:
+    family = GaugeMetricFamily(f"padsum_{name}", description, labels=[label])
+    for label_value, value in values.items():
+        family.add_metric([label_value], value)
+    return family
+
+
+def _collect_replica_metrics(status: FederationStatus) -> Iterator[Metric]:
+    replication = status.replication
+    own = next(item for item in replication.replicas if item.coordinator_id == replication.coordinator_id)
+    yield _create_gauge("is_leader", "1 while this coordinator runs the rounds.", status.is_leader)
+    yield _create_labelled_gauge("replica_state", "1 for this replica's state.", "state", {own.state: 1})
+    yield _create_gauge("disk_free_bytes", "Free space under the data directory.", own.free_bytes)
+    yield _create_gauge("damaged_files", "Log segments and aggregates that await repair.", own.damaged_file_count)
+    yield _create_gauge("etcd_size_bytes", "Size of this member's etcd database.", own.etcd_size_bytes)
+    expires_at = status.certificate_expires_at.timestamp()
+    yield _create_gauge("certificate_expiry_timestamp_seconds", "Expiry of this node's certificate.", expires_at)
+    yield _create_counter("rounds_saved", "Saved rounds in the log.", status.saved_round_count)
+    yield _create_counter("rounds_abandoned", "Abandoned rounds in the log.", status.abandoned_round_count)
+    yield _create_counter("updates", "Hospital updates in saved rounds.", status.update_count)
+    yield _create_counter("key_drawn_bytes", "Key that plans have had hospitals draw.", status.drawn_key_bytes)
+    yield _create_counter("key_used_bytes", "Key that masked an update in a saved round.", status.used_key_bytes)
+
+
+def _collect_leader_metrics(status: FederationStatus) -> Iterator[Metric]:
+    is_running = status.job_status == "running" and not status.is_job_finished
+    yield _create_gauge("job_running", "1 while a job is running and has rounds left.", is_running)
+    yield _create_labelled_gauge("waiting", "1 for what the next round waits for.", "cause", {status.waiting_cause: 1})
+    yield _create_counter("key_expired_bytes", "Expired key since each hospital started.", status.expired_key_bytes)
+    states = Counter(hospital.state for hospital in status.hospitals)
+    yield _create_labelled_gauge("hospitals", "Hospitals in each state.", "state", states)
+    yield _create_labelled_gauge(
+        "hospital_rounds_since_included",
+        "Round IDs between the current version and the last one that lists this hospital.",
+        "hospital",
+        {item.name: status.version_round_id - (item.last_included_round_id or 0) for item in status.hospitals},
+    )
+    yield _create_gauge("links_quarantined", "Links that are corrupt or deliver no key.", len(status.link_problems))
+    if status.epsilon is not None:
+        yield _create_gauge("epsilon", "The job's record-level epsilon so far.", status.epsilon)
+    if status.job is not None:
+        yield _create_gauge("job_rounds_remaining", "Rounds until the job ends.", status.job.remaining_round_count)
+        yield _create_gauge("clipped_fraction", "Share of the values that were clipped.", status.job.clipped_fraction)
+        if status.job.evaluations and (auc := status.job.evaluations[-1].mean_auc) is not None:
+            yield _create_gauge("validation_auc", "Mean AUC of the latest evaluation.", auc)
