@@ -14,7 +14,7 @@ def test_demo_trains_on_synthetic_images_and_ends(tmp_path):
     options = ("--hospitals", 12, "--rounds", 12, "--set", "job.parameter_count=20000")
     output = run_padsum("demo", "--output", tmp_path, *options).stdout
     report = json.loads((tmp_path / "report.json").read_text())
-    assert "SYNTHETIC" in output and "pools start FULL" in output
+    assert "SYNTHETIC" in output and "pools start FULL" in output and "Dashboard: http" in output
     assert report["saved_rounds"] == load_weights(tmp_path / "model.safetensors").round_count == 12
     assert report["test_auc"] > 0.8
     assert report["spent_epsilon"] <= 8
