@@ -1,12 +1,14 @@
 import asyncio
+import shutil
 
 import pytest
+import uvloop
 
 from padsum.clock import get_monotonic_time
 from padsum.events import KeysDelivered
 from padsum.keys import batch, endpoint
 from padsum.transport.tls import create_client_context, create_server_context, get_peer_identity
-from tests.support.keys import read_material, wait_until
+from tests.support.keys import read_material, start_key_network, wait_until
 
 SIZE = 8000
 
@@ -17,6 +19,11 @@ async def draw(client, peer_ids, round_id=1, size_bytes=SIZE):
 
 async def fetch(client, sender_id, pad, round_id=1, size_bytes=SIZE):
     return (await client.fetch_pads(round_id, {sender_id: pad.key_id}, size_bytes)).get(sender_id)
+
+
+def copy_credentials(source_config, target_config):
+    shutil.copyfile(source_config.credentials.private_key_path, target_config.credentials.private_key_path)
+    shutil.copyfile(source_config.credentials.certificate_path, target_config.credentials.certificate_path)
 
 
 async def test_both_ends_get_equal_bytes_once_across_shards(network):
@@ -186,9 +193,7 @@ async def test_roster_reaches_the_key_servers_through_a_hospital(network):
 
 async def test_renewed_certificate_is_used_without_a_restart(network):
     server_config = network.load_config("key-server-0")
-    other_credentials = network.load_config("key-server-1").credentials
-    server_config.credentials.private_key_path.write_bytes(other_credentials.private_key_path.read_bytes())
-    server_config.credentials.certificate_path.write_bytes(other_credentials.certificate_path.read_bytes())
+    copy_credentials(network.load_config("key-server-1"), server_config)
     context = create_client_context(network.load_config("hospital-0").credentials)
 
     async def is_renewed():
@@ -199,3 +204,20 @@ async def test_renewed_certificate_is_used_without_a_restart(network):
         return str(identity) == "key-server-1"
 
     await wait_until(is_renewed)
+
+
+async def test_large_pads(network):
+    network.links[0].reset_pools(800)
+    pads = await draw(network.create_client(0), [1, 2], size_bytes=2_500_000)
+    copy = await fetch(network.create_client(2), 0, pads[2], size_bytes=2_500_000)
+    assert read_material(copy) == read_material(pads[2]) != read_material(pads[1])
+
+
+def test_role_check_holds_on_uvloop(tmp_path):
+    async def draw_from_both_servers():
+        async with start_key_network(tmp_path) as network:
+            pads = await draw(network.create_client(0), [1])
+            copy_credentials(network.load_config("coordinator-0"), network.load_config("key-server-0"))
+            return list(pads), list(await draw(network.create_client(0), [1]))
+
+    assert uvloop.run(draw_from_both_servers()) == ([1], [])

@@ -12,9 +12,9 @@ from padsum.key_server.copies import Copy, CopyStore, Draw
 from padsum.key_server.links import NO_POOL, LinkTable
 from padsum.keys.wire import KEY_ID_SIZE, MAX_VOID_AFTER_S, DeliveryHeader, split_key_ids
 
-# The kernel's generator costs more than the rest of a draw. From this size on it runs in a worker thread, so that
-# concurrent draws use several cores.
-MIN_THREADED_RANDOM_BYTES = 64 << 10
+# From this size on (3 ms) the kernel's generator runs in a worker thread, so that it does not block other requests.
+# For smaller draws the thread costs more than it gains (journal/key-delivery-speed.md).
+MIN_THREADED_RANDOM_BYTES = 1 << 20
 
 
 class Terms(NamedTuple):

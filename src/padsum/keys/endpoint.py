@@ -151,8 +151,9 @@ class Endpoint:
             # A refused or reset connection fails quickly, so it needs no circuit breaker. The text of a parser's
             # error can quote the reply, which may hold key.
             self._is_unresponsive = False
-            is_safe = isinstance(error, OSError | _ReplyTooLargeError)
-            self.report_problem(f"{type(error).__name__}: {error}" if is_safe else type(error).__name__)
+            cause = error.__cause__ if isinstance(error, aiohttp.ClientConnectorError) and error.__cause__ else error
+            is_safe = isinstance(cause, OSError | _ReplyTooLargeError)
+            self.report_problem(repr(cause) if is_safe else type(cause).__name__)
             return None
         now = get_monotonic_time()
         self._is_unresponsive = False
