@@ -127,7 +127,10 @@ def build_job(
         manifest = read_manifest(data_directory)
         table |= {"backbone": manifest.backbone, "feature_count": manifest.feature_count}
         table["labels"] = list(manifest.label_names)
-    for overrides in ({} if job_path is None else read_table(job_path), parse_overrides(assignments or ())):
+    file_table = {} if job_path is None else read_table(job_path)
+    if job_path is not None and not file_table:
+        raise ConfigError(f"{job_path} has no keys; omit it to use the defaults")
+    for overrides in (file_table, parse_overrides(assignments or ())):
         job_table = overrides.get("job")
         if isinstance(job_table, dict) and overrides.keys() & {*JobSpec.__struct_fields__} - {"name", "rounds"}:
             raise ConfigError("job keys are given both inside and outside of the [job] table")
