@@ -86,6 +86,18 @@ def test_images_of_a_patient_share_a_split(source, origin):
     assert set(report.split_indices) == {0, 1, 2}
 
 
+@pytest.mark.parametrize(
+    ("patient_id", "split_count", "note"),
+    [("Anonymous", 3, "40 examples have no"), ("X", 1, "40 examples have the same")],
+)
+def test_one_patient_id_for_all_images_is_reported(tmp_path, patient_id, split_count, note):
+    embeddings = np.arange(320).reshape(40, 8) ** 2
+    np.savez(tmp_path / "data.npz", embeddings=embeddings, labels=[0, 1] * 20, patient_ids=[patient_id] * 40)
+    report = check_source(tmp_path / "data.npz", SourceOptions(validation_fraction=0.3, test_fraction=0.3))
+    assert len(set(report.split_indices)) == split_count
+    assert report.notes[0].startswith(note)
+
+
 def test_given_splits_are_kept_and_a_patient_in_two_is_named(source):
     write_images(source, ["a.png", "b.png", "c.png", "d.png", "e.png"])
     rows = "a.png,1,1,train\nb.png,0,1,TEST\nc.png,0,2,val\nd.png,1,3,train\ne.png,1,2,\n"

@@ -31,6 +31,7 @@ CACHE_NAME: Final = "cache.sqlite"
 PROBLEMS_NAME: Final = "problems.txt"
 EMBEDDINGS_PREFIX: Final = "embeddings:"
 _MAX_PROBLEMS_IN_MESSAGE: Final = 10
+_MAX_PLAUSIBLE_PATIENT_IMAGES: Final = 20
 _WRITE_BATCH_SIZE: Final = 512
 _COMMIT_ITEM_COUNT: Final = 2048
 _COMMIT_INTERVAL_S: Final = 2.0
@@ -202,6 +203,12 @@ def _build_report(
         notes.append(
             f"{anonymous_count} examples have no patient ID, so each was assigned to a split on its own "
             "(see --patient-column and --patient-pattern)."
+        )
+    largest_count = np.unique(group_keys, return_counts=True)[1].max(initial=0)
+    if largest_count > max(len(indices) / 2, _MAX_PLAUSIBLE_PATIENT_IMAGES):
+        notes.append(
+            f"{largest_count} examples have the same patient ID, and so share one split. If that ID is a placeholder, "
+            "add a patient_id column or pass --patient-pattern."
         )
     digest_rows = np.frombuffer(digests, np.uint8).reshape(-1, DIGEST_SIZE)
     labels = source.labels[indices[is_kept]]

@@ -26,8 +26,8 @@ _NO_FINDING_NAMES: Final = {"no_finding", "no_findings", "normal", "none"}
 _NEGATIVE, _POSITIVE, _UNCERTAIN, _BLANK, _UNKNOWN = 0, 1, 2, 3, MISSING_LABEL
 _CODES_BY_NUMBER: Final = {1.0: _POSITIVE, 0.0: _NEGATIVE, -1.0: _UNCERTAIN}
 _CODES_BY_WORD: Final = {
-    **dict.fromkeys(("true", "yes", "y", "positive"), _POSITIVE),
-    **dict.fromkeys(("false", "no", "n", "negative"), _NEGATIVE),
+    **dict.fromkeys(("true", "yes", "y", "positive", "present"), _POSITIVE),
+    **dict.fromkeys(("false", "no", "n", "negative", "absent"), _NEGATIVE),
     "uncertain": _UNCERTAIN,
     **dict.fromkeys(("", "nan", "na", "n/a", "#n/a", "null"), _BLANK),
     **dict.fromkeys(("missing", "unknown"), _UNKNOWN),

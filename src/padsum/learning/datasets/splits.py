@@ -10,15 +10,19 @@ from numpy.typing import NDArray
 from padsum.learning.datasets.source import UNASSIGNED_SPLIT
 
 DIGEST_SIZE: Final = 16
+# What anonymizers and exports write for every patient. As an ID it would put all images into one split.
+_PLACEHOLDER_IDS: Final = {"", "-", "anon", "anonymous", "anonymized", "n/a", "na", "nan", "none", "null", "unknown"}
 _TRAIN, _VALIDATION, _TEST = range(3)
 
 
 def hash_patient_id(patient_id: str) -> bytes:
     """Return a digest that survives what spreadsheets do to an ID (007, 7 and 7.0 are equal); empty if unknown."""
     canonical_id = patient_id.strip().casefold()
+    if canonical_id in _PLACEHOLDER_IDS:
+        return b""
     if match := re.fullmatch(r"(\d+)([.,]0{1,2})?", canonical_id):
         canonical_id = match[1].lstrip("0") or "0"
-    return hashlib.sha256(canonical_id.encode()).digest()[:DIGEST_SIZE] if canonical_id else b""
+    return hashlib.sha256(canonical_id.encode()).digest()[:DIGEST_SIZE]
 
 
 def assign_splits(
