@@ -80,6 +80,8 @@ def iterate_problems(status: FederationStatus) -> Iterator[str]:
     for item in status.link_problems:
         yield f"link {item.link[0]}-{item.link[1]}: {item.reason}; quarantined, next try in {item.retry_in_s:.0f} s"
     for replica in status.replication.replicas:
+        if replica.problem:
+            yield f"coordinator-{replica.coordinator_id}: {replica.problem}"
         if replica.damaged_file_count:
             yield f"coordinator-{replica.coordinator_id}: {replica.damaged_file_count} damaged files await repair"
     for hospital in status.hospitals:

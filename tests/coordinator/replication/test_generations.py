@@ -213,6 +213,7 @@ async def test_status_names_cause_when_etcd_cannot_start(cluster):
     address = cluster.configs[0].etcd.peer_listen_address
     with socket.create_server((address.host, address.port)):
         cluster.start()
-        await cluster.wait_for_reason("address already in use")
         await cluster.save_rounds(1)
+        problem = await wait_until(lambda: cluster.replicas[1].get_status().replicas[0].problem, "a problem was named")
+        assert "address already in use" in problem
     await cluster.assert_no_loss()

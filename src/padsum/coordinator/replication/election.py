@@ -5,19 +5,20 @@ import contextlib
 import logging
 
 from padsum.clock import get_monotonic_time
-from padsum.coordinator.replication.errors import ReplicationError, StorageUnavailableError
+from padsum.coordinator.replication.errors import EtcdError, ReplicationError, StorageUnavailableError
 from padsum.coordinator.replication.etcd_log import EtcdTerm, TermTakenError
 from padsum.coordinator.replication.leadership import Leadership
 from padsum.coordinator.replication.messages import Generation
 from padsum.coordinator.replication.node import Node
 from padsum.errors import PadsumError
 from padsum.protocol.log import LogRecovered, TermStarted, VotersChanged
-from padsum.protocol.recovery import get_voter_ids
+from padsum.protocol.recovery import get_majority, get_voter_ids
 
 TICK_S = 0.1
 # Each candidate waits this long for every candidate with a newer log or a lower ID.
 CANDIDATE_SPACING_S = 0.8
 IDLE_CONFIRMATION_INTERVAL_S = 2.0
+ETCD_QUORUM_INTERVAL_S = 0.4
 # An excluded replica cannot stand in for a failed voter. That costs nothing if its process has ended, since it could
 # not vouch for its disk anyway. A silent one may only be cut off, and gets longer.
 DOWN_EXCLUSION_DELAY_S = 2.0
@@ -87,7 +88,7 @@ class Election:
         leadership = Leadership(node, generation, etcd_term, index)
         node.leading_term = leadership.term
         node.announce()
-        watchdog = asyncio.create_task(self._watch_term(leadership))
+        watchdogs = [asyncio.create_task(watch(leadership)) for watch in (self._watch_term, self._watch_etcd_quorum)]
         try:
             await leadership.run_in_term(self._fetch_inherited_log(leadership, etcd_term, entry_hash))
             self.leadership = leadership
@@ -100,7 +101,8 @@ class Election:
         finally:
             leadership.resign("the coordinator is stopping")
             self.leadership, self.is_ready = None, False
-            watchdog.cancel()
+            for watchdog in watchdogs:
+                watchdog.cancel()
 
     async def _watch_term(self, leadership: Leadership) -> None:
         node = self._node
@@ -120,6 +122,22 @@ class Election:
             elif get_monotonic_time() - majority_at > node.peers.failure_timeout_s / 2:
                 leadership.resign("no majority of the coordinators answers")
             await node.changed.wait(TICK_S)
+
+    async def _watch_etcd_quorum(self, leadership: Leadership) -> None:
+        """Resign without waiting for a transaction's timeout, once most etcd members are known to have ended."""
+        node, failure_count = self._node, 0
+        # A single observation can rest on a report from before a member's start.
+        while failure_count < 3:
+            await asyncio.sleep(ETCD_QUORUM_INTERVAL_S)
+            reports = node.get_all_reports()
+            ended_urls = {node.etcd_urls[report.replica_id] for report in reports if not report.is_etcd_running}
+            ended_urls.update(node.etcd_urls[key] for key, peer in node.peers.by_id.items() if peer.is_down)
+            with contextlib.suppress(EtcdError):
+                members = await node.etcd.client.list_members() if ended_urls else []
+                voter_urls = {member.peer_url for member in members if not member.is_learner}
+                is_lost = bool(voter_urls) and len(voter_urls - ended_urls) < get_majority(len(voter_urls))
+                failure_count = failure_count + 1 if is_lost else 0
+        leadership.resign("its etcd cluster has lost its quorum")
 
     async def _fetch_inherited_log(self, leadership: Leadership, etcd_term: EtcdTerm, entry_hash: bytes) -> None:
         node, index = self._node, leadership.inherited_index

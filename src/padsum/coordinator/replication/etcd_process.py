@@ -25,6 +25,7 @@ STATUS_INTERVAL_S = 0.4
 STARTUP_STATUS_INTERVAL_S = 0.05
 UNRESPONSIVE_TIMEOUT_S = 30.0
 MAX_OUTPUT_LENGTH = 300
+FAILURE_DISPLAY_S = 12.0
 _PR_SET_PDEATHSIG = 1
 
 logger = logging.getLogger(__name__)
@@ -53,7 +54,13 @@ class EtcdProcess:
         self._answered_at = 0.0
         self.status: EtcdStatus | None = None
         self.is_voter = False
-        self.failure: str | None = None
+        self._failure: str | None = None
+        self._failed_at = 0.0
+
+    @property
+    def failure(self) -> str | None:
+        """Why the member has recently exited, unless another one has answered since."""
+        return self._failure if get_monotonic_time() - self._failed_at < FAILURE_DISPLAY_S else None
 
     @property
     def is_running(self) -> bool:
@@ -130,10 +137,11 @@ class EtcdProcess:
                 with contextlib.suppress(EtcdError):
                     status = await self.client.get_status()
                     if process is self._process:
-                        self.status, self._answered_at, self.failure = status, get_monotonic_time(), None
+                        self.status, self._answered_at, self._failure = status, get_monotonic_time(), None
                 exit_code, output = process.poll(), _read_output(process)
                 if exit_code not in (None, -signal.SIGKILL):
-                    self.failure = f"etcd at {self._config.name} exited with code {exit_code}: {output}"
+                    self._failed_at = get_monotonic_time()
+                    self._failure = f"etcd at {self._config.name} exited with code {exit_code}: {output}"
                     logger.error("%s", self.failure)
                 elif exit_code is None and get_monotonic_time() - self._answered_at > UNRESPONSIVE_TIMEOUT_S:
                     logger.warning("etcd has not answered for %g s and is replaced", UNRESPONSIVE_TIMEOUT_S)

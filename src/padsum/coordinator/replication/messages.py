@@ -56,6 +56,7 @@ class Report(Request, frozen=True, kw_only=True):
     free_bytes: int
     damaged_file_count: int
     stall_s: float
+    problem: str | None
     waiting_for: str | None
 
     @property
@@ -210,6 +211,8 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     etcd_size_bytes: int = 0
     damaged_file_count: int = 0
     incarnation: str = ""
+    # Why its disk or its etcd member fails.
+    problem: str | None = None
 
 
 class ReplicationStatus(Struct, frozen=True, kw_only=True):

@@ -115,6 +115,7 @@ class Node:
             free_bytes=store.free_bytes,
             damaged_file_count=len(store.damaged_blobs) + len(store.damaged_segments),
             stall_s=self.peers.stall_s,
+            problem=store.write_error or self.etcd.failure,
             waiting_for=self.blocked_reason or self.waiting_for,
         )
 

@@ -5,6 +5,7 @@ import logging
 import time
 from collections import deque
 from collections.abc import Callable
+from pathlib import Path
 from typing import TypeVar
 
 from padsum.clock import get_monotonic_time
@@ -21,12 +22,17 @@ MAX_FAILURE_TIMEOUT_S = 15.0
 STALL_FACTOR = 3.0
 STALL_WINDOW_S = 30.0
 STALL_TICK_S = 0.1
-# A stall with a smaller share of CPU time was a pause of the process, and does not indicate load.
-MIN_BUSY_FRACTION = 0.002
 TRANSFER_TIMEOUT_S = 60.0
+SCHEDULER_STATISTICS_PATH = Path("/proc/thread-self/schedstat")
 
 Reply = TypeVar("Reply")
 logger = logging.getLogger(__name__)
+
+
+def _get_busy_time() -> float:
+    """Return the seconds for which this process has run, plus those for which this thread has waited for a core."""
+    run_delay_ns = int(SCHEDULER_STATISTICS_PATH.read_bytes().split()[1]) if SCHEDULER_STATISTICS_PATH.exists() else 0
+    return time.process_time() + run_delay_ns / 1e9
 
 
 class Peer:
@@ -140,15 +146,15 @@ class PeerSet:
     async def _measure_stalls(self) -> None:
         self._tick_at = get_monotonic_time()
         while True:
-            cpu_time = time.process_time()
+            busy_time = _get_busy_time()
             await asyncio.sleep(STALL_TICK_S)
             now = get_monotonic_time()
             stall_s = max(now - self._tick_at - STALL_TICK_S, 0.0)
             self._tick_at = now
             for peer in self.by_id.values():
                 peer.heard_at = min(peer.heard_at + stall_s, now)
-            is_busy = time.process_time() - cpu_time > max(MIN_BUSY_FRACTION * stall_s, 0.02)
-            if stall_s > STALL_TICK_S and is_busy:
-                self._stalls.append((now, stall_s))
+            # The rest of a stall was a pause of the process, which says nothing about the load.
+            if (busy_s := min(stall_s, _get_busy_time() - busy_time)) > STALL_TICK_S:
+                self._stalls.append((now, busy_s))
             while self._stalls and self._stalls[0][0] < now - STALL_WINDOW_S:
                 self._stalls.popleft()

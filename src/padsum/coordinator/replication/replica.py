@@ -280,6 +280,7 @@ class Replica:
             etcd_size_bytes=report.etcd_size_bytes,
             damaged_file_count=report.damaged_file_count,
             incarnation=report.incarnation,
+            problem=report.problem,
         )
 
     async def _record_state_changes(self) -> None:
