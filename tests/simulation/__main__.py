@@ -1,0 +1,68 @@
+"""Run a range of seeds: `python -m tests.simulation 0 20000 --jobs 10`. With one seed, print its events."""
+
+import argparse
+import gc
+import logging
+import multiprocessing
+import sys
+import time
+from collections import Counter
+
+from tests.simulation.federation import Simulation
+
+PROGRESS_INTERVAL = 1000
+
+
+def run_seed(seed):
+    """Return (seed, Result or the text of the failure, CPU seconds)."""
+    started_at = time.process_time()
+    try:
+        outcome = Simulation(seed).run()
+    except Exception as error:
+        outcome = f"{type(error).__name__}: {error}"
+    gc.collect()
+    return seed, outcome, time.process_time() - started_at
+
+
+def run_seeds(seeds, job_count):
+    counts, recovery_times, failure_count, cpu_s = Counter(), [], 0, 0.0
+    # One collection per seed is much cheaper than automatic ones.
+    gc.disable()
+    gc.freeze()
+    with multiprocessing.get_context("fork").Pool(job_count) as pool:
+        for done_count, (seed, outcome, seed_cpu_s) in enumerate(pool.imap_unordered(run_seed, seeds, 4), 1):
+            cpu_s += seed_cpu_s
+            if isinstance(outcome, str):
+                failure_count += 1
+                print(f"seed {seed}: {outcome}", flush=True)
+            else:
+                counts += outcome.counts
+                recovery_times.append((round(outcome.recovery_time_s, 1), seed))
+            if done_count % PROGRESS_INTERVAL == 0:
+                print(f"{done_count} seeds, {failure_count} failures", flush=True)
+    print(f"{len(seeds)} seeds, {failure_count} failures, {cpu_s / len(seeds):.2f} CPU-seconds per seed")
+    print(", ".join(f"{name}={count}" for name, count in sorted(counts.items())))
+    if recovery_times:
+        recovery_times.sort()
+        median_s = recovery_times[len(recovery_times) // 2][0]
+        print(f"seconds until all progress: median {median_s}; longest, with seeds: {recovery_times[-8:]}")
+    return failure_count
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("first_seed", type=int)
+    parser.add_argument("end_seed", type=int, nargs="?", help="the first seed that is not run")
+    parser.add_argument("--jobs", type=int, default=2)
+    arguments = parser.parse_args()
+    if arguments.end_seed is None:
+        logging.basicConfig(level=logging.INFO, stream=sys.stdout, format="         %(module)s: %(message)s")
+        print(Simulation(arguments.first_seed, is_verbose=True).run())
+    elif arguments.end_seed <= arguments.first_seed:
+        parser.error(f"end_seed={arguments.end_seed} must exceed first_seed={arguments.first_seed}")
+    else:
+        sys.exit(run_seeds(range(arguments.first_seed, arguments.end_seed), arguments.jobs) > 0)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,239 @@
+"""Checks P1 to P7 from the frames on the network, the disks and the key servers' records. It imports no protocol code.
+
+Only two inputs come from the product: its VersionShown and VersionAdopted events, which are how a hospital shows a
+version, and the arguments of `consume_pads`.
+"""
+
+import hashlib
+import itertools
+import struct
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+import msgspec
+
+MIN_SUM_SIZE = 10
+# A masked payload of this size is all zeros with a probability below 2**-50.
+MIN_RANDOM_PAYLOAD_BYTES = 8
+
+
+@dataclass
+class Round:
+    plan: dict
+    opened_at: float
+    participant_ids: list | None = None
+    # By hospital ID.
+    updates: dict = field(default_factory=dict)
+    uploads: dict = field(default_factory=dict)
+    responses: dict = field(default_factory=dict)
+    confirmed_ids: set = field(default_factory=set)
+
+
+@dataclass
+class HospitalMemory:
+    """What the checker knows about one hospital process."""
+
+    updates: list = field(default_factory=list)
+    consumed_key_ids: list = field(default_factory=list)
+    buffers_by_round: dict = field(default_factory=lambda: defaultdict(list))
+
+
+class Checker:
+    def __init__(self, timeline, collusion_threshold, min_participants, keys, replica_disks):
+        self.rounds = {}
+        # Round ID -> the published RoundSaved body, and the aggregate's bytes.
+        self.saved_rounds, self.aggregates = {}, {}
+        # By machine name, so a second copy of a hospital has its own.
+        self.shown_round_ids = defaultdict(int)
+        self._timeline, self._keys, self._replica_disks = timeline, keys, replica_disks
+        self._threshold, self._min_participants = collusion_threshold, min_participants
+        self._memories = defaultdict(HospitalMemory)
+        self._use_counts = Counter()
+        self._model_digests = {}
+
+    def require(self, condition, promise, detail):
+        if not condition:
+            self._timeline.report_violation(promise, detail)
+        return condition
+
+    def observe_update(self, process, update):
+        updates = self._memories[process].updates
+        self.require(
+            all(update is not other for other in updates), "P1", f"{process.machine.name} masks an update twice"
+        )
+        updates.append(update)
+
+    def observe_delivery(self, process, round_id, buffers):
+        self._memories[process].buffers_by_round[round_id] += buffers
+
+    def observe_consumption(self, process, key_ids):
+        self._memories[process].consumed_key_ids = key_ids
+
+    def observe_version(self, process, round_id, model_digest, *, is_shown):
+        name = process.machine.name
+        previous_id = self.shown_round_ids[name]
+        is_ordered = round_id > previous_id if is_shown else round_id >= previous_id
+        self.require(is_ordered, "P4", f"{name} has round_id={round_id} after it showed round_id={previous_id}")
+        is_consistent = self._model_digests.setdefault(round_id, model_digest) == model_digest
+        self.require(is_consistent, "P4", f"{name} has another model for round_id={round_id}")
+        if is_shown:
+            self.require(round_id in self.saved_rounds, "P3", f"{name} shows round_id={round_id}, which is not saved")
+            self.shown_round_ids[name] = round_id
+
+    def observe_message(self, sender, message):
+        match message["type"]:
+            case "Open":
+                self._check_plan(message["plan"])
+            case "Upload":
+                self._check_upload(sender, message)
+            case "Close":
+                self._check_list(message["entry"]["body"])
+            case "Confirm":
+                self.rounds[message["round_id"]].confirmed_ids.add(sender.machine.node_id)
+            case "Response":
+                self._check_response(sender, message)
+            case "Publish":
+                self._check_saved_round(message["entry"]["body"], message["aggregate"])
+            case "Welcome":
+                self._check_welcome(message)
+            case "Status":
+                self._check_destruction(sender, message["ended_round_id"])
+
+    def check_final_model(self, steps):
+        """`steps` are the (round_id, aggregate) pairs of the last leader's model."""
+        lost_ids = self.saved_rounds.keys() - dict(steps).keys()
+        self.require(not lost_ids, "P3", f"the final model lacks the saved round_ids={sorted(lost_ids)}")
+        for round_id, values in steps:
+            self._check_sum(round_id, self.rounds[round_id].participant_ids, values)
+        for round_id, aggregate in self.aggregates.items():
+            copy_count = sum(aggregate in disk.files.values() for disk in self._replica_disks)
+            is_majority = 2 * copy_count > len(self._replica_disks)
+            self.require(is_majority, "P3", f"round_id={round_id} ends with copy_count={copy_count}")
+
+    def _check_plan(self, plan):
+        round_id, policy = plan["round_id"], plan["policy"]
+        round_ = self.rounds.setdefault(round_id, Round(plan, self._timeline.now))
+        self.require(round_.plan == plan, "P1", f"round_id={round_id} has two plans")
+        is_kept = (
+            policy["collusion_threshold"] >= self._threshold and policy["min_participants"] >= self._min_participants
+        )
+        self.require(is_kept, "P7", f"round_id={round_id} has policy={policy}")
+
+    def _check_upload(self, process, upload):
+        hospital_id, round_id = process.machine.node_id, upload["round_id"]
+        round_, label = self.rounds[round_id], f"the upload of {process.machine.name} in round_id={round_id}"
+        if hospital_id in round_.uploads:
+            self.require(round_.uploads[hospital_id] == upload, "P1", f"{label} differs from an earlier one")
+            return
+        round_.uploads[hospital_id], round_.updates[hospital_id] = upload, self._memories[process].updates[-1]
+        self._check_mask(upload["payload"], label)
+        key_ids = upload["signed_manifest"][0][3]
+        if not self.require(all(key_id in self._keys for key_id in key_ids), "P7", f"{label} has a pad from no link"):
+            return
+        self._check_use(process, round_id, key_ids, label)
+        layout = round_.plan["layout"]
+        if layout["scheme"] == "striped":
+            skip_count = len(set(layout["holder_ids"]) - {hospital_id} - self._get_recipient_ids(upload))
+            self.require(skip_count <= layout["skip_limit"], "P7", f"{label} has skip_count={skip_count}")
+
+    def _check_list(self, body):
+        round_ = self.rounds[body["round_id"]]
+        is_unique = round_.participant_ids in (None, body["participant_ids"])
+        self.require(is_unique, "P1", f"round_id={body['round_id']} has two participant lists")
+        round_.participant_ids = body["participant_ids"]
+
+    def _check_response(self, process, response):
+        holder_id, round_id = process.machine.node_id, response["round_id"]
+        round_, label = self.rounds[round_id], f"the response of {process.machine.name} in round_id={round_id}"
+        if holder_id in round_.responses:
+            self.require(round_.responses[holder_id] == response, "P1", f"{label} differs from an earlier one")
+            return
+        listed_ids, layout = set(round_.participant_ids or ()), round_.plan["layout"]
+        is_large = len(listed_ids & round_.uploads.keys()) >= max(MIN_SUM_SIZE, self._min_participants)
+        if not self.require(is_large, "P6", f"{label} unmasks participant_ids={sorted(listed_ids)}"):
+            return
+        is_confirmed = 2 * len(round_.confirmed_ids) > len(layout["holder_ids"]) + self._threshold
+        self.require(is_confirmed, "P1", f"{label} follows only {len(round_.confirmed_ids)} confirmations")
+        if not round_.responses:
+            self.require(self._is_list_safe(round_), "P7", f"{label} unmasks a list with too few links")
+        round_.responses[holder_id] = response
+        self._check_mask(response["payload"], label)
+        key_ids = self._memories[process].consumed_key_ids
+        self._check_use(process, round_id, key_ids, label)
+        expected_ids = [key for key in listed_ids if holder_id in self._get_recipient_ids(round_.uploads[key])]
+        sender_ids = sorted(self._keys[key_id].sender_id for key_id in key_ids)
+        self.require(sender_ids == sorted(expected_ids), "P1", f"{label} has the pads of sender_ids={sender_ids}")
+
+    def _is_list_safe(self, round_):
+        """Striped: T + 1 participants skip no link. Graph: no T participants disconnect the others."""
+        layout, listed_ids = round_.plan["layout"], set(round_.participant_ids)
+        recipients = {key: self._get_recipient_ids(round_.uploads[key]) for key in listed_ids}
+        if layout["scheme"] == "striped":
+            return sum(ids | {key} >= set(layout["holder_ids"]) for key, ids in recipients.items()) > self._threshold
+        neighbors = {
+            key: ids | {other for other in listed_ids if key in recipients[other]} for key, ids in recipients.items()
+        }
+        for colluder_ids in itertools.combinations(listed_ids, self._threshold):
+            unreached_ids = listed_ids.difference(colluder_ids)
+            frontier = [unreached_ids.pop()]
+            while frontier and unreached_ids:
+                reached_ids = neighbors[frontier.pop()] & unreached_ids
+                unreached_ids -= reached_ids
+                frontier += reached_ids
+            if unreached_ids:
+                return False
+        return True
+
+    def _get_recipient_ids(self, upload):
+        return {self._keys[key_id].recipient_id for key_id in upload["signed_manifest"][0][3]}
+
+    def _check_mask(self, payload, label):
+        self.require(len(payload) < MIN_RANDOM_PAYLOAD_BYTES or any(payload), "P1", f"{label} is not masked")
+
+    def _check_use(self, process, round_id, key_ids, label):
+        now = process.get_local_time()
+        for key_id in key_ids:
+            key, use = self._keys[key_id], (process.machine.node_id, key_id)
+            self._use_counts[use] += 1
+            if self._use_counts[use] > 1 or key.round_id != round_id:
+                self.require(False, "P2", f"{label} reuses key of round_id={key.round_id}")
+            if now > key.expires_at:
+                self.require(False, "P2", f"{label} uses key with expires_at={key.expires_at:.3f} at {now:.3f}")
+
+    def _check_destruction(self, process, ended_round_id):
+        buffers_by_round = self._memories[process].buffers_by_round
+        for round_id in [key for key in buffers_by_round if key <= ended_round_id]:
+            is_zeroed = not any(map(any, buffers_by_round.pop(round_id)))
+            self.require(is_zeroed, "P2", f"{process.machine.name} keeps key of the ended round_id={round_id}")
+
+    def _check_welcome(self, welcome):
+        for step in welcome["missed"]:
+            self._check_saved_round(step["entry"]["body"], step["aggregate"])
+        if (entry := welcome["version_entry"]) and (body := entry["body"])["type"] == "RoundSaved":
+            if body["round_id"] not in self.saved_rounds:
+                contents = (data for disk in self._replica_disks for data in disk.written_contents)
+                matches = (data for data in contents if hashlib.sha256(data).digest() == body["aggregate_digest"])
+                self._check_saved_round(body, next(matches, None))
+
+    def _check_saved_round(self, body, aggregate):
+        round_id = body["round_id"]
+        if round_id in self.saved_rounds:
+            self.require(self.saved_rounds[round_id] == body, "P3", f"round_id={round_id} is saved twice")
+            return
+        copy_count = sum(aggregate in disk.written_contents for disk in self._replica_disks)
+        is_majority = 2 * copy_count > len(self._replica_disks)
+        if self.require(is_majority, "P3", f"round_id={round_id} is published with copy_count={copy_count}"):
+            self.saved_rounds[round_id], self.aggregates[round_id] = body, aggregate
+            values = struct.iter_unpack({1: "<b", 2: "<h", 4: "<i", 8: "<q"}[aggregate[5]], aggregate[8:])
+            self._check_sum(round_id, body["participant_ids"], [value for (value,) in values])
+
+    def _check_sum(self, round_id, participant_ids, values):
+        updates = self.rounds[round_id].updates
+        expected_values = [sum(column) for column in zip(*(updates[key] for key in participant_ids), strict=True)]
+        self.require(
+            list(values) == expected_values, "P5", f"round_id={round_id} has {values}; expected {expected_values}"
+        )
+        self.require(len(set(participant_ids)) >= MIN_SUM_SIZE, "P6", f"round_id={round_id} lists {participant_ids}")
+
+
+decode_frame = msgspec.msgpack.Decoder().decode

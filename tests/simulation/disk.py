@@ -1,0 +1,110 @@
+"""An in-memory disk, in place of `padsum.storage`. A completed write is durable; an interrupted one is torn."""
+
+import errno
+import fnmatch
+import io
+from types import SimpleNamespace
+
+
+class Disk:
+    def __init__(self, generator):
+        self.files = {}
+        self.directories = set()
+        # Every content that was ever written whole, which a rollback does not change.
+        self.written_contents = set()
+        self.free_bytes = 2**40
+        self.latency_s = 0.001
+        # If set, this is called during the next write, and must kill the writing process.
+        self.interrupt_write = None
+        self._generator = generator
+
+    def draw_latency(self):
+        return self.latency_s * self._generator.uniform(0.5, 1.5)
+
+    def restore(self, files):
+        self.files = dict(files)
+        if not files:
+            self.directories.clear()
+
+    def write(self, path, data, torn_data):
+        if not path.process.is_alive:
+            raise OSError(errno.EIO, "the process has ended")
+        if self.interrupt_write is not None or self.free_bytes == 0:
+            if torn_data is not None:
+                self.files[path.text] = torn_data
+            if self.interrupt_write is not None:
+                interrupt, self.interrupt_write = self.interrupt_write, None
+                interrupt()
+            raise OSError(errno.ENOSPC, "No space left on device")
+        self.files[path.text] = data
+
+    def append(self, path, offset, data):
+        prefix = path.read_bytes()[:offset]
+        if len(prefix) < offset:
+            raise OSError(f"{path} has size_bytes={len(prefix)}; expected at least {offset}")
+        self.write(path, prefix + data, prefix + data[: self._generator.randrange(len(data) + 1)])
+
+
+class DiskPath:
+    """The part of `pathlib.Path` that the daemons use, as seen by one process."""
+
+    def __init__(self, process, text):
+        self.process, self.disk, self.text = process, process.machine.disk, text
+
+    def __truediv__(self, name):
+        return DiskPath(self.process, f"{self.text}/{name}")
+
+    def __str__(self):
+        return self.text
+
+    @property
+    def parent(self):
+        return DiskPath(self.process, self.text.rpartition("/")[0])
+
+    @property
+    def name(self):
+        return self.text.rpartition("/")[2]
+
+    @property
+    def stem(self):
+        return self.name.partition(".")[0]
+
+    def exists(self):
+        return self.text in self.disk.files or self.text in self.disk.directories
+
+    def read_bytes(self):
+        if self.text not in self.disk.files:
+            raise FileNotFoundError(self.text)
+        return self.disk.files[self.text]
+
+    def open(self, mode):
+        return io.BytesIO(self.read_bytes())
+
+    def unlink(self, missing_ok=False):
+        if not missing_ok:
+            self.read_bytes()
+        if self.process.is_alive:
+            self.disk.files.pop(self.text, None)
+
+    def glob(self, pattern):
+        prefix = f"{self.text}/"
+        names = (text.removeprefix(prefix) for text in self.disk.files if text.startswith(prefix))
+        return [self / name for name in names if fnmatch.fnmatchcase(name, pattern)]
+
+
+def write_durably(path, data):
+    path.disk.write(path, data, None)
+    path.disk.written_contents.add(data)
+
+
+STORAGE_FUNCTIONS = {
+    "write_durably": write_durably,
+    "append_durably": lambda path, offset, data: path.disk.append(path, offset, data),
+    "create_directory": lambda path: path.disk.directories.add(path.text),
+    "sync_directory": lambda path: None,
+    "remove_temporary_files": lambda path: None,
+}
+
+
+def get_disk_usage(path):
+    return SimpleNamespace(free=path.disk.free_bytes)

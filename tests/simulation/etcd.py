@@ -1,0 +1,189 @@
+"""A model of etcd: one linearizable map per cluster, available where a majority of its voting members is reachable.
+
+A request can take effect after its caller has timed out or died, and a request or its reply can be lost.
+"""
+
+import asyncio
+import base64
+from dataclasses import dataclass, field
+
+from padsum.coordinator.replication.errors import EtcdError
+from padsum.coordinator.replication.etcd_client import REQUEST_TIMEOUT_S, EtcdMember, EtcdStatus, TransactionResult
+
+QUORUM_RETRY_S = 0.4
+
+
+@dataclass
+class Member:
+    member_id: str
+    peer_url: str
+    is_learner: bool
+    name: str = ""
+    server: object = None
+
+
+@dataclass
+class Cluster:
+    members: list = field(default_factory=list)
+    values: dict = field(default_factory=dict)
+
+    def describe_members(self):
+        return [EtcdMember(item.member_id, item.name, item.peer_url, item.is_learner) for item in self.members]
+
+    def find_member(self, member_id):
+        for member in self.members:
+            if member.member_id == member_id:
+                return member
+        raise EtcdError("member not found")
+
+    def run_transaction(self, comparisons, success, failure):
+        is_success, values = all(map(self._compare, comparisons)), {}
+        for operation in success if is_success else failure:
+            [(kind, request)] = operation.items()
+            key = request["key"]
+            if kind == "request_put":
+                self.values[key] = base64.b64decode(request["value"])
+            elif kind == "request_delete_range":
+                self.values.pop(key, None)
+            elif key in self.values:
+                values[base64.b64decode(key).decode()] = self.values[key]
+        return TransactionResult(is_success, values)
+
+    def _compare(self, comparison):
+        value = self.values.get(comparison["key"])
+        if comparison["target"] == "VERSION" or value is None:
+            return comparison["target"] == "VERSION" and value is None
+        operand = base64.b64decode(comparison["value"])
+        return {"EQUAL": value == operand, "LESS": value < operand}[comparison["result"]]
+
+
+class EtcdServer:
+    """Replaces EtcdProcess and its EtcdClient. It keeps running while its coordinator is paused."""
+
+    def __init__(self, simulation, process):
+        self._simulation, self._timeline, self.process = simulation, simulation.timeline, process
+        self._cluster = self._member = self.status = self.failure = None
+        self.is_voter = False
+        process.exit_callbacks.append(lambda _: self.kill())
+        process.machine.etcd = self
+
+    @property
+    def is_running(self):
+        return self._member is not None
+
+    @property
+    def voter_id(self):
+        return self.status.member_id if self.is_voter and self.status else None
+
+    @property
+    def client(self):
+        if not self.is_running:
+            raise EtcdError("etcd is not running")
+        return self
+
+    async def start(self, name, peer_urls, token, require_current):
+        require_current()
+        await self.stop()
+        require_current()
+        if not self.process.is_alive or self.process.machine.disk.free_bytes == 0:
+            return
+        clusters, url = self._simulation.etcd_clusters, peer_urls[name]
+        if token is not None:
+            clusters.append(Cluster([self._create_member(url, is_learner=False)]))
+        for cluster in clusters[-1:] if token else clusters:
+            if token or any(member.name in peer_urls for member in cluster.members):
+                for member in cluster.members:
+                    if member.peer_url == url and not member.name:
+                        member.name, member.server = name, self
+                        self._cluster, self._member, self.is_voter = cluster, member, token is not None
+                        self.process.call_later(0.1, self._report_status, member)
+                        return
+
+    def kill(self):
+        if self._member is not None:
+            self._member.server = None
+        self._cluster = self._member = self.status = None
+        self.is_voter = False
+
+    async def stop(self):
+        self.kill()
+        await asyncio.sleep(0.005 if self.process.is_alive else 0)
+
+    async def watch(self):
+        pass
+
+    async def run_transaction(self, comparisons, success, failure, timeout_s):
+        return await self._submit(lambda cluster: cluster.run_transaction(comparisons, success, failure), timeout_s)
+
+    async def list_members(self):
+        return await self._submit(Cluster.describe_members)
+
+    async def add_learner(self, peer_url):
+        def add(cluster):
+            if any(member.is_learner or member.peer_url == peer_url for member in cluster.members):
+                raise EtcdError("too many learner members in cluster, or the peer URL exists")
+            cluster.members.append(self._create_member(peer_url, is_learner=True))
+            return cluster.describe_members()
+
+        return await self._submit(add)
+
+    async def promote_learner(self, member_id):
+        def promote(cluster):
+            if (member := cluster.find_member(member_id)).server is None:
+                raise EtcdError("can only promote a learner member which is in sync with leader")
+            member.is_learner = False
+
+        await self._submit(promote)
+
+    async def remove_member(self, member_id):
+        def remove(cluster):
+            cluster.members.remove(member := cluster.find_member(member_id))
+            if member.server is not None:
+                member.server.kill()
+
+        await self._submit(remove)
+
+    def _create_member(self, peer_url, *, is_learner):
+        return Member(str(next(self._timeline.sequence)), peer_url, is_learner)
+
+    def _report_status(self, member):
+        if member is self._member:
+            self.status = EtcdStatus(member.member_id, None, 0)
+
+    async def _submit(self, operation, timeout_s=REQUEST_TIMEOUT_S):
+        timeline, machine, cluster = self._timeline, self.process.machine, self._cluster
+        if cluster is None:
+            raise EtcdError("etcd is not running")
+        future, expires_at = self.process.create_future(), timeline.now + 2 * timeout_s
+
+        def set_outcome(outcome):
+            if not future.done():
+                future.set_result(outcome)
+
+        def apply_operation():
+            voters = [member for member in cluster.members if not member.is_learner]
+            reachable_count = sum(
+                member.server is not None and machine.network.is_connected(machine, member.server.process.machine)
+                for member in voters
+            )
+            if 2 * reachable_count <= len(voters):
+                if timeline.now < expires_at and timeline.generator.random() < 0.8:
+                    timeline.schedule(timeline.now + QUORUM_RETRY_S, None, apply_operation)
+                return
+            try:
+                outcome = operation(cluster)
+            except EtcdError as error:
+                outcome = error
+            if timeline.generator.random() >= self._simulation.etcd_loss_probability:
+                timeline.schedule(timeline.now + machine.latency_s, self.process, set_outcome, outcome)
+
+        if timeline.generator.random() >= self._simulation.etcd_loss_probability:
+            timeline.schedule(
+                timeline.now + machine.network.draw_latency(self.process, self.process), None, apply_operation
+            )
+        timer = self.process.call_later(timeout_s, set_outcome, EtcdError("the request has timed out"))
+        outcome = await future
+        timer.cancel()
+        if isinstance(outcome, EtcdError):
+            raise outcome
+        return outcome

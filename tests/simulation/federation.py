@@ -1,0 +1,153 @@
+"""One simulated federation: a period with faults, then a period without them in which everyone must make progress."""
+
+import hashlib
+import itertools
+import random
+from collections import Counter
+from dataclasses import dataclass
+
+from padsum.protocol.policy import Policy, RoundSettings
+from padsum.protocol.roster import Member, Roster, sign_roster
+from padsum.protocol.signing import Signer
+from tests.simulation.checker import Checker, decode_frame
+from tests.simulation.faults import Faults
+from tests.simulation.keys import KeyService
+from tests.simulation.loop import Timeline
+from tests.simulation.machines import AUTHORITY_KEY, CoordinatorMachine, HospitalMachine
+from tests.simulation.network import Network
+from tests.simulation.patches import patch_product
+
+# This covers the first quarantine of a link, 60 s, and the scheduler's backoff.
+PROGRESS_TIMEOUT_S = 150.0
+CHECK_INTERVAL_S = 0.25
+SNAPSHOT_INTERVAL_S = 1.0
+
+
+@dataclass(frozen=True)
+class Result:
+    """`trace_digest` covers the time, sender, recipient and bytes of every frame."""
+
+    trace_digest: str
+    recovery_time_s: float
+    counts: Counter
+
+
+class Simulation:
+    def __init__(self, seed, *, is_verbose=False):
+        generator = self.generator = random.Random(seed)
+        self.is_verbose = is_verbose
+        self.timeline = Timeline(generator)
+        self.network = Network(self.timeline, self._observe_frame)
+        self.processes, self.etcd_clusters, self.etcd_loss_probability = [], [], 0.0
+        hospital_count = generator.choice((10, 11, 11, 12, 12, 12, 13, 14))
+        threshold = generator.choice((1, 1, 2))
+        self.policy = Policy(threshold, generator.choice((10, 10, min(10 + threshold, hospital_count))))
+        self.settings = RoundSettings(
+            scheme=generator.choice(("striped", "striped", "graph")),
+            graph_degree=generator.choice((0, 6)),
+            interval_s=generator.choice((0.0, 1.5, 2.0)),
+            timeout_s=generator.choice((3.0, 6.0)),
+        )
+        # Without pacing, the key supply limits the rounds.
+        rate, sigma = 600 if self.settings.interval_s else 130, generator.choice((0, 0.3))
+        links = itertools.combinations(range(hospital_count), 2)
+        rates = {link: rate * max(generator.lognormvariate(0, sigma), 0.7) for link in links}
+        self.key_service = KeyService(self.timeline, rates, self.settings.stock_lifetime_s + 3)
+        self.mean_training_time_s = generator.choice((0.01, 0.1))
+        self.coordinators = [CoordinatorMachine(self, key) for key in range(generator.choice((3,) * 7 + (5,)))]
+        self.hospitals = [HospitalMachine(self, key) for key in range(hospital_count)]
+        disks = [machine.disk for machine in self.coordinators]
+        self.checker = Checker(self.timeline, threshold, self.policy.min_participants, self.key_service.keys, disks)
+        self.faults = Faults(self)
+        self.signed_roster = None
+        self._trace = hashlib.blake2s()
+        self._last_frame = None
+
+    def log(self, text):
+        if self.is_verbose:
+            print(f"{self.timeline.now:8.3f} {text}")
+
+    def run(self, run_faults=None):
+        """Return a Result or raise ViolationError. `run_faults(simulation)` replaces the random faults."""
+        with patch_product(self):
+            try:
+                self._start_machines()
+                (run_faults or Simulation._run_random_faults)(self)
+                self.faults.repair_all()
+                return self._wait_for_progress()
+            finally:
+                for process in self.processes:
+                    process.is_alive = False
+                for process in self.processes:
+                    process.unwind()
+
+    def _start_machines(self):
+        hospitals, coordinators = (
+            tuple(Member(machine.node_id, machine.name, machine.name.encode()) for machine in machines)
+            for machines in (self.hospitals, self.coordinators)
+        )
+        roster = Roster("simulation", 1, hospitals, coordinators, len(hospitals))
+        self.signed_roster = sign_roster(roster, Signer(AUTHORITY_KEY))
+        self.log(f"{self.policy} {self.settings} hospitals={len(hospitals)} coordinators={len(coordinators)}")
+        for machine in self.coordinators + self.hospitals:
+            machine.start()
+
+    def _run_random_faults(self):
+        # One seed in twenty is long, so that faults also hit the recovery from earlier ones.
+        end_time = self.generator.choice((5,) * 12 + (8,) * 7 + (20,))
+        self.faults.schedule_faults(self.generator.choice((0.0, 1.5, 1.5, 1.5)), end_time - 1)
+        while self.timeline.now < max(end_time, self.faults.min_end_time):
+            self.timeline.run_until(self.timeline.now + SNAPSHOT_INTERVAL_S)
+            for machine in self.coordinators + self.hospitals:
+                machine.snapshots.append(dict(machine.disk.files))
+
+    def _wait_for_progress(self):
+        timeline, checker, repaired_at = self.timeline, self.checker, self.timeline.now
+        self.log("FAULTS END")
+        while problem := self._find_missing_progress(repaired_at):
+            if timeline.now > repaired_at + PROGRESS_TIMEOUT_S:
+                timeline.report_violation("progress", problem)
+                raise timeline.violation
+            timeline.run_until(timeline.now + CHECK_INTERVAL_S)
+        [leader] = [machine.term.leader for machine in self.coordinators if machine.term]
+        checker.check_final_model(leader.history.model.steps)
+        if timeline.violation is not None:
+            raise timeline.violation
+        counts = Counter(
+            virtual_seconds=round(timeline.now),
+            opened_rounds=len(checker.rounds),
+            saved_rounds=len(checker.saved_rounds),
+            generations=len(self.etcd_clusters),
+            witness_recoveries=leader.state.recovery_term > 0,
+        )
+        return Result(self._trace.hexdigest(), timeline.now - repaired_at, counts + self.faults.counts)
+
+    def _find_missing_progress(self, repaired_at):
+        """Every hospital must be listed in and show a round opened after the repairs, and every replica must vote."""
+        checker = self.checker
+        round_ids = [key for key in checker.saved_rounds if checker.rounds[key].opened_at > repaired_at]
+        listed_ids = {key for round_id in round_ids for key in checker.saved_rounds[round_id]["participant_ids"]}
+        names = [
+            machine.name
+            for machine in self.hospitals
+            if machine.node_id not in listed_ids or checker.shown_round_ids[machine.name] < min(round_ids)
+        ]
+        states = Counter(machine.replica_state for machine in self.coordinators)
+        leaders = [machine.term.leader for machine in self.coordinators if machine.term]
+        if names or states != {"leader": 1, "follower": len(self.coordinators) - 1} or len(leaders) != 1:
+            waits = [leader.storage_problem or (leader.wait and leader.wait.reason) for leader in leaders]
+            return f"replica states={dict(states)}, leader waits={waits}, no progress at {names}"
+        return None
+
+    def _observe_frame(self, sender, recipient, frame):
+        self._trace.update(f"{self.timeline.now} {sender.machine.name} {recipient.machine.name}".encode() + frame)
+        if frame is self._last_frame:
+            return
+        self._last_frame = frame
+        if sender.machine.role == recipient.machine.role:
+            if b"Prepare" in frame[:24]:
+                self.faults.handle_trigger("Prepare", sender)
+        else:
+            message = decode_frame(frame)
+            self.checker.observe_message(sender, message)
+            self.faults.handle_trigger(message["type"], sender)

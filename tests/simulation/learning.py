@@ -1,0 +1,65 @@
+"""A tiny model that records its own history, and a contributor of random updates."""
+
+import hashlib
+from dataclasses import dataclass
+from functools import cached_property
+
+import msgspec
+import numpy as np
+
+from padsum.protocol.task import Task
+
+TRAINING_TASK = Task("train", 6, 127)
+EVALUATION_TASK = Task("evaluate", 3, 1000)
+EVALUATION_PERIOD = 5
+
+
+@dataclass(frozen=True)
+class TinyModel:
+    """`steps` has (round_id, aggregate) for each saved round."""
+
+    steps: tuple = ()
+    is_finished = False
+
+    @cached_property
+    def digest(self):
+        return hashlib.sha256(self.serialize()).digest()
+
+    @property
+    def task(self):
+        return EVALUATION_TASK if len(self.steps) % EVALUATION_PERIOD == EVALUATION_PERIOD - 1 else TRAINING_TASK
+
+    def serialize(self):
+        return msgspec.msgpack.encode(self.steps)
+
+    def apply_aggregate(self, total, summary):
+        return TinyModel((*self.steps, (summary.round_id, tuple(total.tolist()))))
+
+
+def load_model(data):
+    return TinyModel(msgspec.msgpack.decode(data, type=tuple[tuple[int, tuple[int, ...]], ...]))
+
+
+class Contributor:
+    """A fifth of the updates are zero, which shows a missing mask, and a fifth are at the bound."""
+
+    def __init__(self, generator, checker, process):
+        self._generator, self._checker, self._process = generator, checker, process
+
+    def check_job(self, model, closed_round_count):
+        pass
+
+    def compute(self, model):
+        length, bound = model.task.length, model.task.bound
+        random_values = [self._generator.randint(-bound, bound) for _ in range(length)]
+        return self._generator.choice([[0] * length, [bound] * length, *[random_values] * 3])
+
+    def encode(self, contribution, model):
+        self._checker.observe_update(self._process, contribution)
+        return np.array(contribution)
+
+    def settle(self, included):
+        pass
+
+    def close(self):
+        pass

@@ -1,0 +1,124 @@
+"""The machines of a simulated federation. A machine keeps its disk while its processes come and go."""
+
+from functools import partial
+from types import SimpleNamespace
+
+from padsum import events
+from padsum.coordinator.daemon import Coordinator
+from padsum.hospital.daemon import run_hospital
+from padsum.protocol.signing import Signer
+from padsum.transport.tls import Address
+from tests.simulation.disk import Disk, DiskPath
+from tests.simulation.learning import Contributor
+from tests.simulation.loop import Process
+
+AUTHORITY_KEY = b"authority"
+UNLOGGED_EVENTS = (events.PadsReceived, events.PadsUsed, events.BlobWritten, events.BlobsReplicated)
+
+
+class Machine:
+    role = ""
+
+    def __init__(self, simulation, node_id, suffix=""):
+        self.simulation, self.network, self.node_id = simulation, simulation.network, node_id
+        self.certificate_name = f"{self.role}-{node_id}"
+        self.name = self.certificate_name + suffix
+        self.disk = Disk(simulation.generator)
+        self.snapshots = []
+        self.latency_s = simulation.generator.choice((0.001, 0.005, 0.02))
+        self.is_powered = True
+        self.process = None
+        self.network.machines[self.name] = self
+
+    def start(self):
+        if self.process is None or not self.process.is_alive:
+            self.is_powered = True
+            process = self.process = Process(self.simulation.timeline, self)
+            process.exit_callbacks.append(partial(self.network.close_endpoints, process))
+            self.simulation.processes.append(process)
+            observer = SimpleNamespace(record=partial(self._record_event, process), record_update=lambda *_: None)
+            process.start(self.run_daemon(process, observer))
+
+    def stop(self, *, is_power_loss=False):
+        self.is_powered = self.is_powered and not is_power_loss
+        self.process.kill(is_power_loss=is_power_loss)
+
+    def build_config(self, process, **fields):
+        simulation = self.simulation
+        return SimpleNamespace(
+            name=self.certificate_name,
+            data_directory=DiskPath(process, "data"),
+            credentials=None,
+            signed_roster=simulation.signed_roster,
+            roster=simulation.signed_roster.roster,
+            authority_public_key=AUTHORITY_KEY,
+            policy=simulation.policy,
+            load_signer=lambda: Signer(self.certificate_name.encode()),
+            **fields,
+        )
+
+    def _record_event(self, process, event):
+        if process.is_alive:
+            self.handle_event(process, event)
+            if self.simulation.is_verbose and not isinstance(event, UNLOGGED_EVENTS):
+                self.simulation.log(f"{self.name} {event!r:.300}")
+
+
+class HospitalMachine(Machine):
+    role = "hospital"
+
+    def draw_training_time(self):
+        return self.simulation.generator.expovariate(1 / self.simulation.mean_training_time_s)
+
+    async def run_daemon(self, process, observer):
+        simulation = self.simulation
+        addresses = {machine.node_id: Address(machine.name, 1) for machine in simulation.coordinators}
+        config = self.build_config(
+            process, hospital_id=self.node_id, max_staleness_s=5.0, coordinator_addresses=addresses, keys=None
+        )
+        contributor = Contributor(simulation.generator, simulation.checker, process)
+        await run_hospital(config, observer=observer, contributor=contributor)
+
+    def handle_event(self, process, event):
+        if isinstance(event, events.VersionShown | events.VersionAdopted):
+            is_shown = isinstance(event, events.VersionShown)
+            self.simulation.checker.observe_version(process, event.round_id, event.model_digest, is_shown=is_shown)
+
+
+class CoordinatorMachine(Machine):
+    """`has_lost_writes` stays set until the replica has caught up again."""
+
+    role = "coordinator"
+    has_lost_writes = False
+    replica_state = coordinator = etcd = None
+
+    @property
+    def term(self):
+        """The LeaderTerm, while this machine believes that it leads."""
+        return self.coordinator._hospitals.term if self.process.is_alive and self.coordinator else None
+
+    def start(self):
+        if self.process is None or not self.process.is_alive:
+            self.replica_state = self.coordinator = None
+        super().start()
+
+    async def run_daemon(self, process, observer):
+        peers = [
+            SimpleNamespace(coordinator_id=item.node_id, address=Address(item.name, 1), etcd_peer_address=item.name)
+            for item in self.simulation.coordinators
+        ]
+        config = self.build_config(
+            process,
+            coordinator_id=self.node_id,
+            listen_address=Address(self.name, 1),
+            peers=peers,
+            rounds=self.simulation.settings,
+            job="tiny",
+        )
+        self.coordinator = Coordinator(config, observer)
+        await self.coordinator.run()
+
+    def handle_event(self, process, event):
+        if isinstance(event, events.ReplicaStateChanged):
+            self.replica_state = event.state
+            self.has_lost_writes = self.has_lost_writes and event.state not in ("leader", "follower")

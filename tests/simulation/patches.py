@@ -1,0 +1,136 @@
+"""Connects the daemons to a simulation. This is the complete list of what differs from a deployment."""
+
+import contextlib
+import hashlib
+import logging
+import sys
+from functools import cache
+from types import SimpleNamespace
+
+import pytest
+from cryptography.exceptions import InvalidSignature
+
+import padsum.coordinator.daemon
+import padsum.hospital.daemon  # noqa: F401
+from padsum.masking.pad import consume_pads
+from tests.simulation import learning
+from tests.simulation.disk import STORAGE_FUNCTIONS, get_disk_usage
+from tests.simulation.etcd import EtcdServer
+from tests.simulation.keys import KeyClient
+
+# Polling takes most of a seed's CPU time, so it is slower here. All timeouts keep their values.
+POLLING_INTERVALS_S = {
+    "coordinator.replication.election.TICK_S": 0.4,
+    "coordinator.replication.following.TICK_S": 0.4,
+    "coordinator.replication.generations.TICK_S": 0.2,
+    "coordinator.replication.peers.REPORT_INTERVAL_S": 0.6,
+    "coordinator.replication.peers.STALL_TICK_S": 0.4,
+    "coordinator.replication.scrubber.TICK_S": 1.0,
+    "coordinator.hospitals.BEACON_CHECK_INTERVAL_S": 0.5,
+    "hospital.dialer.MIN_RETRY_S": 0.4,
+    "protocol.leader.sessions.MIN_REPORT_INTERVAL_S": 0.8,
+}
+
+
+class HashKey:
+    """Stands in for both halves of an Ed25519 key. It binds a signature to its signer and statement, forgeably."""
+
+    def __init__(self, key):
+        self._key = key
+
+    def public_key(self):
+        return self
+
+    def public_bytes_raw(self):
+        return self._key
+
+    def sign(self, data):
+        return hashlib.blake2s(self._key + data).digest()
+
+    def verify(self, signature, data):
+        if signature != self.sign(data):
+            raise InvalidSignature
+
+
+@cache
+def _find_importers(name):
+    prefixes = ("padsum.coordinator.", "padsum.hospital.")
+    return [
+        key.removeprefix("padsum.")
+        for key, item in sys.modules.items()
+        if key.startswith(prefixes) and name in vars(item)
+    ]
+
+
+async def _do_nothing(*arguments):
+    pass
+
+
+def _build_replacements(simulation):
+    timeline, generator, checker = simulation.timeline, simulation.generator, simulation.checker
+
+    def create_thread(target, **options):
+        process = timeline.process
+        return SimpleNamespace(start=lambda: process.call_later(process.machine.draw_training_time(), target))
+
+    def consume_observed_pads(pads, *arguments):
+        checker.observe_consumption(timeline.process, [pad.key_id for pad in pads])
+        symbols = consume_pads(pads, *arguments)
+        simulation.faults.handle_trigger("arithmetic", timeline.process)
+        return symbols
+
+    # Wall clocks are arbitrary, and no process is ever busy.
+    time = SimpleNamespace(
+        CLOCK_BOOTTIME=None,
+        clock_gettime=lambda _: timeline.process.time(),
+        time=lambda: generator.uniform(0, 4e9),
+        process_time=lambda: 0.0,
+    )
+    imported_names = STORAGE_FUNCTIONS | {
+        "time": time,
+        "random": generator,
+        "secrets": SimpleNamespace(
+            token_hex=lambda size: generator.randbytes(size).hex(), SystemRandom=lambda: generator
+        ),
+        "create_client_context": lambda credentials: None,
+        "create_server_context": lambda credentials: None,
+        "lock_directory": lambda directory: contextlib.nullcontext(),
+        "GlobalModel": learning.TinyModel,
+        "load_model": learning.load_model,
+        "create_model": lambda job: learning.TinyModel(),
+    }
+    return {
+        **{f"{module}.{name}": value for name, value in imported_names.items() for module in _find_importers(name)},
+        **POLLING_INTERVALS_S,
+        "clock.time": time,
+        "hospital.daemon.os": SimpleNamespace(urandom=generator.randbytes),
+        "hospital.daemon.threading": SimpleNamespace(Thread=create_thread),
+        "hospital.daemon.KeyClient": lambda *_: KeyClient(simulation.key_service, checker, timeline.process),
+        "protocol.hospital.round.consume_pads": consume_observed_pads,
+        "protocol.signing.Ed25519PrivateKey": SimpleNamespace(from_private_bytes=HashKey),
+        "protocol.signing.Ed25519PublicKey": SimpleNamespace(from_public_bytes=HashKey),
+        "coordinator.replication.node.EtcdProcess": lambda config: EtcdServer(simulation, timeline.process),
+        "coordinator.replication.store.shutil": SimpleNamespace(disk_usage=get_disk_usage),
+        "coordinator.replication.store.PROBE_BYTES": 1,
+        "coordinator.daemon.serve_dashboard": _do_nothing,
+        # No fault corrupts a file in place, so the periodic rereading would find nothing.
+        "coordinator.replication.scrubber.scrub_files": _do_nothing,
+        # Small limits, so that a short run crosses segments and checkpoints and needs snapshots.
+        "coordinator.replication.segments.SEGMENT_ENTRY_COUNT": 8,
+        "coordinator.replication.store.CACHED_RECORD_COUNT": 6,
+        "protocol.leader.rounds.CHECKPOINT_PERIOD": 3,
+        "protocol.history.MAX_STEP_COUNT": 2,
+    }
+
+
+@contextlib.contextmanager
+def patch_product(simulation):
+    with pytest.MonkeyPatch.context() as patch:
+        for target, value in _build_replacements(simulation).items():
+            module_name, _, name = f"padsum.{target}".rpartition(".")
+            patch.setattr(sys.modules[module_name], name, value)
+        logging.disable(logging.NOTSET if simulation.is_verbose else logging.CRITICAL)
+        try:
+            yield
+        finally:
+            logging.disable(logging.NOTSET)
