@@ -275,6 +275,10 @@ class Leader:
         if isinstance(outcome, Publish) and round_.next_model is not None:
             self.history.append(outcome, round_.next_model)
         self._effects.append(Send(self.sessions.announce_model(self.history.model.digest), outcome))
+        if self.state.ended_round_id > round_.plan.round_id:
+            # A recovery has skipped round IDs. Only a Welcome carries the ID that a live hospital must report.
+            for hospital_id in self.sessions.get_welcomed_ids():
+                self._welcome(hospital_id)
         if round_.open_phase is not None:
             self._effects += map(Record, self.health.record_observations(round_.open_phase.observations, now))
             self._record_result_at = now + LATE_ANSWER_TIMEOUT_S
