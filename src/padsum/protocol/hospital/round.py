@@ -83,7 +83,8 @@ class HospitalRound:
             self._scheme.get_recipient_ids(self._hospital_id, skipped_ids)
         except SchemeError:
             raise ProtocolError(f"too many links have no key: peer_ids={sorted(skipped_ids)}") from None
-        if not pads:
+        # In a graph, all edges of a hospital may be drawn by its peers.
+        if skipped_ids and not pads:
             raise ProtocolError("no link has key")
         return skipped_ids
 
