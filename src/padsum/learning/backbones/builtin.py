@@ -1,4 +1,4 @@
-"""The built-in backbone: two layers of fixed random convolutions. See journal/built-in-backbone.md."""
+"""The built-in backbone: two layers of fixed random convolutions. See journal/backbones.md."""
 
 from typing import Final
 
