@@ -2,13 +2,14 @@ from xml.etree import ElementTree
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from padsum.learning.curve import draw_curve, format_history
 from padsum.learning.datasets.partition import partition_dataset
 from padsum.learning.evaluation import compute_exact_auc
 from padsum.learning.head import BuiltinHead
 from padsum.learning.leakage import LeakageProbe
-from padsum.learning.model import create_model
+from padsum.learning.model import GlobalModel, create_model
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
 from tests.support.learning import NO_PRIVACY, build_dataset, build_job, simulate_job
 
@@ -56,10 +57,14 @@ def test_fourteen_labels_train_and_one_without_positives_is_undefined():
     assert plot.find("{*}text").text.startswith("<b> :")
 
 
-@pytest.mark.parametrize("max_hospital_weight", [10, 100_000])
-def test_scale_adapts_from_a_wrong_start(max_hospital_weight):
-    job = build_job(rounds=100, bits=4, privacy=NO_PRIVACY, max_hospital_weight=max_hospital_weight)
-    fractions = [item.model.progress.clipped_fraction for item in simulate_job(job, build_dataset(1000))]
+@pytest.mark.parametrize("step", [1e-3, 1e3])
+def test_scale_adapts_from_a_wrong_start(step):
+    model = create_model(build_job(rounds=100, bits=4))
+    model = GlobalModel(replace(model.progress, adaptive_step=step), model._arrays)
+    contributors = create_contributors(model.job, partition_dataset(build_dataset(1000), 16))
+    fractions = [
+        item.model.progress.clipped_fraction for item in simulate_rounds(model, contributors, Participation(2))
+    ]
     assert np.mean(fractions[-20:]) == pytest.approx(0.01, rel=0.5)
 
 

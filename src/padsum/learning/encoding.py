@@ -21,6 +21,7 @@ _STATISTIC_LENGTH: Final = 16_384
 _MIN_REPEAT_COUNT: Final = 4
 _VALIDATION_WEIGHT_SHARE: Final = 0.25
 _TARGET_CLIPPED_FRACTIONS: Final = {8: 0.001, 4: 0.01, 2: 0.1}
+_NOISELESS_TARGET_SCALE: Final = 0.01  # Without noise in the clip symbols, a lower target can be measured.
 _MAX_STEP_CHANGE: Final = 0.2
 
 
@@ -85,7 +86,8 @@ def build_training_quantizer(progress: JobProgress) -> Quantizer:
 
 def adapt_step(quantizer: Quantizer, clipped_fraction: float, bits: int) -> float:
     """Return the next step, moved towards the one at which a target share of the values is clamped."""
-    relative_error = min(clipped_fraction / _TARGET_CLIPPED_FRACTIONS[bits] - 1, 1)
+    target = _TARGET_CLIPPED_FRACTIONS[bits] * (1 if quantizer.noise_deviation else _NOISELESS_TARGET_SCALE)
+    relative_error = min(clipped_fraction / target - 1, 1)
     return min(max(quantizer.step * (1 + _MAX_STEP_CHANGE * relative_error), 1e-12), 1e12)
 
 

@@ -63,8 +63,8 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # Below 1, each round carries this share of the coordinates and costs this share of the key. It is 1 because
     # learning takes more rounds; lower it when `padsum plan` finds the links too slow (journal/compression.md).
     coordinate_fraction: float = 1.0
-    # Hides a hospital's mean update even without noise. Off because it has no formal guarantee alone, and needs the
-    # larger local noise with privacy. Turn it on for a job that runs without privacy (journal/leakage-defence.md).
+    # Offsets the bias from absent hospitals, which lowers the loss a little. Off because it hides nothing alone, and
+    # with privacy needs the larger local noise. Turn it on for a job without privacy (journal/leakage-defence.md).
     control_variates: bool = False
 
     privacy: PrivacySettings = PrivacySettings()
