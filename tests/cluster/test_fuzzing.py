@@ -64,6 +64,8 @@ def test_decoder_returns_a_message_or_raises_protocol_error(message_type, decode
 async def send_random_messages(connection, fuzzer, stock, received_counts):
     """Follow the protocol just far enough to be planned into a round, and return when that round ends."""
     model_digest = b""
+    # Which random messages are sent depends on timing, and all of them may be valid. This one is never.
+    connection.send(messages.encode_message(messages.Witness(None))[:-1])
     while True:
         message = messages.decode_coordinator_message(await connection.receive())
         received_counts[type(message)] += 1
