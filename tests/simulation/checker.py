@@ -43,13 +43,15 @@ class Checker:
         self.rounds = {}
         # Round ID -> the published RoundSaved body, and the aggregate's bytes.
         self.saved_rounds, self.aggregates = {}, {}
+        # An operator has permitted the deletion of earlier aggregates.
+        self.first_kept_round_id = 0
         # By machine name, so a second copy of a hospital has its own.
         self.shown_round_ids = defaultdict(int)
         self._timeline, self._keys, self._replica_disks = timeline, keys, replica_disks
         self._threshold, self._min_participants = collusion_threshold, min_participants
         self._memories = defaultdict(HospitalMemory)
         self._use_counts = Counter()
-        self._model_digests = {}
+        self._model_digests, self._saved_terms, self._announced_terms = {}, {}, {}
 
     def require(self, condition, promise, detail):
         if not condition:
@@ -82,6 +84,8 @@ class Checker:
 
     def observe_message(self, sender, message):
         match message["type"]:
+            case "Beacon":
+                self._announced_terms[sender] = message["term"]
             case "Open":
                 self._check_plan(message["plan"])
             case "Upload":
@@ -93,11 +97,16 @@ class Checker:
             case "Response":
                 self._check_response(sender, message)
             case "Publish":
-                self._check_saved_round(message["entry"]["body"], message["aggregate"])
+                self._check_saved_round(message["entry"], message["aggregate"])
             case "Welcome":
-                self._check_welcome(message)
+                self._check_welcome(message, self._announced_terms[sender])
             case "Status":
                 self._check_destruction(sender, message["ended_round_id"])
+
+    def forget_saved_rounds(self):
+        """Release the rounds so far from P3, after a loss of disks beyond what it promises to survive."""
+        for records in (self.saved_rounds, self.aggregates, self._saved_terms):
+            records.clear()
 
     def check_final_model(self, steps):
         """`steps` are the (round_id, aggregate) pairs of the last leader's model."""
@@ -108,12 +117,13 @@ class Checker:
         for round_id, aggregate in self.aggregates.items():
             copy_count = sum(aggregate in disk.files.values() for disk in self._replica_disks)
             is_majority = 2 * copy_count > len(self._replica_disks)
-            self.require(is_majority, "P3", f"round_id={round_id} ends with copy_count={copy_count}")
+            is_released = round_id < self.first_kept_round_id
+            self.require(is_majority or is_released, "P3", f"round_id={round_id} ends with copy_count={copy_count}")
 
     def _check_plan(self, plan):
         round_id, policy = plan["round_id"], plan["policy"]
         round_ = self.rounds.setdefault(round_id, Round(plan, self._timeline.now))
-        self.require(round_.plan == plan, "P1", f"round_id={round_id} has two plans")
+        self.require(round_.plan == plan, "P3", f"the log has lost the first plan of round_id={round_id}")
         is_kept = (
             policy["collusion_threshold"] >= self._threshold and policy["min_participants"] >= self._min_participants
         )
@@ -206,17 +216,20 @@ class Checker:
             is_zeroed = not any(map(any, buffers_by_round.pop(round_id)))
             self.require(is_zeroed, "P2", f"{process.machine.name} keeps key of the ended round_id={round_id}")
 
-    def _check_welcome(self, welcome):
+    def _check_welcome(self, welcome, term):
+        saved_id = max((key for key, saved_term in self._saved_terms.items() if saved_term <= term), default=0)
+        is_complete = welcome["version"]["round_id"] >= saved_id
+        self.require(is_complete, "P3", f"the leader of term={term} lacks the saved round_id={saved_id}")
         for step in welcome["missed"]:
-            self._check_saved_round(step["entry"]["body"], step["aggregate"])
-        if (entry := welcome["version_entry"]) and (body := entry["body"])["type"] == "RoundSaved":
-            if body["round_id"] not in self.saved_rounds:
-                contents = (data for disk in self._replica_disks for data in disk.written_contents)
-                matches = (data for data in contents if hashlib.sha256(data).digest() == body["aggregate_digest"])
-                self._check_saved_round(body, next(matches, None))
+            self._check_saved_round(step["entry"], step["aggregate"])
+        body = (welcome["version_entry"] or {}).get("body")
+        if body and body["type"] == "RoundSaved" and body["round_id"] not in self.saved_rounds:
+            contents = (data for disk in self._replica_disks for data in disk.written_contents)
+            matches = (data for data in contents if hashlib.sha256(data).digest() == body["aggregate_digest"])
+            self._check_saved_round(welcome["version_entry"], next(matches, None))
 
-    def _check_saved_round(self, body, aggregate):
-        round_id = body["round_id"]
+    def _check_saved_round(self, entry, aggregate):
+        body, round_id = entry["body"], entry["body"]["round_id"]
         if round_id in self.saved_rounds:
             self.require(self.saved_rounds[round_id] == body, "P3", f"round_id={round_id} is saved twice")
             return
@@ -224,6 +237,7 @@ class Checker:
         is_majority = 2 * copy_count > len(self._replica_disks)
         if self.require(is_majority, "P3", f"round_id={round_id} is published with copy_count={copy_count}"):
             self.saved_rounds[round_id], self.aggregates[round_id] = body, aggregate
+            self._saved_terms[round_id] = entry["term"]
             values = struct.iter_unpack({1: "<b", 2: "<h", 4: "<i", 8: "<q"}[aggregate[5]], aggregate[8:])
             self._check_sum(round_id, body["participant_ids"], [value for (value,) in values])
 

@@ -1,13 +1,18 @@
 """Draws and injects faults. Each `inject_*` method gets a duration, and registers what ends the fault."""
 
 import contextlib
-import itertools
 from collections import Counter, defaultdict
 
+from msgspec.structs import replace
+
+from padsum.coordinator.replication.messages import PruneAggregates
+from padsum.coordinator.requests import ChangeRoster
 from padsum.errors import PadsumError
 from padsum.protocol.log import JobChanged
+from padsum.protocol.roster import sign_roster
+from padsum.protocol.signing import Signer
 from tests.simulation.keys import SHARD_COUNT
-from tests.simulation.machines import HospitalMachine
+from tests.simulation.machines import AUTHORITY_KEY, HospitalMachine
 
 # Most faults wait for one of these messages, so that they hit a round in a specific step.
 TRIGGERS = ("Open", "Upload", "Manifests", "Close", "Confirm", "Unmask", "Response", "Publish", "Hello", "Prepare")
@@ -21,6 +26,8 @@ WEIGHTS = {
     "coordinator_pause": 3,
     "total_power_loss": 1,
     "majority_crash": 2,
+    "stale_majority": 1,
+    "deposed_leader": 0.7,
     "torn_write": 1,
     "full_disk": 2,
     "slow_machine": 1,
@@ -33,12 +40,17 @@ WEIGHTS = {
     "key_outage": 1,
     "corrupt_link": 0.05,
     "job_change": 1,
+    "roster_change": 0.5,
+    "prune": 1,
 }
 
 
 class Faults:
-    def __init__(self, simulation):
+    """`kinds` replaces the random choice of the kinds of fault."""
+
+    def __init__(self, simulation, kinds=()):
         self.counts = Counter()
+        self._kinds = kinds
         # A fault that needs time to take effect postpones the end of all faults.
         self.min_end_time = 0.0
         self._simulation, self._timeline, self._generator = simulation, simulation.timeline, simulation.generator
@@ -49,9 +61,13 @@ class Faults:
     def schedule_faults(self, start_time, end_time):
         """Each seed draws from a few kinds only, so that repetitions and pairs of one kind are frequent."""
         generator = self._generator
-        kinds = generator.choices(list(WEIGHTS), list(WEIGHTS.values()), k=generator.randint(1, 5))
-        for _ in range(generator.randint(2, 8)):
+        kinds = self._kinds or generator.choices(list(WEIGHTS), list(WEIGHTS.values()), k=generator.randint(1, 5))
+        for _ in range(generator.randint(2, end_time + 3)):
             self._timeline.schedule(generator.uniform(start_time, end_time), None, self._arm, generator.choice(kinds))
+
+    def add_trigger(self, trigger, callback):
+        """Call `callback(process)` when a process next sends a message of the type `trigger`."""
+        self._armed[trigger].append(callback)
 
     def handle_trigger(self, trigger, process):
         for callback in self._armed.pop(trigger, ()):
@@ -78,8 +94,9 @@ class Faults:
         if generator.random() < 0.35:
             self.inject(kind, duration_s)
         else:
-            self._armed[generator.choice(TRIGGERS)].append(
-                lambda _: timeline.schedule(timeline.now + delay_s, None, self.inject, kind, duration_s)
+            self.add_trigger(
+                generator.choice(TRIGGERS),
+                lambda _: timeline.schedule(timeline.now + delay_s, None, self.inject, kind, duration_s),
             )
 
     def _repair_after(self, duration_s, repair):
@@ -113,18 +130,29 @@ class Faults:
     def _select_machines(self):
         return self._select_hospitals() if self._generator.random() < 0.35 else self._select_coordinators()
 
-    def _crash(self, machine, duration_s, *, is_power_loss):
+    def _crash(self, machine, duration_s, *, is_power_loss, files=None):
         """The machine may return with an old or empty disk, unless a majority of the replicas would then have one."""
         machine.stop(is_power_loss=is_power_loss)
         coordinators = self._simulation.coordinators
         loss_count = sum(item.has_lost_writes or item is machine for item in coordinators)
-        if self._generator.random() < 0.5 and (machine.role == "hospital" or 2 * loss_count < len(coordinators)):
+        if files is None and self._generator.random() < 0.5:
             files = self._generator.choice([{}, *machine.snapshots])
+        if files is not None and (machine.role == "hospital" or 2 * loss_count < len(coordinators)):
             self.counts[f"{machine.role}_{'old' if files else 'empty'}_disk"] += 1
             self._simulation.log(f"  {machine.name} gets a disk with file_count={len(files)}")
             machine.disk.restore(files)
             machine.has_lost_writes = True
         self._repair_after(duration_s * self._generator.uniform(0.5, 1), lambda: machine.start())
+
+    def _partition(self, inside, outside, duration_s, directions=(1, -1)):
+        network = self._simulation.network
+        cut = network.add_partition(inside, outside, directions)
+        self._repair_after(duration_s, lambda: network.partitions.remove(cut))
+
+    def _continue_after(self, delay_s, callback, duration_s):
+        """Run the second step of a fault, and keep the faults going for `duration_s` after it."""
+        self._timeline.schedule(self._timeline.now + delay_s, None, callback)
+        self.min_end_time = max(self.min_end_time, self._timeline.now + delay_s + duration_s)
 
     def inject_hospital_crash(self, duration_s):
         for machine in self._select_hospitals():
@@ -148,7 +176,38 @@ class Faults:
         self._crash(absent, 12.0, is_power_loss=False)
         for machine in restarted:
             self._crash(machine, 0.1, is_power_loss=False)
-        self.min_end_time = self._timeline.now + 4
+        self.min_end_time = max(self.min_end_time, self._timeline.now + 4)
+
+    def inject_stale_majority(self, duration_s):
+        """A minority falls behind. Then one of the others returns with its disk of now, and the rest stay away."""
+        coordinators = self._simulation.coordinators
+        restarted, *others = self._select(coordinators, len(coordinators))
+        stale, absent = others[: len(others) // 2], others[len(others) // 2 :]
+        files = dict(restarted.disk.files)
+
+        def crash_majority():
+            self._crash(restarted, 0.1, is_power_loss=False, files=files)
+            for machine in absent:
+                self._crash(machine, 12.0, is_power_loss=False)
+
+        self._partition(stale, [restarted, *absent], duration_s + 1)
+        self._continue_after(duration_s + 1, crash_majority, 4)
+
+    def inject_deposed_leader(self, duration_s):
+        """The leader wakes without news of its successor, as the only coordinator that restarted hospitals reach."""
+        coordinators, pause_s = self._simulation.coordinators, 4 + duration_s / 2
+        leaders = [machine for machine in coordinators if machine.term is not None]
+        others = [machine for machine in coordinators if machine not in leaders]
+
+        def restart_hospitals():
+            for machine in self._select_hospitals():
+                self._partition([machine], others, 2)
+                self._crash(machine, 0.05, is_power_loss=False)
+
+        if leaders:
+            leaders[0].process.pause(pause_s)
+            self._partition(leaders, others, pause_s + 2)
+            self._continue_after(pause_s, restart_hospitals, 1)
 
     def inject_torn_write(self, duration_s):
         for machine in self._select_machines():
@@ -168,9 +227,9 @@ class Faults:
             if self._generator.random() < 0.1:
                 process.pause(self._simulation.key_service.lifetime_s)
             else:
-                self._armed["arithmetic"].append(pause)
+                self.add_trigger("arithmetic", pause)
 
-        self._armed["arithmetic"].append(pause)
+        self.add_trigger("arithmetic", pause)
 
     def inject_coordinator_pause(self, duration_s):
         for machine in self._select_coordinators():
@@ -204,11 +263,7 @@ class Faults:
         outside = [machine for machine in simulation.network.machines.values() if machine not in inside]
         if generator.random() < 0.3:
             outside = generator.sample(outside, len(outside) // 2)
-        pairs = [(first.name, second.name) for first, second in itertools.product(inside, outside)]
-        reverse_pairs = [pair[::-1] for pair in pairs]
-        cut = set(generator.choice((pairs, reverse_pairs, pairs + reverse_pairs, pairs + reverse_pairs)))
-        simulation.network.partitions.append(cut)
-        self._repair_after(1.5 * duration_s, lambda: simulation.network.partitions.remove(cut))
+        self._partition(inside, outside, 1.5 * duration_s, generator.choice(((1,), (-1,), (1, -1), (1, -1))))
 
     def inject_connection_resets(self, duration_s):
         network, probability = self._simulation.network, self._generator.choice((0.05, 0.2, 1.0))
@@ -248,13 +303,32 @@ class Faults:
     def inject_job_change(self, duration_s):
         """Commit the current model again, as an operator's update of the job does."""
 
-        async def change_job(term):
+        async def change_job(machine, term):
+            async with term.hold_rounds():
+                model = term.leader.history.model
+                await term.commit_change(JobChanged("running", model.digest, is_new_job=False), model)
+
+        self._run_at_leaders(change_job)
+
+    def inject_roster_change(self, duration_s):
+        """Commit a new version of the roster, with the same members."""
+        roster = replace(self._simulation.signed_roster.roster, version=1 + self.counts["roster_change"])
+        request = ChangeRoster(sign_roster(roster, Signer(AUTHORITY_KEY)))
+        self._run_at_leaders(lambda machine, _: machine.handle_operator_request(request))
+
+    def inject_prune(self, duration_s):
+        checker = self._simulation.checker
+        checker.first_kept_round_id = max(checker.saved_rounds, default=0)
+        request = PruneAggregates(checker.first_kept_round_id)
+        self._run_at_leaders(lambda machine, _: machine.handle_operator_request(request))
+
+    def _run_at_leaders(self, operation):
+        """An operator's request may be refused. Any other exception would end the coordinator."""
+
+        async def run_operation(machine, term):
             with contextlib.suppress(PadsumError):
-                async with term.hold_rounds():
-                    model = term.leader.history.model
-                    await term.commit_change(JobChanged("running", model.digest, is_new_job=False), model)
+                await operation(machine, term)
 
         for machine in self._simulation.coordinators:
             if machine.term is not None:
-                machine.process.create_task(change_job(machine.term))
-                machine.process.wake()
+                machine.process.start(run_operation(machine, machine.term), may_return=True)

@@ -17,8 +17,8 @@ from tests.simulation.machines import AUTHORITY_KEY, CoordinatorMachine, Hospita
 from tests.simulation.network import Network
 from tests.simulation.patches import patch_product
 
-# This covers the first quarantine of a link, 60 s, and the scheduler's backoff.
-PROGRESS_TIMEOUT_S = 150.0
+PROGRESS_TIMEOUT_S = 45.0
+LONG_FAULT_PERIOD_S = 40
 CHECK_INTERVAL_S = 0.25
 SNAPSHOT_INTERVAL_S = 1.0
 
@@ -33,9 +33,11 @@ class Result:
 
 
 class Simulation:
-    def __init__(self, seed, *, is_verbose=False):
+    """With `is_long`, faults last LONG_FAULT_PERIOD_S and the daemons poll as often as in a deployment."""
+
+    def __init__(self, seed, *, fault_kinds=(), is_long=False, is_verbose=False):
         generator = self.generator = random.Random(seed)
-        self.is_verbose = is_verbose
+        self.is_long, self.is_verbose = is_long, is_verbose
         self.timeline = Timeline(generator)
         self.network = Network(self.timeline, self._observe_frame)
         self.processes, self.etcd_clusters, self.etcd_loss_probability = [], [], 0.0
@@ -58,8 +60,10 @@ class Simulation:
         self.hospitals = [HospitalMachine(self, key) for key in range(hospital_count)]
         disks = [machine.disk for machine in self.coordinators]
         self.checker = Checker(self.timeline, threshold, self.policy.min_participants, self.key_service.keys, disks)
-        self.faults = Faults(self)
+        self.faults = Faults(self, fault_kinds)
         self.signed_roster = None
+        # A round may need a quarantined link, so the progress timeout starts after the last quarantine.
+        self.quarantine_end_time = 0.0
         self._trace = hashlib.blake2s()
         self._last_frame = None
 
@@ -94,7 +98,7 @@ class Simulation:
 
     def _run_random_faults(self):
         # One seed in twenty is long, so that faults also hit the recovery from earlier ones.
-        end_time = self.generator.choice((5,) * 12 + (8,) * 7 + (20,))
+        end_time = LONG_FAULT_PERIOD_S if self.is_long else self.generator.choice((5,) * 12 + (8,) * 7 + (20,))
         self.faults.schedule_faults(self.generator.choice((0.0, 1.5, 1.5, 1.5)), end_time - 1)
         while self.timeline.now < max(end_time, self.faults.min_end_time):
             self.timeline.run_until(self.timeline.now + SNAPSHOT_INTERVAL_S)
@@ -104,8 +108,9 @@ class Simulation:
     def _wait_for_progress(self):
         timeline, checker, repaired_at = self.timeline, self.checker, self.timeline.now
         self.log("FAULTS END")
+        deadline = max(repaired_at, self.quarantine_end_time) + PROGRESS_TIMEOUT_S
         while problem := self._find_missing_progress(repaired_at):
-            if timeline.now > repaired_at + PROGRESS_TIMEOUT_S:
+            if timeline.now > deadline:
                 timeline.report_violation("progress", problem)
                 raise timeline.violation
             timeline.run_until(timeline.now + CHECK_INTERVAL_S)
@@ -127,16 +132,16 @@ class Simulation:
         checker = self.checker
         round_ids = [key for key in checker.saved_rounds if checker.rounds[key].opened_at > repaired_at]
         listed_ids = {key for round_id in round_ids for key in checker.saved_rounds[round_id]["participant_ids"]}
-        names = [
-            machine.name
+        idle_ids = [
+            machine.node_id
             for machine in self.hospitals
             if machine.node_id not in listed_ids or checker.shown_round_ids[machine.name] < min(round_ids)
         ]
         states = Counter(machine.replica_state for machine in self.coordinators)
         leaders = [machine.term.leader for machine in self.coordinators if machine.term]
-        if names or states != {"leader": 1, "follower": len(self.coordinators) - 1} or len(leaders) != 1:
+        if idle_ids or states != {"leader": 1, "follower": len(self.coordinators) - 1} or len(leaders) != 1:
             waits = [leader.storage_problem or (leader.wait and leader.wait.reason) for leader in leaders]
-            return f"replica states={dict(states)}, leader waits={waits}, no progress at {names}"
+            return f"replica states={dict(states)}, leader waits={waits}, no progress at hospital_ids={idle_ids}"
         return None
 
     def _observe_frame(self, sender, recipient, frame):

@@ -92,9 +92,9 @@ class Process(asyncio.AbstractEventLoop):
         now = self.timeline.now
         return now if now > self.paused_until else self.paused_until
 
-    def start(self, coroutine):
+    def start(self, coroutine, *, may_return=False):
         def report_exit(task):
-            if self.is_alive:
+            if self.is_alive and not (may_return and task.exception() is None):
                 self.call_exception_handler({"message": "the daemon has exited", "exception": task.exception()})
 
         self.create_task(coroutine).add_done_callback(report_exit)
@@ -139,7 +139,8 @@ class Process(asyncio.AbstractEventLoop):
             timeline.process = None
 
     def time(self):
-        return self.get_local_time() + self.clock_offset_s
+        now = self.timeline.now
+        return (now if now > self.paused_until else self.paused_until) + self.clock_offset_s
 
     def call_soon(self, callback, *arguments, context=None):
         self.ready.append(handle := Handle(callback, arguments))

@@ -118,7 +118,12 @@ class CoordinatorMachine(Machine):
         self.coordinator = Coordinator(config, observer)
         await self.coordinator.run()
 
+    async def handle_operator_request(self, request):
+        return await self.coordinator._operators.handle_request(request)
+
     def handle_event(self, process, event):
-        if isinstance(event, events.ReplicaStateChanged):
+        if isinstance(event, events.LinkQuarantined):
+            self.simulation.quarantine_end_time = process.get_local_time() + event.duration_s
+        elif isinstance(event, events.ReplicaStateChanged):
             self.replica_state = event.state
             self.has_lost_writes = self.has_lost_writes and event.state not in ("leader", "follower")

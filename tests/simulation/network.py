@@ -98,6 +98,12 @@ class Network:
         self.partitions = []
         self._listeners = {}
 
+    def add_partition(self, inside, outside, directions=(1, -1)):
+        """Direction 1 is from `inside` to `outside`. Return the new item of `partitions`."""
+        cut = {(first.name, second.name)[::step] for first in inside for second in outside for step in directions}
+        self.partitions.append(cut)
+        return cut
+
     def is_reachable(self, sender, recipient):
         return not self.partitions or not any((sender.name, recipient.name) in cut for cut in self.partitions)
 

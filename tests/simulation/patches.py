@@ -101,7 +101,7 @@ def _build_replacements(simulation):
     }
     return {
         **{f"{module}.{name}": value for name, value in imported_names.items() for module in _find_importers(name)},
-        **POLLING_INTERVALS_S,
+        **({} if simulation.is_long else POLLING_INTERVALS_S),
         "clock.time": time,
         "hospital.daemon.os": SimpleNamespace(urandom=generator.randbytes),
         "hospital.daemon.threading": SimpleNamespace(Thread=create_thread),

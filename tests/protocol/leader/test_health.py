@@ -1,0 +1,67 @@
+import itertools
+
+import pytest
+
+from padsum.events import HospitalSuspended, LinkQuarantined
+from padsum.protocol.leader.health import (
+    FIRST_QUARANTINE_S,
+    FIRST_SUSPENSION_S,
+    LINK_FAILURE_LIMIT,
+    MAX_QUARANTINE_S,
+    Health,
+    RoundObservations,
+)
+
+HOSPITAL_IDS = range(24)
+ALL_PADS = set(itertools.permutations(HOSPITAL_IDS, 2))
+
+
+def observe_round(health, now, missing_pads=(), corrupt_pads=(), failures=None):
+    verified_pads = ALL_PADS.difference(missing_pads, corrupt_pads)
+    observations = RoundObservations(len(HOSPITAL_IDS), verified_pads, {*missing_pads}, {*corrupt_pads}, failures or {})
+    return health.record_observations(observations, now)
+
+
+def test_corrupt_link_is_quarantined_for_a_doubling_time_until_it_works():
+    health = Health()
+    assert observe_round(health, 0, corrupt_pads=[(5, 2)]) == [LinkQuarantined((2, 5), FIRST_QUARANTINE_S)]
+    assert health.get_blocked_links(FIRST_QUARANTINE_S - 1) == {(2, 5)}
+    assert not health.get_blocked_links(FIRST_QUARANTINE_S)
+    durations_s = [observe_round(health, 100, corrupt_pads=[(2, 5)])[0].duration_s for _ in range(10)]
+    assert (durations_s[0], durations_s[-1]) == (2 * FIRST_QUARANTINE_S, MAX_QUARANTINE_S)
+    observe_round(health, 10_000)
+    assert not health.link_penalties
+
+
+def test_undelivered_pads_quarantine_a_link_only_when_they_repeat():
+    health = Health()
+    event_counts = [len(observe_round(health, 0, missing_pads=[(1, 2)])) for _ in range(LINK_FAILURE_LIMIT)]
+    assert event_counts == [0] * (LINK_FAILURE_LIMIT - 1) + [1]
+
+
+def test_hospital_whose_pads_all_fail_is_suspended_instead_of_its_links():
+    health, pads = Health(), [pad for pad in ALL_PADS if pad[0] == 3]
+    assert observe_round(health, 0, corrupt_pads=pads) == []
+    [event] = observe_round(health, 1, corrupt_pads=pads)
+    assert isinstance(event, HospitalSuspended)
+    assert not health.get_blocked_links(1)
+    assert health.select_usable_ids(HOSPITAL_IDS, 10, 1) == set(HOSPITAL_IDS) - {3}
+    assert health.select_usable_ids(HOSPITAL_IDS, 10, 1 + FIRST_SUSPENSION_S) == set(HOSPITAL_IDS)
+
+
+def test_failure_of_most_hospitals_suspends_none():
+    health = Health()
+    for now in range(3):
+        observe_round(health, now, failures=dict.fromkeys(HOSPITAL_IDS[:20], "no link has key"))
+    assert health.select_usable_ids(HOSPITAL_IDS, 10, 3) == set(HOSPITAL_IDS)
+
+
+@pytest.mark.parametrize("broken_id", [0, 11, 23])
+def test_bisection_finds_the_hospital_that_breaks_the_checksum(broken_id):
+    health, events = Health(), []
+    for _ in range(12):
+        member_ids = health.select_usable_ids(HOSPITAL_IDS, 10, 0)
+        assert len(member_ids) >= 10
+        events += health.record_checksum(broken_id not in member_ids, member_ids, member_ids, 0)
+    assert [event.hospital_id for event in events] == [broken_id]
+    assert member_ids == set(HOSPITAL_IDS) - {broken_id}

@@ -1,0 +1,67 @@
+import math
+
+import pytest
+
+from padsum.protocol.leader.latency import MAX_SILENT_COUNT, MIN_SLACK_S, SLOW_SITE_PERIOD, LatencyHistory, PhaseTimer
+
+SLOW_ID = 9
+
+
+def run_phase(history, slow_latency_s):
+    """Nine hospitals answer after 0.1 s. Return how long the phase waits for the tenth."""
+    timer = PhaseTimer(history, range(10), 0.0)
+    for hospital_id in range(9):
+        timer.record_arrival(hospital_id, 0.1)
+    deadline = timer.get_deadline()
+    if slow_latency_s > deadline:
+        timer.finish()
+    if slow_latency_s < math.inf:
+        timer.record_arrival(SLOW_ID, slow_latency_s)
+    return deadline
+
+
+@pytest.fixture
+def history():
+    return LatencyHistory(cheap_wait_s=1.0, max_wait_s=5.0)
+
+
+def test_deadline_follows_the_quorum_and_ends_with_the_last_answer(history):
+    timer = PhaseTimer(history, range(10), 100.0)
+    for hospital_id in range(5):
+        timer.record_arrival(hospital_id, 101.0)
+    assert timer.get_deadline() == math.inf
+    timer.record_arrival(5, 102.0)
+    assert timer.get_deadline() == pytest.approx(104.0 + MIN_SLACK_S)
+    for hospital_id in range(6, 10):
+        timer.record_arrival(hospital_id, 102.5)
+    assert timer.get_deadline() <= 102.5
+
+
+def test_repeated_answers_count_once_and_disconnections_lower_the_quorum(history):
+    timer = PhaseTimer(history, range(5), 0.0)
+    for hospital_id in (0, 0, 0, 1, 77):
+        timer.record_arrival(hospital_id, 0.1)
+    assert timer.get_deadline() == math.inf
+    timer.remove(3, 0.2)
+    timer.remove(4, 0.2)
+    assert timer.get_deadline() < math.inf
+
+
+def test_slightly_slow_site_is_awaited_from_its_second_round(history):
+    assert [run_phase(history, 0.6) > 0.6 for _ in range(3)] == [False, True, True]
+
+
+def test_very_slow_site_is_awaited_once_per_period(history):
+    is_awaited = [run_phase(history, 3.0) > 3.0 for _ in range(2 * SLOW_SITE_PERIOD)]
+    assert is_awaited == ([False] * (SLOW_SITE_PERIOD - 1) + [True]) * 2
+
+
+def test_silent_site_is_not_awaited_until_it_answers_again(history):
+    deadlines = [run_phase(history, math.inf) for _ in range(MAX_SILENT_COUNT + 1)]
+    assert min(deadlines[:-1]) > deadlines[-1] == 0
+    run_phase(history, 0.2)
+    assert run_phase(history, 0.2) > 0.2
+
+
+def test_wait_never_exceeds_the_maximum(history):
+    assert max(run_phase(history, 100.0) for _ in range(SLOW_SITE_PERIOD)) == 5.0

@@ -1,0 +1,85 @@
+import asyncio
+from functools import partial
+from unittest.mock import Mock
+
+import pytest
+
+from padsum.transport.connection import (
+    HEADER,
+    MAX_QUEUED_FRAME_COUNT,
+    MAX_UNSENT_BYTES,
+    PROTOCOL_VERSION,
+    Connection,
+    ConnectionClosedError,
+)
+
+FRAME_LIMIT_BYTES = 100
+
+
+def open_connection(common_name="hospital-7"):
+    transport = Mock(**{"is_closing.return_value": False, "get_write_buffer_size.return_value": 0})
+    transport.get_extra_info.return_value = {"subject": ((("commonName", common_name),),)}
+    connection = Connection(lambda _: FRAME_LIMIT_BYTES)
+    connection.connection_made(transport)
+    return connection, transport
+
+
+def encode_frame(frame, version=PROTOCOL_VERSION):
+    return HEADER.pack(version, len(frame)) + frame
+
+
+@pytest.mark.parametrize("chunk_bytes", [1, 7, 1000])
+async def test_frames_survive_any_segmentation_and_a_later_closure(chunk_bytes):
+    connection, _ = open_connection()
+    frames = [b"first", b"", bytes(FRAME_LIMIT_BYTES)]
+    data = b"".join(map(encode_frame, [*frames, b"truncated"]))[:-1]
+    for offset in range(0, len(data), chunk_bytes):
+        connection.data_received(data[offset : offset + chunk_bytes])
+    connection.connection_lost(None)
+    assert [await connection.receive() for _ in frames] == frames
+    with pytest.raises(ConnectionClosedError, match="closed by the peer"):
+        await connection.receive()
+
+
+async def test_oversized_frame_is_refused_from_its_header():
+    connection, transport = open_connection()
+    connection.data_received(HEADER.pack(PROTOCOL_VERSION, FRAME_LIMIT_BYTES + 1))
+    transport.close.assert_called_once()
+    with pytest.raises(ConnectionClosedError, match="hospital-7 sent frame_bytes=101, above the limit of 100"):
+        await connection.receive()
+
+
+async def test_other_protocol_version_is_named_and_answered_with_this_one():
+    connection, transport = open_connection()
+    connection.data_received(encode_frame(b"hello", version=99))
+    assert b"".join(transport.writelines.call_args.args[0]) == encode_frame(b"")
+    with pytest.raises(ConnectionClosedError, match=f"protocol_version=99; this node has {PROTOCOL_VERSION}"):
+        await connection.receive()
+
+
+async def test_reading_pauses_while_frames_are_not_consumed():
+    connection, transport = open_connection()
+    connection.data_received(encode_frame(b"x") * MAX_QUEUED_FRAME_COUNT)
+    transport.pause_reading.assert_not_called()
+    connection.data_received(encode_frame(b"x"))
+    transport.pause_reading.assert_called_once()
+    for _ in range(MAX_QUEUED_FRAME_COUNT + 1):
+        await connection.receive()
+    transport.resume_reading.side_effect = partial(
+        asyncio.get_running_loop().call_soon, connection.data_received, encode_frame(b"after the pause")
+    )
+    assert await connection.receive() == b"after the pause"
+
+
+def test_peer_that_does_not_read_is_disconnected():
+    connection, transport = open_connection()
+    transport.get_write_buffer_size.return_value = MAX_UNSENT_BYTES + 1
+    connection.send(b"x")
+    transport.writelines.assert_not_called()
+    assert "unsent" in connection.close_reason
+
+
+def test_certificate_without_an_identity_is_refused():
+    connection, transport = open_connection("www.example.org")
+    transport.abort.assert_called_once()
+    assert "common_name='www.example.org'" in connection.close_reason
