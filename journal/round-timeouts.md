@@ -23,3 +23,9 @@ Without silent holders this costs nothing, because the next round needs those re
 
 **A lost round.** When the connected holders are too few, the leader waits 1 s for reconnections before it abandons. Paced
 rounds wait a tenth of their interval, up to a quarter of the round timeout, since their time is free and their key is not.
+
+**What went wrong.** One holder that paused before its upload stalled every round for 12.5 s. The others had acknowledged
+the first batch of manifests before the acknowledgement timer started, so the timer waited for 60% of one silent hospital.
+Early answers now count towards the quorum, and rounds with two pauses close in 0.7 s. And when a key server was killed,
+the next round opened on the stock from before, failed too, and 37 healthy hospitals were suspended for 5 s. After a lost
+round the leader now waits for fresh stock reports, and blames nobody when more than half of the members fail together.

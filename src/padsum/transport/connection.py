@@ -142,7 +142,9 @@ async def connect(address: Address, context: ssl.SSLContext, expected_peer: Iden
                 Connection, address.host, address.port, ssl=context
             )
     except OSError as error:
-        raise ConnectionClosedError(f"cannot connect to {expected_peer} at {address}: {error or 'timeout'}") from None
+        raise ConnectionClosedError(
+            f"cannot connect to {expected_peer} at {address}: {str(error) or repr(error)}"
+        ) from None
     if connection.close_reason is None and connection.peer != expected_peer:
         connection.abort(f"{address} is {connection.peer}; expected {expected_peer}")
     if connection.close_reason is not None:
