@@ -1,8 +1,10 @@
 """The upkeep commands on a federation that keeps training."""
 
+import contextlib
 import shutil
 
 from padsum.config.ports import PortAllocator
+from padsum.coordinator.client import CoordinatorsUnavailableError
 from tests.support.cluster import run_padsum, wait_until
 
 COORDINATOR_NAMES = [f"coordinator-{key}" for key in range(3)]
@@ -41,8 +43,14 @@ def test_restore_of_old_backup_needs_explicit_recovery(cluster, tmp_path):
         shutil.rmtree(cluster.directory / name / "data")
         run_padsum("restore", cluster.directory / name, tmp_path / "backup")
     cluster.start()
-    status = cluster.wait_for_status(lambda status: "padsum recover" in status.waiting_for, "the loss is noticed")
-    assert status.version_round_id < lost_round_id
+
+    def is_loss_noticed():
+        # The hospitals contradict the log before or after a leader is elected, depending on the order of the starts.
+        with contextlib.suppress(CoordinatorsUnavailableError):
+            return "a hospital holds" in cluster.get_status().waiting_for
+
+    wait_until(is_loss_noticed, "the loss is noticed")
+    assert cluster.get_status().version_round_id < lost_round_id
 
     run_padsum("recover", cluster.directory, "--yes")
 

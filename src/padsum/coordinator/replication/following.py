@@ -132,18 +132,11 @@ class EtcdMembership:
         self._learner_added_at = -LEARNER_TIMEOUT_S
 
     async def add_learner(self, replica_id: int, name: str) -> dict[str, str]:
-        node, url = self._node, self._node.etcd_urls[replica_id]
+        url = self._node.etcd_urls[replica_id]
         async with self._lock:
-            client = node.etcd.client
-            running_ids = {report.replica_id for report in node.get_all_reports() if report.is_etcd_running}
-            running_urls = {node.etcd_urls[key] for key in running_ids}
-            learner_age_s = get_monotonic_time() - self._learner_added_at
-            for member in await client.list_members():
-                is_abandoned = learner_age_s > (LEARNER_TIMEOUT_S if member.peer_url in running_urls else 2.0)
-                is_obsolete = member.peer_url == url or member.peer_url not in node.etcd_urls.values()
-                if is_obsolete or (member.is_learner and is_abandoned):
-                    await client.remove_member(member.member_id)
-            members = await client.add_learner(url)
+            while await self._remove_obsolete_members(url):
+                await asyncio.sleep(TICK_S / 2)
+            members = await self._node.etcd.client.add_learner(url)
             self._learner_added_at = get_monotonic_time()
         return {name if item.peer_url == url else item.name or item.member_id: item.peer_url for item in members}
 
@@ -154,3 +147,18 @@ class EtcdMembership:
             raise EtcdError(f"coordinator-{replica_id} has no etcd member")
         if member.is_learner:
             await client.promote_learner(member.member_id)
+
+    async def _remove_obsolete_members(self, replaced_url: str) -> bool:
+        """Return whether another learner remains, which must be promoted first."""
+        node, has_learner = self._node, False
+        running_urls = {
+            node.etcd_urls[report.replica_id] for report in node.get_all_reports() if report.is_etcd_running
+        }
+        for member in await node.etcd.client.list_members():
+            timeout_s = LEARNER_TIMEOUT_S if member.peer_url in running_urls else node.peers.failure_timeout_s
+            is_abandoned = member.is_learner and get_monotonic_time() - self._learner_added_at > timeout_s
+            if is_abandoned or member.peer_url == replaced_url or member.peer_url not in node.etcd_urls.values():
+                await node.etcd.client.remove_member(member.member_id)
+            else:
+                has_learner |= member.is_learner
+        return has_learner

@@ -11,6 +11,8 @@ import math
 import secrets
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from padsum.clock import get_monotonic_time
 from padsum.coordinator.replication.errors import DiskWriteError, ReplicationError
 from padsum.coordinator.replication.messages import Generation, Install, Promise, Report
@@ -23,13 +25,14 @@ from padsum.protocol.recovery import (
     WitnessEvidence,
     decide_recovery,
     get_round_id,
+    has_complete_log,
     select_source,
 )
 
 TICK_S = 0.1
 # A generation whose etcd members run, but which elects no leader for this many failure timeouts, is replaced.
 ELECTION_TIMEOUT_FACTOR = 4
-# Without all replicas, a recovery first gives hospitals this long to reconnect and to contradict the log.
+# A recovery that relies on excluded voters, witnesses or force first gives the hospitals this long to contradict it.
 WITNESS_DELAY_S = 2.0
 FORCE_DURATION_S = 20.0
 MAX_FOUNDER_LAG = 8
@@ -192,7 +195,8 @@ class Generations:
             # An absent replica may know of a higher generation, which the others have forgotten.
             self._proposal, self._needs_jump = None, True
             return
-        is_certain = not proposal.is_forced and len(granted) == len(node.replica_ids)
+        unrestricted = [replace(summary, excluded_id_sets=((),)) for summary in summaries]
+        is_certain = not proposal.is_forced and has_complete_log(node.replica_ids, unrestricted)
         if not is_certain and get_monotonic_time() - self._fenced_at < WITNESS_DELAY_S:
             node.waiting_for, self.needs_witnesses = "the coordinators are comparing their log with the hospitals", True
             return

@@ -261,7 +261,7 @@ class Leadership:
             while not has_ended:
                 with contextlib.suppress(PadsumError):
                     is_member = peer.report is not None and peer.report.generation == self.generation.number
-                    if is_member and not peer.is_down and await send_request(peer):
+                    if is_member and node.peers.is_live(peer) and await send_request(peer):
                         acknowledged_ids.add(peer.replica_id)
                         if len(acknowledged_ids & voter_ids) >= node.majority:
                             is_complete.set()

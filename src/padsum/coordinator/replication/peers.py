@@ -21,6 +21,7 @@ MAX_FAILURE_TIMEOUT_S = 15.0
 # The failure timeout is this multiple of the longest event loop stall that a replica has had within STALL_WINDOW_S.
 STALL_FACTOR = 3.0
 STALL_WINDOW_S = 30.0
+HANDSHAKE_STALL_COUNT = 20
 STALL_TICK_S = 0.1
 TRANSFER_TIMEOUT_S = 60.0
 SCHEDULER_STATISTICS_PATH = Path("/proc/thread-self/schedstat")
@@ -45,6 +46,7 @@ class Peer:
         self.report: Report | None = None
         self.heard_at = get_monotonic_time()
         self.refusal_count = 0
+        self._timeouts: set[asyncio.Timeout] = set()
 
     @property
     def is_down(self) -> bool:
@@ -52,7 +54,21 @@ class Peer:
         return self.refusal_count >= 2
 
     async def call(self, request: object, reply_type: type[Reply]) -> Reply:
-        return await self.transfer.call(request, reply_type, TRANSFER_TIMEOUT_S)
+        try:
+            async with asyncio.timeout(None) as timeout:
+                self._timeouts.add(timeout)
+                try:
+                    return await self.transfer.call(request, reply_type, TRANSFER_TIMEOUT_S)
+                finally:
+                    self._timeouts.discard(timeout)
+        except TimeoutError:
+            raise RpcUnavailableError(f"coordinator-{self.replica_id} has stopped answering") from None
+
+    def abort_transfers(self) -> None:
+        """Fail the calls in progress, also those that are still connecting. A caller may hold the store's lock."""
+        while self._timeouts:
+            self._timeouts.pop().reschedule(0)
+        self.transfer.close()
 
 
 class PeerSet:
@@ -86,12 +102,11 @@ class PeerSet:
 
     def get_reports(self) -> list[Report]:
         """Return the latest reports of the peers that have not failed."""
-        timeout_s = self.failure_timeout_s
-        return [
-            peer.report
-            for peer in self.by_id.values()
-            if peer.report and not peer.is_down and self.get_silence(peer) < timeout_s
-        ]
+        return [peer.report for peer in self.by_id.values() if peer.report and self.is_live(peer)]
+
+    def is_live(self, peer: Peer) -> bool:
+        silence_s = self.get_silence(peer)
+        return not peer.is_down and (silence_s < MIN_FAILURE_TIMEOUT_S or silence_s < self.failure_timeout_s)
 
     def receive_report(self, report: Report) -> None:
         peer = self.by_id[report.replica_id]
@@ -111,6 +126,7 @@ class PeerSet:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._measure_stalls())
+                tasks.create_task(self._abort_failed_transfers())
                 for peer in self.by_id.values():
                     tasks.create_task(self._exchange_reports(peer, build_report))
         finally:
@@ -124,8 +140,10 @@ class PeerSet:
     async def _exchange_reports(self, peer: Peer, build_report: Callable[[], Report]) -> None:
         while True:
             announcement_count, started_at = self._announcement_count, get_monotonic_time()
+            # A timeout discards the connection. Under load a TLS handshake spans several stalls, and might never end.
+            timeout_s = min(max(self.failure_timeout_s, HANDSHAKE_STALL_COUNT * self.stall_s), MAX_FAILURE_TIMEOUT_S)
             try:
-                self.receive_report(await peer.control.call(build_report(), Report, self.failure_timeout_s))
+                self.receive_report(await peer.control.call(build_report(), Report, timeout_s))
             except RpcUnavailableError as error:
                 if get_monotonic_time() - started_at < MIN_FAILURE_TIMEOUT_S / 2:
                     peer.refusal_count += 1
@@ -133,9 +151,6 @@ class PeerSet:
                         continue
                     if peer.refusal_count == 2:
                         logger.warning("%s", error)
-                if peer.is_down or self.get_silence(peer) >= self.failure_timeout_s:
-                    # This fails the transfers in progress, which would otherwise wait for their long timeout.
-                    peer.transfer.close()
                 self._changed.notify()
             except RemoteError as error:
                 logger.warning("coordinator-%d refused a report: %s", peer.replica_id, error)
@@ -158,3 +173,10 @@ class PeerSet:
                 self._stalls.append((now, busy_s))
             while self._stalls and self._stalls[0][0] < now - STALL_WINDOW_S:
                 self._stalls.popleft()
+
+    async def _abort_failed_transfers(self) -> None:
+        while True:
+            await asyncio.sleep(STALL_TICK_S)
+            for peer in self.by_id.values():
+                if not self.is_live(peer):
+                    peer.abort_transfers()
