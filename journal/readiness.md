@@ -9,13 +9,13 @@ straggler set the pace. A fixed grace period fits only one time scale.
 ## Design
 
 The scheduler learns each hospital's delay from the end of a round until it is ready (the lower of its last two), and one
-pooled delay for recovering from a failure. It picks the wait that maximizes participants^1.5 / cycle time. Waiting is
+pooled delay for recovering from a failure. It picks the wait that maximizes participants^1.2 / cycle time. Waiting is
 free up to the period that key imposes anyway. A hospital that is overdue by half of its delay plus 0.25 s is no longer
 expected, and remains a holder. Independently, a round waits up to 0.6 s to reach 92% of the hospitals about to be ready.
 
 ## Result
 
-Simulated; updates per hour and mean participants:
+Simulated with an exponent of 1.5; updates per hour and mean participants:
 
 | Case | No waiting | Value rule only | With the 92% rule |
 |---|---|---|---|
@@ -26,6 +26,10 @@ Simulated; updates per hour and mean participants:
 
 The 92% rule costs 14% of the updates at 150 hospitals. It stays, because without it a hospital that fails always misses
 the next round as well: the least-included hospital is in 35% of the rounds with it and in 26% without.
+
+The exponent matters only when training is the limit. With training times of 3 s times lognormal(0, 1), exponents of
+1.5, 1.2 and 1.05 gave 21,924, 24,975 and 27,333 updates/h with 30.8, 27.5 and 25.7 participants. The other cases moved by
+at most 2%. 1.2 keeps some preference for full rounds, which share one round's privacy noise among more hospitals.
 
 ## A wrong estimate that confirmed itself
 

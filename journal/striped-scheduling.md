@@ -81,6 +81,28 @@ throughput.
 - The lookahead was first three round periods. With 64 holders of 400, a link needs six periods to fill one pad, so the
   planner settled for 342 participants instead of 378. It is now counted in rotations.
 
+## A drift that short runs hid
+
+The tables above come from runs of 180 s on one seed. Over 300 s and three new seeds, the stripe count kept falling on
+uneven links. Stock counts as supply, rich links accumulate it, the network then looks more uneven, and the planner skips
+more. The fluid model also credited a sender that never has to skip nothing with too much. Updates per hour (mean stripes):
+
+| Links | Before | Stock spread over 600 s, not 60 | That credit at 0.5, not 0.8 | Chosen: 180 s and 0.5 |
+|---|---|---|---|---|
+| sigma 0.3 | 68,956 (23) | 68,644 | 68,956 | 68,648 (24) |
+| sigma 0.6 | 57,472 (16) | 59,320 | 59,460 | 59,764 (19) |
+| sigma 0.6, 22 dead | 48,756 (12) | 52,000 | 51,924 | 52,012 (17) |
+| sigma 1.2 | 30,640 (7) | 36,056 | 34,228 | 36,980 (11) |
+| 40 dead | 58,752 (21) | 61,684 | 58,472 | 60,100 (21) |
+| sigma 0.3, 80 dead | 34,196 (13) | 30,828 | 36,276 | 31,508 (13) |
+
+The last row pays 8% for the others. A lookahead of 1.5 rotations would win that back, but leaves no room for stock
+reports that lag by half a second.
+
+Two more senders now skip nothing whenever they need no skip anyway. That cuts the computed risk of a list with too few
+of them from 0.05% of rounds to under 0.0001% on uniform links, and from 0.14% to 0.001% at 70 hospitals, for at most 1%
+of the updates.
+
 ## Fewer holders when key is plentiful
 
 The guess was that fewer holders would save CPU once key is no limit: fewer pads, signatures and requests. Measured on a

@@ -157,6 +157,7 @@ def test_repeated_losses_back_off():
     delays = []
     for now in range(0, 400, 100):
         run_round(scheduler, now, saved=False)
+        report_stock(scheduler, 1e7, now)
         decision = decide(scheduler, now)
         delays.append(0 if isinstance(decision, Layout) else decision.retry_at - now)
 
@@ -178,3 +179,10 @@ def test_round_that_may_miss_the_minimum_waits_longer_for_overdue_hospitals():
 
     report_stock(scheduler, 1e7, now=8)
     assert len(decide(scheduler, 8, ready_ids=range(15)).contributor_ids) == 15
+
+
+def test_lost_round_is_followed_only_by_new_reports():
+    scheduler = create_scheduler()
+    run_round(scheduler, 0, saved=False)
+
+    assert decide(scheduler, 0.1).cause is WaitCause.HOSPITALS

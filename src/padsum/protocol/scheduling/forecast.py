@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from padsum.protocol.scheduling.readiness import PARTICIPATION_EXPONENT
+from padsum.protocol.scheduling.planner import PARTICIPATION_EXPONENT
 from padsum.protocol.scheduling.stock import Floats, Mask
 
 MAX_SAMPLED_SENDERS = 64
@@ -13,7 +13,7 @@ MAX_SAMPLED_SENDERS = 64
 POOLING_WEIGHT = 0.6
 MIN_POOLED_RATIO = 0.4
 # A sender that never takes the role of a full sender still reaches this fraction of the rate with all its skips.
-EXEMPT_SENDER_FACTOR = 0.8
+EXEMPT_SENDER_FACTOR = 0.5
 OPPORTUNISTIC_SENDER_WEIGHT = 0.5
 HOLDER_STRENGTH_THRESHOLDS = (0.0, 0.1, 0.3, 0.6)
 REGION_THRESHOLD = 0.2

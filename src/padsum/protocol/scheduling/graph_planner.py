@@ -10,8 +10,7 @@ from padsum.masking.connectivity import find_cut
 from padsum.protocol.plan import Layout
 from padsum.protocol.policy import Policy, RoundSettings
 from padsum.protocol.scheduling.cost import estimate_pad_bytes
-from padsum.protocol.scheduling.planner import Proposal
-from padsum.protocol.scheduling.readiness import PARTICIPATION_EXPONENT
+from padsum.protocol.scheduling.planner import PARTICIPATION_EXPONENT, Proposal
 from padsum.protocol.scheduling.stock import Floats, Indexes, Mask, Network
 from padsum.protocol.task import Task
 

@@ -12,6 +12,7 @@ REQUIRED_LINK_COST = 20.0
 CONFLICT_COST = 1000.0
 HOLDER_FAILURE_COST = 0.25
 FULL_SENDER_FAILURE_COST = 10.0
+EXTRA_FULL_SENDER_COUNT = 2
 
 
 @dataclass(frozen=True)
@@ -71,6 +72,11 @@ def pack_round(demand: Demand, pad_counts: Floats, outlook: Floats) -> Packing |
         return None
     for holder, columns in zip(holders, skipped_columns, strict=True):
         is_skipped[holder, list(columns)] = True
+
+    # A few more senders that need no skip stay full, which makes a list without T + 1 of them much less likely.
+    needs_no_skip = np.flatnonzero(is_contributor & ~is_full & ~is_skipped.any(axis=1))
+    poorest_outlooks = outlook[needs_no_skip][:, holders].min(axis=1)
+    is_full[needs_no_skip[np.argsort(-poorest_outlooks)[:EXTRA_FULL_SENDER_COUNT]]] = True
 
     # The remaining skips go to the poorest links. They cost nothing, and build stock where it is needed most.
     contributors = np.flatnonzero(is_contributor)

@@ -7,6 +7,9 @@ from padsum.protocol.plan import Layout
 from padsum.protocol.scheduling.stock import Network
 from padsum.protocol.task import Task
 
+# A schedule is valued at participants ** PARTICIPATION_EXPONENT per second. An exponent of 1 would count only
+# updates; a larger one prefers fewer, fuller rounds at nearly the same number of updates.
+PARTICIPATION_EXPONENT = 1.5
 # A round is worth waiting for only if the links can pay for it within this many rotations.
 LOOKAHEAD_ROTATIONS = 3.0
 

@@ -6,9 +6,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-# A schedule is valued at participants ** PARTICIPATION_EXPONENT per second. An exponent of 1 would count only
-# updates; a larger one prefers fewer, fuller rounds at nearly the same number of updates.
-PARTICIPATION_EXPONENT = 1.5
+# A wait is valued at contributors ** WAITING_EXPONENT per second of the cycle; 1 would count only updates.
+WAITING_EXPONENT = 1.2
 PRIOR_DELAY_S = 0.5
 # A longer outage says nothing about how soon the next failed hospital returns.
 MAX_RECOVERY_DELAY_S = 5.0
@@ -88,7 +87,7 @@ class ReadinessTracker:
             return 0.0, ()
         delays = np.array([0.0] + [delay_s for delay_s, _ in arrivals])
         counts = ready_count + np.arange(len(delays))
-        values = counts**PARTICIPATION_EXPONENT / np.maximum(elapsed_s + delays, max(period_s, 1e-3))
+        values = counts**WAITING_EXPONENT / np.maximum(elapsed_s + delays, max(period_s, 1e-3))
         values[counts < MIN_READY_FRACTION * counts[delays <= SHORT_DELAY_S].max()] = 0
         best = int(np.argmax(np.where(counts < safe_count, UNSAFE_ROUND_VALUE, 1) * values))
         return float(delays[best]), tuple(sorted(hospital_id for _, hospital_id in arrivals[:best]))

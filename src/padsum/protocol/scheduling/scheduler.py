@@ -150,6 +150,9 @@ class Scheduler:
         if layout is None:
             return
         self._stock.end_round(now)
+        if not result.saved:
+            # The round may have been lost with a key server, whose stock the earlier reports still show.
+            self._stock.expire_reports()
         self._readiness.record_round_end(set(layout.contributor_ids), now)
         self._readiness.record_failures(self._failures.record_result(layout, result))
         self._ended_at = now

@@ -19,8 +19,8 @@ DRAW_DELAY_S = 1.0
 MIN_DECAY_INTERVAL_S = 0.2
 # Stock is valued as if it were spent evenly over this time, or over the time in which a typical link
 # generates STOCK_HORIZON_PADS pads, whichever is longer.
-STOCK_HORIZON_S = 60.0
-STOCK_HORIZON_PADS = 60
+STOCK_HORIZON_S = 180.0
+STOCK_HORIZON_PADS = 180
 
 
 @dataclass(frozen=True)
@@ -122,6 +122,9 @@ class StockTable:
     def end_round(self, now: float) -> None:
         self._open_debits[:] = 0
         self._debited_at = now
+
+    def expire_reports(self) -> None:
+        self._stale_at[:] = -np.inf
 
     def select_reporting(self, hospital_ids: Indexes, now: float) -> Indexes:
         """Return those of the sorted `hospital_ids` whose report is fresh. The last one has no link to report."""

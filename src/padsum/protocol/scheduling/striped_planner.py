@@ -12,8 +12,7 @@ from padsum.protocol.scheduling.cost import estimate_pad_bytes
 from padsum.protocol.scheduling.failures import FailureHistory, get_max_spare_count
 from padsum.protocol.scheduling.forecast import FluidModel, list_holder_sets
 from padsum.protocol.scheduling.packing import Demand, Packing, pack_round
-from padsum.protocol.scheduling.planner import Proposal
-from padsum.protocol.scheduling.readiness import PARTICIPATION_EXPONENT
+from padsum.protocol.scheduling.planner import PARTICIPATION_EXPONENT, Proposal
 from padsum.protocol.scheduling.stock import Floats, Mask, Network
 from padsum.protocol.task import Task
 
