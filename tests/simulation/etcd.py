@@ -57,8 +57,12 @@ class Cluster:
         return {"EQUAL": value == operand, "LESS": value < operand}[comparison["result"]]
 
 
+def _create_member(timeline, peer_url, *, is_learner):
+    return Member(str(next(timeline.sequence)), peer_url, is_learner)
+
+
 class EtcdServer:
-    """Replaces EtcdProcess and its EtcdClient. It keeps running while its coordinator is paused."""
+    """Replaces EtcdProcess. It keeps running while its coordinator is paused."""
 
     def __init__(self, simulation, process):
         self._simulation, self._timeline, self.process = simulation, simulation.timeline, process
@@ -79,7 +83,7 @@ class EtcdServer:
     def client(self):
         if not self.is_running:
             raise EtcdError("etcd is not running")
-        return self
+        return EtcdClient(self._simulation, self.process, self._cluster, self._member)
 
     async def start(self, name, peer_urls, token, require_current):
         require_current()
@@ -89,7 +93,7 @@ class EtcdServer:
             return
         clusters, url = self._simulation.etcd_clusters, peer_urls[name]
         if token is not None:
-            clusters.append(Cluster([self._create_member(url, is_learner=False)]))
+            clusters.append(Cluster([_create_member(self._timeline, url, is_learner=False)]))
         for cluster in clusters[-1:] if token else clusters:
             if token or any(member.name in peer_urls for member in cluster.members):
                 for member in cluster.members:
@@ -112,6 +116,18 @@ class EtcdServer:
     async def watch(self):
         pass
 
+    def _report_status(self, member):
+        if member is self._member:
+            self.status = EtcdStatus(member.member_id, None, 0)
+
+
+class EtcdClient:
+    """Serves one member. As in the product, it fails once that member has stopped, even if another has started."""
+
+    def __init__(self, simulation, process, cluster, member):
+        self._simulation, self._timeline, self.process = simulation, simulation.timeline, process
+        self._cluster, self._member = cluster, member
+
     async def run_transaction(self, comparisons, success, failure, timeout_s):
         return await self._submit(lambda cluster: cluster.run_transaction(comparisons, success, failure), timeout_s)
 
@@ -122,7 +138,7 @@ class EtcdServer:
         def add(cluster):
             if any(member.is_learner or member.peer_url == peer_url for member in cluster.members):
                 raise EtcdError("too many learner members in cluster, or the peer URL exists")
-            cluster.members.append(self._create_member(peer_url, is_learner=True))
+            cluster.members.append(_create_member(self._timeline, peer_url, is_learner=True))
             return cluster.describe_members()
 
         return await self._submit(add)
@@ -143,16 +159,9 @@ class EtcdServer:
 
         await self._submit(remove)
 
-    def _create_member(self, peer_url, *, is_learner):
-        return Member(str(next(self._timeline.sequence)), peer_url, is_learner)
-
-    def _report_status(self, member):
-        if member is self._member:
-            self.status = EtcdStatus(member.member_id, None, 0)
-
     async def _submit(self, operation, timeout_s=REQUEST_TIMEOUT_S):
         timeline, machine, cluster = self._timeline, self.process.machine, self._cluster
-        if cluster is None:
+        if self._member.server is None:
             raise EtcdError("etcd is not running")
         future, expires_at = self.process.create_future(), timeline.now + 2 * timeout_s
 

@@ -1,5 +1,6 @@
 """Connects the daemons to a simulation. This is the complete list of what differs from a deployment."""
 
+import asyncio
 import contextlib
 import hashlib
 import logging
@@ -79,12 +80,11 @@ def _build_replacements(simulation):
         simulation.faults.handle_trigger("arithmetic", timeline.process)
         return symbols
 
-    # Wall clocks are arbitrary, and no process is ever busy.
+    # Wall clocks are arbitrary.
     time = SimpleNamespace(
         CLOCK_BOOTTIME=None,
         clock_gettime=lambda _: timeline.process.time(),
         time=lambda: generator.uniform(0, 4e9),
-        process_time=lambda: 0.0,
     )
     imported_names = STORAGE_FUNCTIONS | {
         "time": time,
@@ -112,6 +112,7 @@ def _build_replacements(simulation):
         "coordinator.replication.node.EtcdProcess": lambda config: EtcdServer(simulation, timeline.process),
         "coordinator.replication.store.shutil": SimpleNamespace(disk_usage=get_disk_usage),
         "coordinator.replication.store.PROBE_BYTES": 1,
+        "coordinator.replication.peers._get_busy_time": lambda: 0.0,
         "coordinator.daemon.serve_dashboard": _do_nothing,
         # No fault corrupts a file in place, so the periodic rereading would find nothing.
         "coordinator.replication.scrubber.scrub_files": _do_nothing,
@@ -129,6 +130,8 @@ def patch_product(simulation):
         for target, value in _build_replacements(simulation).items():
             module_name, _, name = f"padsum.{target}".rpartition(".")
             patch.setattr(sys.modules[module_name], name, value)
+        # The iteration order of a set of timeouts must not depend on addresses.
+        patch.setattr(asyncio.Timeout, "__hash__", lambda _: 0)
         logging.disable(logging.NOTSET if simulation.is_verbose else logging.CRITICAL)
         try:
             yield
