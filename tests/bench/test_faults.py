@@ -73,6 +73,28 @@ async def test_leader_and_followers_follow_the_clusters_status(nodes, tmp_path):
         await wait_until(lambda: not any(nodes[name].process.is_running for name in ("coordinator-0", "coordinator-2")))
 
 
+async def test_machine_that_learns_the_leader_late_does_not_hit_its_successor(nodes, tmp_path):
+    started_at = get_monotonic_time()
+    lookup_delays_s = iter((0.5, 0.0))
+
+    async def find_leader():
+        delay_s = next(lookup_delays_s)
+        await asyncio.sleep(delay_s)
+        return "coordinator-2" if delay_s else "coordinator-1"
+
+    faults = Fault(at_s=0.1, action="kill", target="leader"), Fault(at_s=3, action="pause", target="leader")
+    scenario, records = Scenario(federation=FederationSection(hospitals=3), faults=faults), []
+    network = Network(lambda _: {}, can_cut=False)
+    injector = FaultInjector(
+        scenario, nodes, network, tmp_path / "copies", find_leader, records.append, has_other_machines=True
+    )
+    task = asyncio.create_task(injector.run(started_at))
+    await wait_until(lambda: is_stopped(nodes["coordinator-1"]))
+    assert [(record.action, record.targets) for record in records] == [("pause", ("coordinator-1",))]
+    task.cancel()
+    await asyncio.gather(task, return_exceptions=True)
+
+
 async def test_overlapping_faults_hold_until_the_last_is_undone(nodes, tmp_path):
     node = nodes["hospital-0"]
     first_pid = node.process.pid

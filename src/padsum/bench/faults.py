@@ -17,11 +17,16 @@ from padsum.bench.seeding import Stream, create_generator
 from padsum.bench.shims import get_true_wall_time
 from padsum.clock import get_monotonic_time
 
+# Several machines look the leader up this long before a fault. One that asked after another had applied the fault
+# would find the next leader, and hit that one too.
+LEADER_LOOKUP_AHEAD_S = 3.0
+
 
 class FaultInjector:
     """`nodes` are those of this machine. Targets are drawn among all nodes, so that several machines agree on them.
 
-    `find_leader` waits until there is a leader, and returns its name.
+    `find_leader` waits until there is a leader, and returns its name. With `has_other_machines`, a fault whose
+    leader is not known in time is skipped.
     """
 
     def __init__(
@@ -32,6 +37,7 @@ class FaultInjector:
         snapshot_directory: Path,
         find_leader: Callable[[], Awaitable[str]],
         record_fault: Callable[[FaultRecord], None],
+        has_other_machines: bool = False,
     ) -> None:
         self._scenario = scenario
         self._nodes = nodes
@@ -39,6 +45,7 @@ class FaultInjector:
         self._snapshot_directory = snapshot_directory
         self._find_leader = find_leader
         self._record_fault = record_fault
+        self._lookup_ahead_s = LEADER_LOOKUP_AHEAD_S if has_other_machines else 0.0
         self._started_at = 0.0
 
     async def run(self, started_at: float) -> None:
@@ -63,19 +70,28 @@ class FaultInjector:
                 return
             is_over = fault.duration_s is not None and at_s + fault.duration_s < missed_s
             if not is_over and not (at_s < missed_s and fault.action in ("wipe_disk", "restore_old_disk")):
-                await self._sleep_until(at_s - (fault.age_s or 0.0))
+                await self._sleep_until(at_s - max(fault.age_s or 0.0, self._lookup_ahead_s))
                 tasks.create_task(self._run_fault(fault, at_s, (fault_index, repetition)))
 
     async def _run_fault(self, fault: Fault, at_s: float, stream_indexes: tuple[int, int]) -> None:
         snapshot_directory = self._snapshot_directory / "-".join(map(str, stream_indexes))
         if fault.action == "restore_old_disk":
+            await self._sleep_until(at_s - (fault.age_s or 0.0))
             # The target is drawn later, so every candidate needs a copy.
             for node in self._iterate_local_nodes(self._list_candidates(fault)):
                 await _copy_data_directory(node, snapshot_directory / node.name)
+        leader_name = None
+        if self._lookup_ahead_s and fault.target in ("leader", "follower") and fault.indexes is None:
+            await self._sleep_until(at_s - self._lookup_ahead_s)
+            try:
+                async with asyncio.timeout(self._started_at + at_s - get_monotonic_time()):
+                    leader_name = await self._find_leader()
+            except TimeoutError:
+                return
         await self._sleep_until(at_s)
         due_at = get_monotonic_time()
         links = self._draw_links(fault, stream_indexes) if fault.target == "link" else []
-        names = [] if fault.target == "link" else await self._draw_nodes(fault, stream_indexes)
+        names = [] if fault.target == "link" else await self._draw_nodes(fault, stream_indexes, leader_name)
         drawing_s = get_monotonic_time() - due_at  # Waiting for a leader must not shorten the fault.
         targets = tuple(names or (f"link-{lower_id}-{higher_id}" for lower_id, higher_id in links))
         if targets:
@@ -136,14 +152,14 @@ class FaultInjector:
         node_ids = fault.get_node_ids() or range(self._scenario.count_targets(role))
         return [format_node_name(role, node_id) for node_id in node_ids]
 
-    async def _draw_nodes(self, fault: Fault, stream_indexes: tuple[int, int]) -> list[str]:
+    async def _draw_nodes(self, fault: Fault, stream_indexes: tuple[int, int], leader_name: str | None) -> list[str]:
         names = self._list_candidates(fault)
         if fault.indexes is not None:
             return names
         generator = create_generator(self._scenario.seed, Stream.FAULT_TARGETS, *stream_indexes)
         names = [names[index] for index in generator.permutation(len(names))]
         if fault.target in ("leader", "follower"):
-            leader_name = await self._find_leader()
+            leader_name = leader_name or await self._find_leader()
             names = [name for name in names if (name == leader_name) == (fault.target == "leader")]
         names = [name for name in names if name not in self._nodes or not self._nodes[name].is_down]
         return names[: fault.count or 1]

@@ -148,7 +148,7 @@ class Harness:
         )
         if start_time is None:
             self._start_task(self._restart_crashed_nodes())
-        self._start_task(self._create_injector(client).run(self._started_at))
+        self._start_task(self._create_injector(client, has_other_machines=start_time is not None).run(self._started_at))
         self._start_task(self._sample_resources())
         is_job_finished = False
         with contextlib.suppress(TimeoutError):
@@ -179,7 +179,7 @@ class Harness:
                 parse_role(name), self.cluster.nodes[name], data_directory, control_path, self._meter
             )
 
-    def _create_injector(self, client: OperatorClient) -> FaultInjector:
+    def _create_injector(self, client: OperatorClient, has_other_machines: bool) -> FaultInjector:
         fault_path = self._layout.history_directory / f"faults-{self._file_stem}.jsonl"
 
         def record_fault(fault: records.FaultRecord) -> None:
@@ -195,7 +195,15 @@ class Harness:
                 await asyncio.sleep(POLL_INTERVAL_S)
 
         snapshot_directory = self._layout.control_directory / f"{self._file_stem}-snapshots"
-        return FaultInjector(self._scenario, self._nodes, self._network, snapshot_directory, find_leader, record_fault)
+        return FaultInjector(
+            self._scenario,
+            self._nodes,
+            self._network,
+            snapshot_directory,
+            find_leader,
+            record_fault,
+            has_other_machines,
+        )
 
     def _get_elapsed_s(self) -> float:
         return get_monotonic_time() - self._started_at
