@@ -29,7 +29,10 @@ def get_learning_rate(progress: JobProgress) -> float:
         # Adam ignores the scale that `clip_norm` sets, so its rate must limit the noise that the parameters collect.
         return job.learning_rate or (min(0.05 / math.sqrt(job.rounds), 0.003) if job.optimizer == "adam" else 1.0)
     # Under a fixed privacy budget the best sum of all rates is about constant, whatever the number of rounds.
-    default_rate = min(4_500 / job.rounds, 100.0) * (2 * _BUILTIN_ADAM_OFFSET if job.optimizer == "adam" else 1)
+    # Labels share each record's clip norm, so several labels need a higher rate.
+    default_rate = min(4_500 / job.rounds, 100.0) * math.sqrt(math.sqrt(len(job.labels)))
+    if job.optimizer == "adam":
+        default_rate *= 2 * _BUILTIN_ADAM_OFFSET
     return (job.learning_rate or default_rate) * progress.remaining_round_count / job.rounds
 
 
