@@ -111,6 +111,9 @@ class PeerSet:
     def receive_report(self, report: Report) -> None:
         peer = self.by_id[report.replica_id]
         previous = peer.report
+        if previous is not None and previous.incarnation != report.incarnation:
+            # After a power loss the old connection is half open, and a quick restart never looks like a failure.
+            peer.abort_transfers()
         if previous is None or previous.incarnation != report.incarnation or previous.sequence < report.sequence:
             peer.report = report
         peer.heard_at, peer.refusal_count = min(get_monotonic_time(), self._tick_at + STALL_TICK_S), 0
