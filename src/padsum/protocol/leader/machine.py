@@ -6,6 +6,7 @@ returned effects in order. At most one Commit and one Fence are in progress at a
 
 import math
 from bisect import bisect_right
+from collections.abc import Mapping
 
 from padsum.errors import PadsumError
 from padsum.events import MessageRefused, RoundAbandonCommitted, RoundOpenCommitted, RoundSaveCommitted
@@ -41,6 +42,8 @@ COMMIT_RETRY_S = 0.5
 LATE_ANSWER_TIMEOUT_S = 0.3
 DECISION_INTERVAL_S_PER_HOSPITAL = 1e-4
 MIN_CHEAP_WAIT_S = 1.0
+# A restarted hospital is sent the whole model. Hundreds of them in one poll would delay the heartbeats by seconds.
+MAX_WELCOMES_PER_POLL = 4
 
 
 class Leader:
@@ -78,6 +81,7 @@ class Leader:
         self._commit: Commit | None = None
         self._retry_commit_at = math.inf
         self._fenced_hellos: list[tuple[int, Hello]] | None = None
+        self._confirmed_hellos: list[tuple[int, Hello]] = []
         self._last_round: LeaderRound | None = None
         self._record_result_at: float | None = None
         self._next_round_id = state.last_round_id + 1
@@ -109,6 +113,7 @@ class Leader:
         if session is None or not session.is_welcomed:
             return
         session.heard_at = now
+        self.sessions.silent_ids.discard(hospital_id)
         try:
             if isinstance(message, Status):
                 session.status = message
@@ -132,12 +137,13 @@ class Leader:
         if self.sessions.remove(hospital_id) and (round_ := self.round or self._last_round) is not None:
             round_.handle_disconnect(hospital_id, now)
 
+    def handle_silence(self, silences_s: Mapping[int, float]) -> None:
+        """`silences_s` is the time without a received byte, by hospital ID."""
+        self.sessions.record_silence(silences_s, self._spare_time_s)
+
     def handle_fence(self) -> None:
         """The fence started after these Hello messages, so no hospital has seen a later version than `state`."""
-        for hospital_id, hello in self._fenced_hellos or ():
-            if (session := self.sessions.get(hospital_id)) is not None and session.hello is hello:
-                self._welcome(hospital_id)
-        self._fenced_hellos = None
+        self._confirmed_hellos, self._fenced_hellos = self._fenced_hellos or [], None
 
     def handle_commit(self, entry: Entry, state: LogState, now: float) -> None:
         commit, self._commit = self._commit, None
@@ -180,7 +186,15 @@ class Leader:
 
     def poll(self, now: float) -> list[Effect]:
         self.deadline = math.inf
-        if self._fenced_hellos is None and (hellos := self.sessions.get_pending_hellos()):
+        for hospital_id, hello in self._confirmed_hellos[:MAX_WELCOMES_PER_POLL]:
+            if (session := self.sessions.get(hospital_id)) is not None and session.hello is hello:
+                self._welcome(hospital_id)
+        del self._confirmed_hellos[:MAX_WELCOMES_PER_POLL]
+        if (
+            self._fenced_hellos is None
+            and not self._confirmed_hellos
+            and (hellos := self.sessions.get_pending_hellos())
+        ):
             self._fenced_hellos = hellos
             self._effects.append(Fence())
         if self._commit is not None:
@@ -189,10 +203,12 @@ class Leader:
                 self._effects.append(self._commit)
             self.deadline = self._retry_commit_at
         elif self.round is not None and self.history is not None:
-            self._add_effects(self.round.poll(self.state, self.history.model, now))
+            self._add_effects(self.round.poll(self.state, self.history.model, self.sessions.silent_ids, now))
             self.deadline = self.round.deadline
         elif self._record_last_result(now):
             self._decide_next_round(now)
+        if self._confirmed_hellos:
+            self.deadline = now
         effects, self._effects = self._effects, []
         return effects
 
