@@ -1,0 +1,80 @@
+# Deterministic simulation
+
+## Problem
+
+Cluster runs inject a few faults per minute, and cannot be replayed. The faults that matter here need two or three events
+in one order, within milliseconds of one step of a round.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Drive the sans-IO state machines, with a modelled log | small, fast | the replication code and the daemons' glue, where the concurrency is, would not run |
+| Two tiers: many seeds on a modelled log, few on the real one | speed | a second implementation of the replica's interface |
+| Run the daemons unchanged on a virtual-time event loop | tests what ships | estimated 1.2 CPU-s per seed, mostly polling |
+
+The third was chosen, and only it was built. Each process is its own `AbstractEventLoop`, and one heap orders all callbacks.
+A pause defers a process's callbacks. A crash drops them, and cuts the process off from disk, network and etcd before its
+tasks are unwound; otherwise `finally` blocks would do clean-up that a killed process cannot.
+
+The estimate was too pessimistic: a seed costs about 0.33 CPU-s, for 11 virtual seconds. With the product's polling intervals
+and 40 s of faults it costs 1.7 CPU-s. The profile is flat; the largest part, about a quarter, is the replicas' reports.
+
+Sources of nondeterminism that had to be removed: sets of tasks and of `asyncio.Timeout` objects iterate in address order;
+`secrets`, `os.urandom` and `random`; the wall clock; and the CPU time and run delay from which a replica infers load.
+A test compares the digest of all frames across processes, hash seeds and orders of execution.
+
+TLS cannot reorder or repeat frames. The simulation does it anyway, to check safety, and resets those connections when the
+fault ends. Without the reset, a reordered `Status` would stay the leader's last word from that hospital.
+
+## Faults found in the product
+
+1. **No round after a recovery with witnesses.** Such a recovery skips 100,000 round IDs. If the log had an active round,
+   its end told the hospitals that round's ID, while the leader counted as live only those that reported the skipped one.
+   Every hospital that had connected by then stayed "not reporting" for good, and no round opened. Replication's own tests
+   have no hospitals, so they could not see it. The leader now sends a `Welcome` after such a round. It is kept as a planted bug.
+2. **A hospital left out of every sparse graph.** A hospital whose peers drew all its edges got no pads, took that for
+   "no link has key", declined, and was suspended for a doubling time. With equal stocks the planner repeats the
+   orientation, so it never took part. No fault was needed. An empty result is now an error only if pads were requested.
+3. **A replica stalled for 60 s after a peer's power loss.** Transfers were aborted only when the peer counted as failed.
+   A machine that restarts within the 2 s failure timeout never does, and a call in flight on the half-open connection
+   waited for the transfer timeout. The replica stayed out of etcd for that long, so the cluster had no spare voter.
+   A new incarnation in a peer's report now aborts the transfers to it.
+
+Faults 1 and 2 failed 39 of the first 1,200 seeds (37 and 2, by their messages). Fault 3 passed, because the progress timeout
+was then 150 s. It showed in the list of the slowest recoveries, eight of which took 55 to 61 s against a median of 3 s.
+The timeout is now 45 s, counted from the end of a link's quarantine if there is one.
+
+No seed has violated P1 to P7 in the unmodified product.
+
+## Faults in the simulation
+
+- The first 100 seeds all passed, and hardly reached a recovery with witnesses. Independent crashes rarely keep one
+  coordinator away while another restarts. The compound fault `majority_crash` does, and exposed fault 1 at once.
+- The planted bug "a restarted replica trusts its disk" survived 150 seeds. The loss needs a stale replica too, so
+  `stale_majority` was added. Then the loss showed only as missing progress, since the hospitals refuse the older version,
+  and the durability check ran after progress. The checker now also compares each `Welcome` with the rounds saved up to that term.
+- One long seed ended a coordinator with an `IndexError`: a campaign of an old generation had initialized the new
+  generation's etcd. That was the model's fault. Its client outlived its member, whereas the product closes the client.
+
+## Planted bugs
+
+Each is an edit of the source of one to three functions (`tests/simulation/test_planted_bugs.py`), run with the kinds of
+fault that can expose it. The hardest need 15 to 20 seeds; the others 1 to 4.
+
+| Promise | Bug |
+|---|---|
+| P1 | pads zeroed before masking; an update kept after masking; a response without a missing pad |
+| P2 | no expiry check after the arithmetic; pads kept after an abandoned round |
+| P3 | a commit that does not wait for the acknowledgements; a restarted replica that trusts its disk |
+| P4 | the first version after a restart is shown; a version confirmed without a fence |
+| P5 | a field too small for the sum, which the checksum cannot see |
+| P6 | the minimum list size is off by one |
+| P7 | local randomness in place of missing key; one skip beyond the limit |
+| progress | fault 1 |
+
+## Not covered
+
+Raft itself, fsync, TLS, the key servers' code, training, corruption of files in place, the addition or removal of members,
+lying nodes, and the longer failure timeouts under CPU load. A forced recovery runs only in scripted sequences, because it
+gives up P3 by design.
