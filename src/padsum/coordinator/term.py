@@ -20,6 +20,7 @@ from padsum.transport.connection import Connection
 
 MAX_SLEEP_S = 0.5
 FENCE_RETRY_S = 0.5
+SILENCE_CHECK_INTERVAL_S = 0.25
 # Ends the session of a hospital that has stopped reading, before versions pile up in its send buffer.
 MIN_SESSION_TIMEOUT_S = 30.0
 
@@ -71,6 +72,7 @@ class LeaderTerm:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._poll_leader(tasks))
+                tasks.create_task(self._measure_silence())
                 tasks.create_task(self._end_silent_sessions())
                 await self._leadership.wait_until_lost()
                 raise LeadershipLostError
@@ -156,6 +158,23 @@ class LeaderTerm:
                 await asyncio.sleep(FENCE_RETRY_S)
         self.leader.handle_fence()
         self._has_input.set()
+
+    async def _measure_silence(self) -> None:
+        """Watch bytes, because heartbeats queue behind a slow upload. A pause of this process counts as one check."""
+        previous_bytes: dict[int, int] = {}
+        silences_s: dict[int, float] = {}
+        while True:
+            await asyncio.sleep(SILENCE_CHECK_INTERVAL_S)
+            received_bytes = {key: connection.received_bytes for key, connection in self._connections.items()}
+            silences_s = {
+                hospital_id: silences_s.get(hospital_id, 0.0) + SILENCE_CHECK_INTERVAL_S
+                for hospital_id, byte_count in received_bytes.items()
+                if byte_count == previous_bytes.get(hospital_id)
+            }
+            previous_bytes = received_bytes
+            self.leader.handle_silence(silences_s)
+            if self.leader.round is not None:
+                self._has_input.set()
 
     async def _end_silent_sessions(self) -> None:
         while True:

@@ -57,6 +57,8 @@ class Connection(asyncio.Protocol):
         self._readable = asyncio.Event()
         self._is_paused = False
         self.close_reason: str | None = None
+        # Includes the bytes of an incomplete frame.
+        self.received_bytes = 0
 
     def send(self, frame: bytes) -> None:
         """Queue `frame` without blocking. On a closed connection this does nothing; `receive` reports the closure."""
@@ -104,6 +106,7 @@ class Connection(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         if self.close_reason is not None:
             return
+        self.received_bytes += len(data)
         buffer = self._buffer
         buffer += data
         while len(buffer) >= HEADER.size:

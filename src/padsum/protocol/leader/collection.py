@@ -1,7 +1,7 @@
 """The leader's side of an open round: Upload, Acknowledge and the choice of the participant list."""
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Set
 from dataclasses import dataclass
 
 from padsum.masking.field import Symbols
@@ -115,8 +115,11 @@ class OpenRound:
         """Return the connected holders that have acknowledged every pad of this list."""
         return {holder_id for holder_id in self.holder_ids if self._usable_ids[holder_id].issuperset(participant_ids)}
 
-    def poll(self, now: float) -> list[Effect]:
-        """Return the effects that are due. The last is a Commit once the round closes or is abandoned."""
+    def poll(self, silent_ids: Set[int], now: float) -> list[Effect]:
+        """Return the effects that are due. The last is a Commit once the round closes or is abandoned.
+
+        A phase ends once it awaits only `silent_ids`. Until then their messages count like any others.
+        """
         effects: list[Effect] = []
         if self._is_decided:
             return effects
@@ -125,7 +128,9 @@ class OpenRound:
             # Part of the timeout is kept for the acknowledgements.
             latest_at = self.opened_at + 0.7 * (self._timeout_at - self.opened_at)
             ends_at = min(self._upload_timer.get_deadline(), latest_at)
-            if not has_minimum and self._upload_timer.pending_ids:
+            if self._upload_timer.pending_ids <= silent_ids:
+                ends_at = now
+            elif not has_minimum:
                 ends_at = latest_at
             if now >= ends_at and not has_minimum:
                 minimum = self.plan.policy.min_participants
@@ -143,11 +148,12 @@ class OpenRound:
             answered_count = len(self.holder_ids) - len(awaited_ids)
             self._acknowledge_timer = PhaseTimer(self._acknowledge_latencies, awaited_ids, now, answered_count)
         self.deadline = min(self._acknowledge_timer.get_deadline(), self._timeout_at)
-        if now < self.deadline:
+        is_answer_expected = not self._acknowledge_timer.pending_ids <= silent_ids
+        if is_answer_expected and now < self.deadline:
             return effects
         if (participant_ids := self._select_participants()) is not None:
             return [*effects, self._close(participant_ids)]
-        if self._acknowledge_timer.pending_ids and now < self._timeout_at:
+        if is_answer_expected and now < self._timeout_at:
             self.deadline = self._timeout_at
             return effects
         return [*effects, self._abandon(self._explain_missing_list())]

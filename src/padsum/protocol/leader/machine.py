@@ -6,6 +6,7 @@ returned effects in order. At most one Commit and one Fence are in progress at a
 
 import math
 from bisect import bisect_right
+from collections.abc import Mapping
 
 from padsum.errors import PadsumError
 from padsum.events import MessageRefused, RoundAbandonCommitted, RoundOpenCommitted, RoundSaveCommitted
@@ -112,6 +113,7 @@ class Leader:
         if session is None or not session.is_welcomed:
             return
         session.heard_at = now
+        self.sessions.silent_ids.discard(hospital_id)
         try:
             if isinstance(message, Status):
                 session.status = message
@@ -134,6 +136,10 @@ class Leader:
     def handle_disconnect(self, hospital_id: int, now: float) -> None:
         if self.sessions.remove(hospital_id) and (round_ := self.round or self._last_round) is not None:
             round_.handle_disconnect(hospital_id, now)
+
+    def handle_silence(self, silences_s: Mapping[int, float]) -> None:
+        """`silences_s` is the time without a received byte, by hospital ID."""
+        self.sessions.record_silence(silences_s, self._spare_time_s)
 
     def handle_fence(self) -> None:
         """The fence started after these Hello messages, so no hospital has seen a later version than `state`."""
@@ -197,7 +203,7 @@ class Leader:
                 self._effects.append(self._commit)
             self.deadline = self._retry_commit_at
         elif self.round is not None and self.history is not None:
-            self._add_effects(self.round.poll(self.state, self.history.model, now))
+            self._add_effects(self.round.poll(self.state, self.history.model, self.sessions.silent_ids, now))
             self.deadline = self.round.deadline
         elif self._record_last_result(now):
             self._decide_next_round(now)

@@ -1,7 +1,7 @@
 """Carries one round from its committed plan to the entry that ends it."""
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Set
 
 from padsum.events import RoundCloseCommitted
 from padsum.masking.errors import ChecksumError
@@ -111,15 +111,15 @@ class LeaderRound:
             holder_ids = set(filter(self.open_phase.has_sent_manifests, holder_ids))
         return self.closed_phase.add_holders(holder_ids) if self.closed_phase is not None and holder_ids else []
 
-    def poll(self, state: LogState, model: Model, now: float) -> list[Effect]:
+    def poll(self, state: LogState, model: Model, silent_ids: Set[int], now: float) -> list[Effect]:
         """Return the effects that are due. No commit may be in progress."""
         if self.closed_phase is not None:
             if self.closed_phase.can_unmask():
                 return self._decode_sum(self.closed_phase, state, model, now)
-            reason = self.closed_phase.get_failure_reason(now)
+            reason = self.closed_phase.get_failure_reason(silent_ids, now)
             return [] if reason is None else [self._abandon(reason)]
         if self.open_phase is not None:
-            return self.open_phase.poll(now)
+            return self.open_phase.poll(silent_ids, now)
         return [self._abandon("the leader changed while the round was open")]
 
     def get_unanswered_ids(self) -> set[int]:

@@ -1,6 +1,6 @@
 """The hospitals that follow this leader, and what they last reported."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
 import numpy as np
@@ -41,6 +41,8 @@ class Session:
 class Sessions:
     def __init__(self, state: LogState, settings: RoundSettings) -> None:
         self.expired_key_bytes: dict[int, int] = {}
+        # Connected hospitals from which no byte arrives, not even a part of an upload.
+        self.silent_ids: set[int] = set()
         self._settings = settings
         self._sessions: dict[int, Session] = {}
         self.set_roster(state)
@@ -68,6 +70,11 @@ class Sessions:
 
     def add(self, hospital_id: int, hello: Hello, now: float) -> None:
         self._sessions[hospital_id] = Session(hello, now, hello.model_digest, hello.roster_version)
+        self.silent_ids.discard(hospital_id)
+
+    def record_silence(self, silences_s: Mapping[int, float], min_timeout_s: float) -> None:
+        timeout_s = max(self._max_silence_s, min_timeout_s)
+        self.silent_ids = {hospital_id for hospital_id, silence_s in silences_s.items() if silence_s >= timeout_s}
 
     def remove(self, hospital_id: int) -> bool:
         return self._sessions.pop(hospital_id, None) is not None

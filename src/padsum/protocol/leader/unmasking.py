@@ -1,7 +1,7 @@
 """The leader's side of a closed round: Confirm, Unmask and decoding. It needs only the log and the masked sum."""
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Set
 
 from padsum.masking.checksum import verify_checksum
 from padsum.masking.field import Symbols
@@ -17,7 +17,7 @@ from padsum.protocol.task import IntegerVector
 
 
 class ClosedRound:
-    """The round is lost at `timeout_at`, or when the connected holders have been too few for `reconnect_timeout_s`."""
+    """The round is lost at `timeout_at`, or when the reachable holders have been too few for `reconnect_timeout_s`."""
 
     def __init__(
         self,
@@ -90,12 +90,13 @@ class ClosedRound:
             return set(self.plan.layout.holder_ids) - self._signatures.keys()
         return set(self._responder_ids) - self._answered_ids
 
-    def get_failure_reason(self, now: float) -> str | None:
+    def get_failure_reason(self, silent_ids: Set[int], now: float) -> str | None:
         """Return why the round is lost, or None while it may still finish. Updates `deadline`."""
-        possible_responder_ids = (self._connected_ids - self._incomplete_ids) | self.responses.keys()
+        reachable_ids = self._connected_ids - silent_ids
+        possible_responder_ids = (reachable_ids - self._incomplete_ids) | self.responses.keys()
         is_possible = (
             self.scheme.can_unmask(self.participant_ids, possible_responder_ids)
-            and len(self._connected_ids | self._signatures.keys()) >= self.plan.confirmation_threshold
+            and len(reachable_ids | self._signatures.keys()) >= self.plan.confirmation_threshold
         )
         self._too_few_since = math.inf if is_possible else min(self._too_few_since, now)
         self.deadline = min(self._timeout_at, self._too_few_since + self._reconnect_timeout_s)
