@@ -116,9 +116,15 @@ class FailureHistory:
             spare_count = max(spare_count, self._raised_spare_count)
         return min(spare_count, get_max_spare_count(holder_count, collusion_threshold))
 
-    def count_needed_senders(self, listed_count: int, max_count: int, max_risk: float = MAX_UPLOAD_RISK) -> int:
+    def count_needed_senders(
+        self,
+        listed_count: int,
+        max_count: int,
+        max_risk: float = MAX_UPLOAD_RISK,
+        min_rate: float = MIN_UPLOAD_FAILURE_RATE,
+    ) -> int:
         """Return how many senders to plan so that fewer than `listed_count` upload with at most `max_risk`."""
-        rate = max(self._upload_failure_rate, MIN_UPLOAD_FAILURE_RATE)
+        rate = max(self._upload_failure_rate, min_rate)
         for count in range(listed_count, max_count):
             risk = sum(
                 math.comb(count, listed) * (1 - rate) ** listed * rate ** (count - listed)

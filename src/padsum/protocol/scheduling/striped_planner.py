@@ -21,6 +21,10 @@ MAX_HOLDER_COUNT = 64
 MIN_PERIOD_S = 0.1
 # Paced rounds spend at most this fraction of the interval's key on a round with extra spares.
 PACED_KEY_FRACTION = 0.7
+# The measured rate is noisy, and dead links can force the role of a full sender on hospitals that fail more often.
+MIN_FULL_SENDER_FAILURE_RATE = 0.07
+# The planner may aim for a round so small that it misses min_participants with this probability.
+MAX_SMALL_ROUND_RISK = 0.03
 OUTLOOK_PERIODS = 1.0
 MIN_OVERDUE_ROUNDS = 2
 # Each round earns this fraction of its key as credit for rounds with fewer stripes, made for a left-out hospital.
@@ -81,6 +85,10 @@ class StripedPlanner:
     def _get_max_holder_count(self) -> int:
         return max(MAX_HOLDER_COUNT, 4 * self._policy.collusion_threshold)
 
+    def _get_min_contributor_count(self, network: Network) -> int:
+        ready_count = int(network.is_ready.sum())
+        return self._failures.count_needed_senders(self._policy.min_participants, ready_count, MAX_SMALL_ROUND_RISK)
+
     def _get_min_period_s(self) -> float:
         """Return the period below which key is not what limits the rounds."""
         return max(PACED_KEY_FRACTION * self._settings.interval_s, MIN_PERIOD_S)
@@ -97,8 +105,10 @@ class StripedPlanner:
         """Return the rounds that the fluid model sustains, the most valuable first."""
         threshold = self._policy.collusion_threshold
         ready_count = int(network.is_ready.sum())
-        min_count = self._failures.count_needed_senders(self._policy.min_participants, ready_count)
-        full_sender_count = self._failures.count_needed_senders(threshold + 1, ready_count)
+        min_count = self._get_min_contributor_count(network)
+        full_sender_count = self._failures.count_needed_senders(
+            threshold + 1, ready_count, min_rate=MIN_FULL_SENDER_FAILURE_RATE
+        )
         failure_rates = self._failures.get_failure_rates(network.hospital_ids)
         min_period_s = self._get_min_period_s()
         no_hospitals = np.zeros_like(network.is_ready)
@@ -131,7 +141,7 @@ class StripedPlanner:
 
     def _select_target(self, network: Network, targets: list[_Target], lookahead: float) -> _Target | None:
         """Return the best target that can be packed in time. The fluid model does not see the pattern of dead links."""
-        min_count = self._failures.count_needed_senders(self._policy.min_participants, int(network.is_ready.sum()))
+        min_count = self._get_min_contributor_count(network)
         best = None
         for target in targets:
             if best is not None and best.value >= target.value:
