@@ -27,6 +27,9 @@ class Endpoint:
     def get_write_buffer_size(self):
         return 0
 
+    def set_write_buffer_limits(self, high):
+        pass
+
     def pause_reading(self):
         pass
 

@@ -9,6 +9,7 @@ from padsum.transport.connection import (
     MAX_QUEUED_FRAME_COUNT,
     MAX_UNSENT_BYTES,
     PROTOCOL_VERSION,
+    WRITE_CHUNK_BYTES,
     Connection,
     ConnectionClosedError,
 )
@@ -83,3 +84,16 @@ def test_certificate_without_an_identity_is_refused():
     connection, transport = open_connection("www.example.org")
     transport.abort.assert_called_once()
     assert "common_name='www.example.org'" in connection.close_reason
+
+
+@pytest.mark.parametrize("method_name", ["resume_writing", "close"])
+def test_large_frame_waits_for_the_transport_and_keeps_its_order(method_name):
+    connection, transport = open_connection()
+    transport.write.side_effect = lambda _: connection.pause_writing()
+    frames = [bytes(range(251)) * (WRITE_CHUNK_BYTES // 100), b"", b"last"]
+    for frame in frames:
+        connection.send(frame)
+    assert transport.write.call_count == 1
+    transport.write.side_effect = None
+    getattr(connection, method_name)()
+    assert b"".join(call.args[0] for call in transport.write.call_args_list) == b"".join(map(encode_frame, frames))

@@ -16,6 +16,8 @@ HEADER = struct.Struct(">HI")
 MAX_FRAME_BYTES = 256 * 2**20
 MAX_QUEUED_FRAME_COUNT = 64
 MAX_UNSENT_BYTES = 2 * MAX_FRAME_BYTES
+# TLS encrypts a write at once, into a buffer that never shrinks. Chunks keep that buffer small and in the CPU cache.
+WRITE_CHUNK_BYTES = 2**17
 CONNECT_TIMEOUT_S = 10.0
 LISTEN_BACKLOG = 1024
 
@@ -56,6 +58,9 @@ class Connection(asyncio.Protocol):
         self._frames: deque[bytes] = deque()
         self._readable = asyncio.Event()
         self._is_paused = False
+        self._unsent_chunks: deque[bytes | memoryview] = deque()
+        self._unsent_bytes = 0
+        self._is_writing_paused = False
         self.close_reason: str | None = None
         # Includes the bytes of an incomplete frame.
         self.received_bytes = 0
@@ -64,10 +69,19 @@ class Connection(asyncio.Protocol):
         """Queue `frame` without blocking. On a closed connection this does nothing; `receive` reports the closure."""
         if self.close_reason is not None or self._transport.is_closing():
             return
-        if self._transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
+        if self._unsent_bytes + self._transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
             self.abort(f"more than {MAX_UNSENT_BYTES} bytes are unsent")
             return
-        self._transport.writelines((HEADER.pack(PROTOCOL_VERSION, len(frame)), frame))
+        header = HEADER.pack(PROTOCOL_VERSION, len(frame))
+        if len(frame) <= WRITE_CHUNK_BYTES and not self._unsent_chunks:
+            self._transport.writelines((header, frame))
+            return
+        view = memoryview(frame)
+        self._unsent_chunks.append(header + view[:WRITE_CHUNK_BYTES])
+        starts = range(WRITE_CHUNK_BYTES, len(frame), WRITE_CHUNK_BYTES)
+        self._unsent_chunks.extend(view[start : start + WRITE_CHUNK_BYTES] for start in starts)
+        self._unsent_bytes += len(header) + len(frame)
+        self._write_chunks()
 
     async def receive(self) -> bytes:
         """Return the next frame. Frames that arrived before a closure are still returned."""
@@ -83,6 +97,7 @@ class Connection(asyncio.Protocol):
 
     def close(self, reason: str = "closed locally") -> None:
         """End the connection after the queued frames are sent."""
+        self._write_chunks(ignores_pause=True)
         self._set_closed(reason)
         self._transport.close()
 
@@ -92,6 +107,7 @@ class Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        self._transport.set_write_buffer_limits(WRITE_CHUNK_BYTES)
         try:
             self.peer = get_peer_identity(transport.get_extra_info("peercert"))
         except IdentityError as error:
@@ -102,6 +118,13 @@ class Connection(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._set_closed(f"connection lost: {exc!r}" if exc else "closed by the peer")
+
+    def pause_writing(self) -> None:
+        self._is_writing_paused = True
+
+    def resume_writing(self) -> None:
+        self._is_writing_paused = False
+        self._write_chunks()
 
     def data_received(self, data: bytes) -> None:
         if self.close_reason is not None:
@@ -128,6 +151,14 @@ class Connection(asyncio.Protocol):
             self._is_paused = True
             self._transport.pause_reading()
 
+    def _write_chunks(self, *, ignores_pause: bool = False) -> None:
+        while (
+            self._unsent_chunks and (ignores_pause or not self._is_writing_paused) and not self._transport.is_closing()
+        ):
+            chunk = self._unsent_chunks.popleft()
+            self._unsent_bytes -= len(chunk)
+            self._transport.write(chunk)
+
     def _refuse_frame(self, reason: str) -> None:
         logger.warning("closing a connection: %s", reason)
         self.send(b"")  # The header lets a peer with another protocol version name the mismatch too.
@@ -135,6 +166,7 @@ class Connection(asyncio.Protocol):
 
     def _set_closed(self, reason: str) -> None:
         self.close_reason = self.close_reason or reason
+        self._unsent_chunks.clear()
         self._readable.set()
 
 
