@@ -1,9 +1,11 @@
 """The process-wide set-up of a daemon: event loop, signals, resource limits and structured logs."""
 
 import asyncio
+import ctypes
 import json
 import logging
 import os
+import platform
 import resource
 import signal
 import sys
@@ -21,6 +23,8 @@ from padsum.errors import ConfigError
 OPEN_FILE_LIMIT = 65536
 REPEAT_PERIOD_S = 60.0
 CERTIFICATE_CHECK_INTERVAL_S = 3600.0
+# The option numbers of glibc's mallopt, each with the highest value that glibc would choose by itself.
+_MALLOC_OPTIONS = {"M_TRIM_THRESHOLD": (-1, 64 * 2**20), "M_MMAP_THRESHOLD": (-3, 32 * 2**20)}
 _STANDARD_RECORD_FIELDS = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime"}
 
 logger = logging.getLogger(__name__)
@@ -83,10 +87,18 @@ def raise_open_file_limit() -> None:
         resource.setrlimit(resource.RLIMIT_NOFILE, (new_limit, hard_limit))
 
 
+def configure_allocator() -> None:
+    """Keep freed buffers for the next round, which would otherwise fault every page in again."""
+    if platform.libc_ver()[0] == "glibc":
+        for option, value in _MALLOC_OPTIONS.values():
+            ctypes.CDLL(None).mallopt(option, value)
+
+
 def run_daemon(node_name: str, serve: Callable[[], Coroutine[Any, Any, object]], log_level: str = "info") -> None:
     """Run `serve()` on uvloop until it returns, or until SIGTERM or SIGINT cancels it."""
     configure_logging(node_name, log_level)
     raise_open_file_limit()
+    configure_allocator()
     os.umask(0o077)
     # A core dump would write pads and unmasked updates to disk.
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
