@@ -126,7 +126,7 @@ class HospitalDaemon:
                     with contextlib.suppress(OSError):  # The leader delivers it again after a restart.
                         write_roster(self._config.data_directory, signed_roster)
                 case effects.Compute(GlobalModel() as model):
-                    self._tasks.create_task(self._compute_contribution(model))
+                    self._start_training(model)
                 case effects.DrawPads() | effects.FetchPads() | effects.VoidPads() | effects.ReportStock():
                     self._tasks.create_task(self._call_key_servers(effect))
 
@@ -154,7 +154,7 @@ class HospitalDaemon:
                 self._machine.handle_stock(request, stock_bytes, rates, self._keys.expired_bytes)
         self._advance()
 
-    async def _compute_contribution(self, model: GlobalModel) -> None:
+    def _start_training(self, model: GlobalModel) -> None:
         """Train in a daemon thread, which unlike an executor's does not delay the exit of the process."""
         loop = asyncio.get_running_loop()
         results: asyncio.Queue[object] = asyncio.Queue()
@@ -172,6 +172,9 @@ class HospitalDaemon:
                 loop.call_soon_threadsafe(results.put_nowait, result)
 
         threading.Thread(target=compute, name="training", daemon=True).start()
+        self._tasks.create_task(self._await_contribution(results))
+
+    async def _await_contribution(self, results: asyncio.Queue[object]) -> None:
         self._machine.handle_contribution(await results.get())
         self._advance()
 
