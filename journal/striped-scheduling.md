@@ -96,12 +96,14 @@ more. The fluid model also credited a sender that never has to skip nothing with
 | 40 dead | 58,752 (21) | 61,684 | 58,472 | 60,100 (21) |
 | sigma 0.3, 80 dead | 34,196 (13) | 30,828 | 36,276 | 31,508 (13) |
 
-The last row pays 8% for the others. A lookahead of 1.5 rotations would win that back, but leaves no room for stock
-reports that lag by half a second.
+The last row paid 8% for the others. A lookahead of 1.5 rotations won that back, but leaves no room for stock reports
+that lag by half a second. So the lookahead stays, and a target that needs more than half of it loses 40% of its value.
+That alone raised the last row from 31,268 to 34,696, and moved the others by under 1%.
 
 Two more senders now skip nothing whenever they need no skip anyway. That cuts the computed risk of a list with too few
 of them from 0.05% of rounds to under 0.0001% on uniform links, and from 0.14% to 0.001% at 70 hospitals, for at most 1%
-of the updates.
+of the updates. One real run on uneven links still lost a round that way (3 of 35 uploads skipped nothing), probably
+because the measured failure rate had drifted low. That count now assumes a rate of at least 7%.
 
 ## Fewer holders when key is plentiful
 
@@ -121,10 +123,14 @@ at 64 whatever the key supply.
 Two regions of 20 hospitals, joined by links at a tenth of the rate, gave 9,080 updates/h: the senders that skip nothing
 need the slow links. Offering the richest region as a holder set changed nothing, because one region alone is no better.
 It wins only when its value is multiplied by the number of regions, which use separate links and take turns: 19,220
-updates/h with 21 participants instead of 35. With sigma 0.3 inside the regions the gain is only 5% (8,253 to 8,658),
-since 20 holders leave no stripe to spend on skips. No other case got worse.
+updates/h. That result was fragile, and fell back to 8,900 with the drift correction. The planner demanded 21 contributors
+to keep the risk of missing `min_participants` below 0.4%, which no region has. At a risk of 3% it reaches 28,960, with 19
+participants instead of 35. With sigma 0.3 inside the regions the gain is only 19% (8,253 to 9,783), since 20 holders
+leave no stripe to spend on skips.
 
-## Known weak case
+## Known weak cases
 
-With 150 of 780 links dead the scheduler reaches 5,600 updates/h, and some hospital was in none of the 11 rounds of the
-first 180 s. Eight senders with no dead link to any holder leave about 17 holders and 3 stripes.
+- With 150 of 780 links dead the scheduler reaches about 4,800 updates/h, and some hospital was in none of the 9 rounds of
+  the first 180 s. Eight senders with no dead link to any holder leave about 17 holders and 3 stripes.
+- The fluid model ignores that the senders which skip nothing need the slow links. Across three regions with links at a
+  twentieth of the rate, it aims for whole-federation rounds too often: 9,400 updates/h, with one gap of 85 s.

@@ -25,6 +25,8 @@ PACED_KEY_FRACTION = 0.7
 MIN_FULL_SENDER_FAILURE_RATE = 0.07
 # The planner may aim for a round so small that it misses min_participants with this probability.
 MAX_SMALL_ROUND_RISK = 0.03
+# A target that needs more than half of the lookahead is slower than the fluid model says.
+LATE_TARGET_FACTOR = 0.6
 OUTLOOK_PERIODS = 1.0
 MIN_OVERDUE_ROUNDS = 2
 # Each round earns this fraction of its key as credit for rounds with fewer stripes, made for a left-out hospital.
@@ -154,6 +156,8 @@ class StripedPlanner:
             if fraction < 1:
                 target = _change_demand(target, min_count=len(packing.contributors))
                 target = replace(target, value=target.value * fraction**PARTICIPATION_EXPONENT)
+            if (best is None or target.value > best.value) and not _pack_target(network, target, lookahead / 2):
+                target = replace(target, value=target.value * LATE_TARGET_FACTOR)
             if best is None or target.value > best.value:
                 best = target
         return best
