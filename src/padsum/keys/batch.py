@@ -19,13 +19,11 @@ from padsum.keys.wire import (
     StockReply,
     StockRequest,
     decode_delivery_header,
+    get_max_reply_bytes,
     split_key_ids,
     zero_buffer,
 )
 from padsum.masking.pad import Pad
-
-# An upper bound on what one link adds to a reply beside its key.
-_HEADER_BYTES_PER_LINK = 64
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode_stock = msgspec.msgpack.Decoder(StockReply).decode
@@ -81,7 +79,7 @@ class BatchSource:
         request = StockRequest(
             peer_ids=list(peer_ids), void_round_ids=self._take_void_round_ids(), min_lifetime_s=float(min_lifetime_s)
         )
-        max_reply_bytes = _HEADER_BYTES_PER_LINK * len(peer_ids)
+        max_reply_bytes = get_max_reply_bytes(len(peer_ids))
         reply = await self.endpoint.request(f"{EXTENSION_PREFIX}/stock", _encode(request), max_reply_bytes)
         if reply is None:
             return None
@@ -109,7 +107,7 @@ class BatchSource:
 
     async def _request_pads(self, operation: str, request: DrawRequest | FetchRequest) -> dict[int, Pad]:
         size_bytes = request.size_bytes
-        max_reply_bytes = (size_bytes + _HEADER_BYTES_PER_LINK) * len(request.peer_ids)
+        max_reply_bytes = get_max_reply_bytes(len(request.peer_ids), size_bytes)
         reply = await self.endpoint.request(f"{EXTENSION_PREFIX}/{operation}", _encode(request), max_reply_bytes)
         if reply is None:
             return {}

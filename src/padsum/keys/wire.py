@@ -71,6 +71,8 @@ class DeliveryHeader(Struct, frozen=True):
 
 
 _HEADER_LENGTH = struct.Struct("<I")
+_MAX_FIXED_HEADER_BYTES = 64
+_MAX_HEADER_BYTES_PER_LINK = 64
 _header_decoder = msgspec.msgpack.Decoder(DeliveryHeader)
 
 
@@ -78,6 +80,11 @@ def encode_delivery(header: DeliveryHeader, materials: Sequence[bytearray | memo
     """Return the keys back to back, then the header, then the header's length."""
     encoded_header = msgspec.msgpack.encode(header)
     return bytearray().join([*materials, encoded_header, _HEADER_LENGTH.pack(len(encoded_header))])
+
+
+def get_max_reply_bytes(link_count: int, size_bytes: int = 0) -> int:
+    """Return an upper bound on a batch reply with `size_bytes` of key for each link."""
+    return _MAX_FIXED_HEADER_BYTES + (size_bytes + _MAX_HEADER_BYTES_PER_LINK) * link_count
 
 
 def decode_delivery_header(body: bytearray, size_bytes: int) -> DeliveryHeader:
