@@ -34,7 +34,8 @@ class HospitalMemory:
     """What the checker knows about one hospital process."""
 
     updates: list = field(default_factory=list)
-    consumed_key_ids: list = field(default_factory=list)
+    # The consumed pads that peers drew, by round ID.
+    consumed_key_ids: dict = field(default_factory=lambda: defaultdict(list))
     buffers_by_round: dict = field(default_factory=lambda: defaultdict(list))
 
 
@@ -69,7 +70,9 @@ class Checker:
         self._memories[process].buffers_by_round[round_id] += buffers
 
     def observe_consumption(self, process, key_ids):
-        self._memories[process].consumed_key_ids = key_ids
+        for key_id in key_ids:
+            if (key := self._keys.get(key_id)) and key.recipient_id == process.machine.node_id:
+                self._memories[process].consumed_key_ids[key.round_id].append(key_id)
 
     def observe_version(self, process, round_id, model_digest, *, is_shown):
         name = process.machine.name
@@ -168,7 +171,7 @@ class Checker:
             self.require(self._is_list_safe(round_), "P7", f"{label} unmasks a list with too few links")
         round_.responses[holder_id] = response
         self._check_mask(response["payload"], label)
-        key_ids = self._memories[process].consumed_key_ids
+        key_ids = self._memories[process].consumed_key_ids[round_id]
         self._check_use(process, round_id, key_ids, label)
         expected_ids = [key for key in listed_ids if holder_id in self._get_recipient_ids(round_.uploads[key])]
         sender_ids = sorted(self._keys[key_id].sender_id for key_id in key_ids)
