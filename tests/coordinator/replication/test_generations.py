@@ -1,13 +1,14 @@
 """Restarts with old and empty disks. Each test ends by looking for every saved round at every replica."""
 
 import asyncio
+import contextlib
 import socket
 
 import pytest
 from msgspec.structs import replace
 
 from padsum.coordinator.replication import election
-from padsum.coordinator.replication.errors import StorageUnavailableError
+from padsum.coordinator.replication.errors import ReplicationError, StorageUnavailableError
 from padsum.coordinator.replication.messages import ForceRecovery
 from padsum.protocol.recovery import RECOVERY_JUMP
 from tests.support.replicas import HOSPITAL_IDS, close_round, wait_until
@@ -189,6 +190,29 @@ async def test_witness_stops_rounds_after_all_disks_have_gone_back(cluster):
         await leadership.confirm()
     await force_recovery(cluster)
     await cluster.assert_no_loss()
+
+
+async def test_idle_leader_reports_witness_while_operators_read(cluster):
+    await cluster.save_rounds(2)
+    await cluster.wait_until_healthy()
+    await cluster.stop()
+    for key in range(3):
+        cluster.wipe_disk(key)
+    cluster.start()
+
+    async def confirm_term_repeatedly():
+        while True:
+            leader_id, leadership = await cluster.find_leader()
+            cluster.replicas[leader_id].observe_witness(0, cluster.saved_entries[-1])
+            with contextlib.suppress(ReplicationError):
+                await leadership.confirm_term()
+            await asyncio.sleep(0.05)
+
+    reader = asyncio.create_task(confirm_term_repeatedly())
+    try:
+        await cluster.wait_for_reason("a hospital holds the signed log entry")
+    finally:
+        reader.cancel()
 
 
 async def test_proposers_that_cannot_hear_each_other_take_turns(cluster, no_exclusion):

@@ -173,11 +173,14 @@ class Election:
                 await self._node.changed.wait(TICK_S)
 
     async def _run_duties(self, leadership: Leadership) -> None:
+        # Operators' reads refresh `leadership.confirmed_at` without comparing the witnesses' entries with the log.
+        checked_at = get_monotonic_time()
         while True:
             await leadership.run_in_term(asyncio.sleep(TICK_S))
             with contextlib.suppress(StorageUnavailableError):
                 await self._update_voters(leadership)
-                if get_monotonic_time() - leadership.confirmed_at > IDLE_CONFIRMATION_INTERVAL_S:
+                if get_monotonic_time() - checked_at > IDLE_CONFIRMATION_INTERVAL_S:
+                    checked_at = get_monotonic_time()
                     await leadership.confirm()
 
     async def _update_voters(self, leadership: Leadership) -> None:
