@@ -5,6 +5,7 @@ import itertools
 import pytest
 
 from padsum.coordinator.replication.messages import ForceRecovery
+from padsum.protocol.recovery import RECOVERY_JUMP
 from tests.simulation.federation import Simulation
 
 
@@ -119,4 +120,27 @@ def test_forced_recovery_after_the_loss_of_saved_rounds_resumes_with_higher_vers
             machine.process.start(machine.handle_operator_request(ForceRecovery()), may_return=True)
 
     for simulation in create_simulations("striped", 1):
+        simulation.run(run_faults)
+
+
+def test_second_recovery_from_the_same_old_log_repeats_no_round_id():
+    def run_faults(simulation):
+        rounds = simulation.checker.rounds
+        stale, first, second = run_until_healthy(simulation)
+        run_until_sent(simulation, "Open")
+        for machine in simulation.coordinators:
+            machine.stop()
+        old_files = dict(second.disk.files)
+        first.start()
+        second.start()
+        run_until(simulation, lambda: max(rounds) > RECOVERY_JUMP)
+        first.stop()
+        second.stop()
+        second.disk.restore(old_files)
+        second.start()
+        stale.start()
+        simulation.timeline.run_until(simulation.timeline.now + 15)
+        first.start()
+
+    for simulation in create_simulations("striped"):
         simulation.run(run_faults)

@@ -159,6 +159,7 @@ class LogState(msgspec.Struct, frozen=True):
     # The terms of the latest LogRecovered entry and of the latest forced one.
     recovery_term: int = 0
     forced_recovery_term: int = 0
+    recovery_entry: Entry | None = None
     # The blobs of the entries before `pruned_index`, and so the aggregates before `pruned_round_id`, are deleted.
     pruned_index: int = 0
     pruned_round_id: int = 0
@@ -287,7 +288,7 @@ def _apply_saved_round(state: LogState, entry: Entry, body: RoundSaved) -> LogSt
 def _apply_recovery(state: LogState, entry: Entry, body: LogRecovered) -> LogState:
     if body.round_id_floor < state.last_round_id:
         raise LogError(f"round_id_floor={body.round_id_floor} is below last_round_id={state.last_round_id}")
-    state = replace(state, last_round_id=body.round_id_floor, recovery_term=entry.term)
+    state = replace(state, last_round_id=body.round_id_floor, recovery_term=entry.term, recovery_entry=entry)
     if not body.is_forced:
         return state
     if state.plan is not None:
