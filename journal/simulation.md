@@ -40,12 +40,22 @@ fault ends. Without the reset, a reordered `Status` would stay the leader's last
    A machine that restarts within the 2 s failure timeout never does, and a call in flight on the half-open connection
    waited for the transfer timeout. The replica stayed out of etcd for that long, so the cluster had no spare voter.
    A new incarnation in a peer's report now aborts the transfers to it.
+4. **A second recovery repeated the first one's term and round IDs.** A and B recover with witnesses and open round 100,003.
+   A stops, B returns with a disk from before, and C is stale. No hospital held a newer entry, so B and C recovered from
+   the same log and made the same jump. The hospitals waited for the outcome of round 100,003 and never trained again.
+   One seed in 11,000 reached this. Options:
+   - Let a hospital give up on a round that the leader does not know. That ends the wait, but IDs still repeat.
+   - Scale the jump by the generation number. That number repeats too if C has made no promise.
+   - Add a random amount to the jump. The second could then be the lower one, and hospitals refuse lower IDs.
+   - Chosen: `Welcome` carries the signed `LogRecovered` entry, and the hospital stores it as its witness. The second
+     recovery then waits for A. The entry is withheld while a round is active, because it would displace that round's
+     `RoundClosed` entry, on which the witness argument rests. The sequence is now a test.
 
-Faults 1 and 2 failed 39 of the first 1,200 seeds (37 and 2, by their messages). Fault 3 passed, because the progress timeout
+Faults 1 and 2 failed 39 of the first 1,200 seeds (37 and 2, by their messages; five were replayed). Fault 3 passed, because the progress timeout
 was then 150 s. It showed in the list of the slowest recoveries, eight of which took 55 to 61 s against a median of 3 s.
 The timeout is now 45 s, counted from the end of a link's quarantine if there is one.
 
-No seed has violated P1 to P7 in the unmodified product.
+All four stop or delay rounds. None leaks an update or loses a saved round.
 
 ## Faults in the simulation
 
@@ -56,6 +66,8 @@ No seed has violated P1 to P7 in the unmodified product.
   and the durability check ran after progress. The checker now also compares each `Welcome` with the rounds saved up to that term.
 - One long seed ended a coordinator with an `IndexError`: a campaign of an old generation had initialized the new
   generation's etcd. That was the model's fault. Its client outlived its member, whereas the product closes the client.
+- One seed reported a P1 violation that was none. A hospital responded, masked a late upload, and resent the response; the
+  checker took the most recently consumed pads for the response's. It now collects all fetched pads that a round consumed.
 
 ## Planted bugs
 
