@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import os
 import threading
 
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 
 from padsum.config.nodes import load_hospital_config
 from padsum.hospital.daemon import run_hospital
+from padsum.learning.privacy import ledger
 from padsum.protocol import messages
 from padsum.transport.connection import HEADER, PROTOCOL_VERSION, ConnectionClosedError, connect
 from padsum.transport.tls import Identity, create_client_context
@@ -95,6 +97,19 @@ def test_broken_hospital_is_named_and_left_out(cluster, hospital_id, alter_messa
     included_round_ids = [item.hospitals[hospital_id].last_included_round_id for item in (status, later_status)]
     assert included_round_ids[0] == included_round_ids[1]
     assert not later_status.link_problems
+
+
+def test_status_names_the_full_disk_of_a_hospital(cluster, monkeypatch):
+    def fail_write(path, data):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(path))
+
+    monkeypatch.setattr(ledger, "write_durably", fail_write)
+    with replace_hospital(cluster, 6, lambda message, signer: message):
+        status = cluster.wait_for_status(
+            lambda status: os.strerror(errno.ENOSPC) in status.hospitals[6].problem, "the full disk is named"
+        )
+        later_status = cluster.wait_for_rounds(3)
+    assert later_status.hospitals[6].last_included_round_id == status.hospitals[6].last_included_round_id
 
 
 def test_malformed_and_oversized_messages_get_errors_and_harm_no_round(cluster):

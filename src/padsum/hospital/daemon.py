@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import logging
 import math
 import os
@@ -165,6 +166,9 @@ class HospitalDaemon:
                 result = self._contributor.compute(model)
             except PadsumError as error:
                 result = error
+            except OSError as error:
+                logger.error("a file operation for the update failed: %s", error)
+                result = PadsumError(f"a file operation failed: {os.strerror(error.errno or errno.EIO)}")
             except Exception as error:
                 logger.exception("training failed")
                 result = PadsumError(f"training raised {type(error).__name__}; see this hospital's log")
