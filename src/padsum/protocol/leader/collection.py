@@ -4,7 +4,6 @@ import math
 from collections.abc import Collection, Set
 from dataclasses import dataclass
 
-from padsum.masking.field import Symbols
 from padsum.masking.scheme import Scheme
 from padsum.protocol.aggregate import encode_aggregate
 from padsum.protocol.errors import ProtocolError
@@ -27,7 +26,8 @@ MANIFEST_BATCH_INTERVAL_S = 0.25
 
 @dataclass
 class _ReceivedUpload:
-    symbols: Symbols
+    # Decoded symbols can take twice the memory, and are needed again only if the sender is not listed.
+    payload: bytes
     skipped_ids: tuple[int, ...]
     recipient_ids: frozenset[int]
 
@@ -68,10 +68,9 @@ class OpenRound:
             if manifest.sender_id != hospital_id:
                 raise ProtocolError(f"hospital_id={hospital_id} sent the manifest of sender_id={manifest.sender_id}")
             recipient_ids = verify_manifest(upload.signed_manifest, self.plan, self._scheme, self._roster)
-            length = self._scheme.get_upload_length(hospital_id, manifest.skipped_ids)
-            symbols = self._scheme.field.decode(upload.payload, length)
-            self._scheme.add_upload(self.masked_sum, hospital_id, symbols, manifest.skipped_ids)
-            self.uploads[hospital_id] = _ReceivedUpload(symbols, manifest.skipped_ids, frozenset(recipient_ids))
+            received = _ReceivedUpload(upload.payload, manifest.skipped_ids, frozenset(recipient_ids))
+            self._add_upload(hospital_id, received, sign=1)
+            self.uploads[hospital_id] = received
             self._unsent_manifests.append(upload.signed_manifest)
             self._send_manifests_at = min(self._send_manifests_at, now + MANIFEST_BATCH_INTERVAL_S)
         self._upload_timer.record_arrival(hospital_id, now)
@@ -158,6 +157,11 @@ class OpenRound:
             return effects
         return [*effects, self._abandon(self._explain_missing_list())]
 
+    def _add_upload(self, sender_id: int, upload: _ReceivedUpload, sign: int) -> None:
+        length = self._scheme.get_upload_length(sender_id, upload.skipped_ids)
+        symbols = self._scheme.field.decode(upload.payload, length)
+        self._scheme.add_upload(self.masked_sum, sender_id, symbols, upload.skipped_ids, sign)
+
     def _explain_missing_list(self) -> str:
         layout = self.plan.layout
         full_count = sum(not upload.skipped_ids for upload in self.uploads.values())
@@ -184,8 +188,7 @@ class OpenRound:
 
     def _close(self, participant_ids: tuple[int, ...]) -> Commit:
         for sender_id in self.uploads.keys() - set(participant_ids):
-            upload = self.uploads[sender_id]
-            self._scheme.add_upload(self.masked_sum, sender_id, upload.symbols, upload.skipped_ids, sign=-1)
+            self._add_upload(sender_id, self.uploads[sender_id], sign=-1)
         blob = encode_aggregate(self._scheme.reduce(self.masked_sum))
         self._finish()
         return Commit(
@@ -206,4 +209,4 @@ class OpenRound:
         if self._acknowledge_timer is not None:
             self._acknowledge_timer.finish()
         for upload in self.uploads.values():
-            upload.symbols = upload.symbols[:0].copy()
+            upload.payload = b""
