@@ -29,6 +29,7 @@ from padsum.coordinator.client import OperatorClient
 from padsum.errors import PadsumError
 from padsum.launcher.cluster import LOG_DIRECTORY_NAME, LocalCluster
 from padsum.launcher.supervisor import RESTART_DELAY_S
+from padsum.tasks import unwrap_task_errors
 
 STARTUP_TIMEOUT_S = 120.0  # Without any further node becoming ready.
 PROBLEM_TIMEOUT_S = 20.0  # The same, while a hospital says why it cannot contribute.
@@ -93,18 +94,17 @@ class Harness:
         loop = asyncio.get_running_loop()
         with bind_notice_socket(self._notice_path) as notice_socket:
             try:
-                async with OperatorClient(self.cluster.load_operator_config()) as client, self._tasks:
-                    loop.add_reader(notice_socket, self._handle_notices, notice_socket)
-                    try:
-                        await self._run_interval(node_names, start_time, client)
-                    finally:
-                        loop.remove_reader(notice_socket)
-                        for node in self._nodes.values():
-                            node.is_retired = True
-                        for task in self._running_tasks:
-                            task.cancel()
-            except* PadsumError as errors:
-                raise errors.exceptions[0] from None
+                with unwrap_task_errors():
+                    async with OperatorClient(self.cluster.load_operator_config()) as client, self._tasks:
+                        loop.add_reader(notice_socket, self._handle_notices, notice_socket)
+                        try:
+                            await self._run_interval(node_names, start_time, client)
+                        finally:
+                            loop.remove_reader(notice_socket)
+                            for node in self._nodes.values():
+                                node.is_retired = True
+                            for task in self._running_tasks:
+                                task.cancel()
             finally:
                 # No round may continue while the processes are stopped one by one.
                 for node in self._nodes.values():

@@ -23,6 +23,7 @@ from padsum.protocol.leader.machine import Leader
 from padsum.protocol.log import JobChanged, RosterChanged, RoundClosed
 from padsum.protocol.roster import Roster
 from padsum.storage import lock_directory
+from padsum.tasks import unwrap_task_errors
 from padsum.transport.connection import MAX_FRAME_BYTES, Connection, serve_connections
 from padsum.transport.tls import Identity, create_server_context
 
@@ -126,7 +127,5 @@ async def run_coordinator(config: CoordinatorConfig, *, observer: Observer | Non
     with lock_directory(config.data_directory):
         observer = observer or AuditLog(config.audit_directory)
         observer.record(NodeStarted(config.name))
-        try:
+        with unwrap_task_errors():
             await Coordinator(config, observer).run()
-        except* PadsumError as errors:
-            raise errors.exceptions[0] from None

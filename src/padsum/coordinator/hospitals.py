@@ -1,7 +1,6 @@
 """The hospitals' connections to this coordinator. They stay open whether or not it leads."""
 
 import asyncio
-import contextlib
 from collections.abc import Callable
 
 from padsum.clock import get_monotonic_time
@@ -11,6 +10,7 @@ from padsum.events import MessageRefused, Observer
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.messages import Beacon, Refusal, Witness, decode_hospital_message, encode_message, truncate_text
 from padsum.protocol.roster import Roster
+from padsum.tasks import wait_for_event
 from padsum.transport.connection import Connection
 
 LEADER_BEACON_INTERVAL_S = 0.5
@@ -87,9 +87,7 @@ class HospitalConnections:
                             connection.send(frame)
                         else:
                             connection.abort("the hospital has left the roster")
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(BEACON_CHECK_INTERVAL_S):
-                    await self._term_changed.wait()
+            await wait_for_event(self._term_changed, BEACON_CHECK_INTERVAL_S)
 
     def _create_beacon(self) -> Beacon:
         return Beacon(None if self.term is None else self.term.leader.term, self._replica.needs_witnesses)

@@ -2,12 +2,12 @@ import asyncio
 from types import SimpleNamespace
 
 import pytest
+from padsum.tasks import Notifier
 
 from padsum.config.federation import Federation
 from padsum.config.nodes import load_coordinator_config
 from padsum.config.provision import provision_federation
 from padsum.coordinator.replication import peers
-from padsum.coordinator.replication.waiting import Notifier
 from tests.support.replicas import wait_until
 
 

@@ -34,6 +34,7 @@ from padsum.protocol.log import (
 )
 from padsum.protocol.recovery import Ballot, describe_conflict, get_voter_ids
 from padsum.protocol.signing import compute_digest
+from padsum.tasks import wait_for_event
 
 # A slower follower gets no more proposals, and fetches the committed entries instead.
 MAX_UNANSWERED_PROPOSAL_COUNT = 4
@@ -271,12 +272,9 @@ class Leadership:
         for peer in node.peers.by_id.values():
             self._start_task(repeat_request(peer))
         try:
-            while True:
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(RETRY_INTERVAL_S):
-                        await is_complete.wait()
-                        return set(acknowledged_ids)
+            while not await wait_for_event(is_complete, RETRY_INTERVAL_S):
                 check_progress()
+            return set(acknowledged_ids)
         finally:
             has_ended = True
 

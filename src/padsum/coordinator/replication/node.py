@@ -13,11 +13,11 @@ from padsum.coordinator.replication.messages import Generation, Prepare, Promise
 from padsum.coordinator.replication.peers import Peer, PeerSet
 from padsum.coordinator.replication.store import ReplicaStore
 from padsum.coordinator.replication.transfer import copy_log, fetch_blob
-from padsum.coordinator.replication.waiting import Notifier
 from padsum.coordinator.replication.witnesses import Witnesses
 from padsum.events import Observer
 from padsum.protocol.log import Entry, get_blob_digests
 from padsum.protocol.recovery import LogSummary, get_majority
+from padsum.tasks import Notifier
 
 REPLICA_DIRECTORY_NAME = "replica"
 

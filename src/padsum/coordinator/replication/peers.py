@@ -11,7 +11,7 @@ from typing import TypeVar
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig, CoordinatorPeer
 from padsum.coordinator.replication.messages import Report
-from padsum.coordinator.replication.waiting import Notifier
+from padsum.tasks import Notifier
 from padsum.transport.rpc import RemoteError, RpcClient, RpcUnavailableError
 from padsum.transport.tls import Identity, create_client_context
 

@@ -32,9 +32,9 @@ from padsum.coordinator.replication.node import Node
 from padsum.coordinator.replication.peers import Peer
 from padsum.coordinator.replication.pruning import prune_aggregates
 from padsum.coordinator.replication.transfer import read_batch
-from padsum.errors import PadsumError
 from padsum.events import Observer, ReplicaStateChanged
 from padsum.protocol.log import Entry, LogState, RoundOpened
+from padsum.tasks import unwrap_task_errors
 from padsum.transport.connection import Connection
 from padsum.transport.rpc import serve_requests
 
@@ -81,24 +81,23 @@ class Replica:
             await self._store.open()
             await self._store.probe_disk()
             node.opened.set()
-            async with asyncio.TaskGroup() as tasks:
-                for operation in (
-                    node.peers.run(node.build_report),
-                    node.etcd.watch(),
-                    self._election.run(),
-                    self._generations.run(),
-                    self._record_state_changes(),
-                    self._wait_for_restart(),
-                    follow_log(node),
-                    follow_etcd(node),
-                    scrubber.scrub_files(node),
-                    scrubber.repair_files(node),
-                    scrubber.watch_disk(node),
-                    scrubber.delete_pruned_blobs(node),
-                ):
-                    tasks.create_task(operation)
-        except* PadsumError as errors:
-            raise errors.exceptions[0] from None
+            with unwrap_task_errors():
+                async with asyncio.TaskGroup() as tasks:
+                    for operation in (
+                        node.peers.run(node.build_report),
+                        node.etcd.watch(),
+                        self._election.run(),
+                        self._generations.run(),
+                        self._record_state_changes(),
+                        self._wait_for_restart(),
+                        follow_log(node),
+                        follow_etcd(node),
+                        scrubber.scrub_files(node),
+                        scrubber.repair_files(node),
+                        scrubber.watch_disk(node),
+                        scrubber.delete_pruned_blobs(node),
+                    ):
+                        tasks.create_task(operation)
         finally:
             node.stop_voting()
             await node.etcd.stop()

@@ -22,12 +22,12 @@ from padsum.coordinator.replication.segments import (
     encode_frame,
     read_frames,
 )
-from padsum.coordinator.replication.waiting import Notifier
 from padsum.events import BlobWritten, Observer
 from padsum.protocol.log import Entry, LogState, RoundClosed, RoundSaved, apply_entry, get_blob_digests
 from padsum.protocol.recovery import Ballot
 from padsum.protocol.signing import compute_digest
 from padsum.storage import create_directory, remove_temporary_files, write_durably
+from padsum.tasks import Notifier
 
 CACHED_RECORD_COUNT = 64
 # Blobs are refused below this much free space. The rest lets etcd allocate a 64 MB log file and a prune be committed.

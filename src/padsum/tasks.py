@@ -1,0 +1,46 @@
+"""Waiting and error handling that the asyncio daemons share."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Iterator
+
+from padsum.errors import PadsumError
+
+
+async def wait_for_event(event: asyncio.Event, timeout_s: float | None) -> bool:
+    """Return True once `event` is set, or False after `timeout_s`."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            return await event.wait()
+    return False
+
+
+@contextlib.contextmanager
+def unwrap_task_errors() -> Iterator[None]:
+    """Raise the first PadsumError of a task group by itself, so that the user gets its message and exit code."""
+    try:
+        yield
+    except* PadsumError as errors:
+        error: BaseException = errors
+        while isinstance(error, BaseExceptionGroup):
+            error = error.exceptions[0]
+        raise error from None
+
+
+class Notifier:
+    """Wakes all current waiters. Unlike asyncio.Condition it has no lock, so `notify` is not a coroutine."""
+
+    def __init__(self) -> None:
+        self._event = asyncio.Event()
+
+    def notify(self) -> None:
+        self._event.set()
+        self._event = asyncio.Event()
+
+    async def wait(self, timeout_s: float | None = None) -> None:
+        """Return after the next `notify`, or after `timeout_s`."""
+        await wait_for_event(self._event, timeout_s)
+
+    async def wait_until(self, condition: Callable[[], object]) -> None:
+        while not condition():
+            await self._event.wait()
