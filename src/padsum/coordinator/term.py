@@ -16,6 +16,7 @@ from padsum.protocol.log import JobChanged, RosterChanged
 from padsum.protocol.manifests import get_max_message_bytes
 from padsum.protocol.messages import Hello, HospitalRoundMessage, Status, StockReport, encode_message
 from padsum.protocol.task import Model
+from padsum.tasks import wait_for_event
 from padsum.transport.connection import Connection
 
 MAX_SLEEP_S = 0.5
@@ -121,9 +122,7 @@ class LeaderTerm:
                 self._is_idle.set()
             elif self.leader.round is not None:
                 self.upload_limit_bytes = get_max_message_bytes(self.leader.round.scheme)
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(min(self.leader.deadline - get_monotonic_time(), MAX_SLEEP_S) + 0.001):
-                    await self._has_input.wait()
+            await wait_for_event(self._has_input, min(self.leader.deadline - get_monotonic_time(), MAX_SLEEP_S) + 0.001)
 
     def _execute_effect(self, effect: Effect, tasks: asyncio.TaskGroup) -> None:
         match effect:
