@@ -27,9 +27,12 @@ from padsum.protocol.hospital.updates import Updates
 from padsum.protocol.hospital.versions import Versions
 from padsum.protocol.messages import NONCE_BYTES, Decline, Refusal, Status, decode_coordinator_message, encode_message
 from padsum.storage import lock_directory
+from padsum.tasks import unwrap_task_errors, wait_for_event
 from padsum.transport.connection import Connector
 from padsum.transport.connection import connect as connect_tls
 from padsum.transport.tls import create_client_context
+
+MAX_SLEEP_S = 1.0
 
 logger = logging.getLogger(__name__)
 
@@ -76,9 +79,8 @@ class HospitalDaemon:
                 self._advance()
                 self._sleeping_until = self._machine.deadline
                 self._deadline_changed.clear()
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(min(self._sleeping_until - get_monotonic_time(), 1.0) + 0.001):
-                        await self._deadline_changed.wait()
+                timeout_s = min(self._sleeping_until - get_monotonic_time(), MAX_SLEEP_S) + 0.001
+                await wait_for_event(self._deadline_changed, timeout_s)
         finally:
             await self._keys.close()
 
@@ -197,10 +199,6 @@ async def run_hospital(
         contributor = contributor or create_contributor(
             config.learning, config.policy, config.data_directory, config.hospital_id
         )
-        try:
+        with contextlib.closing(contributor), unwrap_task_errors():
             async with asyncio.TaskGroup() as tasks:
                 await HospitalDaemon(config, observer, connect, contributor, tasks).run()
-        except* PadsumError as errors:
-            raise errors.exceptions[0] from None
-        finally:
-            contributor.close()
