@@ -3,23 +3,18 @@
 import asyncio
 from contextlib import ExitStack
 
-from aiohttp import web
-
 from padsum.audit.log import AuditLog
 from padsum.config.nodes import KeyServerConfig
-from padsum.errors import PadsumError
 from padsum.events import KeyTotals, NodeStarted, Observer
 from padsum.key_server.application import create_application
 from padsum.key_server.links import LinkTable
 from padsum.key_server.membership import ROSTER_FILE_NAME, Membership, load_newest_roster
 from padsum.key_server.service import KeyService
 from padsum.storage import lock_directory
-from padsum.transport.connection import LISTEN_BACKLOG
+from padsum.transport.http import serve_application
 from padsum.transport.tls import create_server_context
 
 MAINTENANCE_INTERVAL_S = 1.0
-KEEPALIVE_TIMEOUT_S = 3600.0
-SHUTDOWN_TIMEOUT_S = 0.5
 
 
 def create_link_table(config: KeyServerConfig) -> LinkTable:
@@ -44,25 +39,11 @@ async def run_key_server(
         service = KeyService(links or create_link_table(config), observer)
         application = create_application(service, Membership(config, service), config.name)
         context = create_server_context(config.credentials)
-        runner = web.AppRunner(
-            application,
-            access_log=None,
-            keepalive_timeout=KEEPALIVE_TIMEOUT_S,
-            shutdown_timeout=SHUTDOWN_TIMEOUT_S,
-            auto_decompress=False,
-        )
-        await runner.setup()
-        try:
-            address = config.listen_address
-            site = web.TCPSite(runner, address.host, address.port, ssl_context=context, backlog=LISTEN_BACKLOG)
+        async with serve_application(application, config.listen_address, context, "listen_address"):
             try:
-                await site.start()
-            except OSError as error:
-                raise PadsumError(f"cannot listen on {address}: {error}") from None
-            while True:
+                while True:
+                    observer.record(KeyTotals(*service.links.get_totals()))
+                    await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+                    service.copies.void_overdue(service.links.clock())
+            finally:
                 observer.record(KeyTotals(*service.links.get_totals()))
-                await asyncio.sleep(MAINTENANCE_INTERVAL_S)
-                service.copies.void_overdue(service.links.clock())
-        finally:
-            observer.record(KeyTotals(*service.links.get_totals()))
-            await runner.cleanup()

@@ -16,10 +16,10 @@ from padsum.coordinator.dashboard.metrics import render_metrics
 from padsum.coordinator.dashboard.snapshot import SnapshotSource
 from padsum.coordinator.operator import OperatorService
 from padsum.errors import PadsumError
+from padsum.transport.http import serve_application
 from padsum.transport.tls import create_server_context
 
 MAX_REQUEST_BYTES = 1024
-SHUTDOWN_TIMEOUT_S = 0.5
 STATIC_FILES = {
     "/": ("index.html", "text/html"),
     "/dashboard.css": ("dashboard.css", "text/css"),
@@ -82,14 +82,6 @@ async def serve_dashboard(config: CoordinatorConfig, snapshots: SnapshotSource, 
         context = create_server_context(config.credentials)
         context.verify_mode = ssl.CERT_NONE
     application = create_application(config.load_dashboard_token(), snapshots, operators)
-    runner = web.AppRunner(application, access_log=None, shutdown_timeout=SHUTDOWN_TIMEOUT_S, auto_decompress=False)
-    await runner.setup()
-    try:
-        address = get_listen_address(config.dashboard_address)
-        try:
-            await web.TCPSite(runner, address.host, address.port, ssl_context=context).start()
-        except OSError as error:
-            raise PadsumError(f"cannot listen on dashboard_address={address}: {error}") from None
+    address = get_listen_address(config.dashboard_address)
+    async with serve_application(application, address, context, "dashboard_address"):
         await asyncio.Event().wait()
-    finally:
-        await runner.cleanup()

@@ -1,0 +1,38 @@
+"""The listening socket of an aiohttp application."""
+
+import contextlib
+import ssl
+from collections.abc import AsyncIterator
+
+from aiohttp import web
+
+from padsum.errors import PadsumError
+from padsum.transport.connection import LISTEN_BACKLOG
+from padsum.transport.tls import Address
+
+KEEPALIVE_TIMEOUT_S = 3600.0
+SHUTDOWN_TIMEOUT_S = 0.5
+
+
+@contextlib.asynccontextmanager
+async def serve_application(
+    application: web.Application, address: Address, context: ssl.SSLContext | None, setting_name: str
+) -> AsyncIterator[None]:
+    """Serve until the block ends. `setting_name` is the key of `address` in node.toml, for the error message."""
+    runner = web.AppRunner(
+        application,
+        access_log=None,
+        keepalive_timeout=KEEPALIVE_TIMEOUT_S,
+        shutdown_timeout=SHUTDOWN_TIMEOUT_S,
+        # A compressed body could expand beyond the application's size limit.
+        auto_decompress=False,
+    )
+    await runner.setup()
+    try:
+        try:
+            await web.TCPSite(runner, address.host, address.port, ssl_context=context, backlog=LISTEN_BACKLOG).start()
+        except OSError as error:
+            raise PadsumError(f"cannot listen on {setting_name}={address}: {error}") from None
+        yield
+    finally:
+        await runner.cleanup()
