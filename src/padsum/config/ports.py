@@ -8,7 +8,6 @@ Ports lie outside the ephemeral range, so no outgoing connection can take one wh
 import random
 import socket
 from pathlib import Path
-from types import TracebackType
 from typing import Self
 
 from padsum.config.address import LOOPBACK_HOST, Address
@@ -79,7 +78,5 @@ class PortAllocator:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(
-        self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
-    ) -> None:
+    def __exit__(self, *_: object) -> None:
         self.close()

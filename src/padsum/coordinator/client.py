@@ -1,7 +1,6 @@
 """An operator's client of the coordinators."""
 
 import asyncio
-from types import TracebackType
 from typing import Self, TypeVar
 
 from padsum.clock import get_monotonic_time
@@ -41,7 +40,7 @@ class OperatorClient:
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, kind: object, error: BaseException | None, traceback: TracebackType | None) -> None:
+    async def __aexit__(self, *_: object) -> None:
         self.close()
 
     def close(self) -> None:

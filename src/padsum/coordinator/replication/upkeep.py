@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 from collections.abc import Callable
-from types import TracebackType
 from typing import Self, TypeVar
 
 from padsum.clock import get_monotonic_time
@@ -59,9 +58,7 @@ class UpkeepClient:
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(
-        self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
-    ) -> None:
+    async def __aexit__(self, *_: object) -> None:
         for replica in self.replicas.values():
             replica.client.close()
 
