@@ -57,11 +57,6 @@ def convert_table(table: Mapping[str, Any], struct_type: type[T], source: object
         raise ConfigError(f"{source}: {error}") from error
 
 
-def read_struct(path: Path, struct_type: type[T]) -> T:
-    """Read the TOML file at `path` as a `struct_type`. Relative paths start at the file's directory."""
-    return convert_table(read_table(path), struct_type, path, path.parent)
-
-
 def build_table(struct: object, base_directory: Path | None = None) -> Table:
     """Return `struct` as a TOML table. Paths inside `base_directory` become relative, so a bundle can move."""
 

@@ -4,11 +4,11 @@ import asyncio
 from contextlib import ExitStack
 
 from padsum.audit.log import AuditLog
-from padsum.config.nodes import KeyServerConfig
+from padsum.config.nodes import ROSTER_FILE_NAME, KeyServerConfig
 from padsum.events import KeyTotals, NodeStarted, Observer
 from padsum.key_server.application import create_application
 from padsum.key_server.links import LinkTable
-from padsum.key_server.membership import ROSTER_FILE_NAME, Membership, load_newest_roster
+from padsum.key_server.membership import Membership, load_newest_roster
 from padsum.key_server.service import KeyService
 from padsum.storage import lock_directory
 from padsum.transport.http import serve_application

@@ -4,15 +4,13 @@ import logging
 
 import msgspec
 
-from padsum.config.nodes import KeyServerConfig, read_roster
+from padsum.config.nodes import ROSTER_FILE_NAME, KeyServerConfig, read_roster
 from padsum.key_server.service import KeyService
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.roster import SignedRoster, verify_roster
 from padsum.storage import write_durably
 
 logger = logging.getLogger(__name__)
-
-ROSTER_FILE_NAME = "roster.json"
 
 
 def load_newest_roster(config: KeyServerConfig) -> SignedRoster:

@@ -197,12 +197,12 @@ class Replica:
             case messages.FetchRecords() | messages.FetchBlob() | messages.FetchSegment():
                 return await self._read_files(request)
             case messages.Join():
-                return await self._get_leadership(is_ready=False).get_join_position()
+                return await self._get_leadership(requires_ready=False).get_join_position()
             case messages.AddEtcdLearner(generation, name):
-                node.require_term(generation, self._get_leadership(is_ready=False).term)
+                node.require_term(generation, self._get_leadership(requires_ready=False).term)
                 return await self._etcd_membership.add_learner(peer.replica_id, name)
             case messages.PromoteEtcdLearner(generation):
-                node.require_term(generation, self._get_leadership(is_ready=False).term)
+                node.require_term(generation, self._get_leadership(requires_ready=False).term)
                 await self._etcd_membership.promote_learner(peer.replica_id)
             case messages.Promise():
                 return await self._generations.promise(request)
@@ -226,8 +226,8 @@ class Replica:
                 except OSError as error:
                     raise DamagedLogError(first_index) from error
 
-    def _get_leadership(self, *, is_ready: bool = True) -> Leadership:
-        if self._election.leadership is None or (is_ready and not self._election.is_ready):
+    def _get_leadership(self, *, requires_ready: bool = True) -> Leadership:
+        if self._election.leadership is None or (requires_ready and not self._election.is_ready):
             raise ReplicationError(f"{self._node.config.name} is not the leader")
         return self._election.leadership
 
