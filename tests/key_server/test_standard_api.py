@@ -2,8 +2,7 @@ import base64
 import uuid
 
 import pytest
-
-from padsum.keys.wire import NOT_FOUND_MESSAGE
+from padsum.keys.etsi import NOT_FOUND_MESSAGE
 
 
 async def call(session, path, body=None):

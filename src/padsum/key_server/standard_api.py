@@ -11,20 +11,13 @@ from aiohttp import web
 from padsum.key_server.links import NO_POOL, Indexes
 from padsum.key_server.requests import HOSPITAL_ID, ApiError, create_json_response, read_message
 from padsum.key_server.service import KeyNotFoundError, KeyService, NotRecipientError, Terms
+from padsum.keys.etsi import NOT_FOUND_MESSAGE, STANDARD_PREFIX, Key, KeyContainer, KeyId, KeyIds, KeyRequest, Status
 from padsum.keys.wire import (
     EXTENSION_PREFIX,
     MAX_BATCH_BYTES,
     MAX_KEY_BYTES,
-    NOT_FOUND_MESSAGE,
-    STANDARD_PREFIX,
-    Key,
-    KeyContainer,
-    KeyId,
-    KeyIds,
-    KeyRequest,
     RoundId,
     Seconds,
-    Status,
     split_key_ids,
     zero_buffer,
 )

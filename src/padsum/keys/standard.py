@@ -13,21 +13,11 @@ import numpy as np
 from padsum.clock import get_monotonic_time
 from padsum.config.keys import KeyDevice
 from padsum.keys.endpoint import Endpoint
+from padsum.keys.etsi import STANDARD_PREFIX, Key, KeyContainer, KeyId, KeyIds, KeyRequest, Status
 from padsum.keys.rate import RateEstimator
 from padsum.keys.seen_ids import SeenKeyIds, SeenKeyIdsFullError
 from padsum.keys.source import Stock
-from padsum.keys.wire import (
-    KEY_ID_SIZE,
-    STANDARD_PREFIX,
-    Key,
-    KeyContainer,
-    KeyId,
-    KeyIds,
-    KeyRequest,
-    Status,
-    split_key_ids,
-    zero_buffer,
-)
+from padsum.keys.wire import KEY_ID_SIZE, split_key_ids, zero_buffer
 from padsum.masking.pad import Pad
 
 Message = TypeVar("Message")

@@ -1,9 +1,8 @@
-"""Paths, limits and message formats that the key client and the key server share."""
+"""The limits and padsum's own calls, which the key client and the key server share. `etsi` has the standard's."""
 
 import struct
 from collections.abc import Sequence
-from typing import Annotated, Any
-from uuid import UUID
+from typing import Annotated
 
 import msgspec
 from msgspec import Meta, Struct
@@ -16,7 +15,6 @@ MAX_VOID_ROUNDS = 64
 MAX_VOID_AFTER_S = 3600.0
 MAX_REQUEST_BYTES = 1 << 20
 
-STANDARD_PREFIX = "/api/v1/keys"
 EXTENSION_PREFIX = "/padsum/v1"
 HEALTH_PATH = f"{EXTENSION_PREFIX}/health"
 ROSTER_PATH = f"{EXTENSION_PREFIX}/roster"
@@ -109,53 +107,3 @@ def split_key_ids(key_ids: bytes, part_size: int = KEY_ID_SIZE) -> list[bytes]:
 
 def zero_buffer(buffer: bytearray) -> None:
     buffer[:] = bytes(len(buffer))
-
-
-# ETSI GS QKD 014 V1.1.1, clause 6. Bodies are JSON, and sizes are bits.
-
-NOT_FOUND_MESSAGE = "one or more keys specified are not found on KME"
-
-
-class Status(Struct, frozen=True, kw_only=True, omit_defaults=True):
-    source_KME_ID: str
-    target_KME_ID: str
-    master_SAE_ID: str
-    slave_SAE_ID: str
-    key_size: int
-    stored_key_count: int
-    max_key_count: int
-    max_key_per_request: int
-    max_key_size: int
-    min_key_size: int
-    max_SAE_ID_count: int
-    status_extension: dict[str, Any] | None = None
-
-
-class KeyRequest(Struct, frozen=True, kw_only=True, omit_defaults=True):
-    number: int | None = None
-    size: int | None = None
-    additional_slave_SAE_IDs: list[str] | None = None
-    extension_mandatory: list[dict[str, Any]] | None = None
-    extension_optional: list[dict[str, Any]] | None = None
-
-
-class KeyId(Struct, frozen=True, gc=False):
-    key_ID: UUID
-
-
-class KeyIds(Struct, frozen=True):
-    key_IDs: list[KeyId]
-
-
-class Key(Struct, frozen=True, omit_defaults=True):
-    key_ID: UUID
-    key: bytearray
-    key_extension: dict[str, Any] | None = None
-
-    def __repr__(self) -> str:
-        return f"Key(key_ID={self.key_ID})"
-
-
-class KeyContainer(Struct, frozen=True, omit_defaults=True):
-    keys: list[Key]
-    key_container_extension: dict[str, Any] | None = None
