@@ -5,7 +5,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, field
 
-from padsum.config.federation import HOSPITALS_PER_KEY_SERVER, MAX_DEFAULT_KEY_SERVER_COUNT
+from padsum.config.federation import choose_key_server_count
 from padsum.config.toml import Table, convert_table, merge_tables, read_table
 
 MAX_DURATION_S = 365 * 86400
@@ -175,8 +175,7 @@ class Scenario(Section, frozen=True, kw_only=True):
 
     @property
     def key_server_count(self) -> int:
-        default_count = min(self.federation.hospitals // HOSPITALS_PER_KEY_SERVER, MAX_DEFAULT_KEY_SERVER_COUNT)
-        return self.federation.key_servers or max(default_count, 1)
+        return self.federation.key_servers or choose_key_server_count(self.federation.hospitals)
 
     def count_targets(self, target: Target) -> int:
         hospital_count = self.federation.hospitals

@@ -120,8 +120,7 @@ class Federation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     def get_key_server_count(self) -> int:
         if self.key_server_count is not None:
             return self.key_server_count
-        default_count = min(self.get_hospital_count() // HOSPITALS_PER_KEY_SERVER, MAX_DEFAULT_KEY_SERVER_COUNT)
-        return len(self.key_servers) or max(default_count, 1)
+        return len(self.key_servers) or choose_key_server_count(self.get_hospital_count())
 
     def get_policy(self) -> Policy:
         return create_policy(self.get_hospital_count(), self.policy.collusion_threshold, self.policy.min_participants)
@@ -148,6 +147,10 @@ class Federation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             )
         except ValueError as error:
             raise ConfigError(f"hospital[{hospital_id}].key_device: {error}") from None
+
+
+def choose_key_server_count(hospital_count: int) -> int:
+    return max(min(hospital_count // HOSPITALS_PER_KEY_SERVER, MAX_DEFAULT_KEY_SERVER_COUNT), 1)
 
 
 def require_address(address: Address | None) -> Address:
