@@ -16,9 +16,8 @@ from padsum.bench.records import read_records
 from padsum.config.nodes import load_coordinator_config
 from padsum.errors import PadsumError
 from padsum.learning.datasets.dataset import load_dataset
-from padsum.learning.evaluation import compute_exact_auc
-from padsum.learning.head import BuiltinHead
 from padsum.learning.model import load_model
+from padsum.learning.scoring import compute_label_aucs, compute_mean_auc
 
 REPORT_FORMAT_VERSION = 1
 TIMED_HOSPITAL_COUNT = 4  # The hospitals whose events give the timings inside a round.
@@ -89,11 +88,8 @@ def _compute_test_auc(layout: RunLayout) -> float | None:
     if not layout.model_path.exists():
         return None
     model, test = load_model(layout.model_path.read_bytes()), load_dataset(layout.dataset_directory).test
-    if not model.job.has_builtin_head or not len(test):
-        return None
-    aucs = compute_exact_auc(BuiltinHead(model.job).compute_logits(model.parameters, test.features), test.labels)
-    defined_aucs = [auc for auc in aucs if auc is not None]
-    return round(sum(defined_aucs) / len(defined_aucs), 4) if defined_aucs else None
+    mean_auc = compute_mean_auc(compute_label_aucs(model, test)) if model.job.has_builtin_head else None
+    return None if mean_auc is None else round(mean_auc, 4)
 
 
 def _read_events(layout: RunLayout, node_pattern: str, marker: bytes = b"") -> Iterator[events.AuditRecord]:

@@ -1,17 +1,15 @@
 """The result of `padsum demo`."""
 
-import statistics
 from pathlib import Path
 
 import msgspec
 
 from padsum.coordinator.status import FederationStatus
 from padsum.learning.datasets.dataset import Examples
-from padsum.learning.evaluation import compute_exact_auc
-from padsum.learning.head import BuiltinHead
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
 from padsum.learning.privacy.accounting import compute_spent_epsilon
+from padsum.learning.scoring import compute_label_aucs, compute_mean_auc
 from padsum.learning.weights import get_weights, serialize_weights
 from padsum.protocol.policy import Policy
 from padsum.storage import write_durably
@@ -54,15 +52,12 @@ def build_report(
     initial_key_age_s: float,
     training_s: float,
 ) -> DemoReport:
-    job, progress = model.job, model.get_status()
-    aucs: list[float | None] = [None] * len(job.labels)
-    if len(test):
-        aucs = compute_exact_auc(BuiltinHead(job).compute_logits(model.parameters, test.features), test.labels)
-    defined_aucs = [auc for auc in aucs if auc is not None]
+    job, progress = model.job, model.progress
+    aucs = compute_label_aucs(model, test)
     return DemoReport(
         saved_rounds=status.saved_round_count,
         abandoned_rounds=status.abandoned_round_count,
-        test_auc=statistics.fmean(defined_aucs) if defined_aucs else None,
+        test_auc=compute_mean_auc(aucs),
         test_auc_by_label=dict(zip(job.labels, aucs, strict=True)),
         test_examples=len(test),
         validation_auc=[(evaluation.round_count, evaluation.mean_auc) for evaluation in progress.evaluations],
