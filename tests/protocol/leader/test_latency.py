@@ -65,3 +65,9 @@ def test_silent_site_is_not_awaited_until_it_answers_again(history):
 
 def test_wait_never_exceeds_the_maximum(history):
     assert max(run_phase(history, 100.0) for _ in range(SLOW_SITE_PERIOD)) == 5.0
+
+
+def test_answers_before_the_phase_count_towards_its_quorum():
+    history = LatencyHistory(cheap_wait_s=1.0, max_wait_s=5.0)
+    assert PhaseTimer(history, [7], 10.0, arrival_count=26).get_deadline() == 10.0 + MIN_SLACK_S
+    assert PhaseTimer(history, range(20), 10.0, arrival_count=7).get_deadline() == math.inf
