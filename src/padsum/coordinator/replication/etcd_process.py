@@ -119,6 +119,7 @@ class EtcdProcess:
         self.status, self.is_voter = None, False
 
     async def stop(self) -> None:
+        """End the member and delete its data, which is mostly preallocated and never read again."""
         async with self._lock:
             self.kill()
             if self._process is not None:
@@ -128,6 +129,7 @@ class EtcdProcess:
             if self._client is not None:
                 await self._client.close()
             self._process = self._client = None
+            await asyncio.to_thread(shutil.rmtree, self._directory, ignore_errors=True)
 
     async def watch(self) -> None:
         """Keep `status` and `is_running` current, and end a member that has stopped answering."""
