@@ -56,3 +56,32 @@ def test_example_federation_is_provisioned_in_place_but_not_started_locally(tmp_
     assert "is not a loopback address" in run_padsum("up", tmp_path, expected_exit_code=2).stderr
     run_padsum("member", "add", tmp_path, "--offline", "--set", 'key_device=[{address="kme.example.org:443"}]')
     assert load_hospital_config(tmp_path / "hospital-40").keys.get_device(40, 0).address.host == "kme.example.org"
+
+
+def test_subcommand_help_has_no_escaped_brackets():
+    output = run_padsum("plan", "--help").stdout
+    assert "[default: 8]" in output
+    assert "\\" not in output
+
+
+@pytest.mark.parametrize(("name", "cause"), [("missing", "does not exist"), ("", "has no node.toml")])
+def test_wrong_directory_is_refused_with_the_expected_kind(tmp_path, name, cause):
+    error_text = run_padsum("status", tmp_path / name, expected_exit_code=2).stderr
+    assert f"{cause}: expected an operator's bundle" in error_text
+    error_text = run_padsum("coordinator", tmp_path / name, expected_exit_code=2).stderr
+    assert f"{cause}: expected one node's bundle from `padsum init`, such as DIR/coordinator-0" in error_text
+
+
+def test_enrolled_bundle_without_its_keys_names_the_missing_step(tmp_path):
+    run_padsum("certificate", "request", tmp_path / "site")
+    (tmp_path / "federation.toml").write_text("hospital_count = 11\n[[hospital]]\nrequest = 'site/request.pem'")
+    run_padsum("init", tmp_path / "federation.toml", "--output", tmp_path / "output")
+    error_text = run_padsum("hospital", tmp_path / "output" / "hospital-0", expected_exit_code=2).stderr
+    assert "enrolled by request" in error_text
+
+
+def test_name_outside_the_output_encoding_is_escaped(tmp_path, monkeypatch):
+    (tmp_path / "federation.toml").write_text("hospital_count = 11\n[[hospital]]\nname = 'Zoë'", encoding="utf-8")
+    run_padsum("init", tmp_path / "federation.toml", "--output", tmp_path / "output")
+    monkeypatch.setenv("PYTHONIOENCODING", "ascii")
+    assert "Zo\\xeb" in run_padsum("member", "list", tmp_path / "output").stdout

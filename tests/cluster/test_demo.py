@@ -18,6 +18,8 @@ def test_demo_trains_on_synthetic_images_and_ends(tmp_path):
     assert report["saved_rounds"] == load_weights(tmp_path / "model.safetensors").round_count == 12
     assert report["test_auc"] > 0.8
     assert report["spent_epsilon"] <= 8
+    assert list(tmp_path.glob("cluster/*/data/etcd")) == []
+    assert "no coordinator answers" in run_padsum("status", tmp_path, expected_exit_code=1).stderr
     assert "already holds" in run_padsum("demo", "--output", tmp_path, expected_exit_code=2).stderr
 
 

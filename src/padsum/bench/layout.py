@@ -4,11 +4,11 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from padsum.bench.scenario import Scenario
+from padsum.config.nodes import CLUSTER_DIRECTORY_NAME
 from padsum.config.toml import build_table, convert_table, encode_table, read_table
 from padsum.errors import ConfigError
 
 RUN_FORMAT_VERSION = 1
-OPERATOR_NAME = "operator-admin"
 
 
 def format_node_name(role: str, node_id: int) -> str:
@@ -36,7 +36,7 @@ class RunLayout:
     @property
     def cluster_directory(self) -> Path:
         """The nodes' bundles, with their data directories and logs."""
-        return self.directory / "cluster"
+        return self.directory / CLUSTER_DIRECTORY_NAME
 
     @property
     def history_directory(self) -> Path:

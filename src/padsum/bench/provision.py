@@ -5,7 +5,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from padsum.bench.layout import OPERATOR_NAME, RunLayout, format_node_name
+from padsum.bench.layout import RunLayout, format_node_name
 from padsum.bench.scenario import COORDINATOR_TARGETS, Scenario
 from padsum.config.address import Address, parse_address
 from padsum.config.federation import CoordinatorSpec, Federation, HospitalSpec, KeyServerSpec, parse_federation
@@ -123,8 +123,6 @@ def _provision_run(
     for directory, part in zip(part_directories, parts, strict=True):
         save_dataset(directory, part)
     layout.write_scenario(scenario)
-    # With this link, the operator commands accept the run directory.
-    (layout.directory / OPERATOR_NAME).symlink_to(Path(layout.cluster_directory.name, OPERATOR_NAME))
     return federation
 
 

@@ -24,11 +24,13 @@ def check_installation(
 
     import msgspec
 
+    from padsum.config.nodes import find_federation_directory
     from padsum.launcher.cluster import list_daemon_names
     from padsum.launcher.doctor import check_bundle
 
     # The findings already name each unreachable server.
     logging.getLogger("padsum").setLevel(logging.ERROR)
+    directory = find_federation_directory(directory)
     bundle_directories = [directory / name for name in list_daemon_names(directory)] or [directory]
     with ThreadPoolExecutor(MAX_PARALLEL_BUNDLES) as executor:
         results = executor.map(partial(check_bundle, is_offline=offline), bundle_directories)

@@ -1,5 +1,6 @@
 """Entry point of the `padsum` command."""
 
+import io
 import os
 import sys
 from importlib import import_module
@@ -80,6 +81,8 @@ def handle_global_options(
 
 
 def create_app() -> typer.Typer:
+    # Typer 0.20, which Flower requires, escapes "[default: ...]" for Rich even with rich_markup_mode=None.
+    typer.core.HAS_RICH = False
     app = typer.Typer(
         name="padsum",
         cls=PanelGroup,
@@ -104,6 +107,9 @@ def main() -> None:
     # BLAS reads these variables once, when NumPy is imported.
     for variable in BLAS_THREAD_VARIABLES:
         os.environ.setdefault(variable, "1")
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        # Names of sites and jobs may not fit the locale's encoding.
+        sys.stdout.reconfigure(errors="backslashreplace")
     try:
         create_app()(prog_name="padsum")
     except (PadsumError, OSError) as error:

@@ -16,7 +16,7 @@ def show_status(
     directory: OperatorArgument,
     watch: Annotated[bool, typer.Option("--watch", help="Refresh every second until Ctrl-C.")] = False,
     as_json: Annotated[bool, typer.Option("--json", help="Print JSON; with --watch, one object per line.")] = False,
-    links: Annotated[bool, typer.Option("--links", help="Add the stock and rate of every link to the JSON.")] = False,
+    links: Annotated[bool, typer.Option("--links", help="Print JSON with the stock and rate of every link.")] = False,
 ) -> None:
     """Show the rounds, the job, the key, the replicas, and what the next round waits for."""
     import asyncio
@@ -29,6 +29,8 @@ def show_status(
     from padsum.config.nodes import load_operator_config
     from padsum.coordinator.client import CoordinatorsUnavailableError, OperatorClient
     from padsum.coordinator.status_text import format_status
+
+    as_json = as_json or links
 
     async def read_text(client: OperatorClient) -> str:
         try:

@@ -14,10 +14,12 @@ def start_federation(directory: FederationArgument) -> None:
     """Run every node of a federation on this machine until Ctrl-C, and restart nodes that exit."""
     import time
 
+    from padsum.config.nodes import find_federation_directory
     from padsum.coordinator.dashboard.server import get_dashboard_url
     from padsum.launcher.cluster import LOG_DIRECTORY_NAME, LocalCluster, check_local_servers
     from padsum.launcher.supervisor import Supervisor, interrupt_on_termination
 
+    directory = find_federation_directory(directory)
     check_local_servers(directory)
     interrupt_on_termination()
     with LocalCluster(directory) as cluster:

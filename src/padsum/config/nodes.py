@@ -28,6 +28,8 @@ TLS_DIRECTORY_NAME = "tls"
 ETCD_TLS_DIRECTORY_NAME = "etcd-tls"
 # etcd has its own certificate authority, so that no hospital's or operator's certificate reaches it.
 TLS_DIRECTORY_NAMES = (TLS_DIRECTORY_NAME, ETCD_TLS_DIRECTORY_NAME)
+# `padsum demo` and `padsum bench` keep their bundles in this subdirectory of their output.
+CLUSTER_DIRECTORY_NAME = "cluster"
 DEFAULT_MAX_STALENESS_S = 900.0
 
 
@@ -227,10 +229,29 @@ def check_secret_permissions(config: NodeConfig) -> None:
             raise ConfigError(f"{path} has mode={mode:03o}; a secret must be owner-only: chmod -R go= {directory}")
 
 
+def find_federation_directory(directory: Path) -> Path:
+    """Return the directory with the bundles, given the output directory of `padsum init`, `demo` or `bench`."""
+    cluster_directory = directory / CLUSTER_DIRECTORY_NAME
+    return cluster_directory if any(cluster_directory.glob(f"*/{CONFIG_FILE_NAME}")) else directory
+
+
+def _describe_missing_bundle(directory: Path, expected_type: type[NodeConfig]) -> str:
+    if directory.is_dir():
+        cause = f"has no {CONFIG_FILE_NAME}"
+    else:
+        cause = "is not a directory" if directory.exists() else "does not exist"
+    if expected_type is OperatorConfig:
+        return f"{directory} {cause}: expected an operator's bundle, or the output directory of `padsum init`"
+    example_name = f"{getattr(expected_type, 'role', 'hospital')}-0"
+    return f"{directory} {cause}: expected one node's bundle from `padsum init`, such as DIR/{example_name}"
+
+
 def load_node_config(bundle_directory: Path, expected_type: type[Config]) -> Config:
     """Read and validate a bundle. With `expected_type=NodeConfig`, every role is accepted."""
     bundle_directory = bundle_directory.absolute()
     path = bundle_directory / CONFIG_FILE_NAME
+    if not path.exists():
+        raise ConfigError(_describe_missing_bundle(bundle_directory, expected_type))
     table = read_table(path)
     version, role = table.pop("version", None), table.pop("role", None)
     if version != BUNDLE_VERSION:
@@ -262,8 +283,8 @@ def load_key_server_config(bundle_directory: Path) -> KeyServerConfig:
 
 
 def load_operator_config(directory: Path) -> OperatorConfig:
-    """`directory` is an operator's bundle, or the output of `padsum init`, whose first operator is taken."""
-    config_paths = sorted(directory.glob(f"operator-*/{CONFIG_FILE_NAME}"))
+    """`directory` is an operator's bundle, or holds a federation's bundles, whose first operator is taken."""
+    config_paths = sorted(find_federation_directory(directory).glob(f"operator-*/{CONFIG_FILE_NAME}"))
     return load_node_config(config_paths[0].parent if config_paths else directory, OperatorConfig)
 
 

@@ -88,6 +88,11 @@ def check_certificate(certificate: x509.Certificate, path: Path, credentials: Cr
 
 def check_credentials(config: NodeConfig) -> datetime:
     """Check every certificate of a bundle, and return the earliest expiry time."""
+    if config.role == "hospital" and not (key_path := config.credentials.private_key_path).exists():
+        raise ConfigError(
+            f"{key_path} does not exist; if {config.name} was enrolled by request, "
+            "copy this bundle's content into the directory from `padsum certificate request`, and use that one"
+        )
     expiry_times = []
     for credentials in list_credentials(config):
         certificate = read_certificate(credentials.certificate_path)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from padsum.config.etcd import provide_etcd
 from padsum.config.federation import Federation
+from padsum.config.nodes import CLUSTER_DIRECTORY_NAME
 from padsum.config.toml import Table
 from padsum.coordinator.client import OperatorClient
 from padsum.coordinator.dashboard.server import get_dashboard_url
@@ -25,7 +26,6 @@ from padsum.learning.datasets.writer import save_dataset
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
 
-CLUSTER_DIRECTORY_NAME = "cluster"
 DATA_DIRECTORY_NAME = "data"
 
 
