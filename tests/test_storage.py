@@ -1,0 +1,41 @@
+import os
+
+import pytest
+
+from padsum.errors import PadsumError
+from padsum.storage import append_durably, lock_directory, write_durably
+
+
+def test_failed_write_keeps_the_old_content_and_no_temporary_file(tmp_path, monkeypatch):
+    def fail_fsync(descriptor):
+        raise OSError("the disk is full")
+
+    path = tmp_path / "state"
+    write_durably(path, b"old")
+    monkeypatch.setattr(os, "fsync", fail_fsync)
+    with pytest.raises(OSError, match="full"):
+        write_durably(path, b"new")
+    assert {item.name: item.read_bytes() for item in tmp_path.iterdir()} == {"state": b"old"}
+    assert path.stat().st_mode & 0o777 == 0o600
+
+
+def test_append_replaces_the_tail_and_refuses_a_short_file(tmp_path):
+    path = tmp_path / "log"
+    write_durably(path, b"header, torn record")
+    append_durably(path, 6, b"+new")
+    assert path.read_bytes() == b"header+new"
+    with pytest.raises(OSError, match="size_bytes=10; expected at least 11"):
+        append_durably(path, 11, b"gap")
+    assert path.read_bytes() == b"header+new"
+
+
+def test_lock_is_exclusive_and_removes_the_files_of_a_crashed_write(tmp_path):
+    (tmp_path / ".crashed.tmp").touch()
+    with lock_directory(tmp_path):
+        assert not list(tmp_path.iterdir())
+        (tmp_path / ".in-progress.tmp").touch()
+        with pytest.raises(PadsumError, match="in use"), lock_directory(tmp_path):
+            pass
+        assert (tmp_path / ".in-progress.tmp").exists()
+    with lock_directory(tmp_path):
+        assert not list(tmp_path.iterdir())
