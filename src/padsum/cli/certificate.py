@@ -5,8 +5,7 @@ from typing import Annotated
 
 import typer
 
-from padsum.cli.nodes import BundleArgument
-from padsum.cli.up import FederationArgument
+from padsum.cli.arguments import BundleArgument, FederationArgument
 
 app = typer.Typer(help="Request, renew and install certificates.")
 

@@ -1,12 +1,12 @@
 """`padsum data`: import, check, split and draw data sets."""
 
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
+from padsum.cli.arguments import WorkersOption
+from padsum.cli.progress import show_progress
 from padsum.errors import PadsumError
 
 if TYPE_CHECKING:
@@ -38,26 +38,6 @@ BlankOption = Annotated[
 ]
 ValidationFractionOption = Annotated[float, typer.Option(help="The share of patients for validation.")]
 TestFractionOption = Annotated[float, typer.Option(help="The share of patients for the test split.")]
-WorkersOption = Annotated[
-    int | None, typer.Option("--workers", min=1, max=1024, help="Processes. Default: one per core.")
-]
-
-
-@contextmanager
-def show_progress(description: str, enabled: bool = True) -> Iterator[Callable[[int, int], None]]:
-    """Yield a callback (completed_count, total_count) that drives a progress bar on a terminal's standard error."""
-    from rich.console import Console
-    from rich.progress import MofNCompleteColumn, Progress
-
-    console = Console(stderr=True)
-    columns = (*Progress.get_default_columns(), MofNCompleteColumn())
-    with Progress(
-        *columns, console=console, transient=True, redirect_stdout=False, disable=not (enabled and console.is_terminal)
-    ) as progress:
-        task_id = progress.add_task(description, total=None)
-        yield lambda completed_count, total_count: progress.update(
-            task_id, completed=completed_count, total=total_count
-        )
 
 
 @app.command("import")

@@ -5,8 +5,8 @@ from typing import Annotated
 
 import typer
 
-from padsum.cli.job import call_coordinators
-from padsum.cli.status import OperatorArgument
+from padsum.cli.arguments import OperatorArgument
+from padsum.cli.operator import call_coordinators
 from padsum.errors import ConfigError
 
 

@@ -1,13 +1,13 @@
 """`padsum job`: start, change, pause, resume and stop the training job."""
 
-from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, TypeVar
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from padsum.cli.status import OperatorArgument
-from padsum.errors import ConfigError, PadsumError
+from padsum.cli.arguments import OperatorArgument
+from padsum.cli.operator import call_coordinators, fetch_progress
+from padsum.errors import ConfigError
 
 if TYPE_CHECKING:
     from padsum.coordinator.client import OperatorClient
@@ -17,37 +17,12 @@ if TYPE_CHECKING:
 
 app = typer.Typer(help="Start, change, pause, resume or stop the training job. One job runs at a time.")
 
-Result = TypeVar("Result")
 JobFileArgument = Annotated[
     Path | None, typer.Argument(metavar="[JOB.toml]", help="Job keys, at the top level or in a [job] table.")
 ]
 AssignmentsOption = Annotated[
     list[str] | None, typer.Option("--set", metavar="KEY=VALUE", help="A job key, such as rounds=300. Repeatable.")
 ]
-
-
-def call_coordinators(directory: Path, call: Callable[["OperatorClient"], Awaitable[Result]]) -> Result:
-    """Run `call` with the operator client of `directory`."""
-    import asyncio
-
-    from padsum.config.nodes import load_operator_config
-    from padsum.coordinator.client import OperatorClient
-
-    async def run_call() -> Result:
-        async with OperatorClient(load_operator_config(directory)) as client:
-            return await call(client)
-
-    return asyncio.run(run_call())
-
-
-async def fetch_progress(client: "OperatorClient") -> "JobProgress":
-    from padsum.coordinator.requests import GetStatus
-    from padsum.coordinator.status import FederationStatus
-
-    status = await client.call_leader(GetStatus(), FederationStatus)
-    if status.job is None:
-        raise PadsumError(f"the job is not available: {status.waiting_for}")
-    return status.job
 
 
 @app.command("start")

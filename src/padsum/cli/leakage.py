@@ -5,8 +5,8 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from padsum.cli.data import show_progress
 from padsum.cli.job import AssignmentsOption, build_job
+from padsum.cli.progress import show_progress
 from padsum.errors import ConfigError
 
 if TYPE_CHECKING:

@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from padsum.cli.up import FederationArgument
+from padsum.cli.arguments import FederationArgument
 
 app = typer.Typer(help="Add and remove hospitals without a stop.")
 

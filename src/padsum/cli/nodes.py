@@ -1,10 +1,11 @@
 """The commands that run one daemon: `padsum coordinator`, `hospital` and `key-server`."""
 
 from enum import StrEnum
-from pathlib import Path
 from typing import Annotated
 
 import typer
+
+from padsum.cli.arguments import BundleArgument
 
 
 class LogLevel(StrEnum):
@@ -14,7 +15,6 @@ class LogLevel(StrEnum):
     ERROR = "error"
 
 
-BundleArgument = Annotated[Path, typer.Argument(metavar="BUNDLE", help="The node's directory from `padsum init`.")]
 LogLevelOption = Annotated[
     LogLevel, typer.Option(envvar="PADSUM_LOG_LEVEL", case_sensitive=False, help="Logs are JSON lines on stderr.")
 ]

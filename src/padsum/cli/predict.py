@@ -8,7 +8,8 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from padsum.cli.data import WorkersOption, show_progress
+from padsum.cli.arguments import WorkersOption
+from padsum.cli.progress import show_progress
 from padsum.errors import ConfigError, PadsumError
 
 if TYPE_CHECKING:

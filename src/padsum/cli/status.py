@@ -1,15 +1,12 @@
 """`padsum status`."""
 
-from pathlib import Path
 from typing import Annotated
 
 import typer
 
-WATCH_INTERVAL_S = 1.0
+from padsum.cli.arguments import OperatorArgument
 
-OperatorArgument = Annotated[
-    Path, typer.Argument(metavar="DIR", help="An operator's bundle, or the output directory of init, demo or bench.")
-]
+WATCH_INTERVAL_S = 1.0
 
 
 def show_status(

@@ -1,13 +1,10 @@
 """`padsum up`."""
 
-from pathlib import Path
-from typing import Annotated
-
 import typer
 
-POLL_INTERVAL_S = 0.5
+from padsum.cli.arguments import FederationArgument
 
-FederationArgument = Annotated[Path, typer.Argument(metavar="DIR", help="The output directory of `padsum init`.")]
+POLL_INTERVAL_S = 0.5
 
 
 def start_federation(directory: FederationArgument) -> None:

@@ -5,11 +5,8 @@ from typing import Annotated
 
 import typer
 
-from padsum.cli.up import FederationArgument
+from padsum.cli.arguments import FederationArgument, OperatorArgument
 
-OperatorArgument = Annotated[
-    Path, typer.Argument(metavar="DIR", help="An operator's bundle, or the output directory of `padsum init`.")
-]
 YesOption = Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")]
 
 

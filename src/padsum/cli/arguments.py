@@ -1,0 +1,15 @@
+"""The arguments and options that several commands share."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+FederationArgument = Annotated[Path, typer.Argument(metavar="DIR", help="The output directory of `padsum init`.")]
+BundleArgument = Annotated[Path, typer.Argument(metavar="BUNDLE", help="The node's directory from `padsum init`.")]
+OperatorArgument = Annotated[
+    Path, typer.Argument(metavar="DIR", help="An operator's bundle, or the output directory of init, demo or bench.")
+]
+WorkersOption = Annotated[
+    int | None, typer.Option("--workers", min=1, max=1024, help="Processes. Default: one per core.")
+]
