@@ -13,9 +13,9 @@ from padsum.config.ports import PortAllocator
 from padsum.config.provision import provision_federation
 from padsum.config.toml import Table, build_table, merge_tables
 from padsum.errors import ConfigError
-from padsum.launcher.demo.setup import prepare_dataset
 from padsum.learning.datasets.dataset import Dataset, is_dataset
 from padsum.learning.datasets.partition import partition_dataset
+from padsum.learning.datasets.preparation import prepare_dataset
 from padsum.learning.datasets.writer import save_dataset
 from padsum.learning.job import create_vector_job
 

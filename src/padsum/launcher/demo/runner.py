@@ -18,10 +18,11 @@ from padsum.errors import ConfigError
 from padsum.launcher.cluster import LocalCluster
 from padsum.launcher.demo.display import Display
 from padsum.launcher.demo.report import MODEL_FILE_NAME, REPORT_FILE_NAME, DemoReport, build_report, write_results
-from padsum.launcher.demo.setup import build_federation, prepare_dataset
+from padsum.launcher.demo.setup import build_federation
 from padsum.launcher.demo.training import STALL_TIMEOUT_S, Dropouts, Training, count_connected_hospitals, describe_wait
 from padsum.learning.datasets.dataset import Dataset
 from padsum.learning.datasets.partition import partition_dataset
+from padsum.learning.datasets.preparation import prepare_dataset
 from padsum.learning.datasets.writer import save_dataset
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel

@@ -1,7 +1,7 @@
 """The data and the federation of `padsum demo`."""
 
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
 import psutil
@@ -9,9 +9,7 @@ import psutil
 from padsum.config.federation import Federation, parse_federation
 from padsum.config.keys import KeySupply
 from padsum.config.toml import Table, merge_tables
-from padsum.learning.datasets.dataset import Dataset, is_dataset, load_dataset
-from padsum.learning.datasets.importer import import_dataset
-from padsum.learning.datasets.synthetic import write_synthetic_archive
+from padsum.learning.datasets.dataset import Dataset
 from padsum.learning.job import MAX_EPSILON
 
 MIN_HOSPITAL_COUNT = 12
@@ -40,23 +38,6 @@ def _read_cgroup_limit(file_name: str) -> list[int]:
         return [int(field) for field in (_CGROUP_DIRECTORY / file_name).read_text().split()]
     except (OSError, ValueError):
         return []
-
-
-def prepare_dataset(
-    source_path: Path | None, output_directory: Path, backbone_name: str, report_progress: Callable[[int, int], None]
-) -> Dataset:
-    """Embed `source_path`, or synthetic images if it is None. An imported data set is used as it is."""
-    if source_path is not None and is_dataset(source_path):
-        return load_dataset(source_path)
-    if source_path is not None:
-        return import_dataset(source_path, output_directory, backbone_name, report_progress=report_progress).dataset
-    output_directory.mkdir(parents=True, exist_ok=True)
-    archive_path = output_directory / "synthetic.npz"
-    try:
-        write_synthetic_archive(archive_path)
-        return prepare_dataset(archive_path, output_directory, backbone_name, report_progress)
-    finally:
-        archive_path.unlink(missing_ok=True)
 
 
 def build_federation(
