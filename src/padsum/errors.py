@@ -1,4 +1,4 @@
-"""Base classes of the errors whose messages are written for users."""
+"""Base classes of the errors whose messages are written for users, and the check of a stored format."""
 
 
 class PadsumError(Exception):
@@ -7,3 +7,11 @@ class PadsumError(Exception):
 
 class ConfigError(PadsumError):
     """A setting is invalid. The message names the key and its value; the command line exits with 2."""
+
+
+def check_format_version(
+    source: object, version: object, expected_version: object, error_type: type[PadsumError] = PadsumError
+) -> None:
+    """Refuse a stored format that this program does not read. `source` names the file or the object."""
+    if version != expected_version:
+        raise error_type(f"{source}: format_version={version!r} is not supported; expected {expected_version!r}")

@@ -6,7 +6,7 @@ from pathlib import Path
 from padsum.bench.scenario import Scenario
 from padsum.config.nodes import CLUSTER_DIRECTORY_NAME
 from padsum.config.toml import build_table, convert_table, encode_table, read_table
-from padsum.errors import ConfigError
+from padsum.errors import ConfigError, check_format_version
 
 RUN_FORMAT_VERSION = 1
 
@@ -73,6 +73,5 @@ class RunLayout:
 
     def read_scenario(self) -> Scenario:
         table = read_table(self.run_path)
-        if (version := table.get("format_version")) != RUN_FORMAT_VERSION:
-            raise ConfigError(f"{self.run_path}: format_version={version!r}; expected {RUN_FORMAT_VERSION}")
+        check_format_version(self.run_path, table.get("format_version"), RUN_FORMAT_VERSION, ConfigError)
         return convert_table(table.get("scenario", {}), Scenario, self.run_path)

@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 
 from padsum.config.nodes import ROSTER_FILE_NAME, HospitalConfig, read_roster
-from padsum.errors import ConfigError, PadsumError
+from padsum.errors import ConfigError, check_format_version
 from padsum.protocol.hospital.effects import DurableState
 from padsum.protocol.roster import SignedRoster
 from padsum.storage import write_durably
@@ -27,10 +27,7 @@ def read_state(data_directory: Path) -> DurableState:
     path = data_directory / STATE_FILE_NAME
     try:
         file = msgspec.msgpack.decode(path.read_bytes(), type=_StateFile)
-        if file.format_version != STATE_FORMAT_VERSION:
-            raise PadsumError(
-                f"{path}: format_version={file.format_version} is not supported; expected {STATE_FORMAT_VERSION}"
-            )
+        check_format_version(path, file.format_version, STATE_FORMAT_VERSION)
         return msgspec.msgpack.decode(file.state, type=DurableState)
     except FileNotFoundError:
         return DurableState()

@@ -7,6 +7,7 @@ import struct
 
 import numpy as np
 
+from padsum.errors import check_format_version
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.task import IntegerVector
 
@@ -28,10 +29,7 @@ def decode_aggregate(data: bytes) -> IntegerVector:
     if len(data) < HEADER.size or not data.startswith(MAGIC):
         raise ProtocolError("the aggregate has no valid header")
     _, format_version, width = HEADER.unpack_from(data)
-    if format_version != AGGREGATE_FORMAT_VERSION:
-        raise ProtocolError(
-            f"aggregate format_version={format_version} is not supported; expected {AGGREGATE_FORMAT_VERSION}"
-        )
+    check_format_version("aggregate", format_version, AGGREGATE_FORMAT_VERSION, ProtocolError)
     if width not in VALUE_WIDTHS or (len(data) - HEADER.size) % width:
         raise ProtocolError(f"aggregate size_bytes={len(data)} does not fit value width={width}")
     return np.frombuffer(data, dtype=f"<i{width}", offset=HEADER.size)

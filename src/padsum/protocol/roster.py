@@ -4,6 +4,7 @@ from functools import cached_property
 
 import msgspec
 
+from padsum.errors import check_format_version
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.signing import Purpose, Signer, verify_signature
 
@@ -55,9 +56,6 @@ def sign_roster(roster: Roster, authority: Signer) -> SignedRoster:
 
 
 def verify_roster(signed: SignedRoster, authority_public_key: bytes) -> Roster:
-    if signed.roster.format_version != ROSTER_FORMAT_VERSION:
-        raise ProtocolError(
-            f"roster format_version={signed.roster.format_version} is not supported; expected {ROSTER_FORMAT_VERSION}"
-        )
+    check_format_version("roster", signed.roster.format_version, ROSTER_FORMAT_VERSION, ProtocolError)
     verify_signature(authority_public_key, "roster", signed.roster, signed.signature, "the roster authority")
     return signed.roster

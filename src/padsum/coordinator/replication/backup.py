@@ -14,7 +14,7 @@ from padsum.coordinator.replication.segments import FORMAT_VERSION, Versioned
 from padsum.coordinator.replication.store import ReplicaStore
 from padsum.coordinator.replication.transfer import copy_log, fetch_blob
 from padsum.coordinator.replication.upkeep import UpkeepClient
-from padsum.errors import PadsumError
+from padsum.errors import PadsumError, check_format_version
 from padsum.storage import create_directory, lock_directory, sync_directory, write_durably
 
 MANIFEST_FILE_NAME = "backup.json"
@@ -140,8 +140,8 @@ def _read_manifest(directory: Path, config: NodeConfig) -> Manifest:
     path = directory / MANIFEST_FILE_NAME
     try:
         content = path.read_bytes()
-        if (version := msgspec.json.decode(content, type=Versioned).format_version) != FORMAT_VERSION:
-            raise FormatVersionError(f"{path} has format_version={version}; this program reads {FORMAT_VERSION}")
+        version = msgspec.json.decode(content, type=Versioned).format_version
+        check_format_version(path, version, FORMAT_VERSION, FormatVersionError)
         manifest = msgspec.json.decode(content, type=Manifest)
     except (FileNotFoundError, NotADirectoryError):
         raise BackupError(f"{directory} is not a backup: it has no {MANIFEST_FILE_NAME}") from None

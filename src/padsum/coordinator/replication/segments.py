@@ -12,6 +12,7 @@ from pathlib import Path
 import msgspec
 
 from padsum.coordinator.replication.errors import DamagedLogError, FormatVersionError
+from padsum.errors import check_format_version
 from padsum.protocol.errors import LogError
 from padsum.protocol.log import Entry, LogState, apply_entry
 from padsum.protocol.recovery import Ballot
@@ -68,8 +69,9 @@ def read_frames(path: Path) -> list[memoryview]:
         raise
     except OSError:
         return []
-    if payloads and (version := msgspec.msgpack.decode(payloads[0], type=Versioned).format_version) != FORMAT_VERSION:
-        raise FormatVersionError(f"{path} has format_version={version}; this program reads {FORMAT_VERSION}")
+    if payloads:
+        version = msgspec.msgpack.decode(payloads[0], type=Versioned).format_version
+        check_format_version(path, version, FORMAT_VERSION, FormatVersionError)
     return payloads
 
 

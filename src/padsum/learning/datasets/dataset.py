@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.errors import PadsumError
+from padsum.errors import PadsumError, check_format_version
 
 FORMAT_VERSION: Final = 1
 MANIFEST_NAME: Final = "dataset.json"
@@ -87,8 +87,7 @@ def read_manifest(directory: Path) -> Manifest:
     try:
         content = path.read_bytes()
         version = msgspec.json.decode(content, type=_Versioned).format_version
-        if version != FORMAT_VERSION:
-            raise DataError(f"{path} has format_version={version}; the supported version is {FORMAT_VERSION}")
+        check_format_version(path, version, FORMAT_VERSION, DataError)
         return msgspec.json.decode(content, type=Manifest)
     except (OSError, msgspec.DecodeError) as error:
         raise DataError(f"cannot read {path}: {error}") from error
