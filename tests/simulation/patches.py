@@ -22,6 +22,7 @@ from tests.simulation.keys import KeyClient
 # Polling takes most of a seed's CPU time, so it is slower here. All timeouts keep their values.
 POLLING_INTERVALS_S = {
     "coordinator.replication.election.TICK_S": 0.4,
+    "coordinator.replication.etcd_membership.TICK_S": 0.4,
     "coordinator.replication.following.TICK_S": 0.4,
     "coordinator.replication.generations.TICK_S": 0.2,
     "coordinator.replication.peers.REPORT_INTERVAL_S": 0.6,

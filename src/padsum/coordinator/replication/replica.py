@@ -17,7 +17,8 @@ from padsum.coordinator.replication.errors import (
     ReplicationError,
     RestartRequestedError,
 )
-from padsum.coordinator.replication.following import EtcdMembership, follow_etcd, follow_log
+from padsum.coordinator.replication.etcd_membership import EtcdMembership, follow_etcd
+from padsum.coordinator.replication.following import follow_log
 from padsum.coordinator.replication.generations import Generations
 from padsum.coordinator.replication.leadership import Leadership
 from padsum.coordinator.replication.messages import (
