@@ -1,10 +1,23 @@
 """Releases old aggregates behind a checkpoint. Each replica deletes its files once the entry is committed."""
 
+import asyncio
+import functools
+import logging
+
+from padsum.coordinator.replication.errors import ReplicationError
 from padsum.coordinator.replication.leadership import Leadership
+from padsum.coordinator.replication.node import Node
+from padsum.coordinator.replication.scrubber import iterate_entries
 from padsum.coordinator.replication.store import ReplicaStore
-from padsum.protocol.log import AggregatesPruned, RoundSaved
+from padsum.protocol.log import AggregatesPruned, RoundClosed, RoundSaved, get_blob_digests
 
 READ_BATCH_COUNT = 256
+DELETE_BATCH_COUNT = 128
+# The digests of this many entries are held in memory during a prune.
+PRUNE_BATCH_COUNT = 300_000
+RETRY_INTERVAL_S = 10.0
+
+logger = logging.getLogger(__name__)
 
 
 async def prune_aggregates(store: ReplicaStore, leadership: Leadership, before_round_id: int) -> int:
@@ -19,3 +32,40 @@ async def prune_aggregates(store: ReplicaStore, leadership: Leadership, before_r
                 return store.state.pruned_round_id
         end_index = first_index
     return store.state.pruned_round_id
+
+
+async def delete_pruned_blobs(node: Node) -> None:
+    store = node.store
+    while True:
+        await store.changed.wait_until(lambda: store.progress.pruned_index < store.pruned_index)
+        try:
+            await _delete_batch(store, min(store.pruned_index, store.progress.pruned_index + PRUNE_BATCH_COUNT))
+        except ReplicationError as error:
+            logger.warning("cannot delete pruned aggregates: %s", error)
+            await asyncio.sleep(RETRY_INTERVAL_S)
+
+
+async def _delete_batch(store: ReplicaStore, end_index: int) -> None:
+    """Delete the blobs of the entries before `end_index`, except those that a kept entry names too."""
+    digests = {
+        digest
+        async for entry in iterate_entries(store, store.progress.pruned_index, end_index)
+        if not isinstance(entry.body, RoundClosed)
+        for digest in get_blob_digests(entry.body)
+    }
+    scanned_index = store.pruned_index
+
+    async def keep_named_blobs() -> None:
+        nonlocal scanned_index
+        first_index, scanned_index = scanned_index, store.state.index + 1
+        async for entry in iterate_entries(store, first_index, store.head_state.index + 1):
+            digests.difference_update(get_blob_digests(entry.body))
+
+    await keep_named_blobs()
+    while digests:
+        async with store.lock:
+            await keep_named_blobs()
+            batch = [digests.pop() for _ in range(min(len(digests), DELETE_BATCH_COUNT))]
+            await store.run_write(functools.partial(store.blobs.delete, batch))
+    async with store.lock:
+        await store.save_progress(pruned_index=end_index)

@@ -31,7 +31,7 @@ from padsum.coordinator.replication.messages import (
 )
 from padsum.coordinator.replication.node import Node
 from padsum.coordinator.replication.peers import Peer
-from padsum.coordinator.replication.pruning import prune_aggregates
+from padsum.coordinator.replication.pruning import delete_pruned_blobs, prune_aggregates
 from padsum.coordinator.replication.transfer import read_batch
 from padsum.events import Observer, ReplicaStateChanged
 from padsum.protocol.log import Entry, LogState, RoundOpened
@@ -96,7 +96,7 @@ class Replica:
                         scrubber.scrub_files(node),
                         scrubber.repair_files(node),
                         scrubber.watch_disk(node),
-                        scrubber.delete_pruned_blobs(node),
+                        delete_pruned_blobs(node),
                     ):
                         tasks.create_task(operation)
         finally:

@@ -1,4 +1,4 @@
-"""Background care of a replica's files: verification, repair from peers, and deletion of released blobs."""
+"""Background tasks on a replica's files: verification, repair from peers, and monitoring of the free space."""
 
 import asyncio
 import contextlib
@@ -12,7 +12,7 @@ from padsum.coordinator.replication.messages import FetchSegment
 from padsum.coordinator.replication.node import Node
 from padsum.coordinator.replication.store import ReplicaStore
 from padsum.errors import PadsumError
-from padsum.protocol.log import Entry, RoundClosed, get_blob_digests
+from padsum.protocol.log import Entry
 
 TICK_S = 0.25
 MIN_PASS_INTERVAL_S = 10.0
@@ -20,8 +20,6 @@ MIN_PASS_INTERVAL_S = 10.0
 PEAK_BYTES_PER_S = 50e6
 AVERAGE_BYTES_PER_S = 2e6
 READ_BATCH_COUNT = 128
-# The digests of this many entries are held in memory during a prune.
-PRUNE_BATCH_COUNT = 300_000
 
 logger = logging.getLogger(__name__)
 
@@ -133,40 +131,3 @@ async def watch_disk(node: Node) -> None:
                 await store.delete_masked_sums()
                 cleaned_index = index
         await asyncio.sleep(TICK_S)
-
-
-async def delete_pruned_blobs(node: Node) -> None:
-    store = node.store
-    while True:
-        await store.changed.wait_until(lambda: store.progress.pruned_index < store.pruned_index)
-        try:
-            await _delete_batch(store, min(store.pruned_index, store.progress.pruned_index + PRUNE_BATCH_COUNT))
-        except ReplicationError as error:
-            logger.warning("cannot delete pruned aggregates: %s", error)
-            await asyncio.sleep(MIN_PASS_INTERVAL_S)
-
-
-async def _delete_batch(store: ReplicaStore, end_index: int) -> None:
-    """Delete the blobs of the entries before `end_index`, except those that a kept entry names too."""
-    digests = {
-        digest
-        async for entry in iterate_entries(store, store.progress.pruned_index, end_index)
-        if not isinstance(entry.body, RoundClosed)
-        for digest in get_blob_digests(entry.body)
-    }
-    scanned_index = store.pruned_index
-
-    async def keep_named_blobs() -> None:
-        nonlocal scanned_index
-        first_index, scanned_index = scanned_index, store.state.index + 1
-        async for entry in iterate_entries(store, first_index, store.head_state.index + 1):
-            digests.difference_update(get_blob_digests(entry.body))
-
-    await keep_named_blobs()
-    while digests:
-        async with store.lock:
-            await keep_named_blobs()
-            batch = [digests.pop() for _ in range(min(len(digests), READ_BATCH_COUNT))]
-            await store.run_write(functools.partial(store.blobs.delete, batch))
-    async with store.lock:
-        await store.save_progress(pruned_index=end_index)
