@@ -48,7 +48,8 @@ def plan_key_budget(
     """
     import msgspec
 
-    from padsum.cli.plan_report import build_report, print_report
+    from padsum.cli.plan_report import build_report
+    from padsum.cli.plan_text import print_report
     from padsum.config.link_table import MAX_PLANNED_HOSPITALS, create_uniform_rates, parse_rate, read_link_rates
     from padsum.config.toml import convert_table
     from padsum.errors import ConfigError

@@ -1,13 +1,10 @@
-"""The report of `padsum plan`."""
+"""Computes the report of `padsum plan`."""
 
 import math
-from collections.abc import Callable
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
-from rich.console import Console
-from rich.table import Table
 
 from padsum.config.link_table import LinkRates
 from padsum.learning.encoding import get_training_task
@@ -16,7 +13,7 @@ from padsum.learning.privacy.accounting import compute_cost_limit
 from padsum.learning.progress import JobProgress
 from padsum.protocol.policy import Policy, RoundSettings
 from padsum.protocol.scheduling.budget import Budget, choose_sparse_degree, compute_budget
-from padsum.protocol.scheduling.reasons import MAX_NAMED_COUNT, format_bytes, format_names
+from padsum.protocol.scheduling.reasons import MAX_NAMED_COUNT
 from padsum.protocol.task import Task
 
 COORDINATE_FRACTIONS = (0.5, 0.25, 0.2, 0.1, 0.05, 0.02, 0.01)
@@ -144,91 +141,3 @@ def build_report(
         noise_multiplier=progress.noise_multiplier,
         recommended_coordinate_fraction=recommended_fraction,
     )
-
-
-def _format_rate(rate: float) -> str:
-    return f"{rate:.2g} B/s" if 0 < rate < 10 else f"{format_bytes(rate)}/s"
-
-
-def _format_cadence(scheme: SchemeReport) -> str:
-    cadence_s = scheme.fastest_cadence_s
-    return (
-        "key expires first"
-        if scheme.does_key_expire_first
-        else f"{cadence_s:.3g} s"
-        if cadence_s < 100
-        else f"{cadence_s:,.0f} s"
-    )
-
-
-def _build_table(report: PlanReport) -> Table:
-    rows: dict[str, Callable[[SchemeReport], str]] = {
-        "Key per round": lambda scheme: format_bytes(scheme.key_bytes_per_round),
-        "  on the busiest link": lambda scheme: format_bytes(scheme.key_bytes_per_link),
-        "Fastest cadence": _format_cadence,
-        "Rounds that are saved": lambda scheme: f"{scheme.saved_fraction:.0%}",
-        "Participants": lambda scheme: f"{scheme.mean_participants:.1f}",
-        "Updates per hour": lambda scheme: f"{scheme.updates_per_hour:,.0f}",
-        f"Slowest link for {report.cadence_s:g} s": lambda scheme: _format_rate(scheme.min_rate_bytes_per_s),
-        "  all rates times": lambda scheme: f"{scheme.rate_factor:.3g}",
-    }
-    table = Table("", box=None, pad_edge=False)
-    for name in report.schemes:
-        table.add_column(name, justify="right")
-    for title, format_cell in rows.items():
-        table.add_row(title, *(format_cell(scheme) if scheme else "no round" for scheme in report.schemes.values()))
-    return table
-
-
-def _describe_limits(report: PlanReport, scheme: SchemeReport | None) -> str:
-    if scheme is None:
-        return "too many links are dead or slow, or too many hospitals drop out"
-    if report.min_rate_bytes_per_s == report.max_rate_bytes_per_s and not report.dead_link_count:
-        return "all links alike"
-    names = [f"{' - '.join(link.hospitals)} ({_format_rate(link.rate_bytes_per_s)})" for link in scheme.limiting_links]
-    text = format_names(names, scheme.limiting_link_count)
-    if scheme.left_out_hospitals:
-        text += f"; rarely or never included: {format_names(scheme.left_out_hospitals, len(scheme.left_out_hospitals))}"
-    return text
-
-
-def _list_advice(report: PlanReport) -> list[str]:
-    lines = []
-    if striped := report.schemes["striped"]:
-        lines.append(
-            f"striped uses {striped.holder_count} holders, {striped.spare_count} spares and up to "
-            f"{striped.skip_limit} skips. Cadences count key only, not CPU, round trips or training."
-        )
-        if striped.rate_factor <= 1:
-            lines.append(f"The links sustain a round every {report.cadence_s:g} s.")
-        elif fraction := report.recommended_coordinate_fraction:
-            lines.append(
-                f"The links are too slow for a round every {report.cadence_s:g} s. Set job.coordinate_fraction = "
-                f"{fraction:g}: each round then carries that share of the values, and training takes more rounds."
-            )
-        else:
-            lines.append(
-                f"The links are too slow for a round every {report.cadence_s:g} s, even with compression. "
-                "Use a smaller head, a longer cadence or faster links."
-            )
-    lines.append(
-        f"Privacy: record-level epsilon {report.epsilon:g} at delta {report.delta:g} over {report.round_count:,} "
-        f"rounds, with a noise multiplier of {report.noise_multiplier:.1f} in each."
-    )
-    return lines
-
-
-def print_report(report: PlanReport) -> None:
-    console = Console(markup=False, highlight=False, emoji=False)
-    rates = " to ".join(dict.fromkeys(map(_format_rate, (report.min_rate_bytes_per_s, report.max_rate_bytes_per_s))))
-    dead_links = f" ({report.dead_link_count:,} dead)" if report.dead_link_count else ""
-    console.print(
-        f"{report.hospital_count} hospitals, {report.link_count:,} links at {rates}{dead_links}\n"
-        f"{report.value_count:,} values and {report.dropout_count} dropouts per round\n"
-        f"collusion_threshold {report.policy.collusion_threshold}, min_participants {report.policy.min_participants}\n"
-    )
-    console.print(_build_table(report))
-    console.print("\nLimiting links")
-    for name, scheme in report.schemes.items():
-        console.print(f"  {name}: {_describe_limits(report, scheme)}", soft_wrap=True)
-    console.print("", *_list_advice(report), sep="\n", soft_wrap=True)
