@@ -9,7 +9,7 @@ from padsum.config.federation import Federation
 from padsum.config.nodes import load_coordinator_config
 from padsum.config.provision import provision_federation
 from padsum.coordinator.replication.errors import ReplicationError
-from padsum.coordinator.replication.messages import UpkeepRequest
+from padsum.coordinator.replication.messages import MaintenanceRequest
 from padsum.coordinator.replication.replica import Replica
 from padsum.protocol.log import JobChanged, RoundAbandoned, RoundClosed, RoundOpened, RoundSaved
 from padsum.protocol.plan import Layout, RoundPlan
@@ -70,7 +70,7 @@ async def save_round(replica, leadership, size_bytes=2000, has_checkpoint=False)
 async def serve_replica(replica, config):
     async def handle_connection(connection):
         if connection.peer.role == "operator":
-            await serve_requests(connection, UpkeepRequest, replica.handle_operator_request)
+            await serve_requests(connection, MaintenanceRequest, replica.handle_operator_request)
         else:
             await replica.serve_peer(connection)
 

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator import requests
 from padsum.coordinator.models import ENTRY_BATCH_COUNT, ModelStore
-from padsum.coordinator.replication.messages import UpkeepRequest
+from padsum.coordinator.replication.messages import MaintenanceRequest
 from padsum.coordinator.replication.replica import Replica
 from padsum.coordinator.status import FederationStatus, build_status
 from padsum.coordinator.term import LeaderTerm
@@ -18,7 +18,7 @@ from padsum.protocol.schemes import choose_round_field
 from padsum.transport.connection import Connection
 from padsum.transport.rpc import serve_requests
 
-OperatorRequest = requests.GetStatus | requests.LeaderRequest | UpkeepRequest
+OperatorRequest = requests.GetStatus | requests.LeaderRequest | MaintenanceRequest
 
 
 class OperatorService:

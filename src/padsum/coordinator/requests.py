@@ -1,4 +1,4 @@
-"""Operators' requests to a coordinator, and their replies. The replication layer adds its upkeep requests."""
+"""Operators' requests to a coordinator, and their replies. The replication layer adds its maintenance requests."""
 
 from typing import Annotated, Literal
 

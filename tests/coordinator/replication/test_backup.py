@@ -2,11 +2,11 @@ import json
 
 import pytest
 from msgspec.structs import replace
+from padsum.coordinator.replication.maintenance import MaintenanceClient
 
 from padsum.config.nodes import load_operator_config
 from padsum.coordinator.replication.backup import BackupError, create_backup, restore_backup
 from padsum.coordinator.replication.errors import FormatVersionError, ReplicationError
-from padsum.coordinator.replication.upkeep import UpkeepClient
 from tests.support.replicas import close_round
 
 
@@ -55,7 +55,7 @@ async def test_unusable_backups_are_refused(cluster, tmp_path):
 
     await cluster.stop(0)
     cluster.wipe_disk(0)
-    async with UpkeepClient(operator) as client:
+    async with MaintenanceClient(operator) as client:
         with pytest.raises(ReplicationError, match="coordinator-0: unreachable"):
             await client.restart_coordinators(print, timeout_s=0)
     with pytest.raises(BackupError, match="another federation"):

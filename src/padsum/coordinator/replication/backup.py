@@ -7,13 +7,13 @@ import msgspec
 
 from padsum.config.nodes import CoordinatorConfig, NodeConfig, OperatorConfig
 from padsum.coordinator.replication.errors import FormatVersionError
+from padsum.coordinator.replication.maintenance import MaintenanceClient
 from padsum.coordinator.replication.messages import GetLogPosition, LogPosition
 from padsum.coordinator.replication.node import REPLICA_DIRECTORY_NAME
 from padsum.coordinator.replication.scrubber import list_segments, verify_segment
 from padsum.coordinator.replication.segments import FORMAT_VERSION, Versioned
 from padsum.coordinator.replication.store import ReplicaStore
 from padsum.coordinator.replication.transfer import copy_log, fetch_blob
-from padsum.coordinator.replication.upkeep import UpkeepClient
 from padsum.errors import PadsumError, check_format_version
 from padsum.storage import create_directory, lock_directory, sync_directory, write_durably
 
@@ -37,7 +37,7 @@ class Manifest(Versioned, frozen=True, kw_only=True):
 
 async def create_backup(config: OperatorConfig, output_directory: Path) -> Manifest:
     """Copy the log and its blobs from the running coordinators. An earlier backup is extended and repaired."""
-    async with UpkeepClient(config) as client:
+    async with MaintenanceClient(config) as client:
         position = await client.call_leader(GetLogPosition(), LogPosition)
         with lock_directory(output_directory):
             if not any(output_directory.iterdir()):
@@ -84,7 +84,9 @@ async def restore_backup(config: CoordinatorConfig, backup_directory: Path) -> M
     return manifest
 
 
-async def _extend_backup(client: UpkeepClient, store: ReplicaStore, manifest: Manifest, position: LogPosition) -> None:
+async def _extend_backup(
+    client: MaintenanceClient, store: ReplicaStore, manifest: Manifest, position: LogPosition
+) -> None:
     statuses = await client.get_statuses()
     # A follower spares the leader's event loop.
     source_ids = sorted(

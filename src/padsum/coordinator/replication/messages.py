@@ -189,7 +189,7 @@ class ForceRecovery(Request, frozen=True):
     """Permits the receiver, for a short time, to start a generation that may lack committed entries."""
 
 
-UpkeepRequest = (
+MaintenanceRequest = (
     GetReplicationStatus
     | GetLogPosition
     | FetchRecords

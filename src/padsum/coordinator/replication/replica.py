@@ -23,11 +23,11 @@ from padsum.coordinator.replication.generations import Generations
 from padsum.coordinator.replication.leadership import Leadership
 from padsum.coordinator.replication.messages import (
     LogPosition,
+    MaintenanceRequest,
     PeerRequest,
     ReplicaStatus,
     ReplicationStatus,
     Report,
-    UpkeepRequest,
 )
 from padsum.coordinator.replication.node import Node
 from padsum.coordinator.replication.peers import Peer
@@ -166,7 +166,7 @@ class Replica:
         request_type = reduce(operator.or_, handlers, PeerRequest)
         await serve_requests(connection, request_type, lambda request: handlers.get(type(request), handle_own)(request))
 
-    async def handle_operator_request(self, request: UpkeepRequest) -> object:
+    async def handle_operator_request(self, request: MaintenanceRequest) -> object:
         await self._node.opened.wait()
         match request:
             case messages.GetReplicationStatus():

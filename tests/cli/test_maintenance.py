@@ -1,4 +1,4 @@
-"""The upkeep commands on a federation that keeps training."""
+"""The maintenance commands on a federation that keeps training."""
 
 import contextlib
 import shutil

@@ -47,7 +47,7 @@ def describe_problem(statuses: Statuses) -> str | None:
     return max(reasons, key=len, default="the coordinators are electing a leader")
 
 
-class UpkeepClient:
+class MaintenanceClient:
     def __init__(self, config: OperatorConfig) -> None:
         context = create_client_context(config.credentials)
         self.replicas = {

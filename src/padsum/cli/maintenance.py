@@ -49,8 +49,8 @@ def prune_aggregates(
     import asyncio
 
     from padsum.config.nodes import load_operator_config
+    from padsum.coordinator.replication.maintenance import MaintenanceClient
     from padsum.coordinator.replication.messages import PruneAggregates
-    from padsum.coordinator.replication.upkeep import UpkeepClient
 
     config = load_operator_config(directory)
     if not yes:
@@ -59,7 +59,7 @@ def prune_aggregates(
         )
 
     async def send_request() -> int:
-        async with UpkeepClient(config) as client:
+        async with MaintenanceClient(config) as client:
             return await client.call_leader(PruneAggregates(before_round), int)
 
     if oldest_round_id := asyncio.run(send_request()):
@@ -73,10 +73,10 @@ def restart_coordinators(directory: OperatorArgument) -> None:
     import asyncio
 
     from padsum.config.nodes import load_operator_config
-    from padsum.coordinator.replication.upkeep import UpkeepClient
+    from padsum.coordinator.replication.maintenance import MaintenanceClient
 
     async def restart_all() -> None:
-        async with UpkeepClient(load_operator_config(directory)) as client:
+        async with MaintenanceClient(load_operator_config(directory)) as client:
             await client.restart_coordinators(typer.echo)
 
     asyncio.run(restart_all())
@@ -109,16 +109,16 @@ def recover_log(directory: OperatorArgument, yes: YesOption = False) -> None:
     import asyncio
 
     from padsum.config.nodes import load_operator_config
-    from padsum.coordinator.replication.upkeep import UpkeepClient, describe_problem
+    from padsum.coordinator.replication.maintenance import MaintenanceClient, describe_problem
 
     config = load_operator_config(directory)
 
     async def find_problem() -> str | None:
-        async with UpkeepClient(config) as client:
+        async with MaintenanceClient(config) as client:
             return describe_problem(await client.get_statuses())
 
     async def force_recovery() -> None:
-        async with UpkeepClient(config) as client:
+        async with MaintenanceClient(config) as client:
             await client.force_recovery()
 
     if (problem := asyncio.run(find_problem())) is None:
