@@ -164,7 +164,9 @@ class LeaderTerm:
         silences_s: dict[int, float] = {}
         while True:
             await asyncio.sleep(SILENCE_CHECK_INTERVAL_S)
-            received_bytes = {key: connection.received_bytes for key, connection in self._connections.items()}
+            received_bytes = {
+                member_id: connection.received_bytes for member_id, connection in self._connections.items()
+            }
             silences_s = {
                 hospital_id: silences_s.get(hospital_id, 0.0) + SILENCE_CHECK_INTERVAL_S
                 for hospital_id, byte_count in received_bytes.items()

@@ -63,7 +63,8 @@ class HospitalDaemon:
         self._machine = Hospital(identity, signed_roster.roster, versions, updates, get_monotonic_time)
         context = create_client_context(config.credentials)
         self._dialers = {
-            key: Dialer(key, address, context, connect) for key, address in config.coordinator_addresses.items()
+            coordinator_id: Dialer(coordinator_id, address, context, connect)
+            for coordinator_id, address in config.coordinator_addresses.items()
         }
         self._keys = KeyClient(config.hospital_id, config.keys, config.credentials, config.data_directory)
         self._keys.set_roster(signed_roster)
@@ -72,8 +73,12 @@ class HospitalDaemon:
         self._last_problem = ""
 
     async def run(self) -> None:
-        for key, dialer in self._dialers.items():
-            self._tasks.create_task(dialer.run(partial(self._handle_frame, key), partial(self._handle_disconnect, key)))
+        for coordinator_id, dialer in self._dialers.items():
+            self._tasks.create_task(
+                dialer.run(
+                    partial(self._handle_frame, coordinator_id), partial(self._handle_disconnect, coordinator_id)
+                )
+            )
         try:
             while True:
                 self._advance()

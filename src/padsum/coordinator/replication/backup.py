@@ -90,9 +90,13 @@ async def _extend_backup(
     statuses = await client.get_statuses()
     # A follower spares the leader's event loop.
     source_ids = sorted(
-        statuses, key=lambda key: (statuses[key].commit_index < position.index, statuses[key].leader_id == key)
+        statuses,
+        key=lambda replica_id: (
+            statuses[replica_id].commit_index < position.index,
+            statuses[replica_id].leader_id == replica_id,
+        ),
     )
-    sources = [client.replicas[key] for key in source_ids]
+    sources = [client.replicas[replica_id] for replica_id in source_ids]
 
     async def find_blob(digest: bytes) -> bytes | None:
         return await fetch_blob(sources, digest)

@@ -131,7 +131,9 @@ class Election:
             await asyncio.sleep(ETCD_QUORUM_INTERVAL_S)
             reports = node.get_all_reports()
             ended_urls = {node.etcd_urls[report.replica_id] for report in reports if not report.is_etcd_running}
-            ended_urls.update(node.etcd_urls[key] for key, peer in node.peers.by_id.items() if peer.is_down)
+            ended_urls.update(
+                node.etcd_urls[replica_id] for replica_id, peer in node.peers.by_id.items() if peer.is_down
+            )
             with contextlib.suppress(EtcdError):
                 members = await node.etcd.client.list_members() if ended_urls else []
                 voter_urls = {member.peer_url for member in members if not member.is_learner}

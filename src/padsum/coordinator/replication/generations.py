@@ -244,7 +244,9 @@ class Generations:
         members = {report.replica_id: report.incarnation for report in granted if report.summary.is_writable}
         # The founder has little to copy. It rotates, so that one whose etcd cannot start does not block the others.
         indexes = {report.replica_id: report.summary.last_index for report in granted if report.replica_id in members}
-        founder_ids = sorted(key for key, index in indexes.items() if index >= max(indexes.values()) - MAX_FOUNDER_LAG)
+        founder_ids = sorted(
+            peer_id for peer_id, index in indexes.items() if index >= max(indexes.values()) - MAX_FOUNDER_LAG
+        )
         request = Install(generation, members, founder_ids[(generation.number - 1) % len(founder_ids)])
         logger.warning(
             "starting generation %d at index %d (basis: %s)", generation.number, generation.base_index, generation.basis

@@ -69,7 +69,7 @@ class Leadership:
         self._commit_lock = asyncio.Lock()
         self._confirm_lock = asyncio.Lock()
         self._sequence = itertools.count(1)
-        self._slots = {key: asyncio.Semaphore(MAX_UNANSWERED_PROPOSAL_COUNT) for key in node.peers.by_id}
+        self._slots = {replica_id: asyncio.Semaphore(MAX_UNANSWERED_PROPOSAL_COUNT) for replica_id in node.peers.by_id}
         self._tasks: set[asyncio.Task[Any]] = set()
 
     @property

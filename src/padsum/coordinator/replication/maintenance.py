@@ -51,8 +51,8 @@ class MaintenanceClient:
     def __init__(self, config: OperatorConfig) -> None:
         context = create_client_context(config.credentials)
         self.replicas = {
-            key: RemoteReplica(RpcClient(address, context, Identity("coordinator", str(key))))
-            for key, address in config.coordinator_addresses.items()
+            replica_id: RemoteReplica(RpcClient(address, context, Identity("coordinator", str(replica_id))))
+            for replica_id, address in config.coordinator_addresses.items()
         }
 
     async def __aenter__(self) -> Self:
@@ -66,10 +66,12 @@ class MaintenanceClient:
         """Return the status of each coordinator that answers. Raise if none does."""
         errors, statuses = [], {}
 
-        async def get_status(key: int) -> None:
+        async def get_status(replica_id: int) -> None:
             try:
-                client = self.replicas[key].client
-                statuses[key] = await client.call(messages.GetReplicationStatus(), ReplicationStatus, STATUS_TIMEOUT_S)
+                client = self.replicas[replica_id].client
+                statuses[replica_id] = await client.call(
+                    messages.GetReplicationStatus(), ReplicationStatus, STATUS_TIMEOUT_S
+                )
             except PadsumError as error:
                 errors.append(str(error))
 
@@ -108,8 +110,8 @@ class MaintenanceClient:
                 f"only {len(statuses)} of {len(self.replicas)} coordinators answer: start replacements first, "
                 "with empty disks if need be"
             )
-        for key in statuses:
-            await self.replicas[key].call(messages.ForceRecovery(), type(None))
+        for replica_id in statuses:
+            await self.replicas[replica_id].call(messages.ForceRecovery(), type(None))
         await self.wait_until(describe_problem, FORCE_DURATION_S + REJOIN_TIMEOUT_S)
 
     async def restart_coordinators(
@@ -119,33 +121,41 @@ class MaintenanceClient:
         remaining_ids = set(self.replicas)
         statuses = await self.wait_until(self._find_unhealthy, timeout_s)
         while remaining_ids:
-            key = min(remaining_ids, key=lambda key: (statuses[key].leader_id == key, key))
-            statuses = await self._restart_coordinator(key, _get_incarnation(statuses, key))
-            remaining_ids.remove(key)
-            report_progress(f"coordinator-{key} has restarted and caught up")
+            replica_id = min(
+                remaining_ids, key=lambda replica_id: (statuses[replica_id].leader_id == replica_id, replica_id)
+            )
+            statuses = await self._restart_coordinator(replica_id, _get_incarnation(statuses, replica_id))
+            remaining_ids.remove(replica_id)
+            report_progress(f"coordinator-{replica_id} has restarted and caught up")
 
-    async def _restart_coordinator(self, key: int, incarnation: str) -> Statuses:
+    async def _restart_coordinator(self, replica_id: int, incarnation: str) -> Statuses:
         def find_problem(statuses: Statuses) -> str | None:
-            if key in statuses and _get_incarnation(statuses, key) == incarnation:
-                return f"coordinator-{key} has not restarted"
+            if replica_id in statuses and _get_incarnation(statuses, replica_id) == incarnation:
+                return f"coordinator-{replica_id} has not restarted"
             return self._find_unhealthy(statuses)
 
         # The process may end before its reply leaves.
         with contextlib.suppress(RpcUnavailableError):
-            await self.replicas[key].call(messages.RestartCoordinator(), type(None))
+            await self.replicas[replica_id].call(messages.RestartCoordinator(), type(None))
         return await self.wait_until(find_problem, REJOIN_TIMEOUT_S)
 
     def _find_unhealthy(self, statuses: Statuses) -> str | None:
         states = dict.fromkeys(self.replicas, "unreachable")
-        for key, status in statuses.items():
-            states[key] = next(replica.state for replica in status.replicas if replica.coordinator_id == key)
+        for replica_id, status in statuses.items():
+            states[replica_id] = next(
+                replica.state for replica in status.replicas if replica.coordinator_id == replica_id
+            )
         problems = [
-            f"coordinator-{key}: {state}" for key, state in states.items() if state not in ("leader", "follower")
+            f"coordinator-{replica_id}: {state}"
+            for replica_id, state in states.items()
+            if state not in ("leader", "follower")
         ]
         if problems:
             return f"a rolling restart needs all coordinators to be healthy ({', '.join(problems)})"
         return None if find_leader_status(statuses) else "no coordinator leads"
 
 
-def _get_incarnation(statuses: Statuses, key: int) -> str:
-    return next(replica.incarnation for replica in statuses[key].replicas if replica.coordinator_id == key)
+def _get_incarnation(statuses: Statuses, replica_id: int) -> str:
+    return next(
+        replica.incarnation for replica in statuses[replica_id].replicas if replica.coordinator_id == replica_id
+    )

@@ -150,7 +150,9 @@ class Replica:
             waiting_for=leader.waiting_for
             if leader and node.leading_term is None
             else reports[node.replica_id].waiting_for,
-            replicas=tuple(self._describe_replica(key, reports.get(key)) for key in sorted(node.replica_ids)),
+            replicas=tuple(
+                self._describe_replica(replica_id, reports.get(replica_id)) for replica_id in sorted(node.replica_ids)
+            ),
         )
 
     async def serve_peer(

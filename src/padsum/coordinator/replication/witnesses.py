@@ -53,9 +53,13 @@ class Witnesses:
     async def collect_evidence(self, since: float) -> WitnessEvidence:
         unknown_entries = await self.find_unknown_entries()
         state = self._store.head_state
-        fresh = {key: entry for key, (observed_at, entry) in self._checked.items() if observed_at >= since}
+        fresh = {
+            hospital_id: entry for hospital_id, (observed_at, entry) in self._checked.items() if observed_at >= since
+        }
         # Before the first version, a hospital without an entry has lost nothing.
-        testified_ids = {key for key, entry in fresh.items() if entry is not None or state.version_entry is None}
+        testified_ids = {
+            hospital_id for hospital_id, entry in fresh.items() if entry is not None or state.version_entry is None
+        }
         is_unresolved = state.closed_entry is not None and state.closed_entry in fresh.values()
         return WitnessEvidence(
             collusion_threshold=self._config.policy.collusion_threshold,

@@ -78,7 +78,9 @@ class HospitalRound:
 
     def select_skips(self, pads: Mapping[int, Pad]) -> tuple[int, ...]:
         """Return the links that gave no pad, planned or not. Raise if the scheme cannot do without them."""
-        skipped_ids = tuple(key for key in self._scheme.get_recipient_ids(self._hospital_id, ()) if key not in pads)
+        skipped_ids = tuple(
+            peer_id for peer_id in self._scheme.get_recipient_ids(self._hospital_id, ()) if peer_id not in pads
+        )
         try:
             self._scheme.get_recipient_ids(self._hospital_id, skipped_ids)
         except SchemeError:
@@ -218,7 +220,9 @@ class HospitalRound:
             return None
         skips = {sender_id: self._manifests[sender_id].skipped_ids for sender_id in participant_ids}
         sender_ids = self._scheme.get_sender_ids(self._hospital_id, skips)
-        return sender_ids if all(key in self._held_pads or key in expected_ids for key in sender_ids) else None
+        return (
+            sender_ids if all(peer_id in self._held_pads or peer_id in expected_ids for peer_id in sender_ids) else None
+        )
 
     def _destroy_secrets(self) -> list[Effect]:
         if self._retained is not None:

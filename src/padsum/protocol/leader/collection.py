@@ -143,7 +143,9 @@ class OpenRound:
                 self.deadline = min(ends_at, self._send_manifests_at)
                 return effects
             self._upload_timer.finish()
-            awaited_ids = [key for key in self.holder_ids if len(self._answered_ids[key]) < len(self.uploads)]
+            awaited_ids = [
+                holder_id for holder_id in self.holder_ids if len(self._answered_ids[holder_id]) < len(self.uploads)
+            ]
             answered_count = len(self.holder_ids) - len(awaited_ids)
             self._acknowledge_timer = PhaseTimer(self._acknowledge_latencies, awaited_ids, now, answered_count)
         self.deadline = min(self._acknowledge_timer.get_deadline(), self._timeout_at)

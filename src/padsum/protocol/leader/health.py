@@ -55,7 +55,9 @@ class Health:
 
     def select_usable_ids(self, live_ids: Collection[int], min_count: int, now: float) -> set[int]:
         """Leave out suspended hospitals, and half of those that may have caused a wrong checksum."""
-        suspended_ids = {key for key, penalty in self.hospital_penalties.items() if now < penalty.ends_at}
+        suspended_ids = {
+            hospital_id for hospital_id, penalty in self.hospital_penalties.items() if now < penalty.ends_at
+        }
         usable_ids = set(live_ids) - suspended_ids
         suspect_ids = sorted((self._suspect_senders | self._suspect_holders) & usable_ids)
         excluded_count = min(len(suspect_ids) // 2, max(len(usable_ids) - min_count, 0))
