@@ -44,7 +44,7 @@ class KeysDelivered(BaseEvent, frozen=True):
 
 
 class KeyTotals(BaseEvent, frozen=True):
-    """Totals over the links of one key server since its process started."""
+    """Totals over the links of one key server since its process started. Key is reserved when it leaves its pool."""
 
     generated_bytes: int
     reserved_bytes: int

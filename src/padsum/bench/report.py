@@ -75,7 +75,7 @@ def build_report(layout: RunLayout, verification: Verification) -> Report:
         "violations": list(verification.violations),
         "evidence_gaps": list(verification.gaps),
         "promises": msgspec.to_builtins(verification.promises),
-        "crashes": [_to_timeline_row(each, interval) for each in samples if isinstance(each, records.NodeCrashed)],
+        "crashes": [_build_timeline_row(each, interval) for each in samples if isinstance(each, records.NodeCrashed)],
         "unready_at_start": sorted({name for start in starts if start.startup_s for name in start.unready_names}),
         "latencies_s": _summarize_latencies(layout, coordinator_records),
         "resource_samples": _build_timeline(samples, records.ResourceSample, interval),
@@ -236,10 +236,10 @@ def _build_timeline(samples: Sequence[records.Sample], sample_type: type, interv
     """Return at most MAX_TIMELINE_LENGTH evenly spaced samples of one type, the first and the last included."""
     selected = [sample for sample in samples if isinstance(sample, sample_type)]
     indexes = np.linspace(0, len(selected) - 1, min(len(selected), MAX_TIMELINE_LENGTH)).round().astype(int)
-    return [_to_timeline_row(selected[index], interval) for index in indexes]
+    return [_build_timeline_row(selected[index], interval) for index in indexes]
 
 
-def _to_timeline_row(sample: records.Sample, interval: Interval) -> Report:
+def _build_timeline_row(sample: records.Sample, interval: Interval) -> Report:
     fields: Report = msgspec.to_builtins(sample)
     del fields["type"]
     return {"elapsed_s": round(fields.pop("wall_time") - interval.start_time, 1), **fields}

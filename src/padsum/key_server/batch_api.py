@@ -9,7 +9,7 @@ from aiohttp import web
 
 from padsum.key_server.links import NO_POOL
 from padsum.key_server.requests import HOSPITAL_ID, ApiError, read_message
-from padsum.key_server.service import KeyService, Terms
+from padsum.key_server.service import DrawOptions, KeyService
 from padsum.keys.wire import (
     EXTENSION_PREFIX,
     KEY_ID_SIZE,
@@ -57,8 +57,8 @@ class BatchApi:
 
     async def _draw_keys(self, request: web.Request) -> web.Response:
         message = await self._read_request(request, _decode_draw)
-        terms = Terms(message.round_id, message.min_lifetime_s, message.void_after_s)
-        delivery = await self._service.draw_keys(request[HOSPITAL_ID], message.peer_ids, message.size_bytes, terms)
+        options = DrawOptions(message.round_id, message.min_lifetime_s, message.void_after_s)
+        delivery = await self._service.draw_keys(request[HOSPITAL_ID], message.peer_ids, message.size_bytes, options)
         return web.Response(body=encode_delivery(delivery.header, [delivery.material]))
 
     async def _fetch_keys(self, request: web.Request) -> web.Response:

@@ -17,7 +17,7 @@ from padsum.keys.wire import KEY_ID_SIZE, MAX_VOID_AFTER_S, DeliveryHeader, spli
 MIN_THREADED_RANDOM_BYTES = 1 << 20
 
 
-class Terms(NamedTuple):
+class DrawOptions(NamedTuple):
     """The conditions of a draw."""
 
     round_id: int | None
@@ -49,7 +49,7 @@ class KeyService:
         self._observer = observer
 
     async def draw_keys(
-        self, sender_id: int, peer_ids: Sequence[int], size_bytes: int, terms: Terms, keys_per_link: int = 1
+        self, sender_id: int, peer_ids: Sequence[int], size_bytes: int, options: DrawOptions, keys_per_link: int = 1
     ) -> Delivery:
         """Draw `keys_per_link` keys on each link to the distinct `peer_ids` that can supply all of them.
 
@@ -61,7 +61,7 @@ class KeyService:
         pools = self.links.find_pools(sender_id, peer_ids)
         indexes = np.flatnonzero(pools != NO_POOL)
         has_stock, lifetimes_s = self.links.take_key(
-            pools[indexes], size_bytes * keys_per_link, terms.min_lifetime_s, now
+            pools[indexes], size_bytes * keys_per_link, options.min_lifetime_s, now
         )
         indexes = indexes[has_stock]
         if not len(indexes):
@@ -72,14 +72,14 @@ class KeyService:
             [peer_ids[index] for index in indexes.tolist()], _generate_key_ids(key_count), lifetimes_s.tolist()
         )
 
-        void_at = now + min(terms.void_after_s, MAX_VOID_AFTER_S, max(header.lifetimes_s))
-        draw = Draw(sender_id, terms.round_id, void_at, split_key_ids(header.key_ids), key_count)
+        void_at = now + min(options.void_after_s, MAX_VOID_AFTER_S, max(header.lifetimes_s))
+        draw = Draw(sender_id, options.round_id, void_at, split_key_ids(header.key_ids), key_count)
         materials = [bytearray(material[start : start + size_bytes]) for start in range(0, len(material), size_bytes)]
         self.links.transmit_keys(pools[indexes].repeat(keys_per_link), materials)
         recipient_ids = np.repeat(header.peer_ids, keys_per_link).tolist()
         expiry_times = (now + lifetimes_s).repeat(keys_per_link).tolist()
         self.copies.add_copies(draw, list(map(Copy, [draw] * key_count, recipient_ids, expiry_times, materials)))
-        self._record_delivery(sender_id, "enc_keys", terms.round_id, header, size_bytes * keys_per_link)
+        self._record_delivery(sender_id, "enc_keys", options.round_id, header, size_bytes * keys_per_link)
         return Delivery(header, material)
 
     def fetch_round_keys(

@@ -10,7 +10,7 @@ from aiohttp import web
 
 from padsum.key_server.links import NO_POOL, Indexes
 from padsum.key_server.requests import HOSPITAL_ID, ApiError, create_json_response, read_message
-from padsum.key_server.service import KeyNotFoundError, KeyService, NotRecipientError, Terms
+from padsum.key_server.service import DrawOptions, KeyNotFoundError, KeyService, NotRecipientError
 from padsum.keys.etsi import NOT_FOUND_MESSAGE, STANDARD_PREFIX, Key, KeyContainer, KeyId, KeyIds, KeyRequest, Status
 from padsum.keys.wire import (
     EXTENSION_PREFIX,
@@ -42,7 +42,7 @@ EXTENDED_SIZES = KeySizes(256, 8, 8 * MAX_KEY_BYTES)
 STANDARD_ONLY_SIZES = KeySizes(1024, 64, 1024)
 STANDARD_ONLY_MAX_KEY_COUNT = 100_000
 
-# Request extension name: the field of Terms that it sets, and its type.
+# Request extension name: the field of DrawOptions that it sets, and its type.
 _EXTENSIONS: dict[str, tuple[str, Any]] = {
     "padsum_round_id": ("round_id", RoundId),
     "padsum_min_lifetime_s": ("min_lifetime_s", Seconds),
@@ -63,12 +63,16 @@ class StandardApi:
         self._is_extended = not supply.standard_only
         if self._is_extended:
             self._sizes = EXTENDED_SIZES
-            self._default_terms = Terms(None, min(DEFAULT_MIN_LIFETIME_S, supply.lifetime_s / 2), DEFAULT_VOID_AFTER_S)
+            self._default_options = DrawOptions(
+                None, min(DEFAULT_MIN_LIFETIME_S, supply.lifetime_s / 2), DEFAULT_VOID_AFTER_S
+            )
         else:
             # The age bound holds for both ends: the copy is voided no later than at `max_key_age_s`.
             self._sizes = STANDARD_ONLY_SIZES
             void_after_s = min(DEFAULT_VOID_AFTER_S, supply.max_key_age_s / 4)
-            self._default_terms = Terms(None, supply.lifetime_s - supply.max_key_age_s + void_after_s, void_after_s)
+            self._default_options = DrawOptions(
+                None, supply.lifetime_s - supply.max_key_age_s + void_after_s, void_after_s
+            )
 
     def get_routes(self) -> list[web.RouteDef]:
         routes = [web.get(f"{STANDARD_PREFIX}/{{sae_id}}/status", self._get_status)]
@@ -88,21 +92,21 @@ class StandardApi:
                 return int(match[1]), pools
         raise ApiError(400, f"{self._server_name} has no link from hospital-{request[HOSPITAL_ID]} to {sae_id[:64]!r}")
 
-    def _get_stock_bytes(self, pools: Indexes, terms: Terms) -> int:
-        return int(self._links.get_stock(pools, terms.min_lifetime_s, self._links.clock())[0])
+    def _get_stock_bytes(self, pools: Indexes, options: DrawOptions) -> int:
+        return int(self._links.get_stock(pools, options.min_lifetime_s, self._links.clock())[0])
 
-    def _describe_supply(self, pools: Indexes, terms: Terms) -> dict[str, Any] | None:
+    def _describe_supply(self, pools: Indexes, options: DrawOptions) -> dict[str, Any] | None:
         if not self._is_extended:
             return None
         return {
-            "padsum_stock_bytes": self._get_stock_bytes(pools, terms),
+            "padsum_stock_bytes": self._get_stock_bytes(pools, options),
             "padsum_rate_bytes_per_s": float(self._links.get_rates(pools)[0]),
         }
 
     async def _get_status(self, request: web.Request) -> web.Response:
         peer_id, pools = self._find_link(request)
         key_bytes = self._sizes.default_bits // 8
-        stored_key_count = self._get_stock_bytes(pools, self._default_terms) // key_bytes
+        stored_key_count = self._get_stock_bytes(pools, self._default_options) // key_bytes
         max_key_count = STANDARD_ONLY_MAX_KEY_COUNT
         if self._is_extended:
             capacity_bytes = self._links.get_rates(pools)[0] * self._links.supply.lifetime_s
@@ -119,7 +123,7 @@ class StandardApi:
             max_key_size=self._sizes.max_bits,
             min_key_size=self._sizes.min_bits,
             max_SAE_ID_count=0,
-            status_extension=self._describe_supply(pools, self._default_terms),
+            status_extension=self._describe_supply(pools, self._default_options),
         )
         return create_json_response(status)
 
@@ -130,10 +134,12 @@ class StandardApi:
         else:
             message = await read_message(request, lambda body: msgspec.json.decode(body or b"{}", type=KeyRequest))
         key_count, size_bytes = self._validate_sizes(message)
-        terms = self._parse_extensions(message)
-        header, material = await self._service.draw_keys(request[HOSPITAL_ID], [peer_id], size_bytes, terms, key_count)
+        options = self._parse_extensions(message)
+        header, material = await self._service.draw_keys(
+            request[HOSPITAL_ID], [peer_id], size_bytes, options, key_count
+        )
         if not header.peer_ids:
-            stock_bytes = self._get_stock_bytes(pools, terms)
+            stock_bytes = self._get_stock_bytes(pools, options)
             if stock_bytes >= key_count * size_bytes:
                 raise ApiError(503, "the caller has too many keys that their recipients have not fetched")
             raise ApiError(503, f"not enough key: requested_bytes={key_count * size_bytes}, stock_bytes={stock_bytes}")
@@ -142,7 +148,7 @@ class StandardApi:
             Key(UUID(bytes=key_id), bytearray(material[index * size_bytes : (index + 1) * size_bytes]), extension)
             for index, key_id in enumerate(split_key_ids(header.key_ids))
         ]
-        return _create_key_response(keys, self._describe_supply(pools, terms))
+        return _create_key_response(keys, self._describe_supply(pools, options))
 
     async def _fetch_keys(self, request: web.Request) -> web.Response:
         peer_id, pools = self._find_link(request)
@@ -167,7 +173,7 @@ class StandardApi:
             Key(each.key_ID, copy.material, self._describe_lifetime(copy.expires_at - now))
             for each, copy in zip(requested, copies, strict=True)
         ]
-        return _create_key_response(keys, self._describe_supply(pools, self._default_terms))
+        return _create_key_response(keys, self._describe_supply(pools, self._default_options))
 
     async def _void_round(self, request: web.Request) -> web.Response:
         message = await read_message(request, lambda body: msgspec.json.decode(body, type=VoidRequest))
@@ -193,19 +199,19 @@ class StandardApi:
             raise ApiError(400, "additional_slave_SAE_IDs is not supported: max_SAE_ID_count is 0")
         return key_count, size_bits // 8
 
-    def _parse_extensions(self, message: KeyRequest) -> Terms:
-        terms = self._default_terms
+    def _parse_extensions(self, message: KeyRequest) -> DrawOptions:
+        options = self._default_options
         for extensions, is_mandatory in ((message.extension_optional, False), (message.extension_mandatory, True)):
             for name, value in (item for extension in extensions or () for item in extension.items()):
                 if self._is_extended and name in _EXTENSIONS:
                     field_name, value_type = _EXTENSIONS[name]
                     try:
-                        terms = terms._replace(**{field_name: msgspec.convert(value, value_type)})
+                        options = options._replace(**{field_name: msgspec.convert(value, value_type)})
                     except msgspec.ValidationError as error:
                         raise ApiError(400, f"{name} is invalid: {error}") from None
                 elif is_mandatory:
                     raise ApiError(400, "not all extension_mandatory parameters are supported")
-        return terms
+        return options
 
 
 def _parse_query(request: web.Request, name: str, parse: Callable[[str], Value]) -> Value | None:

@@ -24,7 +24,7 @@ class BackupError(PadsumError):
     pass
 
 
-class Manifest(Versioned, frozen=True, kw_only=True):
+class BackupManifest(Versioned, frozen=True, kw_only=True):
     """`index` is 0 until the first backup into the directory is complete."""
 
     federation_name: str
@@ -35,7 +35,7 @@ class Manifest(Versioned, frozen=True, kw_only=True):
     saved_round_count: int = 0
 
 
-async def create_backup(config: OperatorConfig, output_directory: Path) -> Manifest:
+async def create_backup(config: OperatorConfig, output_directory: Path) -> BackupManifest:
     """Copy the log and its blobs from the running coordinators. An earlier backup is extended and repaired."""
     async with MaintenanceClient(config) as client:
         position = await client.call_leader(GetLogPosition(), LogPosition)
@@ -57,7 +57,7 @@ async def create_backup(config: OperatorConfig, output_directory: Path) -> Manif
     return manifest
 
 
-async def restore_backup(config: CoordinatorConfig, backup_directory: Path) -> Manifest:
+async def restore_backup(config: CoordinatorConfig, backup_directory: Path) -> BackupManifest:
     """Give a stopped coordinator the content of a verified backup. Existing data is never overwritten."""
     manifest = _read_manifest(backup_directory, config)
     replica_directory = config.data_directory / REPLICA_DIRECTORY_NAME
@@ -85,7 +85,7 @@ async def restore_backup(config: CoordinatorConfig, backup_directory: Path) -> M
 
 
 async def _extend_backup(
-    client: MaintenanceClient, store: ReplicaStore, manifest: Manifest, position: LogPosition
+    client: MaintenanceClient, store: ReplicaStore, manifest: BackupManifest, position: LogPosition
 ) -> None:
     statuses = await client.get_statuses()
     # A follower spares the leader's event loop.
@@ -132,23 +132,23 @@ def _require_no_damage(store: ReplicaStore) -> None:
         raise BackupError(f"{len(paths)} files of the backup are missing or corrupt, such as {min(paths)}")
 
 
-def _build_manifest(config: NodeConfig) -> Manifest:
-    return Manifest(
+def _build_manifest(config: NodeConfig) -> BackupManifest:
+    return BackupManifest(
         FORMAT_VERSION, federation_name=config.roster.federation_name, authority_public_key=config.authority_public_key
     )
 
 
-def _write_manifest(directory: Path, manifest: Manifest) -> None:
+def _write_manifest(directory: Path, manifest: BackupManifest) -> None:
     write_durably(directory / MANIFEST_FILE_NAME, msgspec.json.format(msgspec.json.encode(manifest)) + b"\n")
 
 
-def _read_manifest(directory: Path, config: NodeConfig) -> Manifest:
+def _read_manifest(directory: Path, config: NodeConfig) -> BackupManifest:
     path = directory / MANIFEST_FILE_NAME
     try:
         content = path.read_bytes()
         version = msgspec.json.decode(content, type=Versioned).format_version
         check_format_version(path, version, FORMAT_VERSION, FormatVersionError)
-        manifest = msgspec.json.decode(content, type=Manifest)
+        manifest = msgspec.json.decode(content, type=BackupManifest)
     except (FileNotFoundError, NotADirectoryError):
         raise BackupError(f"{directory} is not a backup: it has no {MANIFEST_FILE_NAME}") from None
     except msgspec.DecodeError as error:

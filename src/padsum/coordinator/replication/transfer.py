@@ -64,7 +64,7 @@ async def copy_log(
     common_index = min(store.head_state.index, index - 1)
     is_prefix_verified = False
     while common_index < index:
-        # Without space only entries without blobs can be stored, so a whole batch would be fetched in vain.
+        # Without space only entries without blobs can be stored, so a whole batch would be discarded.
         count = min(index - common_index, MAX_FETCHED_RECORD_COUNT if store.has_space else 1)
         batch = await source.call(FetchRecords(common_index + 1, count), RecordBatch)
         if not batch.records:

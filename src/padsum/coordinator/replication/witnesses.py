@@ -57,13 +57,13 @@ class Witnesses:
             hospital_id: entry for hospital_id, (observed_at, entry) in self._checked.items() if observed_at >= since
         }
         # Before the first version, a hospital without an entry has lost nothing.
-        testified_ids = {
+        witness_ids = {
             hospital_id for hospital_id, entry in fresh.items() if entry is not None or state.version_entry is None
         }
         is_unresolved = state.closed_entry is not None and state.closed_entry in fresh.values()
         return WitnessEvidence(
             collusion_threshold=self._config.policy.collusion_threshold,
-            silent_ids=tuple(sorted(self._get_roster().hospital_ids - testified_ids)),
+            silent_ids=tuple(sorted(self._get_roster().hospital_ids - witness_ids)),
             unknown_entries=unknown_entries,
             unresolved_round_id=state.plan.round_id if state.plan and is_unresolved else None,
         )

@@ -62,7 +62,7 @@ class _Versioned(msgspec.Struct, frozen=True):
     format_version: int
 
 
-class Manifest(_Versioned, frozen=True):
+class DatasetManifest(_Versioned, frozen=True):
     """`revision` is part of each array's file name, so that replacing the manifest replaces the whole data set."""
 
     revision: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]+$")]
@@ -80,7 +80,7 @@ def is_dataset(path: Path) -> bool:
     return (path / MANIFEST_NAME).is_file()
 
 
-def read_manifest(directory: Path) -> Manifest:
+def read_manifest(directory: Path) -> DatasetManifest:
     path = directory / MANIFEST_NAME
     if not is_dataset(directory):
         raise DataError(f"{directory} is not an imported data set (no {MANIFEST_NAME}); run `padsum data import`")
@@ -88,7 +88,7 @@ def read_manifest(directory: Path) -> Manifest:
         content = path.read_bytes()
         version = msgspec.json.decode(content, type=_Versioned).format_version
         check_format_version(path, version, FORMAT_VERSION, DataError)
-        return msgspec.json.decode(content, type=Manifest)
+        return msgspec.json.decode(content, type=DatasetManifest)
     except (OSError, msgspec.DecodeError) as error:
         raise DataError(f"cannot read {path}: {error}") from error
 

@@ -13,8 +13,8 @@ from padsum.learning.datasets.dataset import (
     MANIFEST_NAME,
     SPLIT_NAMES,
     Dataset,
+    DatasetManifest,
     Examples,
-    Manifest,
     get_array_path,
 )
 from padsum.storage import create_directory, write_durably
@@ -39,7 +39,7 @@ def write_dataset(
         for path in _find_arrays(directory, revision):
             path.unlink()
         raise
-    manifest = Manifest(FORMAT_VERSION, revision, backbone, feature_count, label_names, example_counts)
+    manifest = DatasetManifest(FORMAT_VERSION, revision, backbone, feature_count, label_names, example_counts)
     write_durably(directory / MANIFEST_NAME, msgspec.json.format(msgspec.json.encode(manifest)) + b"\n")
     for path in _find_arrays(directory, "[0-9a-f]" * len(revision)) - _find_arrays(directory, revision):
         path.unlink()
