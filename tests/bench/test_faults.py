@@ -108,7 +108,7 @@ async def test_restart_finds_an_old_or_empty_disk(nodes, tmp_path):
     for name in first_pids:
         (tmp_path / name / "version").write_text("old")
     faults = (
-        Fault(at_s=2, age_s=2, duration_s=0, action="restore_old_disk", indexes=(0,)),
+        Fault(at_s=6, age_s=6, duration_s=0, action="restore_old_disk", indexes=(0,)),
         Fault(at_s=0, duration_s=0, action="wipe_disk", indexes=(1,)),
     )
     async with inject_faults(nodes, tmp_path, *faults):
