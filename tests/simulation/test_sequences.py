@@ -144,3 +144,31 @@ def test_second_recovery_from_the_same_old_log_repeats_no_round_id():
 
     for simulation in create_simulations("striped"):
         simulation.run(run_faults)
+
+
+def test_roster_change_on_one_absent_and_one_old_disk_is_awaited():
+    def run_faults(simulation):
+        timeline = simulation.timeline
+        first, second, stale = run_until_healthy(simulation)
+        leader = first.term.leader
+        leader.is_held = True
+        run_until(simulation, lambda: leader.is_idle)
+        timeline.run_until(timeline.now + 1)
+        old_files = dict(second.disk.files)
+        simulation.network.add_partition([stale], [first])
+        simulation.faults.counts["roster_change"] = 1
+        simulation.faults.inject_roster_change(0)
+        run_until(simulation, lambda: leader.sessions.roster.version == 2)
+        leader.is_held = True
+        timeline.run_until(timeline.now + 1)
+        first.stop()
+        second.stop()
+        second.disk.restore(old_files)
+        second.start()
+        timeline.run_until(timeline.now + 20)
+        assert [machine.term.leader.sessions.roster.version for machine in (second, stale) if machine.term] == []
+        simulation.network.partitions.clear()
+        first.start()
+
+    for simulation in create_simulations("striped"):
+        simulation.run(run_faults)

@@ -159,7 +159,8 @@ class LogState(msgspec.Struct, frozen=True):
     # The terms of the latest LogRecovered entry and of the latest forced one.
     recovery_term: int = 0
     forced_recovery_term: int = 0
-    recovery_entry: Entry | None = None
+    # The latest recovery, or change of the first roster. Neither is a model version, but hospitals must store it.
+    witness_entry: Entry | None = None
     # The blobs of the entries before `pruned_index`, and so the aggregates before `pruned_round_id`, are deleted.
     pruned_index: int = 0
     pruned_round_id: int = 0
@@ -234,7 +235,8 @@ def apply_entry(state: LogState, entry: Entry) -> LogState:
             _require_no_round(state, body)
             if state.signed_roster is not None and signed_roster.roster.version <= state.signed_roster.roster.version:
                 raise LogError(f"roster version={signed_roster.roster.version} is not newer than the committed one")
-            return replace(state, signed_roster=signed_roster)
+            witness_entry = state.witness_entry if state.signed_roster is None else entry
+            return replace(state, signed_roster=signed_roster, witness_entry=witness_entry)
         case LogRecovered():
             return _apply_recovery(state, entry, body)
         case TermStarted():
@@ -288,7 +290,7 @@ def _apply_saved_round(state: LogState, entry: Entry, body: RoundSaved) -> LogSt
 def _apply_recovery(state: LogState, entry: Entry, body: LogRecovered) -> LogState:
     if body.round_id_floor < state.last_round_id:
         raise LogError(f"round_id_floor={body.round_id_floor} is below last_round_id={state.last_round_id}")
-    state = replace(state, last_round_id=body.round_id_floor, recovery_term=entry.term, recovery_entry=entry)
+    state = replace(state, last_round_id=body.round_id_floor, recovery_term=entry.term, witness_entry=entry)
     if not body.is_forced:
         return state
     if state.plan is not None:

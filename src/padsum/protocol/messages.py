@@ -55,8 +55,8 @@ class Publish(BaseMessage, frozen=True):
 class Welcome(BaseMessage, frozen=True):
     """Brings a hospital up to date, through `missed` or else `snapshot`. It also follows a job or roster change.
 
-    `included_round_id` is the last saved round that lists this hospital. The hospital stores `recovery_entry` as a
-    witness, so that no later recovery from an older log issues the same terms and round IDs again.
+    `included_round_id` is the last saved round that lists this hospital. The hospital stores `witness_entry`, so that
+    no later recovery from an older log issues the same terms and round IDs again, or readmits a removed hospital.
     """
 
     version: ModelVersion
@@ -70,7 +70,7 @@ class Welcome(BaseMessage, frozen=True):
     included_round_id: int
     report_interval_s: Seconds
     stock_lifetime_s: Seconds
-    recovery_entry: Entry | None = None
+    witness_entry: Entry | None = None
 
 
 class Status(BaseMessage, frozen=True):

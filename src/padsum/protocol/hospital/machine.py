@@ -200,8 +200,8 @@ class Hospital:
             self._effects.append(InstallRoster(welcome.signed_roster))
         previous_model = self._versions.model
         self._effects += self._versions.handle_welcome(welcome)
-        if welcome.recovery_entry is not None:
-            self._effects.append(self._versions.persist_witness(welcome.recovery_entry, ()))
+        if welcome.witness_entry is not None:
+            self._effects.append(self._versions.persist_witness(welcome.witness_entry, ()))
         self._welcome, self._sent_status = welcome, None
         self.following.handle_welcome()
         self._end_rounds(welcome.ended_round_id, welcome.included_round_id)

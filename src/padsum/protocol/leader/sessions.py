@@ -137,7 +137,7 @@ class Sessions:
             report_interval_s=self._report_interval_s,
             stock_lifetime_s=self._settings.stock_lifetime_s,
             # It must not displace the RoundClosed entry of an active round from a hospital's disk.
-            recovery_entry=state.recovery_entry if state.plan is None else None,
+            witness_entry=state.witness_entry if state.plan is None else None,
         )
         session.is_welcomed, session.status = True, None
         session.model_digest, session.roster_version = state.version.digest, self.roster.version
