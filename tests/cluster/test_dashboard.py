@@ -93,3 +93,16 @@ def test_page_renders_in_a_browser(cluster, tmp_path):
     assert JOB_NAME not in page
     assert "<li>" in page  # The last part of the page, so no chart has raised an error.
     assert "<td>" not in render_page(url.partition("#")[0] + "#token=wrong")
+
+
+def test_missing_coordinators_are_problems_without_a_leader(cluster):
+    cluster.nodes["coordinator-0"].kill()
+    cluster.nodes["coordinator-1"].kill()
+    expected_problems = {"coordinator-0 is unreachable", "coordinator-1 is unreachable"}
+    wait_until(
+        lambda: expected_problems <= set(json.loads(get_path(cluster, 2, "/api/snapshot"))["problems"]),
+        "the dashboard names both",
+    )
+    cluster.nodes["coordinator-0"].start()
+    cluster.nodes["coordinator-1"].start()
+    cluster.wait_for_rounds()

@@ -1,12 +1,14 @@
 """A federation's status as plain text."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from rich.filesize import decimal as format_bytes
 
 from padsum.config.renewal import describe_expiry
-from padsum.coordinator.status import FederationStatus
+from padsum.coordinator.status import FederationStatus, HospitalStatus
+from padsum.protocol.scheduling.decisions import LinkStatus
+from padsum.protocol.scheduling.reasons import format_names
 
 MAX_PROBLEM_LINE_COUNT = 20
 LABEL_WIDTH = 12
@@ -35,7 +37,7 @@ def _iterate_rows(status: FederationStatus) -> Iterator[tuple[str, str]]:
     yield (
         "Key",
         f"{format_bytes(status.used_key_bytes)} used, {format_bytes(status.drawn_key_bytes - status.used_key_bytes)} "
-        f"destroyed, {format_bytes(status.expired_key_bytes)} expired",
+        "destroyed" + (f", {format_bytes(status.expired_key_bytes)} expired" if status.is_leader else ""),
     )
     yield (
         "Replicas",
@@ -79,14 +81,38 @@ def iterate_problems(status: FederationStatus) -> Iterator[str]:
         yield f"coordinator-{status.replication.coordinator_id}: {warning}"
     for item in status.link_problems:
         yield f"link {item.link[0]}-{item.link[1]}: {item.reason}; quarantined, next try in {item.retry_in_s:.0f} s"
+    yield from describe_dead_links(status.links)
     for replica in status.replication.replicas:
+        if replica.state == "unreachable":
+            yield f"coordinator-{replica.coordinator_id} is unreachable"
         if replica.problem:
             yield f"coordinator-{replica.coordinator_id}: {replica.problem}"
         if replica.damaged_file_count:
             yield f"coordinator-{replica.coordinator_id}: {replica.damaged_file_count} damaged files await repair"
-    for hospital in status.hospitals:
-        if hospital.problem:
-            yield f"hospital {hospital.hospital_id} ({hospital.name}) is {hospital.state}: {hospital.problem}"
-    for hospital in status.hospitals:
-        if hospital.state == "disconnected" and not hospital.problem:
-            yield f"hospital {hospital.hospital_id} ({hospital.name}) is disconnected"
+    yield from describe_hospital_problems(status.hospitals)
+
+
+def describe_dead_links(links: Sequence[LinkStatus]) -> Iterator[str]:
+    """A standard-only device with a full pool shows no rate either, so a link with stock does not count."""
+    names = [f"{item.link[0]}-{item.link[1]}" for item in links if not item.rate_bytes_per_s and not item.stock_bytes]
+    if names:
+        yield f"links without key or supply: {format_names(names, len(names))}"
+
+
+def describe_hospital_problems(hospitals: Sequence[HospitalStatus]) -> Iterator[str]:
+    """Yield one line per distinct state and problem, so that a job that all refuse does not hide other problems."""
+    groups: dict[tuple[str, str], list[HospitalStatus]] = {}
+    for hospital in sorted(hospitals, key=lambda hospital: not hospital.problem):
+        if hospital.problem or hospital.state == "disconnected":
+            groups.setdefault((hospital.state, hospital.problem), []).append(hospital)
+    for (state, problem), group in groups.items():
+        names = ", ".join(map(_format_hospital, group))
+        subject = f"hospital {names} is" if len(group) == 1 else f"hospitals {names} are"
+        if len(group) == len(hospitals):
+            subject = f"all {len(group)} hospitals are"
+        yield f"{subject} {state}: {problem}" if problem else f"{subject} {state}"
+
+
+def _format_hospital(hospital: HospitalStatus) -> str:
+    has_default_name = hospital.name == f"hospital-{hospital.hospital_id}"
+    return str(hospital.hospital_id) if has_default_name else f"{hospital.hospital_id} ({hospital.name})"

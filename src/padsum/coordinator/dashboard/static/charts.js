@@ -53,13 +53,16 @@ export function drawGrid(canvas, rowLabels, columnLabels, getColor, describeCell
   };
 }
 
-/** Draw points {x, y, error, text} with 0 <= x <= maxX and 0 <= y <= 1. */
-export function drawCurve(canvas, points, maxX, emptyText) {
+/** Draw `text` in place of a chart. */
+export function drawNotice(canvas, text) {
   const { context, width, height } = prepareCanvas(canvas);
-  if (!points.length) {
-    drawLabel(context, emptyText, width / 2, height / 2, "center");
-    return () => null;
-  }
+  drawLabel(context, text, width / 2, height / 2, "center");
+  return () => null;
+}
+
+/** Draw points {x, y, error, text} with 0 <= x <= maxX and 0 <= y <= 1. */
+export function drawCurve(canvas, points, maxX) {
+  const { context, width, height } = prepareCanvas(canvas);
   const minY = Math.max(Math.min(Math.floor(10 * Math.min(...points.map((point) => point.y - point.error))) / 10, 0.9), 0);
   const getX = (x) => (width * x) / maxX;
   const getY = (y) => 4 + ((height - 4) * (1 - Math.min(Math.max(y, minY), 1))) / (1 - minY);

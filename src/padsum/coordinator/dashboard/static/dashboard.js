@@ -1,10 +1,11 @@
 // Polls the coordinator and renders the page. All text from the server is inserted as text, never as markup.
 
-import { COLORS, drawCurve, drawGrid, getShade } from "./charts.js";
+import { COLORS, drawCurve, drawGrid, drawNotice, getShade } from "./charts.js";
 
 const POLL_INTERVAL_MS = 2000;
 const MIN_ROUND_COLUMN_COUNT = 40;
 const WARNING_CAUSES = ["hospitals", "key_shortage", "backoff", "replication", "leader"];
+const NO_LEADER_TEXT = "unknown without a leader";
 const tooltips = {};
 let snapshot = null;
 
@@ -45,14 +46,14 @@ function getEvaluationPoints(job) {
 function renderSummary({ status }, points) {
   const { policy, job, hospitals } = status;
   getElement("federation").textContent = status.federation_name;
-  getElement("policy").textContent = `${status.scheme} masks · safe against ${policy.collusion_threshold} colluding hospitals · at least ${policy.min_participants} per sum`;
+  getElement("policy").textContent = `${status.scheme} masks · collusion threshold ${policy.collusion_threshold} · at least ${policy.min_participants} per sum`;
   getElement("waiting").replaceChildren(createElement("strong", "Next round: "), status.waiting_for);
   getElement("waiting").className = WARNING_CAUSES.includes(status.waiting_cause) ? "warning" : "";
   const connectedCount = hospitals.filter((hospital) => hospital.state !== "disconnected").length;
   const privacy = status.epsilon === null ? "off" : `${status.epsilon.toFixed(2)} of ${job.job.privacy.epsilon}`;
   const figures = [
-    [job ? `Job ${job.job.name}` : "Job", job ? `${job.round_count} of ${job.job.rounds}` : "–"],
-    ["Rounds saved / lost", `${status.saved_round_count} / ${status.abandoned_round_count}`],
+    [job ? `Job “${job.job.name}”` : "Job", job ? `${job.round_count} of ${job.job.rounds}` : "–"],
+    ["Rounds saved / abandoned", `${status.saved_round_count} / ${status.abandoned_round_count}`],
     ["Hospitals connected", status.is_leader ? `${connectedCount} of ${hospitals.length}` : "–"],
     ["Key per update", status.update_count ? formatBytes(status.drawn_key_bytes / status.update_count) : "–"],
     ["Validation AUC", points.at(-1)?.y.toFixed(3) ?? "–"],
@@ -62,6 +63,10 @@ function renderSummary({ status }, points) {
 }
 
 function renderLinks({ status, stock_bytes, rates_bytes_per_s }) {
+  if (!status.is_leader) {
+    tooltips.links = drawNotice(getElement("links"), NO_LEADER_TEXT);
+    return renderLegend("links-legend", []);
+  }
   const decodeFloats = (text) => new Float32Array(Uint8Array.from(atob(text), (char) => char.charCodeAt(0)).buffer);
   const [stocks, rates] = [stock_bytes, rates_bytes_per_s].map(decodeFloats);
   const ids = status.hospitals.map((hospital) => hospital.hospital_id);
@@ -114,7 +119,7 @@ function renderKeyUse({ status }) {
   const parts = [
     [COLORS.main, "used", status.used_key_bytes],
     [COLORS.problem, "destroyed", status.drawn_key_bytes - status.used_key_bytes],
-    [COLORS.waste, "expired", status.expired_key_bytes],
+    ...(status.is_leader ? [[COLORS.waste, "expired", status.expired_key_bytes]] : []),
   ];
   getElement("key-bar").replaceChildren(...parts.map(([color, , count]) => {
     const segment = createElement("div");
@@ -137,11 +142,11 @@ function renderReplicas({ status }) {
 function renderPage() {
   if (!snapshot) return;
   document.querySelector("main").hidden = false;
-  const { status: { job }, problems } = snapshot;
+  const { status: { job, is_leader }, problems } = snapshot;
   const points = getEvaluationPoints(job);
   renderSummary(snapshot, points);
   for (const render of [renderLinks, renderRounds, renderKeyUse, renderReplicas]) render(snapshot);
-  tooltips.auc = drawCurve(getElement("auc"), points, job?.job.rounds ?? 1, "no evaluation yet");
+  tooltips.auc = points.length ? drawCurve(getElement("auc"), points, job.job.rounds) : drawNotice(getElement("auc"), is_leader ? "no evaluation yet" : NO_LEADER_TEXT);
   getElement("problems").replaceChildren(...(problems.length ? problems : ["none"]).map((text) => createElement("li", text)));
 }
 
