@@ -97,5 +97,5 @@ async def test_port_without_a_listener_is_unavailable(client):
     with socket.socket() as unused:
         unused.bind(("127.0.0.1", 0))
         client.address = Address(*unused.getsockname())
-        with pytest.raises(RpcUnavailableError, match="cannot connect to coordinator-0"):
+        with pytest.raises(RpcUnavailableError, match=r"^cannot connect to coordinator-0 .*: connection refused$"):
             await client.call(Request("echo"), str, TIMEOUT_S)

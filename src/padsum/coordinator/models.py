@@ -56,7 +56,7 @@ class ModelStore:
                 if isinstance(body, JobChanged) or (isinstance(body, RoundSaved) and body.has_checkpoint):
                     history = await self._load_checkpoint(body.model_digest)
                     return (await self._replay(history, candidate.index + 1, entry.index)).model.serialize()
-        raise PadsumError(f"the checkpoint before entry index={entry.index} has been pruned")
+        raise PadsumError(f"the model of that round (log index={entry.index}) has been pruned; only a backup holds it")
 
     async def find_saved_round(self, round_id: int) -> Entry:
         """Return the RoundSaved entry, by bisection over the log's ascending round IDs."""

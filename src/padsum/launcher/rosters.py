@@ -66,7 +66,8 @@ async def _send_roster(config: OperatorConfig, signed_roster: SignedRoster, repo
                 async with session.post(url, json=msgspec.to_builtins(signed_roster), raise_for_status=True):
                     pass
             except (aiohttp.ClientError, TimeoutError) as error:
-                report(f"key-server-{shard.key_server_id} will get the roster from the hospitals later: {error!r}")
+                cause = str(error) or f"no reply in {KEY_SERVER_TIMEOUT_S:g} s"
+                report(f"key-server-{shard.key_server_id} will get the roster from the hospitals later: {cause}")
 
         await asyncio.gather(*map(send_to_key_server, config.key_shards))
     async with OperatorClient(config) as client:

@@ -177,9 +177,9 @@ async def connect(address: Address, context: ssl.SSLContext, expected_peer: Iden
                 Connection, address.host, address.port, ssl=context
             )
     except OSError as error:
-        raise ConnectionClosedError(
-            f"cannot connect to {expected_peer} at {address}: {str(error) or repr(error)}"
-        ) from None
+        # asyncio replaces the text of a refusal with "Connect call failed" and the address.
+        cause = "connection refused" if isinstance(error, ConnectionRefusedError) else str(error) or repr(error)
+        raise ConnectionClosedError(f"cannot connect to {expected_peer} at {address}: {cause}") from None
     if connection.close_reason is None and connection.peer != expected_peer:
         connection.abort(f"{address} is {connection.peer}; expected {expected_peer}")
     if connection.close_reason is not None:

@@ -70,7 +70,7 @@ class RpcClient:
                 connection.abort("no reply within the timeout")
             raise RpcUnavailableError(f"{self.peer} at {self.address} sent no reply in {timeout_s} s") from None
         except ConnectionClosedError as error:
-            raise RpcUnavailableError(f"{self.peer}: {error}") from None
+            raise RpcUnavailableError(str(error) if connection is None else f"{self.peer}: {error}") from None
         if envelope.error is not None:
             raise RemoteError(envelope.error)
         try:
