@@ -1,13 +1,31 @@
 """`padsum backup`, `restore`, `prune`, `restart`, `move-coordinator` and `recover`."""
 
+from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
 
 from padsum.cli.arguments import FederationArgument, OperatorArgument
 
+if TYPE_CHECKING:
+    from padsum.config.nodes import OperatorConfig
+    from padsum.coordinator.replication.maintenance import MaintenanceClient
+
+Result = TypeVar("Result")
 YesOption = Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")]
+
+
+def _call_replicas(config: "OperatorConfig", call: Callable[["MaintenanceClient"], Awaitable[Result]]) -> Result:
+    import asyncio
+
+    from padsum.coordinator.replication.maintenance import MaintenanceClient
+
+    async def run_call() -> Result:
+        async with MaintenanceClient(config) as client:
+            return await call(client)
+
+    return asyncio.run(run_call())
 
 
 def back_up_log(
@@ -46,10 +64,8 @@ def prune_aggregates(
     yes: YesOption = False,
 ) -> None:
     """Delete old aggregates and checkpoints at all coordinators, up to the latest checkpoint that permits it."""
-    import asyncio
 
     from padsum.config.nodes import load_operator_config
-    from padsum.coordinator.replication.maintenance import MaintenanceClient
     from padsum.coordinator.replication.messages import PruneAggregates
 
     config = load_operator_config(directory)
@@ -58,11 +74,7 @@ def prune_aggregates(
             f"Aggregates and models before round {before_round} will exist only in backups. Prune?", abort=True
         )
 
-    async def send_request() -> int:
-        async with MaintenanceClient(config) as client:
-            return await client.call_leader(PruneAggregates(before_round), int)
-
-    if oldest_round_id := asyncio.run(send_request()):
+    if oldest_round_id := _call_replicas(config, lambda client: client.call_leader(PruneAggregates(before_round), int)):
         print(f"The coordinators keep the aggregates from round {oldest_round_id} on, which has a checkpoint.")
     else:
         print(f"Nothing was pruned: no round up to {before_round} has a checkpoint.")
@@ -70,16 +82,10 @@ def prune_aggregates(
 
 def restart_coordinators(directory: OperatorArgument) -> None:
     """Restart the coordinators one at a time, with their installed program and configuration, while rounds go on."""
-    import asyncio
 
     from padsum.config.nodes import load_operator_config
-    from padsum.coordinator.replication.maintenance import MaintenanceClient
 
-    async def restart_all() -> None:
-        async with MaintenanceClient(load_operator_config(directory)) as client:
-            await client.restart_coordinators(typer.echo)
-
-    asyncio.run(restart_all())
+    _call_replicas(load_operator_config(directory), lambda client: client.restart_coordinators(typer.echo))
 
 
 def move_coordinator(
@@ -106,26 +112,16 @@ def move_coordinator(
 
 def recover_log(directory: OperatorArgument, yes: YesOption = False) -> None:
     """Continue from the newest log that a reachable coordinator holds, although saved rounds may be missing from it."""
-    import asyncio
 
     from padsum.config.nodes import load_operator_config
-    from padsum.coordinator.replication.maintenance import MaintenanceClient, describe_problem
+    from padsum.coordinator.replication.maintenance import describe_problem
 
     config = load_operator_config(directory)
-
-    async def find_problem() -> str | None:
-        async with MaintenanceClient(config) as client:
-            return describe_problem(await client.get_statuses())
-
-    async def force_recovery() -> None:
-        async with MaintenanceClient(config) as client:
-            await client.force_recovery()
-
-    if (problem := asyncio.run(find_problem())) is None:
+    if (problem := describe_problem(_call_replicas(config, lambda client: client.get_statuses()))) is None:
         print("The coordinators have a leader and a complete log. Nothing was changed.")
         return
     print(f"Rounds have stopped: {problem}.")
     if not yes:
         typer.confirm("Rounds that only the missing disks hold will be lost. Continue?", abort=True)
-    asyncio.run(force_recovery())
+    _call_replicas(config, lambda client: client.force_recovery())
     print("The coordinators have a leader again.")
