@@ -80,7 +80,7 @@ def resume_job(directory: OperatorArgument) -> None:
 
 @app.command("stop")
 def stop_job(directory: OperatorArgument) -> None:
-    """End the job for good. Its model can still be exported."""
+    """End the job permanently. Its model can still be exported."""
     call_coordinators(directory, lambda client: client.set_job_status("stopped"))
     typer.echo("The job is stopped.")
 

@@ -107,7 +107,9 @@ def move_coordinator(
     print(f"coordinator-{coordinator_id} is now at {spec.address}, with etcd at {spec.etcd_peer_address}.")
     print(f"1. Give the other coordinators, the hospitals and the operators their node.toml from {directory}.")
     print("2. Restart the hospitals, and then the other coordinators, one at a time.")
-    print(f"3. Stop the old machine for good, and start {directory / f'coordinator-{coordinator_id}'} on the new one.")
+    print(
+        f"3. Stop the old machine permanently, and start {directory / f'coordinator-{coordinator_id}'} on the new one."
+    )
 
 
 def recover_log(directory: OperatorArgument, yes: YesOption = False) -> None:

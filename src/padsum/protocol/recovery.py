@@ -159,9 +159,9 @@ def is_loss_accepted(state: LogState, entry: Entry) -> bool:
     if get_round_id(entry) > state.last_round_id:
         return False
     if isinstance(entry.body, LogRecovered) and not entry.body.is_forced:
-        # It reached a hospital after that had testified, and the later recovery has skipped its round IDs too.
+        # It reached a hospital after its witness statement, and the later recovery has skipped its round IDs too.
         return entry.term <= state.recovery_term
-    # A list can reach a hospital after it has testified. The fence kept that round from being saved.
+    # A list can reach a hospital after its witness statement. The fence kept that round from being saved.
     is_list = isinstance(entry.body, RoundClosed)
     return entry.term < (state.recovery_term if is_list else state.forced_recovery_term)
 

@@ -20,7 +20,7 @@ CANDIDATE_SPACING_S = 0.8
 IDLE_CONFIRMATION_INTERVAL_S = 2.0
 ETCD_QUORUM_INTERVAL_S = 0.4
 # An excluded replica cannot stand in for a failed voter. That costs nothing if its process has ended, since it could
-# not prove its disk current anyway. A silent one may only be cut off, and gets longer.
+# not prove that its disk is current. A silent one may only be cut off, and gets longer.
 DOWN_EXCLUSION_DELAY_S = 2.0
 SILENT_EXCLUSION_DELAY_S = 60.0
 

@@ -51,7 +51,7 @@ class Versions:
         return self._install(model, ModelVersion(body.round_id, step.entry.index, model.digest), step.entry, True)
 
     def persist_witness(self, entry: Entry, dependents: tuple[Send | Record, ...]) -> Persist:
-        """A holder signs a list only once its disk can testify that the round may have been saved."""
+        """A holder signs a list only once its disk records that the round may have been saved."""
         self._update_durable(self.durable.version, entry)
         return Persist(self.durable, dependents)
 

@@ -14,7 +14,7 @@ MAX_SUSPENSION_S = 300.0
 # A restart of a key server loses pads once, so only repeated failures count.
 LINK_FAILURE_LIMIT = 3
 HOSPITAL_FAILURE_LIMIT = 2
-# When more of a round's members fail, they share a cause, such as a key server, and none of them is blamed.
+# When more of a round's members fail, they share a cause, such as a key server, and none is penalized.
 COMMON_CAUSE_FRACTION = 0.5
 
 
@@ -64,7 +64,7 @@ class Health:
         return usable_ids.difference(suspect_ids[:excluded_count])
 
     def record_observations(self, observations: RoundObservations, now: float) -> list[Event]:
-        """Blame a hospital if most of its pads failed, and otherwise the links."""
+        """Penalize a hospital if most of its pads failed, and otherwise the links."""
         bad_pads = observations.missing_pads | observations.corrupt_pads
         failures = dict(observations.failures)
         working_ids: set[int] = set()

@@ -44,7 +44,7 @@ class LatencyHistory:
         """Return how long a phase waits for this hospital.
 
         A site that is slow beyond `cheap_wait_s` gets its time in one round of SLOW_SITE_PERIOD, so that it neither
-        sets everyone's pace nor stays out for good. The same holds for a site that has stopped answering.
+        sets everyone's pace nor stays excluded. The same holds for a site that has stopped answering.
         """
         site = self._sites.get(hospital_id, _Site())
         is_due = site.missed_count % SLOW_SITE_PERIOD == SLOW_SITE_PERIOD - 1
