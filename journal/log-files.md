@@ -1,4 +1,4 @@
-# Log files, blobs and upkeep
+# Log files, blobs and maintenance
 
 Weeks of rounds must leave etcd's size, memory and the restart time flat.
 
