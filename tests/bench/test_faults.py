@@ -5,6 +5,7 @@ import contextlib
 
 import psutil
 import pytest
+from tests.support.waiting import wait_until_async
 
 from padsum.bench.control import read_control
 from padsum.bench.faults import FaultInjector
@@ -17,12 +18,6 @@ from padsum.clock import get_monotonic_time
 from padsum.launcher.process import ProcessManager
 
 NAMES = ["hospital-0", "hospital-1", "hospital-2", "coordinator-0", "coordinator-1", "coordinator-2", "key-server-0"]
-
-
-async def wait_until(predicate):
-    async with asyncio.timeout(30):
-        while not predicate():
-            await asyncio.sleep(0.005)
 
 
 @pytest.fixture
@@ -60,7 +55,7 @@ def is_stopped(node):
 
 async def test_node_that_is_down_is_not_drawn_again(nodes, tmp_path):
     async with inject_faults(nodes, tmp_path, Fault(at_s=0, repeat_every_s=0.1, action="kill")) as records:
-        await wait_until(lambda: len(records) == 3)
+        await wait_until_async(lambda: len(records) == 3)
         await asyncio.sleep(0.25)
         assert sorted(record.targets for record in records) == [("hospital-0",), ("hospital-1",), ("hospital-2",)]
         assert [name for name, node in nodes.items() if not node.process.is_running] == NAMES[:3]
@@ -69,8 +64,10 @@ async def test_node_that_is_down_is_not_drawn_again(nodes, tmp_path):
 async def test_leader_and_followers_follow_the_clusters_status(nodes, tmp_path):
     faults = Fault(at_s=0, action="pause", target="leader"), Fault(at_s=0, action="kill", target="follower", count=2)
     async with inject_faults(nodes, tmp_path, *faults):
-        await wait_until(lambda: is_stopped(nodes["coordinator-1"]))
-        await wait_until(lambda: not any(nodes[name].process.is_running for name in ("coordinator-0", "coordinator-2")))
+        await wait_until_async(lambda: is_stopped(nodes["coordinator-1"]))
+        await wait_until_async(
+            lambda: not any(nodes[name].process.is_running for name in ("coordinator-0", "coordinator-2"))
+        )
 
 
 async def test_machine_that_learns_the_leader_late_does_not_hit_its_successor(nodes, tmp_path):
@@ -89,7 +86,7 @@ async def test_machine_that_learns_the_leader_late_does_not_hit_its_successor(no
         scenario, nodes, network, tmp_path / "copies", find_leader, records.append, has_other_machines=True
     )
     task = asyncio.create_task(injector.run(started_at))
-    await wait_until(lambda: is_stopped(nodes["coordinator-1"]))
+    await wait_until_async(lambda: is_stopped(nodes["coordinator-1"]))
     assert [(record.action, record.targets) for record in records] == [("pause", ("coordinator-1",))]
     task.cancel()
     await asyncio.gather(task, return_exceptions=True)
@@ -100,7 +97,7 @@ async def test_overlapping_faults_hold_until_the_last_is_undone(nodes, tmp_path)
     first_pid = node.process.pid
     faults = Fault(at_s=0, action="pause", indexes=(0,)), Fault(at_s=0, duration_s=0.1, action="kill", indexes=(0,))
     async with inject_faults(nodes, tmp_path, *faults):
-        await wait_until(lambda: node.process.pid not in (first_pid, None) and is_stopped(node))
+        await wait_until_async(lambda: node.process.pid not in (first_pid, None) and is_stopped(node))
 
 
 async def test_restart_finds_an_old_or_empty_disk(nodes, tmp_path):
@@ -112,12 +109,14 @@ async def test_restart_finds_an_old_or_empty_disk(nodes, tmp_path):
         Fault(at_s=0, duration_s=0, action="wipe_disk", indexes=(1,)),
     )
     async with inject_faults(nodes, tmp_path, *faults):
-        await wait_until(lambda: (tmp_path / "copies/0-0/hospital-0/version").exists())
+        await wait_until_async(lambda: (tmp_path / "copies/0-0/hospital-0/version").exists())
         await asyncio.sleep(0.3)
-        await wait_until(lambda: not nodes["hospital-0"].is_down)
+        await wait_until_async(lambda: not nodes["hospital-0"].is_down)
         (tmp_path / "hospital-0/version").write_text("new")
         (tmp_path / "hospital-0/later").write_text("new")
-        await wait_until(lambda: all(nodes[name].process.pid not in (pid, None) for name, pid in first_pids.items()))
+        await wait_until_async(
+            lambda: all(nodes[name].process.pid not in (pid, None) for name, pid in first_pids.items())
+        )
     assert {path.name: path.read_text() for path in (tmp_path / "hospital-0").iterdir()} == {"version": "old"}
     assert list((tmp_path / "hospital-1").iterdir()) == []
 
@@ -130,8 +129,8 @@ async def test_link_faults_add_up_and_are_undone_separately(nodes, tmp_path):
         Fault(at_s=0, action="corrupt_key", target="link", indexes=((1, 0),)),
     )
     async with inject_faults(nodes, tmp_path, *faults) as records:
-        await wait_until(lambda: len(records) == 3)
-        await wait_until(lambda: read_control(control_path).link_factors == (((0, 2), 0.5), ((1, 2), 0.5)))
+        await wait_until_async(lambda: len(records) == 3)
+        await wait_until_async(lambda: read_control(control_path).link_factors == (((0, 2), 0.5), ((1, 2), 0.5)))
         assert read_control(control_path).corrupt_links == ((0, 1),)
 
 
@@ -142,6 +141,6 @@ async def test_restarted_harness_applies_only_the_faults_in_force(nodes, tmp_pat
         Fault(at_s=10, action="slow_training", indexes=(2,), training_s=9),
     )
     async with inject_faults(nodes, tmp_path, *faults, elapsed_s=50) as records:
-        await wait_until(lambda: records)
+        await wait_until_async(lambda: records)
         assert [record.action for record in records] == ["slow_training"]
         assert read_control(tmp_path / "hospital-2.json").training_s == 9

@@ -9,6 +9,7 @@ import time
 
 import psutil
 import pytest
+from tests.support.waiting import wait_until
 
 from padsum.bench.layout import RunLayout
 from padsum.bench.provision import provision_local_run
@@ -16,7 +17,7 @@ from padsum.bench.runner import select_nodes
 from padsum.bench.scenario import read_scenario
 from padsum.config.ports import PortAllocator
 from padsum.errors import ConfigError
-from tests.support.cluster import is_process_alive, wait_until
+from tests.support.cluster import is_process_alive
 
 SCENARIO = """
 duration_s = 150

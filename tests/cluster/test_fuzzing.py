@@ -8,6 +8,7 @@ from collections import Counter
 import aiohttp
 import msgspec
 import pytest
+from tests.support.waiting import WAIT_TIMEOUT_S
 
 from padsum.config.nodes import load_coordinator_config, load_hospital_config
 from padsum.coordinator import requests
@@ -20,7 +21,6 @@ from padsum.protocol.roster import SignedRoster
 from padsum.transport.connection import ConnectionClosedError, connect
 from padsum.transport.rpc import RemoteError
 from padsum.transport.tls import create_client_context
-from tests.support.cluster import WAIT_TIMEOUT_S
 from tests.support.fuzzing import Fuzzer
 
 FUZZED_HOSPITAL_COUNT = 3

@@ -8,6 +8,7 @@ import msgspec
 import pytest
 import pytest_asyncio
 from msgspec.structs import replace
+from tests.support.waiting import wait_until_async
 
 from padsum.config.federation import parse_federation
 from padsum.config.nodes import load_coordinator_config, load_hospital_config
@@ -238,7 +239,7 @@ async def test_restarted_holder_signs_no_second_list(coordinator, sites, scheme)
     node.kill()
     del coordinator.statuses[holder_id]
     node.start()
-    await coordinator.wait_until(lambda: holder_id in coordinator.statuses)
+    await wait_until_async(lambda: holder_id in coordinator.statuses)
     coordinator.send([holder_id], Open(plan))
     await expect_refusals(coordinator, sites, [holder_id], "does not have this process's boot nonce")
     coordinator.send_list([holder_id], plan, WITHOUT_VICTIM_IDS)
@@ -256,7 +257,7 @@ async def test_old_model_is_refused(coordinator, sites, scheme):
     refusal_count = len(read_refusals(sites, VICTIM_ID))
     del coordinator.statuses[VICTIM_ID]
     coordinator.send([VICTIM_ID], coordinator.create_welcome(old_version, old_model))
-    await coordinator.wait_until(lambda: VICTIM_ID in coordinator.statuses)
+    await wait_until_async(lambda: VICTIM_ID in coordinator.statuses)
     [refusal] = read_refusals(sites, VICTIM_ID)[refusal_count:]
     assert f"model version round_id={old_version.round_id} does not follow" in refusal.reason
     assert coordinator.statuses[VICTIM_ID].model_digest == coordinator.model.digest
@@ -268,7 +269,7 @@ async def test_different_model_for_one_hospital_is_refused(coordinator, sites, s
     coordinator.send(WITHOUT_VICTIM_IDS, step)
     coordinator.send([VICTIM_ID], victim_step)
     coordinator.model = model
-    await coordinator.wait_until(
+    await wait_until_async(
         lambda: all(
             status.ended_round_id == step.entry.body.round_id and status.is_ready
             for status in coordinator.statuses.values()

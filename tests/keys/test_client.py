@@ -3,12 +3,13 @@ import shutil
 
 import pytest
 import uvloop
+from tests.support.waiting import wait_until_async
 
 from padsum.clock import get_monotonic_time
 from padsum.events import KeysDelivered
 from padsum.keys import batch, endpoint
 from padsum.transport.tls import create_client_context, create_server_context, get_peer_identity
-from tests.support.keys import read_material, start_key_network, wait_until
+from tests.support.keys import read_material, start_key_network
 
 SIZE = 8000
 
@@ -170,7 +171,7 @@ async def test_silent_shard_gets_one_delivering_request_and_is_used_again_after_
     assert received.count(b"POST") == 1
     server.close()
     await network.start_server(0)
-    await wait_until(lambda: draw(client, [0]))
+    await wait_until_async(lambda: draw(client, [0]))
 
 
 async def test_coordinator_cannot_act_as_a_key_server(network, start_silent_server, caplog):
@@ -184,7 +185,7 @@ async def test_roster_reaches_the_key_servers_through_a_hospital(network):
     client, removed_client = network.create_client(4), network.create_client(5)
     pad = (await draw(removed_client, [4, 0]))[4]
     client.set_roster(network.sign_roster([0, 1, 2, 3, 4, 12]))
-    await wait_until(lambda: (0, 12) in network.links[0].get_links() and (4, 12) in network.links[1].get_links())
+    await wait_until_async(lambda: (0, 12) in network.links[0].get_links() and (4, 12) in network.links[1].get_links())
     network.clock.now += 1
     assert await draw(removed_client, [4, 0]) == {}
     assert await fetch(network.create_client(4), 5, pad) is None
@@ -203,7 +204,7 @@ async def test_renewed_certificate_is_used_without_a_restart(network):
         writer.close()
         return str(identity) == "key-server-1"
 
-    await wait_until(is_renewed)
+    await wait_until_async(is_renewed)
 
 
 async def test_large_pads(network):

@@ -4,13 +4,14 @@ import uuid
 
 import pytest
 from aiohttp import web
+from tests.support.waiting import wait_until_async
 
 from padsum.clock import get_monotonic_time
 from padsum.config.keys import KeyDevice
 from padsum.events import KeysDelivered
 from padsum.keys import seen_ids
 from padsum.transport.tls import Address, create_server_context
-from tests.support.keys import read_material, wait_until
+from tests.support.keys import read_material
 
 
 async def draw(client, peer_ids, size_bytes=1000, min_lifetime_s=30):
@@ -59,7 +60,7 @@ async def test_void_fetches_and_discards(standard_network):
     pad = (await draw(standard_network.create_client(0), [1]))[1]
     recipient = standard_network.create_client(1)
     await recipient.void_round(1, {0: pad.key_id})
-    await wait_until(lambda: len(standard_network.events.select(KeysDelivered)) == 2)
+    await wait_until_async(lambda: len(standard_network.events.select(KeysDelivered)) == 2)
     assert await recipient.fetch_pads(1, {0: pad.key_id}, 1000) == {}
 
 

@@ -7,10 +7,10 @@ import asyncio
 import contextlib
 import subprocess
 import sys
-import time
 
 import numpy as np
 import psutil
+from tests.support.waiting import wait_until
 
 from padsum.config.federation import parse_federation
 from padsum.config.toml import merge_tables
@@ -19,19 +19,8 @@ from padsum.launcher.cluster import LocalCluster
 from padsum.learning.datasets.dataset import Dataset, Examples
 from padsum.learning.datasets.writer import save_dataset
 
-WAIT_TIMEOUT_S = 180.0
 BACKBONE = "embeddings:test"
 FEATURE_COUNT = 16
-
-
-def wait_until(get_result, description, timeout_s=WAIT_TIMEOUT_S):
-    """Return the first true result of `get_result()`."""
-    deadline = time.monotonic() + timeout_s
-    while not (result := get_result()):
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"timeout_s={timeout_s} passed before {description}")
-        time.sleep(0.1)
-    return result
 
 
 def is_process_alive(process):

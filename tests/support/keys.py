@@ -6,8 +6,9 @@ from contextlib import AsyncExitStack, asynccontextmanager
 import aiohttp
 import pytest
 from msgspec.structs import replace
+from tests.support.events import EventList
+from tests.support.waiting import wait_until_async
 
-from padsum.clock import get_monotonic_time
 from padsum.config.authority import load_authority
 from padsum.config.federation import Federation
 from padsum.config.keys import KeySupply
@@ -29,21 +30,6 @@ class ManualClock:
 
     def __call__(self):
         return self.now
-
-
-class EventList(list):
-    record = list.append
-
-    def select(self, event_type):
-        return [event for event in self if isinstance(event, event_type)]
-
-
-async def wait_until(predicate, timeout_s=60):
-    """Poll `predicate`, which may return an awaitable."""
-    deadline = get_monotonic_time() + timeout_s
-    while not (await result if asyncio.iscoroutine(result := predicate()) else result):
-        assert get_monotonic_time() < deadline, f"the condition did not hold within timeout_s={timeout_s}"
-        await asyncio.sleep(0.02)
 
 
 def read_material(pad):
@@ -83,7 +69,7 @@ class KeyNetwork:
             writer.close()
             return len(self.events) > event_count
 
-        await wait_until(is_listening)
+        await wait_until_async(is_listening)
 
     async def stop_server(self, server_id):
         task = self._tasks.pop(server_id)

@@ -5,6 +5,7 @@ from collections import defaultdict
 
 import numpy as np
 from msgspec.structs import replace
+from tests.support.waiting import wait_until_async
 
 from padsum.learning.model import create_model
 from padsum.masking.field import Field
@@ -19,7 +20,6 @@ from padsum.protocol.task import RoundSummary
 from padsum.transport.connection import serve_connections
 from padsum.transport.tls import create_server_context
 from tests.masking.rank import View
-from tests.support.cluster import WAIT_TIMEOUT_S
 
 TERM = 1
 PROBE_FIELD = Field(10321)
@@ -53,21 +53,16 @@ class LyingCoordinator:
         for hospital_id in hospital_ids:
             self._connections[hospital_id].send(messages.encode_message(message))
 
-    async def wait_until(self, is_true):
-        async with asyncio.timeout(WAIT_TIMEOUT_S):
-            while not is_true():
-                await asyncio.sleep(0.01)
-
     async def receive(self, hospital_ids, message_type):
         """Return, and remove from the inbox, each hospital's next message of `message_type` in the current round."""
-        await self.wait_until(lambda: all(self.received[self.round_id, key, message_type] for key in hospital_ids))
+        await wait_until_async(lambda: all(self.received[self.round_id, key, message_type] for key in hospital_ids))
         return {key: self.received[self.round_id, key, message_type].pop(0) for key in hospital_ids}
 
     async def start_round(self):
         """Abandon the last round, and wait until every hospital has a new update."""
         self.send(tuple(self.statuses), messages.Abandon(self.round_id))
         expected = messages.Status(self.round_id, self.model.digest, is_ready=True)
-        await self.wait_until(lambda: all(self.statuses.get(key) == expected for key in self.hospital_ids))
+        await wait_until_async(lambda: all(self.statuses.get(key) == expected for key in self.hospital_ids))
         self.round_id += 1
 
     def create_plan(self, scheme, **layout_changes):

@@ -5,6 +5,9 @@ import os
 import shutil
 import time
 
+from tests.support.events import EventList
+from tests.support.waiting import WAIT_TIMEOUT_S, wait_until_async
+
 from padsum.config.federation import Federation
 from padsum.config.nodes import load_coordinator_config
 from padsum.config.provision import provision_federation
@@ -19,22 +22,8 @@ from padsum.protocol.task import Task
 from padsum.transport.connection import serve_connections
 from padsum.transport.rpc import serve_requests
 from padsum.transport.tls import create_server_context
-from tests.support.cluster import WAIT_TIMEOUT_S
 
 HOSPITAL_IDS = tuple(range(11))
-
-
-class EventList(list):
-    record = list.append
-
-
-async def wait_until(get_result, description):
-    deadline = time.monotonic() + WAIT_TIMEOUT_S
-    while not (result := get_result()):
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"timeout_s={WAIT_TIMEOUT_S} passed before {description}")
-        await asyncio.sleep(0.02)
-    return result
 
 
 def build_opening(round_id, term=1):
@@ -163,13 +152,15 @@ class ReplicaCluster:
             state = replica.get_status().replicas[key].state
             return state in ("leader", "follower") and replica.state.index >= index
 
-        await wait_until(lambda: all(is_healthy(*item) for item in self.replicas.items()), "all replicas were healthy")
+        await wait_until_async(
+            lambda: all(is_healthy(*item) for item in self.replicas.items()), "all replicas were healthy"
+        )
 
     async def wait_for_reason(self, text):
         def has_reason():
             return any(text in (replica.get_status().waiting_for or "") for replica in self.replicas.values())
 
-        await wait_until(has_reason, f"a status named {text!r}")
+        await wait_until_async(has_reason, f"a status named {text!r}")
 
     async def assert_no_loss(self):
         """Check that every running replica has every round that was reported as saved, with its aggregate."""

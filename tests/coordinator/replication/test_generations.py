@@ -6,12 +6,13 @@ import socket
 
 import pytest
 from msgspec.structs import replace
+from tests.support.waiting import wait_until_async
 
 from padsum.coordinator.replication import election
 from padsum.coordinator.replication.errors import ReplicationError, StorageUnavailableError
 from padsum.coordinator.replication.messages import ForceRecovery
 from padsum.protocol.recovery import RECOVERY_JUMP
-from tests.support.replicas import HOSPITAL_IDS, close_round, wait_until
+from tests.support.replicas import HOSPITAL_IDS, close_round
 
 
 @pytest.fixture
@@ -112,7 +113,7 @@ async def test_restart_recovers_without_replica_that_is_gone(cluster):
     await cluster.wait_until_healthy()
     a, b, c = await cluster.save_rounds(1)
     await cluster.stop(c)
-    await wait_until(lambda: cluster.replicas[b].state.excluded_ids == (c,), "the absence was recorded")
+    await wait_until_async(lambda: cluster.replicas[b].state.excluded_ids == (c,), "the absence was recorded")
     restore_disk = cluster.copy_disk(a)
     await cluster.save_rounds(3)
 
@@ -238,6 +239,8 @@ async def test_status_names_cause_when_etcd_cannot_start(cluster):
     with socket.create_server((address.host, address.port)):
         cluster.start()
         await cluster.save_rounds(1)
-        problem = await wait_until(lambda: cluster.replicas[1].get_status().replicas[0].problem, "a problem was named")
+        problem = await wait_until_async(
+            lambda: cluster.replicas[1].get_status().replicas[0].problem, "a problem was named"
+        )
         assert "address already in use" in problem
     await cluster.assert_no_loss()

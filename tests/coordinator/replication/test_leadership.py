@@ -3,6 +3,7 @@ import errno
 import os
 
 import pytest
+from tests.support.waiting import wait_until_async
 
 from padsum.coordinator.replication import blobs, segments, store
 from padsum.coordinator.replication.errors import LeadershipLostError, StorageUnavailableError
@@ -11,7 +12,7 @@ from padsum.coordinator.replication.etcd_log import KEPT_RECORD_COUNT, EtcdTerm
 from padsum.events import BlobsReplicated, BlobWritten
 from padsum.protocol.errors import LogError
 from padsum.protocol.log import RoundAbandoned
-from tests.support.replicas import close_round, save_round, wait_until
+from tests.support.replicas import close_round, save_round
 
 
 @pytest.fixture
@@ -44,7 +45,7 @@ async def test_commit_follows_majority_fsync_and_leaves_nothing_behind(cluster):
     replicated = next(event for event in events if isinstance(event, BlobsReplicated) and digest in event.digests)
     assert len(replicated.coordinator_ids) >= 2
     assert all(BlobWritten(digest) in cluster.events[key] for key in replicated.coordinator_ids)
-    await wait_until(
+    await wait_until_async(
         lambda: not list(cluster.directory.glob("*/data/replica/masked-sums/*")), "masked sums were deleted"
     )
 

@@ -2,13 +2,13 @@ import asyncio
 from types import SimpleNamespace
 
 import pytest
-from padsum.tasks import Notifier
+from tests.support.waiting import wait_until_async
 
 from padsum.config.federation import Federation
 from padsum.config.nodes import load_coordinator_config
 from padsum.config.provision import provision_federation
 from padsum.coordinator.replication import peers
-from tests.support.replicas import wait_until
+from padsum.tasks import Notifier
 
 
 @pytest.mark.parametrize(("busy_s", "expected_timeout_s"), [(4.0, 12.0), (0.3, peers.MIN_FAILURE_TIMEOUT_S)])
@@ -22,7 +22,7 @@ async def test_load_raises_failure_timeout_and_pause_does_not(tmp_path, monkeypa
     await asyncio.sleep(0)
 
     clock.now, clock.busy_time = 8.0, busy_s
-    await wait_until(lambda: peer_set.stall_s, "the stall was measured")
+    await wait_until_async(lambda: peer_set.stall_s, "the stall was measured")
     task.cancel()
 
     assert peer_set.failure_timeout_s == expected_timeout_s

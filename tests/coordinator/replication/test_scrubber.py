@@ -1,10 +1,10 @@
 import shutil
 
 import pytest
+from tests.support.waiting import wait_until_async
 
 from padsum.coordinator.replication import scrubber
 from padsum.coordinator.replication.messages import PruneAggregates
-from tests.support.replicas import wait_until
 
 
 @pytest.fixture(autouse=True)
@@ -34,7 +34,7 @@ async def test_corrupt_and_missing_files_are_repaired(cluster):
         path.unlink()
 
     assert await cluster.replicas[0].read_blob(digests[0]) == contents[corrupt_paths[0]]
-    await wait_until(
+    await wait_until_async(
         lambda: all(path.exists() and path.read_bytes().startswith(data) for path, data in contents.items()),
         "all files were repaired",
     )
@@ -58,7 +58,9 @@ async def test_prune_keeps_checkpoint_and_later_aggregates(cluster):
     del entries[:2]
     cluster.start(follower_id)
     await cluster.assert_no_loss()
-    await wait_until(lambda: not any(path.exists() for path in pruned_paths), "the pruned aggregates were deleted")
+    await wait_until_async(
+        lambda: not any(path.exists() for path in pruned_paths), "the pruned aggregates were deleted"
+    )
     assert all(cluster.get_blob_path(key, entries[0].body.model_digest).exists() for key in range(3))
 
 
@@ -76,7 +78,7 @@ async def test_prune_frees_space_at_replica_that_cannot_catch_up(cluster, monkey
         return get_usage(path)._replace(free=0) if is_full else get_usage(path)
 
     monkeypatch.setattr(shutil, "disk_usage", get_usage_until_pruned)
-    await wait_until(
+    await wait_until_async(
         lambda: cluster.replicas[leader_id].get_status().replicas[full_id].state == "disk full", "a report"
     )
     leader_id, *_ = await cluster.save_rounds(2, has_checkpoint=True)
