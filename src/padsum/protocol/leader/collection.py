@@ -110,6 +110,10 @@ class OpenRound:
         """Return whether this holder has been sent every manifest, without which it cannot confirm a list."""
         return holder_id in self.holder_ids or len(self._answered_ids.get(holder_id, ())) == len(self.uploads)
 
+    def get_overdue_ids(self) -> set[int]:
+        """Return the holders that still owe an acknowledgement."""
+        return set() if self._acknowledge_timer is None else self._acknowledge_timer.pending_ids
+
     def get_complete_holder_ids(self, participant_ids: Collection[int]) -> set[int]:
         """Return the connected holders that have acknowledged every pad of this list."""
         return {holder_id for holder_id in self.holder_ids if self._usable_ids[holder_id].issuperset(participant_ids)}
@@ -149,12 +153,13 @@ class OpenRound:
             answered_count = len(self.holder_ids) - len(awaited_ids)
             self._acknowledge_timer = PhaseTimer(self._acknowledge_latencies, awaited_ids, now, answered_count)
         self.deadline = min(self._acknowledge_timer.get_deadline(), self._timeout_at)
-        is_answer_expected = not self._acknowledge_timer.pending_ids <= silent_ids
-        if is_answer_expected and now < self.deadline:
+        expected_ids = self._acknowledge_timer.pending_ids - silent_ids
+        # A holder whose upload is overdue gets a second timeout only if no list exists without it.
+        if expected_ids - self._upload_timer.pending_ids and now < self.deadline:
             return effects
         if (participant_ids := self._select_participants()) is not None:
             return [*effects, self._close(participant_ids)]
-        if is_answer_expected and now < self._timeout_at:
+        if expected_ids and now < self._timeout_at:
             self.deadline = self._timeout_at
             return effects
         return [*effects, self._abandon(self._explain_missing_list())]

@@ -123,8 +123,11 @@ class LeaderRound:
         return [self._abandon("the leader changed while the round was open")]
 
     def get_unanswered_ids(self) -> set[int]:
-        """Return the connected holders that have not answered the last message to them."""
-        return set() if self.closed_phase is None else self.closed_phase.get_unanswered_ids() - self._failed_ids
+        """Return the connected holders that have not answered the last message to them, and have not failed before."""
+        if self.closed_phase is None:
+            return set()
+        overdue_ids = set() if self.open_phase is None else self.open_phase.get_overdue_ids()
+        return self.closed_phase.get_unanswered_ids() - self._failed_ids - overdue_ids
 
     def get_result(self) -> RoundResult:
         uploader_ids = tuple(sorted(self.open_phase.uploads)) if self.open_phase is not None else ()
