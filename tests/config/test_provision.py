@@ -151,6 +151,16 @@ def test_certificate_of_another_node_or_federation_is_not_installed(directory, t
     assert config.credentials.certificate_path.read_bytes() == previous
 
 
+def test_certificate_is_not_installed_by_another_user_than_the_owner(directory, monkeypatch):
+    config = load_hospital_config(directory / "hospital-0")
+    renewed_path = renewal.renew_certificates(load_authority(directory), config.name)
+    previous = config.credentials.certificate_path.read_bytes()
+    monkeypatch.setattr("os.geteuid", lambda: directory.stat().st_uid + 1)
+    with pytest.raises(ConfigError, match="run this command as the owner"):
+        renewal.install_certificates(config, renewed_path)
+    assert config.credentials.certificate_path.read_bytes() == previous
+
+
 def test_expiry_is_announced_ahead_and_then_refused(directory):
     config = load_hospital_config(directory / "hospital-0")
     certificate_authority = load_authority(directory).certificate_authorities["tls"]

@@ -1,5 +1,6 @@
 """The configuration of one node, and the layout of its bundle directory."""
 
+import os
 from pathlib import Path
 from typing import Annotated, ClassVar, TypeVar
 
@@ -227,6 +228,15 @@ def check_secret_permissions(config: NodeConfig) -> None:
     for path in filter(Path.exists, paths):
         if (mode := path.stat().st_mode & 0o777) & 0o077:
             raise ConfigError(f"{path} has mode={mode:03o}; a secret must be owner-only: chmod -R go= {directory}")
+
+
+def check_bundle_owner(config: NodeConfig) -> None:
+    """Call before writing into a bundle: new files are owner-only, so the daemon could not read another user's."""
+    if (owner_id := config.bundle_directory.stat().st_uid) != os.geteuid():
+        raise ConfigError(
+            f"{config.bundle_directory} belongs to uid={owner_id}, who could not read files written by "
+            f"uid={os.geteuid()}: run this command as the owner, with sudo -u '#{owner_id}'"
+        )
 
 
 def find_federation_directory(directory: Path) -> Path:

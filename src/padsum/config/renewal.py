@@ -9,7 +9,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from padsum.config.authority import Authority
 from padsum.config.certificates import encode_pem, get_common_name, read_certificate, read_private_key
-from padsum.config.nodes import TLS_DIRECTORY_NAMES, CoordinatorConfig, NodeConfig
+from padsum.config.nodes import TLS_DIRECTORY_NAMES, CoordinatorConfig, NodeConfig, check_bundle_owner
 from padsum.errors import ConfigError
 from padsum.storage import create_directory, write_durably
 from padsum.transport.tls import Credentials, parse_identity
@@ -53,6 +53,7 @@ def renew_certificates(authority: Authority, node_name: str) -> Path:
 
 def install_certificates(config: NodeConfig, renewed_path: Path) -> datetime:
     """Check the certificates in `renewed_path`, then replace those of the bundle. Return their expiry time."""
+    check_bundle_owner(config)
     try:
         certificates = x509.load_pem_x509_certificates(renewed_path.read_bytes())
     except ValueError:

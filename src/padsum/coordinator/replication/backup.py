@@ -5,7 +5,7 @@ from pathlib import Path
 
 import msgspec
 
-from padsum.config.nodes import CoordinatorConfig, NodeConfig, OperatorConfig
+from padsum.config.nodes import CoordinatorConfig, NodeConfig, OperatorConfig, check_bundle_owner
 from padsum.coordinator.replication.errors import FormatVersionError
 from padsum.coordinator.replication.maintenance import MaintenanceClient
 from padsum.coordinator.replication.messages import GetLogPosition, LogPosition
@@ -59,6 +59,7 @@ async def create_backup(config: OperatorConfig, output_directory: Path) -> Backu
 
 async def restore_backup(config: CoordinatorConfig, backup_directory: Path) -> BackupManifest:
     """Give a stopped coordinator the content of a verified backup. Existing data is never overwritten."""
+    check_bundle_owner(config)
     manifest = _read_manifest(backup_directory, config)
     replica_directory = config.data_directory / REPLICA_DIRECTORY_NAME
     with lock_directory(backup_directory), lock_directory(config.data_directory):
