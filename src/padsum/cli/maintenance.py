@@ -105,10 +105,11 @@ def move_coordinator(
         raise ConfigError(f"address={address!r}: {error}") from None
     spec = replacement.move_coordinator(load_authority(directory), coordinator_id, new_address)
     print(f"coordinator-{coordinator_id} is now at {spec.address}, with etcd at {spec.etcd_peer_address}.")
-    print(f"1. Give the other coordinators, the hospitals and the operators their node.toml from {directory}.")
-    print("2. Restart the hospitals, and then the other coordinators, one at a time.")
+    print(f'1. In each hospital\'s node.toml, set {coordinator_id} = "{spec.address}" in [coordinator_addresses].')
+    print(f"2. Give the other coordinators and the operators their node.toml from {directory}.")
+    print("3. Restart the hospitals, and then the other coordinators, one at a time.")
     print(
-        f"3. Stop the old machine permanently, and start {directory / f'coordinator-{coordinator_id}'} on the new one."
+        f"4. Stop the old machine permanently, and start {directory / f'coordinator-{coordinator_id}'} on the new one."
     )
 
 

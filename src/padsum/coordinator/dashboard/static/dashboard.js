@@ -53,7 +53,7 @@ function renderSummary({ status }, points) {
   const privacy = status.epsilon === null ? "off" : `${status.epsilon.toFixed(2)} of ${job.job.privacy.epsilon}`;
   const figures = [
     [job ? `Job “${job.job.name}”` : "Job", job ? `${job.round_count} of ${job.job.rounds}` : "–"],
-    ["Rounds saved / abandoned", `${status.saved_round_count} / ${status.abandoned_round_count}`],
+    ["Saved / abandoned", `${status.saved_round_count} / ${status.abandoned_round_count}`],
     ["Hospitals connected", status.is_leader ? `${connectedCount} of ${hospitals.length}` : "–"],
     ["Key per update", status.update_count ? formatBytes(status.drawn_key_bytes / status.update_count) : "–"],
     ["Validation AUC", points.at(-1)?.y.toFixed(3) ?? "–"],
