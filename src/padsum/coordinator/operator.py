@@ -35,7 +35,7 @@ class OperatorService:
 
     async def get_status(self, include_links: bool) -> FederationStatus:
         term = self._get_term()
-        return await build_status(self._config, self._replica, term.leader if term else None, include_links)
+        return build_status(self._config, self._replica, term.leader if term else None, include_links)
 
     async def handle_request(self, request: OperatorRequest) -> object:
         if isinstance(request, requests.GetStatus):

@@ -1,6 +1,5 @@
 """The state of the federation, as one coordinator sees it."""
 
-import asyncio
 from datetime import datetime
 
 import msgspec
@@ -65,7 +64,7 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
     links: tuple[LinkStatus, ...] = ()
 
 
-async def build_status(
+def build_status(
     config: CoordinatorConfig, replica: Replica, leader: Leader | None, include_links: bool
 ) -> FederationStatus:
     state, replication = replica.state, replica.get_status()
@@ -113,8 +112,7 @@ async def build_status(
     )
     if progress is None or not progress.job.privacy.enabled:
         return status
-    # The first call imports SciPy, which would stall the rounds on the event loop.
-    epsilon = await asyncio.to_thread(compute_spent_epsilon, progress, state.job_closed_round_count)
+    epsilon = compute_spent_epsilon(progress, state.job_closed_round_count)
     return msgspec.structs.replace(status, epsilon=epsilon)
 
 

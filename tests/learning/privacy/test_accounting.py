@@ -7,7 +7,12 @@ import pytest
 
 from padsum.learning.job import PrivacySettings
 from padsum.learning.model import create_model
-from padsum.learning.privacy.accounting import calibrate_budget, compute_cost_limit, compute_spent_epsilon
+from padsum.learning.privacy.accounting import (
+    calibrate_budget,
+    compute_cost_limit,
+    compute_epsilon,
+    compute_spent_epsilon,
+)
 from tests.support.learning import NO_PRIVACY, advance_model, build_job
 
 
@@ -52,3 +57,9 @@ advance_model(model, contributor.encode(contributor.compute(model), model))
 print("scipy" in sys.modules)
 """
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "False\n"
+
+
+@pytest.mark.parametrize("cost", [1e-8, 1e-3, 0.1, 2.0, 30.0])
+def test_epsilon_agrees_with_dp_accounting(cost):
+    expected_epsilon = dp_accounting.get_epsilon_gaussian(cost**-0.5, 1e-5)
+    assert compute_epsilon(cost, 1e-5) == pytest.approx(expected_epsilon, abs=1e-6)

@@ -1,14 +1,15 @@
 """Conversion between (epsilon, delta) and the additive cost of Gaussian releases.
 
 A release with noise multiplier z costs 1 / z**2. Releases with a total cost c, even adaptively chosen ones, are
-as private as one release with noise multiplier c**-0.5. dp-accounting calibrates jobs and reports epsilon. It loads
-SciPy (80 MB), so it is imported on first use, and hospitals use `compute_cost_limit` instead.
+as private as one release with noise multiplier c**-0.5. dp-accounting calibrates new jobs. It loads SciPy (80 MB),
+which would slow a running daemon for seconds, so checks and status reports evaluate the privacy profile directly.
 """
 
 import math
+from collections.abc import Callable
 from functools import lru_cache
 
-from padsum.learning.job import PrivacySettings
+from padsum.learning.job import MAX_EPSILON, PrivacySettings
 from padsum.learning.progress import SPLITS, JobProgress
 
 _CALIBRATION_MARGIN = 1e-6  # Exceeds the tolerance of both root finders, so that a hospital accepts the whole budget.
@@ -24,10 +25,10 @@ def calibrate_budget(privacy: PrivacySettings) -> float:
 
 
 def compute_epsilon(cost: float, delta: float) -> float:
-    """Return the epsilon of releases with a total `cost`."""
-    from dp_accounting import get_epsilon_gaussian
-
-    return float(get_epsilon_gaussian(cost**-0.5, delta)) if cost > 0 else 0.0
+    """Return the epsilon of releases with a total `cost`. No job's budget exceeds MAX_EPSILON."""
+    if cost <= 0:
+        return 0.0
+    return _find_boundary(lambda epsilon: _compute_delta(epsilon, math.sqrt(cost)) > delta, MAX_EPSILON)
 
 
 def compute_spent_epsilon(progress: JobProgress, closed_round_count: int = 0) -> float:
@@ -44,12 +45,19 @@ def compute_spent_epsilon(progress: JobProgress, closed_round_count: int = 0) ->
 @lru_cache(maxsize=16)
 def compute_cost_limit(epsilon: float, delta: float) -> float:
     """Return the largest total cost within (`epsilon`, `delta`), from the Gaussian mechanism's privacy profile."""
-    low, high = 0.0, math.sqrt(2 * epsilon) + 1
+    return _find_boundary(lambda shift: _compute_delta(epsilon, shift) <= delta, math.sqrt(2 * epsilon) + 1) ** 2
+
+
+def _compute_delta(epsilon: float, shift: float) -> float:
+    """Return the privacy profile of two unit Gaussians whose means differ by `shift`."""
+    tails = [math.erfc((epsilon / shift + sign * shift / 2) / math.sqrt(2)) / 2 for sign in (-1, 1)]
+    return tails[0] - math.exp(epsilon) * tails[1]
+
+
+def _find_boundary(is_below: Callable[[float], bool], high: float) -> float:
+    """Return the largest value from 0 to `high` for which `is_below` holds."""
+    low = 0.0
     for _ in range(_BISECTION_STEP_COUNT):
-        shift = (low + high) / 2
-        tails = [math.erfc((epsilon / shift + sign * shift / 2) / math.sqrt(2)) / 2 for sign in (-1, 1)]
-        if tails[0] - math.exp(epsilon) * tails[1] <= delta:
-            low = shift
-        else:
-            high = shift
-    return low**2
+        middle = (low + high) / 2
+        low, high = (middle, high) if is_below(middle) else (low, middle)
+    return low
