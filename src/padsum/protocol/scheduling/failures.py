@@ -12,6 +12,8 @@ from padsum.protocol.scheduling.decisions import RoundResult
 from padsum.protocol.scheduling.stock import Floats, Indexes
 
 PRIOR_FAILURE_RATE = 1 / 8
+# A new leader does not know which hospitals fail often. Those have spent the least key, so it prefers them as holders.
+FIRST_SUBSET_FAILURE_RATE = 1 / 4
 PRIOR_ROUND_COUNT = 6
 WINDOW_ROUND_COUNT = 40
 ROUNDS_WITH_RAISED_SPARES = 4
@@ -108,7 +110,9 @@ class FailureHistory:
             rate = sum(counts) / len(counts) / holder_count
             expected_count = max(expected_count, _estimate_tail(holder_count, sampling_variance, rate))
         if len(counts) < PRIOR_ROUND_COUNT:
-            expected_count = max(expected_count, _estimate_tail(holder_count, sampling_variance, PRIOR_FAILURE_RATE))
+            is_first_subset = not counts and 2 * holder_count <= candidate_count
+            rate = FIRST_SUBSET_FAILURE_RATE if is_first_subset else PRIOR_FAILURE_RATE
+            expected_count = max(expected_count, _estimate_tail(holder_count, sampling_variance, rate))
         elif holder_count < candidate_count and expected_count:
             expected_count += 1
         spare_count = max(expected_count + 1, MIN_SPARE_COUNT)
