@@ -38,5 +38,8 @@ noise is the same as in a dense job; only a delay is added. One eleventh of the 
 - Review found that a forged model could accumulate updates at a low cost and release them with little noise. The residual now records its cost,
   and is cleared if a round asks for more.
 
+On the cluster, one eleventh cost 9.5% of the dense key, too close to the goal, because the checksum, the pad margins and the statistic rounds do not
+shrink; one thirteenth costs 8.6 to 8.9%. With three hospitals killed and two paused in every round, 200 rounds at one eleventh reached a test AUC of 0.932.
+
 A smaller head saves as much on this data (14,000 parameters: loss 0.112), but that depends on the task. `coordinate_fraction` keeps the
 model and can be changed during a job. The default stays dense, because at the default cadence key is plentiful.

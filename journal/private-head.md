@@ -50,7 +50,8 @@ directions that change the logits is harmless.
 | last stage, 128 px | 0.986 / 0.143 | 0.936 |
 | **last three stages, pooled** | **0.991 / 0.113** | 0.955 |
 
-Pooling three stages beats every transformation and spends no budget, so the timm backbone does that. Private whitening was dropped
+Pooling three stages beats every transformation and spends no budget, so the timm backbone does that. The importer's contrast stretch, which
+this prototype lacked, leaves the validation AUC at 0.989 and gives a test AUC of 0.949 +- 0.002 over 12 splits (lowest: 0.946). Private whitening was dropped
 on paper: with 5% of the budget the noise hides all but ten eigenvalues, and an eigendecomposition is not bit-reproducible across machines.
 
 | Optimizer, 300 rounds, real contributors, rate x rounds = 6,000 | Noise | No noise |
