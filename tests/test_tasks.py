@@ -1,9 +1,9 @@
 import asyncio
 
 import pytest
-from padsum.tasks import unwrap_task_errors, wait_for_event
 
 from padsum.errors import ConfigError
+from padsum.tasks import unwrap_task_errors, wait_for_event
 
 
 async def test_wait_for_event_tells_a_timeout_from_a_set_event():

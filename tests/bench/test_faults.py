@@ -5,7 +5,6 @@ import contextlib
 
 import psutil
 import pytest
-from tests.support.waiting import wait_until_async
 
 from padsum.bench.control import read_control
 from padsum.bench.faults import FaultInjector
@@ -16,6 +15,7 @@ from padsum.bench.resources import ResourceMeter
 from padsum.bench.scenario import Fault, FederationSection, Scenario
 from padsum.clock import get_monotonic_time
 from padsum.launcher.process import ProcessManager
+from tests.support.waiting import wait_until_async
 
 NAMES = ["hospital-0", "hospital-1", "hospital-2", "coordinator-0", "coordinator-1", "coordinator-2", "key-server-0"]
 

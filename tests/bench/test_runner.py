@@ -9,7 +9,6 @@ import time
 
 import psutil
 import pytest
-from tests.support.waiting import wait_until
 
 from padsum.bench.layout import RunLayout
 from padsum.bench.provision import provision_local_run
@@ -18,6 +17,7 @@ from padsum.bench.scenario import read_scenario
 from padsum.config.ports import PortAllocator
 from padsum.errors import ConfigError
 from tests.support.cluster import is_process_alive
+from tests.support.waiting import wait_until
 
 SCENARIO = """
 duration_s = 150

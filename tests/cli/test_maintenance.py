@@ -3,11 +3,10 @@
 import contextlib
 import shutil
 
-from tests.support.waiting import wait_until
-
 from padsum.config.ports import PortAllocator
 from padsum.coordinator.client import CoordinatorsUnavailableError
 from tests.support.cluster import run_padsum
+from tests.support.waiting import wait_until
 
 COORDINATOR_NAMES = [f"coordinator-{key}" for key in range(3)]
 

@@ -4,11 +4,11 @@ import sys
 
 import psutil
 import pytest
-from tests.support.waiting import wait_until
 
 from padsum.config.toml import build_table, encode_table
 from padsum.learning.weights import load_weights
 from tests.support.cluster import RunningCluster, build_federation_table, is_process_alive, run_padsum
+from tests.support.waiting import wait_until
 
 
 def test_demo_trains_on_synthetic_images_and_ends(tmp_path):

@@ -8,7 +8,6 @@ from collections import Counter
 import aiohttp
 import msgspec
 import pytest
-from tests.support.waiting import WAIT_TIMEOUT_S
 
 from padsum.config.nodes import load_coordinator_config, load_hospital_config
 from padsum.coordinator import requests
@@ -22,6 +21,7 @@ from padsum.transport.connection import ConnectionClosedError, connect
 from padsum.transport.rpc import RemoteError
 from padsum.transport.tls import create_client_context
 from tests.support.fuzzing import Fuzzer
+from tests.support.waiting import WAIT_TIMEOUT_S
 
 FUZZED_HOSPITAL_COUNT = 3
 # Operators' requests whose valid forms leave the job and the coordinators running.

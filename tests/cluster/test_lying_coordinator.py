@@ -8,7 +8,6 @@ import msgspec
 import pytest
 import pytest_asyncio
 from msgspec.structs import replace
-from tests.support.waiting import wait_until_async
 
 from padsum.config.federation import parse_federation
 from padsum.config.nodes import load_coordinator_config, load_hospital_config
@@ -18,6 +17,7 @@ from padsum.protocol.messages import Acknowledge, Decline, Open, Response, Signe
 from padsum.protocol.policy import Policy
 from tests.support.cluster import build_federation_table
 from tests.support.lying_coordinator import LyingCoordinator
+from tests.support.waiting import wait_until_async
 
 ALL_IDS = tuple(range(14))
 COLLUDER_IDS = (0, 1)

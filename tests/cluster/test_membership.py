@@ -5,12 +5,12 @@ import shutil
 import socket
 
 import pytest
-from tests.support.waiting import wait_until
 
 from padsum.config.certificates import read_certificate
 from padsum.config.nodes import load_coordinator_config, load_hospital_config, load_key_server_config
 from padsum.transport.tls import create_client_context
 from tests.support.cluster import run_padsum
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture(autouse=True)

@@ -2,6 +2,7 @@ import base64
 import uuid
 
 import pytest
+
 from padsum.keys.etsi import NOT_FOUND_MESSAGE
 
 

@@ -3,13 +3,13 @@ import shutil
 
 import pytest
 import uvloop
-from tests.support.waiting import wait_until_async
 
 from padsum.clock import get_monotonic_time
 from padsum.events import KeysDelivered
 from padsum.keys import batch, endpoint
 from padsum.transport.tls import create_client_context, create_server_context, get_peer_identity
 from tests.support.keys import read_material, start_key_network
+from tests.support.waiting import wait_until_async
 
 SIZE = 8000
 

@@ -4,7 +4,6 @@ import uuid
 
 import pytest
 from aiohttp import web
-from tests.support.waiting import wait_until_async
 
 from padsum.clock import get_monotonic_time
 from padsum.config.keys import KeyDevice
@@ -12,6 +11,7 @@ from padsum.events import KeysDelivered
 from padsum.keys import seen_ids
 from padsum.transport.tls import Address, create_server_context
 from tests.support.keys import read_material
+from tests.support.waiting import wait_until_async
 
 
 async def draw(client, peer_ids, size_bytes=1000, min_lifetime_s=30):

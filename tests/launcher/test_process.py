@@ -5,10 +5,10 @@ import sys
 
 import psutil
 import pytest
-from tests.support.waiting import wait_until
 
 from padsum.launcher.process import ProcessManager
 from tests.support.cluster import is_process_alive
+from tests.support.waiting import wait_until
 
 # Starts a child that has a grandchild, as a coordinator has etcd, and pauses both.
 LAUNCHER_SCRIPT = """

@@ -10,7 +10,6 @@ import sys
 
 import numpy as np
 import psutil
-from tests.support.waiting import wait_until
 
 from padsum.config.federation import parse_federation
 from padsum.config.toml import merge_tables
@@ -18,6 +17,7 @@ from padsum.coordinator.client import CoordinatorsUnavailableError, OperatorClie
 from padsum.launcher.cluster import LocalCluster
 from padsum.learning.datasets.dataset import Dataset, Examples
 from padsum.learning.datasets.writer import save_dataset
+from tests.support.waiting import wait_until
 
 BACKBONE = "embeddings:test"
 FEATURE_COUNT = 16

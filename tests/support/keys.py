@@ -6,8 +6,6 @@ from contextlib import AsyncExitStack, asynccontextmanager
 import aiohttp
 import pytest
 from msgspec.structs import replace
-from tests.support.events import EventList
-from tests.support.waiting import wait_until_async
 
 from padsum.config.authority import load_authority
 from padsum.config.federation import Federation
@@ -20,6 +18,8 @@ from padsum.key_server.links import LinkTable
 from padsum.keys.client import KeyClient
 from padsum.protocol.roster import sign_roster
 from padsum.transport.tls import create_client_context
+from tests.support.events import EventList
+from tests.support.waiting import wait_until_async
 
 HOSPITAL_COUNT = 12
 

@@ -5,7 +5,6 @@ from collections import defaultdict
 
 import numpy as np
 from msgspec.structs import replace
-from tests.support.waiting import wait_until_async
 
 from padsum.learning.model import create_model
 from padsum.masking.field import Field
@@ -20,6 +19,7 @@ from padsum.protocol.task import RoundSummary
 from padsum.transport.connection import serve_connections
 from padsum.transport.tls import create_server_context
 from tests.masking.rank import View
+from tests.support.waiting import wait_until_async
 
 TERM = 1
 PROBE_FIELD = Field(10321)

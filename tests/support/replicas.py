@@ -5,9 +5,6 @@ import os
 import shutil
 import time
 
-from tests.support.events import EventList
-from tests.support.waiting import WAIT_TIMEOUT_S, wait_until_async
-
 from padsum.config.federation import Federation
 from padsum.config.nodes import load_coordinator_config
 from padsum.config.provision import provision_federation
@@ -22,6 +19,8 @@ from padsum.protocol.task import Task
 from padsum.transport.connection import serve_connections
 from padsum.transport.rpc import serve_requests
 from padsum.transport.tls import create_server_context
+from tests.support.events import EventList
+from tests.support.waiting import WAIT_TIMEOUT_S, wait_until_async
 
 HOSPITAL_IDS = tuple(range(11))
 

@@ -2,11 +2,11 @@ import json
 
 import pytest
 from msgspec.structs import replace
-from padsum.coordinator.replication.maintenance import MaintenanceClient
 
 from padsum.config.nodes import load_operator_config
 from padsum.coordinator.replication.backup import BackupError, create_backup, restore_backup
 from padsum.coordinator.replication.errors import FormatVersionError, ReplicationError
+from padsum.coordinator.replication.maintenance import MaintenanceClient
 from tests.support.replicas import close_round
 
 

@@ -6,13 +6,13 @@ import socket
 
 import pytest
 from msgspec.structs import replace
-from tests.support.waiting import wait_until_async
 
 from padsum.coordinator.replication import election
 from padsum.coordinator.replication.errors import ReplicationError, StorageUnavailableError
 from padsum.coordinator.replication.messages import ForceRecovery
 from padsum.protocol.recovery import RECOVERY_JUMP
 from tests.support.replicas import HOSPITAL_IDS, close_round
+from tests.support.waiting import wait_until_async
 
 
 @pytest.fixture

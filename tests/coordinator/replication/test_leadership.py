@@ -3,7 +3,6 @@ import errno
 import os
 
 import pytest
-from tests.support.waiting import wait_until_async
 
 from padsum.coordinator.replication import blobs, segments, store
 from padsum.coordinator.replication.errors import LeadershipLostError, StorageUnavailableError
@@ -13,6 +12,7 @@ from padsum.events import BlobsReplicated, BlobWritten
 from padsum.protocol.errors import LogError
 from padsum.protocol.log import RoundAbandoned
 from tests.support.replicas import close_round, save_round
+from tests.support.waiting import wait_until_async
 
 
 @pytest.fixture

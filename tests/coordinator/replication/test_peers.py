@@ -2,13 +2,13 @@ import asyncio
 from types import SimpleNamespace
 
 import pytest
-from tests.support.waiting import wait_until_async
 
 from padsum.config.federation import Federation
 from padsum.config.nodes import load_coordinator_config
 from padsum.config.provision import provision_federation
 from padsum.coordinator.replication import peers
 from padsum.tasks import Notifier
+from tests.support.waiting import wait_until_async
 
 
 @pytest.mark.parametrize(("busy_s", "expected_timeout_s"), [(4.0, 12.0), (0.3, peers.MIN_FAILURE_TIMEOUT_S)])

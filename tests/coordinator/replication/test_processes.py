@@ -8,12 +8,12 @@ import sys
 import msgspec
 import psutil
 import pytest
-from tests.support.waiting import wait_until
 
 from padsum.config.federation import Federation
 from padsum.launcher.cluster import LocalCluster
 from padsum.protocol.log import Entry
 from tests.support.cluster import is_process_alive
+from tests.support.waiting import wait_until
 
 
 def read_saved_entries(cluster):

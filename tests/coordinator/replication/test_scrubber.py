@@ -1,10 +1,10 @@
 import shutil
 
 import pytest
-from tests.support.waiting import wait_until_async
 
 from padsum.coordinator.replication import scrubber
 from padsum.coordinator.replication.messages import PruneAggregates
+from tests.support.waiting import wait_until_async
 
 
 @pytest.fixture(autouse=True)

@@ -6,7 +6,6 @@ from contextlib import closing
 import numpy as np
 import psutil
 import pytest
-from tests.support.waiting import wait_until
 
 from padsum.learning.datasets.dataset import Dataset, load_dataset
 from padsum.learning.datasets.writer import save_dataset
@@ -14,6 +13,7 @@ from padsum.learning.plugins.isolation import IsolatedTrainer
 from padsum.learning.trainer import Examples, TrainerContext, TrainerError
 from tests.support import faulty_trainer
 from tests.support.cluster import is_process_alive
+from tests.support.waiting import wait_until
 
 IMPORT_PATH = f"{faulty_trainer.__file__}:FaultyTrainer"
 EXAMPLES = Examples(np.float32([[1, 2, 3], [0, -1, 1]]), np.int8([[1], [0]]))
