@@ -11,7 +11,7 @@ from padsum.coordinator.replication.replica import Replica
 from padsum.coordinator.status import FederationStatus, build_status
 from padsum.coordinator.term import LeaderTerm
 from padsum.errors import PadsumError
-from padsum.learning.model import GlobalModel, load_model, update_model
+from padsum.learning.model import GlobalModel, load_model
 from padsum.protocol.log import JobChanged, RosterChanged, RoundAbandoned, RoundSaved
 from padsum.protocol.roster import SignedRoster, verify_roster
 from padsum.protocol.schemes import choose_round_field
@@ -113,7 +113,7 @@ class OperatorService:
         if status is None or (status == "stopped" and request != requests.SetJobStatus("stopped")):
             raise PadsumError(f"job {model.job.name!r} is stopped; start a new one")
         if isinstance(request, requests.UpdateJob):
-            model = await asyncio.to_thread(update_model, model, request.job)
+            model = await asyncio.to_thread(model.update_job, request.job)
         else:
             status = request.status
         await term.commit_change(JobChanged(status, model.digest, is_new_job=False), model)

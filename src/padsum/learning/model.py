@@ -79,9 +79,6 @@ class GlobalModel:
     def digest(self) -> bytes:
         return hashlib.sha256(self.serialize()).digest()
 
-    def get_status(self) -> JobProgress:
-        return self.progress
-
     def serialize(self) -> bytes:
         arrays = {name: array.astype("<f4", copy=False).data.cast("B") for name, array in self._arrays.items()}
         return msgspec.msgpack.encode(_StoredModel(FORMAT_VERSION, self.progress, arrays))
@@ -202,10 +199,6 @@ def create_model(job: JobSpec, initial_parameters: FloatArray | None = None) -> 
     job = _normalize_job(job)
     progress = JobProgress(job, secrets.token_hex(8), _get_budget(job))
     return GlobalModel(progress, _create_state(job) | {"parameters": parameters})
-
-
-def update_model(model: GlobalModel, job: JobSpec) -> GlobalModel:
-    return model.update_job(job)
 
 
 def load_model(data: bytes) -> GlobalModel:
