@@ -21,6 +21,8 @@ MAX_CONNECTIONS_PER_HOSPITAL = 4
 MAX_REFUSAL_COUNT = 16
 # The limit outside rounds. A leader adds what its rounds' uploads need.
 BASE_FRAME_LIMIT_BYTES = 2**18
+# A Witness message can contain the roster.
+MAX_ROSTER_BYTES_PER_HOSPITAL = 512
 
 
 class HospitalConnections:
@@ -34,10 +36,11 @@ class HospitalConnections:
         self._upload_limit_bytes = 0
 
     def get_frame_limit(self) -> int:
-        """The limit never falls, because an upload for an earlier round may still be on its way."""
+        """The upload's share never falls, because an upload for an earlier round may still be on its way."""
         if self.term is not None:
             self._upload_limit_bytes = max(self._upload_limit_bytes, self.term.upload_limit_bytes)
-        return BASE_FRAME_LIMIT_BYTES + self._upload_limit_bytes
+        roster_bytes = MAX_ROSTER_BYTES_PER_HOSPITAL * len(self._get_roster().hospitals)
+        return BASE_FRAME_LIMIT_BYTES + roster_bytes + self._upload_limit_bytes
 
     def set_term(self, term: LeaderTerm | None) -> None:
         self.term = term
