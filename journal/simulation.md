@@ -90,3 +90,13 @@ fault that can expose it. The hardest need 15 to 20 seeds; the others 1 to 4.
 Raft itself, fsync, TLS, the key servers' code, training, corruption of files in place, the addition or removal of members,
 lying nodes, and the longer failure timeouts under CPU load. A forced recovery runs only in scripted sequences, because it
 gives up P3 by design.
+
+## Runs
+
+On 10 cores of a loaded AMD EPYC, at about 1,100 seeds per minute:
+
+| Code | Seeds | Failures |
+|---|---|---|
+| Faults 1 to 3 fixed | 700, with `--long` | 0 |
+| Faults 1 to 3 fixed | 11,000, then stopped | fault 4, and the checker's false report |
+| All four fixed | the first 14,000 of a run of 20,000 | 0 |
