@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from padsum.config.address import Address
-from padsum.config.federation import load_federation, resolve_federation
+from padsum.config.federation import load_federation, parse_federation, resolve_federation
 from padsum.config.keys import KeyDevice, KeySettings, KeyShard, compute_shard_boundaries
 from padsum.config.ports import PortAllocator
 from padsum.errors import ConfigError
@@ -112,3 +112,21 @@ def test_link_device_takes_precedence_over_default_device():
     assert settings.get_device(0, 4) == default_device
     with pytest.raises(ValueError, match="no key source covers all links"):
         KeySettings(devices=(link_device,))
+
+
+@pytest.mark.parametrize(
+    ("table", "expected_message"),
+    [
+        ({"Hospital_Count": 12}, "unknown key; did you mean hospital_count?"),
+        ({"job": {"privacy": {"epsilom": 4}}}, "job.privacy.epsilom = 4: unknown key; did you mean epsilon?"),
+        ({"hospital": [{"nme": "North"}]}, "did you mean name?"),
+        ({"hospital": {"name": "North"}}, "double brackets"),
+        ({"hospital": [{"name": ""}]}, "expected 1 to 100 characters"),
+        ({"name": "Morrow Imaging"}, "expected 1 to 40 letters"),
+        ({"rounds": {"scheme": "Striped"}}, 'expected "graph" or "striped"'),
+    ],
+)
+def test_error_says_what_to_type_instead(table, expected_message):
+    with pytest.raises(ConfigError) as error:
+        parse_federation({"hospital_count": 12, **table}, "federation.toml")
+    assert expected_message in str(error.value)

@@ -24,8 +24,10 @@ COORDINATOR_COUNTS = (3, 5)
 HOSPITALS_PER_KEY_SERVER = 10
 MAX_DEFAULT_KEY_SERVER_COUNT = 8
 
-Label = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,39}\Z")]
-SiteName = Annotated[str, Meta(pattern=r"^[^\x00-\x1f\x7f]{1,100}\Z")]
+Label = Annotated[
+    str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,39}\Z", description="1 to 40 letters, digits, _, . and -")
+]
+SiteName = Annotated[str, Meta(pattern=r"^[^\x00-\x1f\x7f]{1,100}\Z", description="1 to 100 characters on one line")]
 
 
 class PolicySpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -1,5 +1,6 @@
 """Conversion between TOML files and Structs, with errors that name the key and its value."""
 
+import difflib
 import json
 import math
 import re
@@ -10,12 +11,14 @@ from typing import Any, TypeVar
 
 import msgspec
 import tomli_w
+from msgspec import inspect
 
 from padsum.config.address import Address, parse_address
 from padsum.errors import ConfigError, PadsumError
 
 MAX_FILE_SIZE_BYTES = 4 * 1024 * 1024
 _ADDRESS_KEY_PATTERN = re.compile(r"(address|addresses\.\d+)$")
+_KEY_PATH_PATTERN = re.compile(r"([^.\[\]]+)|\[(\d+)\]")
 
 T = TypeVar("T")
 Table = dict[str, Any]
@@ -52,7 +55,7 @@ def convert_table(table: Mapping[str, Any], struct_type: type[T], source: object
     try:
         return msgspec.convert(_parse_value(table, ""), struct_type, dec_hook=decode_custom_type, str_keys=True)
     except msgspec.ValidationError as error:
-        raise ConfigError(f"{source}: {_describe_error(str(error), table)}") from error
+        raise ConfigError(f"{source}: {_describe_error(str(error), table, struct_type)}") from error
     except PadsumError as error:
         raise ConfigError(f"{source}: {error}") from error
 
@@ -132,18 +135,47 @@ def _format_for_error(value: Any) -> str:
     return json.dumps(value, default=str, ensure_ascii=False)[:200]
 
 
-def _describe_error(message: str, table: Mapping[str, Any]) -> str:
+def _find_type(root_type: type, key_path: str) -> inspect.Type | None:
+    """Return the declared type of the value at `key_path`, without `| None`."""
+    info: inspect.Type | None = inspect.type_info(root_type)
+    for name, _ in _KEY_PATH_PATTERN.findall(key_path):
+        if isinstance(info, inspect.StructType):
+            info = next((field.type for field in info.fields if field.encode_name == name), None)
+        else:
+            info = info.item_type if isinstance(info, inspect.CollectionType) else None
+        if isinstance(info, inspect.UnionType):
+            info = info.types[0]
+    return info
+
+
+def _explain_reason(reason: str, info: inspect.Type | None) -> str:
+    """Replace a reason of msgspec that does not say what to type instead."""
+    if isinstance(info, inspect.LiteralType):
+        return f"expected {' or '.join(map(_format_for_error, info.values))}"
+    if isinstance(info, inspect.Metadata) and "regex" in reason and info.extra_json_schema:
+        return f"expected {info.extra_json_schema['description']}"
+    if reason == "Expected `array`, got `object`":
+        return "expected a list; a repeated table takes double brackets, [[NAME]]"
+    return reason
+
+
+def _describe_error(message: str, table: Mapping[str, Any], struct_type: type) -> str:
     """Rewrite msgspec's "reason - at `$.a.b`" as "a.b = value: reason"."""
     reason, _, location = message.partition(" - at `$")
     key_path = location.removesuffix("`").removeprefix(".")
+    info = _find_type(struct_type, key_path)
     if unknown_field := re.fullmatch(r"Object contains unknown field `(.*)`", reason):
         key_path = f"{key_path}.{unknown_field[1]}".removeprefix(".")
-        reason = "unknown key"
+        known_names = [field.encode_name for field in info.fields] if isinstance(info, inspect.StructType) else []
+        similar_names = difflib.get_close_matches(unknown_field[1].lower(), known_names, n=1)
+        reason = f"unknown key; did you mean {similar_names[0]}?" if similar_names else "unknown key"
+    else:
+        reason = _explain_reason(reason, info)
     if not key_path:
         return reason
     value: Any = table
     try:
-        for name, index in re.findall(r"([^.\[\]]+)|\[(\d+)\]", key_path):
+        for name, index in _KEY_PATH_PATTERN.findall(key_path):
             value = value[name] if name else value[int(index)]
     except (LookupError, TypeError):
         return f"{key_path}: {reason}"
