@@ -41,8 +41,8 @@ BUGS = {
         [
             (
                 f"{ROUND}._find_sender_ids",
-                "return sender_ids if",
-                "return tuple(key for key in sender_ids if key in self._held_pads) if True or",
+                "sender_ids if all(",
+                "tuple(key for key in sender_ids if key in self._held_pads) if True or all(",
             )
         ],
     ),
