@@ -1,0 +1,99 @@
+# An independent check of the promises
+
+`padsum verify` reads the nodes' own audit events, and the simulation models disks, etcd and key servers. A mistake that
+the code and its events share passes both. So a model that had written none of the code listed the promises, recorded
+what clients send and receive on real processes while nodes fail, and checked that record with scripts of its own. The
+scripts patch private names and are not part of the project.
+
+## Method
+
+Each node ran under the benchmark harness inside a wrapper that recorded, on one clock:
+
+- every frame at a hospital's connections, every pad as the key client returned it (ID, expiry, hash, first 48 bytes),
+  every quantized update with its privacy cost, and every version that the hospital showed;
+- the content of each file at the return of `fsync`, at hospitals and coordinators;
+- an operator's status, model and aggregate replies from *every* coordinator four times a second, and `/metrics`.
+
+The wrapper could stop a process at a named step, such as "before sending Publish" or "between the two expiry checks",
+so that a kill, a pause or a disk rollback hit that step. The checker reads no audit event. From the product it takes
+only the field's parameters and its symbol encoding.
+
+## Promises and checks
+
+| Promise | Source | Check on the record |
+|---|---|---|
+| P1: nobody sees an update | README | One plan and one list per round; one upload, signature and response per hospital; an update is masked once; a response follows more than (n + T) / 2 signatures that were really sent, and uses exactly the listed pads; T + 1 participants skip nothing |
+| The upload is the documented polynomial plus pads | protocol | Recomputed from the pad bytes and the update, for the first position of a quarter of the uploads; symbols pass a chi-square test |
+| No key or update in frames, logs, metrics or on disk | monitoring, architecture | 8-byte samples of every pad and update, searched at every offset, in text also as hex and base64 |
+| P2: key is used once, before expiry, in its round | README, key-delivery | Each end gets and consumes a key once; no bytes appear under two IDs; a result leaves before its pads expire |
+| P3: saved means on disk at a majority | README, replication | A majority's `fsync` returned before any hospital or operator saw the round; a majority has it intact at the end |
+| P4: versions increase | README | Shown versions rise across restarts and follow their `fsync`; the model that a hospital reports never goes back |
+| P5: the sum is exact | README | The published aggregate equals the sum of the recorded updates, and the field holds the worst case |
+| P6: at least 10 hospitals | README | Every closed list, saved or not, has 10 + T hospitals that uploaded |
+| P7: protection is never lowered | README, key-budget | Thresholds and skip limit in every plan; a pad has its share's entropy; no key is drawn during an outage, and status names the shortage |
+| A new leader finishes a closed round without new key | protocol | Rounds closed in one term and saved in another |
+| A deposed leader neither publishes nor answers | replication | One record per round; an export includes every round that any client had seen before the request |
+| Holders fsync the list before they sign | replication | Order of `fsync` and Confirm |
+| Damaged files are repaired; full disks stop rounds only without a majority | replication | Copies at the end; progress and status during each fault |
+| Confirmed job and membership changes last | operations, replication | Status after a rollback |
+| The ledger covers every upload, across restarts; epsilon <= 8 | training | The fsynced ledger against the summed costs of all of a hospital's processes; epsilon recomputed from the Gaussian profile |
+
+Not checked here: lying coordinators, the size of the noise, the leakage estimates, access control, input handling and
+speed, which have tests of their own; that a key server zeroes voided copies; and key age, which only the key server knows.
+
+## Runs
+
+Unless noted: 14 to 20 hospitals, 3 coordinators, 1,000 to 5,000 values, a round every 0.3 s with dropouts, on a shared
+32-core machine at a load of 60 to 90. Each case ran with at least two seeds, except `training` and `restore`.
+
+| Case | Faults |
+|---|---|
+| `hospitals` | 12 s pauses at nine steps with a 10 s key lifetime; old and empty disks at four steps; clocks off by 10 years; all disks full |
+| `clone`, `takeover` | Second copies on other data directories, through a failover, and taking the session in turns |
+| `leaders` | The leader killed, and paused and woken, at six steps; a rolled-back hospital that reaches only the deposed leader |
+| `rollback` | Saved on A and B, A down, B old or empty, C stale, also without hospitals and just before Publish; a restart of every process; restarts with one replica gone |
+| `upkeep` | The same order of events after a removal, a pause and a prune |
+| `files`, `livewipe` | Flipped, truncated and deleted aggregates; damaged logs; one to three full disks; directories deleted under running coordinators |
+| `keys` | All key servers restarted at three steps, one paused past the lifetime; outages of all links, six sites and half of the links |
+| `budget` | A 100-round job with a hospital restart every 2.5 s (kept, old or empty disk) and leader kills |
+| `random3`, `random5`, `graph`, `standard`, `training` | 16 overlapping, repeating faults; with 5 coordinators, the graph scheme, standard-only key servers, real X-rays |
+| `full` | The same faults with 40 hospitals, 5 coordinators and 150,000 values |
+| `restore` | All disks lost, an old backup, `padsum recover`; it loses rounds by design |
+
+After the fixes below, the 16 cases other than `restore` ran on commit fb9c88d: 1,959 saved rounds, 30,826 uploads,
+468,496 keys, 2,714 timed faults and dropouts, and **no violation**. New leaders finished 23 closed rounds. The `budget`
+job ended with a largest true epsilon of 7.28, against 7.73 in the status. The longest gap was 26 s, in `full`.
+
+A second script, which reads only audit events, updates and replica files, checked the history of 1,290 s on separate
+machines (40 hospitals, 5 coordinators, power loss, commit 59b44e7): 711 saved rounds, all exact and at all five
+replicas, 1,181,405 key uses, no violation.
+
+The checker can fail: it reported each of seven falsified records, the rounds lost in `restore`, and two planted bugs.
+
+## Findings
+
+None broke P1 to P7.
+
+1. **A confirmed removal of a hospital could be lost** (fixed). With A down, B on an old disk, C stale and no round since,
+   the hospitals vouched for the old log, because they stored no entry of a roster change. The removed hospital was
+   admitted again, and rounds stalled until `padsum member publish`. They now store that entry. A change that has reached
+   no hospital yet can still be lost; closing that window would make every change wait for the hospitals.
+2. **An operator's reads hid a lost log** (fixed). After the loss of all disks, status blamed the hospitals and
+   `padsum recover` reported a complete log. Each export refreshed the time that the idle leader's comparison with the
+   witnesses waited for, so a client that polled more often than every 2 s postponed it for ever.
+3. **A hospital's full disk appeared as "training raised OSError"** (fixed). The status now names the cause.
+4. **The privacy budget was promised too broadly** (documented). Coordinators can start jobs, so against lying ones the
+   bound is `lifetime_epsilon`. A lost ledger forgets earlier jobs. A second copy has its own ledger: in `takeover`,
+   22 uploads exceeded what the uploading copy had recorded. After a forced recovery the status omits the lost rounds.
+5. **What `padsum verify` misses** (documented). With key servers that delivered only zeros and no file `fsync`, it
+   reported no violation. The chi-square test passed too, because coded shares look uniform without any pad; the
+   comparison of pad hashes caught it. Hospitals do not test the quality of key.
+
+Seen, and left as they are:
+
+- A hospital that is paused between its second expiry check and the socket sends that result after the pads' expiry.
+  The pads were used in time, and no check can close this window.
+- P4 holds for each running copy. A copy that wakes can show a version that the other has already passed.
+- A replica that has not caught up answers a status request with its old counters, and says what it waits for.
+- A wrong guess: an 18 s gap in `random3` looked like holders with full disks that never confirm. The frames showed two of
+  only six holders dropped by the scenario, and three leader changes in that round.
