@@ -37,7 +37,8 @@ def test_job_from_start_to_export(idle_cluster, tmp_path):
         "start a new job"
         in run_padsum("job", "update", directory, "--set", "feature_count=3", expected_exit_code=1).stderr
     )
-    changes = (f"rounds={round_count + 16}", "coordinate_fraction=0.5", "optimizer=adam", "evaluation_interval=8")
+    # The noise is secret, so no seed fixes the AUC. It is 0.986 +- 0.003 after 40 rounds, but 0.91 +- 0.01 after 16.
+    changes = (f"rounds={round_count + 40}", "coordinate_fraction=0.5", "optimizer=adam", "evaluation_interval=20")
     run_padsum("job", "update", directory, *(f"--set={change}" for change in changes))
     assert cluster.get_status().job.round_count == round_count
     run_padsum("job", "resume", directory)
@@ -45,7 +46,7 @@ def test_job_from_start_to_export(idle_cluster, tmp_path):
     assert 5 < status.epsilon <= 8
 
     history = json.loads(run_padsum("history", directory, "--json", "--plot", tmp_path / "auc.svg").stdout)
-    assert [item["round_count"] for item in history["evaluations"]] == [round_count + 8, round_count + 16]
+    assert [item["round_count"] for item in history["evaluations"]] == [round_count + 20, round_count + 40]
     assert history["best"]["labels"][0]["auc"] > 0.9
     assert b"<circle" in (tmp_path / "auc.svg").read_bytes()
 
