@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from padsum.errors import ConfigError, PadsumError
+from padsum.errors import ConfigError, PadsumError, check_format_version
 from padsum.learning import encoding, head, optimizers
 from padsum.learning.evaluation import Evaluation, compute_label_results
 from padsum.learning.feedback import CONTROL_RATE, CONTROL_RETENTION
@@ -205,8 +205,7 @@ def load_model(data: bytes) -> GlobalModel:
     """Return the model that `data` serializes. Raise ModelError if it is malformed."""
     try:
         version = msgspec.msgpack.decode(data, type=_Versioned).format_version
-        if version != FORMAT_VERSION:
-            raise ModelError(f"model format_version={version} is not supported; expected {FORMAT_VERSION}")
+        check_format_version("model", version, FORMAT_VERSION, ModelError)
         stored = msgspec.msgpack.decode(data, type=_StoredModel)
         arrays = {name: np.frombuffer(view, "<f4").astype(np.float32) for name, view in stored.arrays.items()}
     except (msgspec.DecodeError, ConfigError, ValueError) as error:

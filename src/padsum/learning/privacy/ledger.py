@@ -6,7 +6,7 @@ from typing import Final
 
 import msgspec
 
-from padsum.errors import PadsumError
+from padsum.errors import PadsumError, check_format_version
 from padsum.learning.progress import Split
 from padsum.storage import write_durably
 
@@ -77,6 +77,5 @@ def _read_costs(path: Path) -> dict[tuple[Split, str], float]:
         stored = msgspec.json.decode(path.read_bytes(), type=_StoredLedger)
     except msgspec.DecodeError as error:
         raise PadsumError(f"cannot read the privacy ledger {path}: {error}") from error
-    if stored.format_version != FORMAT_VERSION:
-        raise PadsumError(f"{path} has format_version={stored.format_version}; expected {FORMAT_VERSION}")
+    check_format_version(path, stored.format_version, FORMAT_VERSION)
     return {(split, job_id): cost for split, costs in stored.costs.items() for job_id, cost in costs.items()}
