@@ -60,3 +60,13 @@ def test_dead_network_sustains_no_round():
 def test_bad_option_is_refused_by_name(arguments, message):
     with pytest.raises(ConfigError, match=message):
         run_plan(*arguments)
+
+
+def test_cadence_pays_for_the_busiest_link(tmp_path):
+    path = tmp_path / "links.csv"
+    slow_links = [(index, (index + 1) % 12) for index in range(12)] + [(0, 6)]
+    path.write_text("a,b,rate\n" + "".join(f"{first},{second},138\n" for first, second in slow_links))
+
+    striped = json.loads(run_plan("--links", path, "--rate", 10_000, "--json"))["schemes"]["striped"]
+
+    assert 0.9 * striped["key_bytes_per_link"] / 10_000 <= striped["fastest_cadence_s"] < 60

@@ -152,3 +152,13 @@ def test_regions_with_slow_links_between_them_take_turns():
 
     assert get_updates_per_hour(simulation) >= 14_000
     assert count_inclusions(simulation).min() >= len(simulation.rounds) / 4
+
+
+def test_small_federation_does_not_wait_for_its_slowest_links():
+    rates = create_rates(12, dead_count=13)
+    rates[rates == 0] = 138
+    np.fill_diagonal(rates, 0)
+
+    simulation = simulate(Environment(rates, dropouts=(Dropouts(1),)), 200)
+
+    assert len(simulation.rounds) >= 5

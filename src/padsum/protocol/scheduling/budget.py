@@ -89,11 +89,14 @@ def compute_budget(
         # A dropout in the last of the phases is listed and does not respond; an earlier one is not listed.
         participant_count -= dropout_count
         saved_fraction *= (1 - 1 / len(PHASES)) ** dropout_count * (participant_count >= policy.min_participants)
-    is_limiting = np.triu(used_s >= LIMITING_UTILIZATION * used_s.max(), 1)
-    limiting_links = np.argwhere(is_limiting)[np.argsort(rates[is_limiting], kind="stable")]
     layout = rounds[-1].layout
     link_bytes = (used_s - warm_up_s) * rates / len(rounds)
-    period_s = float(used_s.max() - warm_up_s.max()) / len(rounds)
+    # Each link's time per round. The mean over the whole run smooths out a slow link's single pads, and the mean after
+    # the warm-up leaves out its extra spares.
+    link_periods = np.minimum((used_s - warm_up_s) / len(rounds), used_s / len(simulation.rounds))
+    period_s = float(link_periods.max())
+    is_limiting = np.triu(link_periods >= LIMITING_UTILIZATION * period_s, 1)
+    limiting_links = np.argwhere(is_limiting)[np.argsort(rates[is_limiting], kind="stable")]
     if np.ptp(rates[np.triu_indices(count, 1)]) == 0:
         # Rounds use equal links equally in the long run, which a short simulation understates.
         link_bytes[:] = link_bytes.sum() / (count * (count - 1))

@@ -9,7 +9,7 @@ import numpy as np
 from padsum.protocol.plan import Layout
 from padsum.protocol.policy import Policy, RoundSettings
 from padsum.protocol.scheduling.cost import estimate_pad_bytes
-from padsum.protocol.scheduling.failures import FailureHistory, get_max_spare_count
+from padsum.protocol.scheduling.failures import MAX_UPLOAD_RISK, FailureHistory, get_max_spare_count
 from padsum.protocol.scheduling.forecast import FluidModel, list_holder_sets
 from padsum.protocol.scheduling.packing import Demand, Packing, pack_round
 from padsum.protocol.scheduling.planner import PARTICIPATION_EXPONENT, Proposal
@@ -27,6 +27,10 @@ MIN_FULL_SENDER_FAILURE_RATE = 0.07
 MAX_SMALL_ROUND_RISK = 0.03
 # A target that needs more than half of the lookahead is slower than the fluid model says.
 LATE_TARGET_FACTOR = 0.6
+# Where dead links leave few possible full senders, a round may plan fewer at this risk of being lost, if that at
+# least doubles its value.
+FALLBACK_RISK = 0.08
+FALLBACK_VALUE_FACTOR = 0.5
 OUTLOOK_PERIODS = 1.0
 MIN_OVERDUE_ROUNDS = 2
 # Each round earns this fraction of its key as credit for rounds with fewer stripes, made for a left-out hospital.
@@ -108,8 +112,11 @@ class StripedPlanner:
         threshold = self._policy.collusion_threshold
         ready_count = int(network.is_ready.sum())
         min_count = self._get_min_contributor_count(network)
-        full_sender_count = self._failures.count_needed_senders(
-            threshold + 1, ready_count, min_rate=MIN_FULL_SENDER_FAILURE_RATE
+        # A round that loses more uploads than this misses min_participants anyway.
+        max_full_count = min(threshold + 1 + ready_count - self._policy.min_participants, ready_count)
+        full_sender_count, risky_count = (
+            self._failures.count_needed_senders(threshold + 1, max_full_count, risk, MIN_FULL_SENDER_FAILURE_RATE)
+            for risk in (MAX_UPLOAD_RISK, FALLBACK_RISK)
         )
         failure_rates = self._failures.get_failure_rates(network.hospital_ids)
         min_period_s = self._get_min_period_s()
@@ -139,6 +146,9 @@ class StripedPlanner:
                 # Regions take turns only while key is the limit.
                 value = forecast.value * min(region_count, max(forecast.period_s / min_period_s, 1))
                 targets.append(_Target(demand, spare_count, pad_bytes, forecast.period_s, value))
+                if skip_limit and risky_count < full_sender_count:
+                    demand = replace(demand, full_sender_count=risky_count)
+                    targets.append(replace(targets[-1], demand=demand, value=FALLBACK_VALUE_FACTOR * value))
         return sorted(targets, key=lambda target: (-target.value, target.pad_bytes))
 
     def _select_target(self, network: Network, targets: list[_Target], lookahead: float) -> _Target | None:
