@@ -13,7 +13,7 @@ from padsum.config.nodes import load_coordinator_config, load_hospital_config
 from padsum.coordinator import requests
 from padsum.coordinator.client import OperatorClient
 from padsum.coordinator.replication import messages as replication_messages
-from padsum.keys import wire
+from padsum.keys import etsi, wire
 from padsum.protocol import messages
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.roster import SignedRoster
@@ -35,8 +35,8 @@ KEY_SERVER_ENDPOINTS = (
     (f"{wire.EXTENSION_PREFIX}/fetch", wire.FetchRequest, msgspec.msgpack),
     (f"{wire.EXTENSION_PREFIX}/stock", wire.StockRequest, msgspec.msgpack),
     (wire.ROSTER_PATH, SignedRoster, msgspec.json),
-    (f"{wire.STANDARD_PREFIX}/hospital-4/enc_keys", wire.KeyRequest, msgspec.json),
-    (f"{wire.STANDARD_PREFIX}/hospital-4/dec_keys", wire.KeyIds, msgspec.json),
+    (f"{etsi.STANDARD_PREFIX}/hospital-4/enc_keys", etsi.KeyRequest, msgspec.json),
+    (f"{etsi.STANDARD_PREFIX}/hospital-4/dec_keys", etsi.KeyIds, msgspec.json),
 )
 
 

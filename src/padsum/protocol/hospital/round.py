@@ -220,9 +220,8 @@ class HospitalRound:
             return None
         skips = {sender_id: self._manifests[sender_id].skipped_ids for sender_id in participant_ids}
         sender_ids = self._scheme.get_sender_ids(self._hospital_id, skips)
-        return (
-            sender_ids if all(peer_id in self._held_pads or peer_id in expected_ids for peer_id in sender_ids) else None
-        )
+        available_ids = {*self._held_pads, *expected_ids}
+        return sender_ids if available_ids.issuperset(sender_ids) else None
 
     def _destroy_secrets(self) -> list[Effect]:
         if self._retained is not None:
