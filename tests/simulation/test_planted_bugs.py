@@ -41,8 +41,8 @@ BUGS = {
         [
             (
                 f"{ROUND}._find_sender_ids",
-                "sender_ids if all(",
-                "tuple(key for key in sender_ids if key in self._held_pads) if True or all(",
+                "sender_ids if available_ids.issuperset(sender_ids)",
+                "tuple(key for key in sender_ids if key in self._held_pads) if True",
             )
         ],
     ),
