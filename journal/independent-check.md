@@ -63,12 +63,13 @@ Unless noted: 14 to 20 hospitals, 3 coordinators, 1,000 to 5,000 values, a round
 After the fixes below, the 16 cases other than `restore` ran on commit fb9c88d: 1,959 saved rounds, 30,826 uploads,
 468,496 keys, 2,714 timed faults and dropouts, and **no violation**. New leaders finished 23 closed rounds. The `budget`
 job ended with a largest true epsilon of 7.28, against 7.73 in the status. The longest gap was 26 s, in `full`.
+Four cases ran again on df9496f with a new seed and no violation; there `upkeep` showed the cluster waiting for A's removal.
 
 A second script, which reads only audit events, updates and replica files, checked the history of 1,290 s on separate
 machines (40 hospitals, 5 coordinators, power loss, commit 59b44e7): 711 saved rounds, all exact and at all five
 replicas, 1,181,405 key uses, no violation.
 
-The checker can fail: it reported each of seven falsified records, the rounds lost in `restore`, and two planted bugs.
+The checker can fail: it reported each of eight falsified records, the rounds lost in `restore`, and two planted bugs.
 
 ## Findings
 
@@ -97,3 +98,6 @@ Seen, and left as they are:
 - A replica that has not caught up answers a status request with its old counters, and says what it waits for.
 - A wrong guess: an 18 s gap in `random3` looked like holders with full disks that never confirm. The frames showed two of
   only six holders dropped by the scenario, and three leader changes in that round.
+- A false alarm: in one `full` run an 8-byte sample of an update, `3 0 -1 -1 -3 -1 -4 -1`, occurred in an aggregate, as the
+  int16 values 3, -1, -3, -4, with other bytes on both sides. The checker now takes the next sample that cannot be read
+  as small int16 values, and the same record passes.
