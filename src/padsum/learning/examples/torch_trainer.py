@@ -47,10 +47,10 @@ class TorchTrainer:
         self._set_parameters(parameters)
         self._model.eval()
         with torch.inference_mode():
-            return torch.sigmoid(self._model(torch.tensor(features))).numpy()
+            return np.asarray(torch.sigmoid(self._model(torch.tensor(features))).numpy())
 
     def _get_parameters(self) -> FloatArray:
-        return parameters_to_vector(self._model.parameters()).detach().numpy()
+        return np.asarray(parameters_to_vector(self._model.parameters()).detach().numpy())
 
     def _set_parameters(self, parameters: FloatArray) -> None:
         expected_count = sum(tensor.numel() for tensor in self._model.parameters())
