@@ -68,6 +68,7 @@ def run_demo(options: DemoOptions) -> DemoReport:
     )
     write_results(options.output_directory, report, model)
     _describe_report(report, options.output_directory, display)
+    display.print_line(f"The cluster has stopped. To see its dashboard again: padsum up {options.output_directory}")
     return report
 
 
