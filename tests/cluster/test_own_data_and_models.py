@@ -86,6 +86,21 @@ def test_pytorch_trainer_learns(tmp_path):
     assert read_test_aucs(model_path, tmp_path / "dataset", "--trainer", trainer)[0] > 0.9
 
 
+def test_flower_client_needs_no_imported_data_set(tmp_path):
+    flower_client = pytest.importorskip("tests.support.flower_client")
+    trainer = f"flower:{flower_client.__file__}:client_fn"
+    for hospital_id in range(HOSPITAL_COUNT):
+        np.savez(tmp_path / f"{hospital_id}.npz", features=np.eye(4), labels=np.ones((4, 1)))
+    (tmp_path / "job.toml").write_text(
+        f'backbone = "none"\ntrainer = "{trainer}"\nrounds = 4\n'
+        f'trainer_options = {{data-directory = "{tmp_path}", feature-count = 4, learning-rate = 0.5}}'
+    )
+    with start_idle_cluster(tmp_path, {"trainer": trainer, "data": None}) as cluster:
+        assert "5 parameters" in run_padsum("job", "start", cluster.directory, tmp_path / "job.toml").stdout
+        status, _ = export_finished_model(cluster)
+    assert status.job.job.get_clip_norm() == 1 / 4
+
+
 def test_unmodified_flower_client_learns(tmp_path):
     flower_client = pytest.importorskip("tests.support.flower_client")
     trainer = f"flower:{flower_client.__file__}:client_fn"

@@ -122,7 +122,7 @@ def _load_initial_parameters(job: "JobSpec", weights_path: Path | None) -> "Floa
     from padsum.learning.weights import load_weights
 
     if weights_path is None:
-        if job.has_builtin_head or not job.has_data:
+        if not job.has_plugin:
             return None
         context = TrainerContext(job.feature_count, job.labels, job.trainer_options)
         with closing(IsolatedTrainer(job.trainer, context, LearningSettings().trainer_timeout_s)) as trainer:

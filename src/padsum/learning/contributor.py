@@ -165,6 +165,7 @@ class Contributor:
             if self._dataset is None:
                 raise JobRefusedError(
                     f"the job needs features from backbone={job.backbone!r}; learning.data is not set"
+                    + (' (a trainer that reads its own data needs job.backbone="none")' if job.has_plugin else "")
                 )
             own_values["backbone"] = self._dataset.backbone
             own_values["feature_count"] = self._dataset.feature_count

@@ -100,7 +100,7 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         if self.clip_norm is not None:
             return self.clip_norm
         # The noise that a plug-in's parameters collect over a job grows with clip_norm * rounds.
-        is_private_plugin = self.has_data and not self.has_builtin_head and self.privacy.enabled
+        is_private_plugin = self.has_plugin and self.privacy.enabled
         return min(1 / self.rounds, _DEFAULT_CLIP_NORM) if is_private_plugin else _DEFAULT_CLIP_NORM
 
     @property
@@ -110,6 +110,11 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def has_builtin_head(self) -> bool:
         return self.trainer == BUILTIN_TRAINER
+
+    @property
+    def has_plugin(self) -> bool:
+        """False for the built-in head, and for a vector job, whose `trainer` is no import path."""
+        return not self.has_builtin_head and (self.has_data or ":" in self.trainer)
 
     @property
     def block_count(self) -> int:

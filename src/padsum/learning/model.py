@@ -180,7 +180,7 @@ class GlobalModel:
 def create_model(job: JobSpec, initial_parameters: FloatArray | None = None) -> GlobalModel:
     """Return the first version of a new job. With privacy, the first call takes about a second to load SciPy.
 
-    A plug-in job on data needs `initial_parameters`; a plain vector starts from zeros without them.
+    A plug-in job needs `initial_parameters`; a plain vector starts from zeros without them.
     """
     if job.has_builtin_head:
         parameters = head.BuiltinHead(job).get_initial_parameters()
@@ -188,7 +188,7 @@ def create_model(job: JobSpec, initial_parameters: FloatArray | None = None) -> 
             raise ConfigError(f"the initial parameters have shape={initial_parameters.shape}, not {parameters.shape}")
     elif initial_parameters is not None:
         job = replace(job, parameter_count=initial_parameters.size)
-    elif job.has_data:
+    elif job.has_plugin:
         raise ConfigError(f"job.trainer={job.trainer!r} needs initial parameters; start it with `padsum job start`")
     else:
         parameters = np.zeros(job.parameter_count, np.float32)
