@@ -128,9 +128,22 @@ to keep the risk of missing `min_participants` below 0.4%, which no region has. 
 participants instead of 35. With sigma 0.3 inside the regions the gain is only 19% (8,253 to 9,783), since 20 holders
 leave no stripe to spend on skips.
 
+## Too many senders that skip nothing
+
+A link table with 12 hospitals and 13 very slow links gave one round per 275 s. The planner wanted five senders that skip
+nothing, no fast layout had five, and so it waited for the slow links. The first guess, too short a lookahead, changed
+nothing there and halved the result for three regions. The cause was that such a round survives only one dropout
+(`min_participants` is 11), so three senders are all that can help. With that cap: 68 rounds in 900 s instead of 4.
+
+A round may also plan fewer of them, at an 8% risk, when that doubles its value. With 150 of 780 links dead this took
+4,820 updates/h to 8,780, and the least-included hospital from no round to 13%. No other case moved by more than 2%.
+
+The same table made `padsum plan` divide by zero. It took the period as a difference of two maxima over links, which
+came from different links. It now takes the maximum of each link's own period.
+
 ## Known weak cases
 
-- With 150 of 780 links dead the scheduler reaches about 4,800 updates/h, and some hospital was in none of the 9 rounds of
-  the first 180 s. Eight senders with no dead link to any holder leave about 17 holders and 3 stripes.
+- With 150 of 780 links dead, throughput is a ninth of that on uniform links.
+- With 64 holders of 150, the simulation loses up to 1.5% of the rounds, when a run of few failures lowers the spares to 9.
 - The fluid model ignores that the senders which skip nothing need the slow links. Across three regions with links at a
   twentieth of the rate, it aims for whole-federation rounds too often: 9,400 updates/h, with one gap of 85 s.
