@@ -13,7 +13,7 @@ from padsum.config.ports import PortAllocator
 from padsum.config.provision import provision_federation
 from padsum.config.toml import Table, build_table, merge_tables
 from padsum.errors import ConfigError
-from padsum.learning.datasets.dataset import Dataset, is_dataset
+from padsum.learning.datasets.dataset import Dataset, get_job_fields, is_dataset
 from padsum.learning.datasets.partition import partition_dataset
 from padsum.learning.datasets.preparation import prepare_dataset
 from padsum.learning.datasets.writer import save_dataset
@@ -109,7 +109,8 @@ def _provision_run(
     parts: list[Dataset] = []
     if scenario.training.data is not None:
         dataset = _import_training_data(scenario.training.data, scenario.training.backbone, layout)
-        federation = build_federation(scenario, _describe_job(scenario, dataset), source)
+        job = get_job_fields(dataset) | {"parameter_count": scenario.federation.parameters}
+        federation = build_federation(scenario, job, source)
         parts = partition_dataset(dataset, scenario.federation.hospitals, scenario.seed)
     part_directories = [
         layout.cluster_directory / format_node_name("hospital", hospital_id) / "dataset"
@@ -131,12 +132,3 @@ def _import_training_data(source_path: Path, backbone_name: str, layout: RunLayo
     if not is_dataset(layout.dataset_directory):
         save_dataset(layout.dataset_directory, dataset)
     return dataset
-
-
-def _describe_job(scenario: Scenario, dataset: Dataset) -> Table:
-    return {
-        "backbone": dataset.backbone,
-        "feature_count": dataset.feature_count,
-        "labels": list(dataset.label_names),
-        "parameter_count": scenario.federation.parameters,
-    }

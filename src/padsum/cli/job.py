@@ -94,14 +94,12 @@ def build_job(
 ) -> "JobSpec":
     """Return `base_job` or the defaults, overridden in turn by the data set, the file and the assignments."""
     from padsum.config.toml import build_table, convert_table, merge_tables, parse_overrides, read_table
-    from padsum.learning.datasets.dataset import read_manifest
+    from padsum.learning.datasets.dataset import get_job_fields, read_manifest
     from padsum.learning.job import JobSpec
 
     table = {} if base_job is None else build_table(base_job)
     if data_directory is not None:
-        manifest = read_manifest(data_directory)
-        table |= {"backbone": manifest.backbone, "feature_count": manifest.feature_count}
-        table["labels"] = list(manifest.label_names)
+        table |= get_job_fields(read_manifest(data_directory))
     file_table = {} if job_path is None else read_table(job_path)
     if job_path is not None and not file_table:
         raise ConfigError(f"{job_path} has no keys; omit it to use the defaults")

@@ -9,7 +9,7 @@ import psutil
 from padsum.config.federation import Federation, parse_federation
 from padsum.config.keys import KeySupply
 from padsum.config.toml import Table, merge_tables
-from padsum.learning.datasets.dataset import Dataset
+from padsum.learning.datasets.dataset import Dataset, get_job_fields
 from padsum.learning.job import MAX_EPSILON
 
 MIN_HOSPITAL_COUNT = 12
@@ -50,11 +50,7 @@ def build_federation(
     """Return the demo's federation. Without data it only validates the options, before the slow steps."""
     job: Table = {"name": "demo", "rounds": round_count}
     if dataset is not None:
-        job |= {
-            "backbone": dataset.backbone,
-            "feature_count": dataset.feature_count,
-            "labels": list(dataset.label_names),
-        }
+        job |= get_job_fields(dataset)
     table: Table = {
         "name": "demo",
         "hospital_count": hospital_count,

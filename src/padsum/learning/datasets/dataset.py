@@ -72,6 +72,11 @@ class DatasetManifest(_Versioned, frozen=True):
     example_counts: dict[str, int]
 
 
+def get_job_fields(dataset: Dataset | DatasetManifest) -> dict[str, Any]:
+    """Return the keys of a job table that must match the data set."""
+    return {"backbone": dataset.backbone, "feature_count": dataset.feature_count, "labels": list(dataset.label_names)}
+
+
 def get_array_path(directory: Path, revision: str, split_name: str, array_name: str) -> Path:
     return directory / f"{split_name}-{array_name}-{revision}.npy"
 
