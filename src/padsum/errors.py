@@ -1,4 +1,4 @@
-"""Base classes of the errors whose messages are written for users, and the check of a stored format."""
+"""Base classes of the errors whose messages are written for users, and two common checks."""
 
 
 class PadsumError(Exception):
@@ -15,3 +15,9 @@ def check_format_version(
     """Refuse a stored format that this program does not read. `source` names the file or the object."""
     if version != expected_version:
         raise error_type(f"{source}: format_version={version!r} is not supported; expected {expected_version!r}")
+
+
+def check_range(key: str, value: float, minimum: float, maximum: float) -> None:
+    """Raise ConfigError unless `minimum <= value <= maximum`. NaN fails."""
+    if not minimum <= value <= maximum:
+        raise ConfigError(f"{key}={value} is not between {minimum} and {maximum}")

@@ -52,8 +52,8 @@ def plan_key_budget(
     from padsum.cli.plan_text import print_report
     from padsum.config.link_table import MAX_PLANNED_HOSPITALS, create_uniform_rates, parse_rate, read_link_rates
     from padsum.config.toml import convert_table
-    from padsum.errors import ConfigError
-    from padsum.learning.job import JobSpec, check_range
+    from padsum.errors import ConfigError, check_range
+    from padsum.learning.job import JobSpec
     from padsum.protocol.policy import MIN_HONEST_PARTICIPANTS, RoundSettings, create_policy
 
     if hospital_count is not None:

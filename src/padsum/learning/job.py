@@ -5,7 +5,7 @@ from typing import Final, Literal
 
 import msgspec
 
-from padsum.errors import ConfigError
+from padsum.errors import ConfigError, check_range
 
 BUILTIN_TRAINER: Final = "builtin"
 NO_BACKBONE: Final = "none"
@@ -16,12 +16,6 @@ MAX_EPSILON: Final = 500
 _DEFAULT_CLIP_NORM: Final = 0.5
 
 OptimizerName = Literal["fedavg", "momentum", "adam"]
-
-
-def check_range(key: str, value: float, minimum: float, maximum: float) -> None:
-    """Raise ConfigError unless `minimum <= value <= maximum`. NaN fails."""
-    if not minimum <= value <= maximum:
-        raise ConfigError(f"{key}={value} is not between {minimum} and {maximum}")
 
 
 class PrivacySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -4,8 +4,8 @@ from pathlib import Path
 
 import msgspec
 
-from padsum.errors import ConfigError
-from padsum.learning.job import BUILTIN_TRAINER, MAX_EPSILON, PrivacySettings, check_range
+from padsum.errors import ConfigError, check_range
+from padsum.learning.job import BUILTIN_TRAINER, MAX_EPSILON, PrivacySettings
 
 
 class LearningSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
