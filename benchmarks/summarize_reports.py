@@ -1,0 +1,144 @@
+"""Print the scenario table of docs/performance.md from the reports of `padsum bench`.
+
+Runs are grouped by scenario name and scheme, so pass only runs without overrides. Exits with 1 if the worst run of a
+scenario misses a target, has a violation or is incomplete.
+"""
+
+import argparse
+import json
+import statistics
+from collections import defaultdict
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from padsum.bench.report import REPORT_FORMAT_VERSION
+
+Report = dict[str, Any]
+
+
+class Metric(NamedTuple):
+    title: str
+    format_spec: str
+    is_higher_better: bool
+
+
+METRICS = {
+    "updates_per_hour": Metric("Updates/h", ",.0f", True),
+    "mean_participants": Metric("Participants", ".1f", True),
+    "key_kb_per_update": Metric("Key KB per update", ",.0f", False),
+    "gap_max_s": Metric("Longest gap, s", ".1f", False),
+    "rounds_per_hour": Metric("Rounds/h", ",.0f", True),
+    "gap_p99_s": Metric("p99 gap, s", ".2f", False),
+    "least_included_percent": Metric("Least included, %", ".0f", True),
+    "abandoned_percent": Metric("Abandoned, %", ".1f", False),
+    "key_expired_percent": Metric("Key expired, %", ".1f", False),
+    "hospital_mb": Metric("Hospital MB", ".0f", False),
+    "coordinator_mb": Metric("Coordinator MB", ".0f", False),
+}
+COLUMN_NAMES = ("updates_per_hour", "mean_participants", "least_included_percent", "key_kb_per_update", "gap_max_s")
+TARGETS: dict[str, dict[str, float]] = {
+    "no_faults": {"updates_per_hour": 76_000},
+    "no_faults, complete graph": {"updates_per_hour": 5_000},
+    "reference": {
+        "updates_per_hour": 70_000,
+        "mean_participants": 33,
+        "key_kb_per_update": 380,
+        "gap_max_s": 5,
+        "abandoned_percent": 1,
+        "hospital_mb": 120,
+        "coordinator_mb": 500,
+    },
+    "reference, 2 cores": {"updates_per_hour": 35_000},
+    "crashes": {"updates_per_hour": 45_000, "mean_participants": 28, "gap_max_s": 10},
+    "straggler": {"updates_per_hour": 72_000, "gap_max_s": 5, "key_expired_percent": 3},
+    "uneven_links": {"updates_per_hour": 35_000, "least_included_percent": 25},
+    "key_outage": {"gap_max_s": 130},
+    "leader_failover": {"updates_per_hour": 65_000, "gap_max_s": 6},
+    "disk_loss": {"gap_max_s": 25},
+    "unlimited_key": {"rounds_per_hour": 7_200, "mean_participants": 33, "gap_p99_s": 1},
+    "wan": {"updates_per_hour": 60_000},
+    "large_update": {"updates_per_hour": 60_000},
+    "hospitals_150": {"updates_per_hour": 200_000, "mean_participants": 120},
+    "hospitals_400": {"updates_per_hour": 250_000, "mean_participants": 320},
+}
+
+
+def read_report(path: Path) -> Report:
+    """Return the report with the derived values of METRICS."""
+    report: Report = json.loads((path / "report.json" if path.is_dir() else path).read_bytes())
+    if (version := report.get("format_version")) != REPORT_FORMAT_VERSION:
+        raise ValueError(f"format_version={version} is not supported; expected {REPORT_FORMAT_VERSION}")
+    saved_count, abandoned_count = report["saved_rounds"], report["abandoned_rounds"]
+    return report | {
+        "mean_participants": report["mean_participants"] or 0,
+        "key_kb_per_update": (report["key_bytes_per_update"] or float("inf")) / 1000,
+        "least_included_percent": 100 * min(report["rounds_per_hospital"]) / max(saved_count, 1),
+        "abandoned_percent": 100 * abandoned_count / max(saved_count + abandoned_count, 1),
+        "key_expired_percent": 100 * report["key_expired_fraction"],
+        "hospital_mb": report["peak_rss_mb"]["hospital"],
+        "coordinator_mb": report["peak_rss_mb"]["coordinator"],
+    }
+
+
+def get_group_name(report: Report) -> str:
+    parts = [report["name"]]
+    if report["scheme"] == "graph":
+        parts.append(f"graph of degree {report['graph_degree']}" if report["graph_degree"] else "complete graph")
+    if report["cpu_count"] == 2:
+        parts.append("2 cores")
+    return ", ".join(parts)
+
+
+def find_worst_value(reports: list[Report], metric_name: str) -> float:
+    return (min if METRICS[metric_name].is_higher_better else max)(report[metric_name] for report in reports)
+
+
+def format_cell(reports: list[Report], metric_name: str) -> str:
+    format_spec = METRICS[metric_name].format_spec
+    median = format(statistics.median(report[metric_name] for report in reports), format_spec)
+    return median if len(reports) == 1 else f"{median} ({find_worst_value(reports, metric_name):{format_spec}})"
+
+
+def check_target(reports: list[Report], metric_name: str, target: float) -> tuple[bool, str]:
+    """Return whether the worst run meets `target`, and its description."""
+    metric, worst_value = METRICS[metric_name], find_worst_value(reports, metric_name)
+    is_met = worst_value >= target if metric.is_higher_better else worst_value <= target
+    text = f"{metric.title} {'≥' if metric.is_higher_better else '≤'} {target:,}"
+    if metric_name not in COLUMN_NAMES:
+        text += f": {format_cell(reports, metric_name)}"
+    return is_met, text if is_met else f"**{text}, missed**"
+
+
+def print_table(reports_by_group: dict[str, list[Report]]) -> bool:
+    """Return whether every run is complete, has no violation and meets its targets."""
+    titles = ["Scenario", "Runs", *(METRICS[name].title for name in COLUMN_NAMES), "Violations", "Targets"]
+    print(f"| {' | '.join(titles)} |\n{'|---' * len(titles)}|")
+    is_success = True
+    for name in [*(name for name in TARGETS if name in reports_by_group), *sorted(reports_by_group.keys() - TARGETS)]:
+        reports = reports_by_group[name]
+        results = [check_target(reports, *item) for item in TARGETS.get(name, {}).items()]
+        if not all(report["is_complete"] for report in reports):
+            results.append((False, "**a run is incomplete**"))
+        violation_count = sum(len(report["violations"]) for report in reports)
+        is_success &= violation_count == 0 and all(is_met for is_met, _ in results)
+        cells = [format_cell(reports, metric_name) for metric_name in COLUMN_NAMES]
+        targets = "; ".join(text for _, text in results)
+        print(f"| {name} | {len(reports)} | {' | '.join(cells)} | {violation_count} | {targets} |")
+    return is_success
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("paths", type=Path, nargs="+", metavar="PATH", help="a report.json, or its directory")
+    reports_by_group = defaultdict(list)
+    for path in parser.parse_args().paths:
+        try:
+            report = read_report(path)
+        except (OSError, ValueError) as error:
+            parser.error(f"{path}: {error}")
+        reports_by_group[get_group_name(report)].append(report)
+    raise SystemExit(0 if print_table(reports_by_group) else 1)
+
+
+if __name__ == "__main__":
+    main()
