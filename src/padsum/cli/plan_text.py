@@ -6,7 +6,7 @@ from rich.console import Console
 from rich.table import Table
 
 from padsum.cli.plan_report import PlanReport, SchemeReport
-from padsum.protocol.scheduling.reasons import format_bytes, format_names
+from padsum.formatting import format_bytes, format_names
 
 
 def _format_rate(rate: float) -> str:

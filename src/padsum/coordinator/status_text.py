@@ -3,12 +3,10 @@
 from collections import Counter
 from collections.abc import Iterator, Sequence
 
-from rich.filesize import decimal as format_bytes
-
 from padsum.config.renewal import describe_expiry
 from padsum.coordinator.status import FederationStatus, HospitalStatus
+from padsum.formatting import format_bytes, format_names, replace_control_characters
 from padsum.protocol.scheduling.decisions import LinkStatus
-from padsum.protocol.scheduling.reasons import format_names
 
 MAX_PROBLEM_LINE_COUNT = 20
 LABEL_WIDTH = 12
@@ -17,7 +15,7 @@ LABEL_WIDTH = 12
 def format_status(status: FederationStatus) -> str:
     """Names and problem texts come from other nodes, so control characters are replaced."""
     lines = (f"{label:<{LABEL_WIDTH}}{text}" for label, text in _iterate_rows(status))
-    return "\n".join("".join(char if char.isprintable() else " " for char in line) for line in lines)
+    return "\n".join(map(replace_control_characters, lines))
 
 
 def _iterate_rows(status: FederationStatus) -> Iterator[tuple[str, str]]:

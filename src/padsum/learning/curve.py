@@ -4,6 +4,7 @@ import math
 from typing import Final
 from xml.etree import ElementTree
 
+from padsum.formatting import replace_control_characters
 from padsum.learning.progress import JobProgress, get_evaluation_interval
 
 _BAR_WIDTH: Final = 30
@@ -33,7 +34,7 @@ def format_history(progress: JobProgress) -> str:
     ]
     for name, result in zip(job.labels, progress.evaluations[-1].labels, strict=True):
         counts = f"{max(result.positive_count, 0):>9.0f}  {max(result.negative_count, 0):>9.0f}"
-        lines.append(f"{_format_auc(result.auc, result.standard_error)}  {counts}  {_make_printable(name)}")
+        lines.append(f"{_format_auc(result.auc, result.standard_error)}  {counts}  {replace_control_characters(name)}")
     lines += ["", "+- is the standard error from noise. A label is undefined if noise could explain either count."]
     return "\n".join(lines)
 
@@ -61,7 +62,7 @@ def draw_curve(progress: JobProgress) -> bytes:
         coordinates = " ".join(f"{get_x(x)},{get_y(y)}" for x, y in points if y is not None)
         add_element("polyline", points=coordinates, fill="none", stroke=color, stroke_width=width)
 
-    title = f"{_make_printable(progress.job.name)}: mean validation AUC, with the standard error from noise"
+    title = f"{replace_control_characters(progress.job.name)}: mean validation AUC, with the standard error from noise"
     add_element("text", title, x=_MARGIN, y=30)
     add_element("text", "Saved rounds", x=_WIDTH / 2, y=_HEIGHT - 12, text_anchor="middle")
     for tenths in range(min_tenths, 11):
@@ -81,7 +82,3 @@ def draw_curve(progress: JobProgress) -> bytes:
 
 def _format_auc(auc: float | None, standard_error: float) -> str:
     return f"{'undefined':<14}" if auc is None else f"{auc:.3f} +- {standard_error:.3f}"
-
-
-def _make_printable(text: str) -> str:
-    return "".join(character if character.isprintable() else " " for character in text)

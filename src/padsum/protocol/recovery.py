@@ -9,6 +9,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from padsum.formatting import format_ids
 from padsum.protocol.log import Entry, LogRecovered, LogState, RoundClosed, RoundOpened, RoundSaved
 
 # Round IDs, terms and generation numbers advance by this much when the highest one in use may be unknown.
@@ -110,13 +111,13 @@ def decide_recovery(
     `evidence` is None while the hospitals have not been asked. `is_forced` is an operator's acceptance of data loss.
     """
     majority = get_majority(len(replica_ids))
-    absent = _format_ids("coordinator", set(replica_ids) - {summary.replica_id for summary in summaries})
+    absent = format_ids("coordinator", set(replica_ids) - {summary.replica_id for summary in summaries})
     if len(summaries) < majority:
         return RecoveryWait(f"waiting for {absent}: {majority} of {len(replica_ids)} coordinators are needed")
     source = select_source(summaries)
     writable_ids = {summary.replica_id for summary in summaries if summary.is_writable}
     if len(writable_ids) < majority:
-        full = _format_ids("coordinator", (summary.replica_id for summary in summaries if not summary.is_writable))
+        full = format_ids("coordinator", (summary.replica_id for summary in summaries if not summary.is_writable))
         return RecoveryWait(f"waiting for disk space at {full}: {majority} coordinators must be able to write")
     if is_forced:
         decision = decide_recovery(replica_ids, summaries, evidence)
@@ -125,8 +126,8 @@ def decide_recovery(
     advice = "`padsum recover` continues without that, and may lose the latest saved rounds"
     voter_ids = get_voter_ids(replica_ids, source.excluded_id_sets)
     if len(writable_ids & voter_ids) < majority:
-        needed = _format_ids("coordinator", voter_ids - writable_ids)
-        excluded = _format_ids("coordinator", set(replica_ids) - voter_ids)
+        needed = format_ids("coordinator", voter_ids - writable_ids)
+        excluded = format_ids("coordinator", set(replica_ids) - voter_ids)
         return RecoveryWait(f"waiting for {needed}, because rounds were saved without {excluded}; {advice}")
     if evidence is not None and evidence.unknown_entries:
         return RecoveryWait(describe_conflict(evidence.unknown_entries), needs_witnesses=True)
@@ -138,7 +139,7 @@ def decide_recovery(
         return RecoveryWait(f"waiting for {absent}: the first start needs all coordinators; {advice}")
     if len(empty_ids) >= majority:
         return RecoveryWait(
-            f"waiting for a restore of the empty disks of {_format_ids('coordinator', empty_ids)}; {advice}"
+            f"waiting for a restore of the empty disks of {format_ids('coordinator', empty_ids)}; {advice}"
         )
     waiting = f"waiting for {absent}, because a restarted coordinator may have an old disk"
     if evidence is None:
@@ -149,7 +150,7 @@ def decide_recovery(
         )
     if len(evidence.silent_ids) > evidence.collusion_threshold:
         needed_count = len(evidence.silent_ids) - evidence.collusion_threshold
-        witnesses = f"{needed_count} of {_format_ids('hospital', evidence.silent_ids)}"
+        witnesses = f"{needed_count} of {format_ids('hospital', evidence.silent_ids, max_count=10)}"
         return RecoveryWait(f"{waiting}, or for {witnesses} as witnesses; {advice}", needs_witnesses=True)
     return RecoveryPlan(source.replica_id, "witnesses")
 
@@ -184,9 +185,3 @@ def describe_conflict(unknown_entries: Iterable[Entry]) -> str:
         f"{get_round_id(entry)}), which these coordinators lack; waiting for a coordinator or a restored backup that "
         "has it; `padsum recover` continues without it, and loses those rounds"
     )
-
-
-def _format_ids(noun: str, ids: Iterable[int], max_count: int = 10) -> str:
-    ordered = sorted(ids)
-    suffix = f" and {len(ordered) - max_count} more" if len(ordered) > max_count else ""
-    return f"{noun}{'s' if len(ordered) > 1 else ''} {', '.join(map(str, ordered[:max_count]))}{suffix}"

@@ -1,34 +1,17 @@
 """The text that tells an operator why no round opens."""
 
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Collection
 
 import numpy as np
 
+from padsum.formatting import MAX_NAMED_COUNT, format_bytes, format_ids, format_names
 from padsum.protocol.scheduling.decisions import Link, Wait, WaitCause
 from padsum.protocol.scheduling.planner import Proposal
 from padsum.protocol.scheduling.stock import Network
 
-MAX_NAMED_COUNT = 5
 # An unpaced wait for key that is longer than this is reported as a shortage.
 SHORTAGE_PERIOD_S = 60.0
-
-
-def format_bytes(byte_count: float) -> str:
-    for unit, size in (("GB", 1e9), ("MB", 1e6), ("KB", 1e3)):
-        if byte_count >= size:
-            return f"{byte_count / size:.1f} {unit}"
-    return f"{byte_count:.0f} B"
-
-
-def format_names(names: Sequence[object], total_count: int) -> str:
-    text = ", ".join(map(str, names[:MAX_NAMED_COUNT]))
-    return text if total_count <= MAX_NAMED_COUNT else f"{text} and {total_count - MAX_NAMED_COUNT} more"
-
-
-def format_hospitals(hospital_ids: Collection[int]) -> str:
-    noun = "hospital" if len(hospital_ids) == 1 else "hospitals"
-    return f"{noun} {format_names(sorted(hospital_ids), len(hospital_ids))}"
 
 
 def explain_missing_hospitals(
@@ -36,9 +19,9 @@ def explain_missing_hospitals(
 ) -> Wait:
     reason = f"waiting for hospitals: {ready_count} are ready and min_participants is {min_count}"
     if absent_ids:
-        reason += f"; not connected or not reporting: {format_hospitals(absent_ids)}"
+        reason += f"; not connected or not reporting: {format_ids('hospital', absent_ids)}"
     if training_ids:
-        reason += f"; no update yet: {format_hospitals(training_ids)}"
+        reason += f"; no update yet: {format_ids('hospital', training_ids)}"
     return Wait(reason, WaitCause.HOSPITALS, retry_at, hospital_ids=tuple(sorted({*absent_ids, *training_ids})))
 
 
@@ -68,5 +51,5 @@ def explain_missing_key(network: Network, proposal: Proposal, interval_s: float,
         reason += f"; slowest: {format_names(names, len(rows))}"
     starved_ids = network.get_ids(2 * (network.rates > 0).sum(axis=1) < count - 1)
     if starved_ids:
-        reason += f"; most links are dead at {format_hospitals(starved_ids)}"
+        reason += f"; most links are dead at {format_ids('hospital', starved_ids)}"
     return Wait(reason, WaitCause.KEY_SHORTAGE if is_shortage else WaitCause.KEY, retry_at, links, starved_ids)
