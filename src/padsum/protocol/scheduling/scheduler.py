@@ -6,6 +6,7 @@ from collections.abc import Collection
 import numpy as np
 from numpy.typing import ArrayLike
 
+from padsum.formatting import format_ids
 from padsum.protocol.plan import Layout
 from padsum.protocol.policy import Policy, RoundSettings
 from padsum.protocol.scheduling.decisions import Link, LinkStatus, RoundResult, Wait, WaitCause
@@ -13,7 +14,7 @@ from padsum.protocol.scheduling.failures import FailureHistory
 from padsum.protocol.scheduling.graph_planner import GraphPlanner
 from padsum.protocol.scheduling.planner import LOOKAHEAD_ROTATIONS, Planner
 from padsum.protocol.scheduling.readiness import ReadinessTracker
-from padsum.protocol.scheduling.reasons import explain_missing_hospitals, explain_missing_key, format_hospitals
+from padsum.protocol.scheduling.reasons import explain_missing_hospitals, explain_missing_key
 from padsum.protocol.scheduling.stock import Network, StockTable
 from padsum.protocol.scheduling.striped_planner import StripedPlanner
 from padsum.protocol.schemes import build_scheme, get_pad_bytes
@@ -115,7 +116,7 @@ class Scheduler:
         delay_s, awaited_ids = self._readiness.choose_delay(ready_count, safe_count, elapsed_s, period_s, now)
         if not awaited_ids:
             return None
-        reason = f"waiting {delay_s:.1f} s for {format_hospitals(awaited_ids)} to train or reconnect"
+        reason = f"waiting {delay_s:.1f} s for {format_ids('hospital', awaited_ids)} to train or reconnect"
         return Wait(reason, WaitCause.READINESS, now + delay_s, hospital_ids=awaited_ids)
 
     def _plan_round(self, network: Network, task: Task, now: float) -> Layout | Wait:
