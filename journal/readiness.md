@@ -11,7 +11,7 @@ straggler set the pace. A fixed grace period fits only one time scale.
 The scheduler learns each hospital's delay from the end of a round until it is ready (the lower of its last two), and one
 pooled delay for recovering from a failure. It picks the wait that maximizes participants^1.2 / cycle time. Waiting is
 free up to the period that key imposes anyway. A hospital that is overdue by half of its delay plus 0.25 s is no longer
-expected, and remains a holder. Independently, a round waits up to 0.6 s to reach 92% of the hospitals about to be ready.
+expected, and remains a holder. Independently, a round waits up to 0.8 s (0.6 s in the figures below; see round-roofline.md) to reach 92% of the hospitals about to be ready.
 
 ## Result
 
