@@ -19,6 +19,7 @@ from padsum.launcher.logs import configure_logging
 
 OPEN_FILE_LIMIT = 65536
 CERTIFICATE_CHECK_INTERVAL_S = 3600.0
+HEAP_TRIM_INTERVAL_S = 60.0
 # The option numbers of glibc's mallopt, each with the highest value that glibc would choose by itself.
 _MALLOC_OPTIONS = {"M_TRIM_THRESHOLD": (-1, 64 * 2**20), "M_MMAP_THRESHOLD": (-3, 32 * 2**20)}
 
@@ -38,6 +39,13 @@ def configure_allocator() -> None:
     if platform.libc_ver()[0] == "glibc":
         for option, value in _MALLOC_OPTIONS.values():
             ctypes.CDLL(None).mallopt(option, value)
+
+
+async def _trim_heap() -> None:
+    """Release the free pages inside the heap, whose fragmentation grows with the rounds (journal/soak.md)."""
+    while platform.libc_ver()[0] == "glibc":
+        await asyncio.sleep(HEAP_TRIM_INTERVAL_S)
+        await asyncio.to_thread(ctypes.CDLL(None).malloc_trim, 0)
 
 
 def run_daemon(node_name: str, serve: Callable[[], Coroutine[Any, Any, object]], log_level: str = "info") -> None:
@@ -78,11 +86,12 @@ async def _watch_credentials(config: NodeConfig) -> None:
 
 
 async def _serve_until_signal(serve: Callable[[], Coroutine[Any, Any, object]]) -> None:
-    task = asyncio.create_task(serve())
+    task, trimmer = asyncio.create_task(serve()), asyncio.create_task(_trim_heap())
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
     logger.info("starting", extra={"pid": os.getpid()})
     await asyncio.wait([task])
+    trimmer.cancel()
     if not task.cancelled():
         task.result()
     logger.info("stopped")
