@@ -68,6 +68,8 @@ All four stop or delay rounds. None leaks an update or loses a saved round.
   generation's etcd. That was the model's fault. Its client outlived its member, whereas the product closes the client.
 - One seed reported a P1 violation that was none. A hospital responded, masked a late upload, and resent the response; the
   checker took the most recently consumed pads for the response's. It now collects all fetched pads that a round consumed.
+  A review found that this correction was less strict: it ignored any other pad that the response consumed, and a planted
+  reuse of an earlier round's key passed. The pads of one call must now share a round and a direction.
 
 ## Planted bugs
 
@@ -77,7 +79,7 @@ fault that can expose it. The hardest need 15 to 20 seeds; the others 1 to 4.
 | Promise | Bug |
 |---|---|
 | P1 | pads zeroed before masking; an update kept after masking; a response without a missing pad |
-| P2 | no expiry check after the arithmetic; pads kept after an abandoned round |
+| P2 | no expiry check after the arithmetic; pads kept after an abandoned round; a response that also consumes a used key |
 | P3 | a commit that does not wait for the acknowledgements; a restarted replica that trusts its disk |
 | P4 | the first version after a restart is shown; a version confirmed without a fence |
 | P5 | a field too small for the sum, which the checksum cannot see |

@@ -70,9 +70,16 @@ class Checker:
         self._memories[process].buffers_by_round[round_id] += buffers
 
     def observe_consumption(self, process, key_ids):
+        """One call masks one upload or one response, so its pads share a round and a direction."""
+        name, node_id = process.machine.name, process.machine.node_id
+        if not self.require(all(key_id in self._keys for key_id in key_ids), "P7", f"{name} uses a pad from no link"):
+            return
+        keys = {key_id: self._keys[key_id] for key_id in key_ids}
+        purposes = {(key.round_id, key.recipient_id == node_id) for key in keys.values()}
+        self.require(len(purposes) <= 1, "P2", f"{name} mixes pads with (round_id, is_fetched) in {sorted(purposes)}")
         for key_id in key_ids:
-            if (key := self._keys.get(key_id)) and key.recipient_id == process.machine.node_id:
-                self._memories[process].consumed_key_ids[key.round_id].append(key_id)
+            if keys[key_id].recipient_id == node_id:
+                self._memories[process].consumed_key_ids[keys[key_id].round_id].append(key_id)
 
     def observe_version(self, process, round_id, model_digest, *, is_shown):
         name = process.machine.name

@@ -52,6 +52,18 @@ BUGS = {
     "pads_kept_after_an_abandoned_round": Bug(
         "P2", ("coordinator_crash",), [(f"{ROUND}.end", "*self._destroy_secrets(), ", "")]
     ),
+    "response_consumes_a_used_key": Bug(
+        "P2",
+        (),
+        [
+            (
+                f"{ROUND}.compute_response",
+                "consume_pads(pads, scheme.field, scheme.pad_length, self._clock())",
+                "consume_pads(pads + [Pad(pad.key_id, bytearray(pads[0]._material), math.inf) "
+                "for pad in self._drawn_pads[:1]], scheme.field, scheme.pad_length, self._clock())[: len(pads)]",
+            )
+        ],
+    ),
     "commit_without_a_majority": Bug(
         "P3",
         ("partition", "slow_machine"),
