@@ -41,6 +41,12 @@ only the field's parameters and its symbol encoding.
 Not checked here: lying coordinators, the size of the noise, the leakage estimates, access control, input handling and
 speed, which have tests of their own; that a key server zeroes voided copies; and key age, which only the key server knows.
 
+A second reviewer compared this list with the finished docs. P1 to P7 and every listed promise still stand there. These
+promises are missing from the list, and rest on the project's own tests: the lock-out of a removed hospital at the key
+servers; backups, rolling restarts, moved coordinators and renewed certificates while rounds continue; the refusal of
+unknown format versions; `lifetime_epsilon` over several jobs, and the ledger with `coordinate_fraction` below 1; and the
+connectivity of a sparse graph, which `padsum verify` and the simulation check.
+
 ## Runs
 
 Unless noted: 14 to 20 hospitals, 3 coordinators, 1,000 to 5,000 values, a round every 0.3 s with dropouts, on a shared
@@ -101,3 +107,13 @@ Seen, and left as they are:
 - A false alarm: in one `full` run an 8-byte sample of an update, `3 0 -1 -1 -3 -1 -4 -1`, occurred in an aggregate, as the
   int16 values 3, -1, -3, -4, with other bytes on both sides. The checker now takes the next sample that cannot be read
   as small int16 values, and the same record passes.
+
+## Review of changed tests
+
+Three checks had been changed by their own authors after a false alarm. The second reviewer tested each change.
+
+| Change | As strict? |
+|---|---|
+| The simulation attributes a response's pads by round | **No.** A response that also consumed a key of an earlier round passed in 4 of 4 seeds. The checker now requires one round and one direction per call, and such a reuse is a planted bug. The seed of the false alarm and 1,000 new ones pass. |
+| A simulated etcd client is bound to one member | Yes. It changes no assertion. The product kills the member and closes its client before it starts another, and a request in flight can still take effect in the model. |
+| The sample of an update avoids small int16 values | Yes. Each update still gives three 8-byte samples; 143 of 5,565 moved. An update planted in the frames and a pad planted in a log are still found. |
