@@ -53,7 +53,6 @@ class EtcdSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
 
     peer_listen_address: Address
     client_listen_address: Address
-    cluster_token: str
     binary: Path | None = None
 
 

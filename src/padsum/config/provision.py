@@ -168,7 +168,6 @@ def _write_coordinator_bundle(
         etcd=EtcdSettings(
             peer_listen_address=require_address(spec.etcd_peer_listen_address),
             client_listen_address=require_address(spec.etcd_client_address),
-            cluster_token=f"{federation.name}-{authority.signer.public_key.hex()[:16]}",
             binary=spec.etcd_binary,
         ),
         policy=federation.get_policy(),
