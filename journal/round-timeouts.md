@@ -24,6 +24,9 @@ Without silent holders this costs nothing, because the next round needs those re
 **A lost round.** When the connected holders are too few, the leader waits 1 s for reconnections before it abandons. Paced
 rounds wait a tenth of their interval, up to a quarter of the round timeout, since their time is free and their key is not.
 
+**Silent hospitals.** A phase also ends once it awaits only hospitals from which no byte has arrived for 3.2 s, and a holder
+whose upload is overdue is not awaited again unless the list needs it ([round-roofline.md](round-roofline.md#silence)).
+
 **What went wrong.** One holder that paused before its upload stalled every round for 12.5 s. The others had acknowledged
 the first batch of manifests before the acknowledgement timer started, so the timer waited for 60% of one silent hospital.
 Early answers now count towards the quorum, and rounds with two pauses close in 0.7 s. And when a key server was killed,
