@@ -45,7 +45,7 @@ allows a round every 1.6 s. `wan` and `large_update` take 1.7 to 1.8 s, because 
 | Wait once per round for a paused holder | 1.08 s | 0.79 s | median gap, two pauses per round |
 | Wait 0.8 s instead of 0.6 s for returning hospitals | 121.1 | 122.8 | participants, `hospitals_150`; 4% fewer updates |
 
-Each pair is one run. The last change gained 6 participants in simulation, and 4 on more even links (117.3 to 121.6, for 9%
+Each pair is one run; the first two rows are CPU time on the loaded machine. The last change gained 6 participants in simulation, and 4 on more even links (117.3 to 121.6, for 9%
 fewer updates); on the scenario itself it is within the noise. `hospitals_150` stays only 2% above its 120 participants.
 Faster rounds lower that figure, since a dropout of 1 s then misses the next round too. That is also why the hospital
 that `hospitals_400` drops most often is in only a fifth of the rounds.
