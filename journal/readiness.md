@@ -11,7 +11,7 @@ straggler set the pace. A fixed grace period fits only one time scale.
 The scheduler learns each hospital's delay from the end of a round until it is ready (the lower of its last two), and one
 pooled delay for recovering from a failure. It picks the wait that maximizes participants^1.2 / cycle time. Waiting is
 free up to the period that key imposes anyway. A hospital that is overdue by half of its delay plus 0.25 s is no longer
-expected, and remains a holder. Independently, a round waits up to 0.8 s (0.6 s in the figures below; see round-roofline.md) to reach 92% of the hospitals about to be ready.
+expected, and remains a holder. Independently, a round waits up to 1.3 s (0.6 s in the figures below; see the last section) to reach 92% of the hospitals about to be ready.
 
 ## Result
 
@@ -44,3 +44,19 @@ contributors and five dropouts to come, so overdue hospitals get 5 s while the r
 
 A first draft on paper also waited forever for a dead half of the federation: the expected remaining delay and the elapsed
 cycle grew together, so waiting always looked worthwhile. Hence the cut-off for overdue hospitals.
+
+## The short wait, again
+
+The first full-length run of `hospitals_150` on an idle machine averaged 120.6 participants, lower than the shortened runs
+had suggested. Rounds took 0.85 s, and a dropout needs about 1.3 s to return and train, so almost every one of the 19 also missed
+the next round: 150 - 19 - 9.5 is 121.5. Neither 0.6 nor 0.8 s covered that, which is why the step between them gained so little.
+One run each, the last three side by side for 60 to 70 s:
+
+| Wait | Scenario | Updates/h | Participants |
+|---|---|---|---|
+| 0.8 s | `hospitals_150` | 455,900 | 120.6 |
+| 1.3 s | `hospitals_150` | 356,400 | 126.4 |
+| 1.3 s | `crashes` (before: 58,300 to 61,100 and 31.7) | 58,731 | 33.6 |
+| 1.3 s | `wan` (before: 69,397 and 34.8) | 67,731 | 34.7 |
+
+We took 1.3 s. It costs updates per hour where key is not the limit, and buys larger sums and a fairer share for unreliable sites.

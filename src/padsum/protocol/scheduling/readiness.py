@@ -17,7 +17,7 @@ UNSAFE_GRACE_S = 5.0
 UNSAFE_ROUND_VALUE = 0.25
 # However short the rounds are, one waits this long to reach this fraction of the hospitals that are about to be ready.
 # Otherwise a hospital that fails would always miss the next round too.
-SHORT_DELAY_S = 0.8
+SHORT_DELAY_S = 1.3
 MIN_READY_FRACTION = 0.92
 
 
