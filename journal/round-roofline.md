@@ -46,7 +46,7 @@ allows a round every 1.6 s. `wan` and `large_update` take 1.7 to 1.8 s, because 
 | Wait 0.8 s instead of 0.6 s for returning hospitals | 121.1 | 122.8 | participants, `hospitals_150`; 4% fewer updates |
 
 Each pair is one run; the first two rows are CPU time on the loaded machine. The last change gained 6 participants in simulation, and 4 on more even links (117.3 to 121.6, for 9%
-fewer updates); on the scenario itself it is within the noise. `hospitals_150` stays only 2% above its 120 participants.
+fewer updates); on the scenario itself it is within the noise. `hospitals_150` stayed only 2% above its 120 participants, until the wait rose to 1.3 s ([readiness.md](readiness.md)).
 Faster rounds lower that figure, since a dropout of 1 s then misses the next round too. That is also why the hospital
 that `hospitals_400` drops most often is in only a fifth of the rounds.
 
@@ -65,6 +65,11 @@ that `hospitals_400` drops most often is in only a fifth of the rounds.
 
 The throughput gain, 5% in the median, lies inside the baseline's range and so is not established. Hospitals use 9% less
 CPU, and the coordinator less than half of the memory with large updates.
+
+A second comparison, `f2e219b` against `071b153` for 40 s each, met a contended host and shows no difference either. In
+rounds/h, with the seconds that the virtual CPUs waited for the host in parentheses: 12,600 (118), 13,860 (94) and 10,350 (132)
+against 5,400 (373), 15,300 (44) and 11,700 (89). The rate follows that wait and not the commit. The 5,400 is below the target of
+7,200; in that run the machine got less than half of the CPU time that it asked for.
 
 ## Silence
 

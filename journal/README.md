@@ -1,0 +1,50 @@
+# Journal
+
+One file per key decision: the problem, the options with their numbers, what failed, and why one was chosen. The figures
+are those of the time; [docs/performance.md](../docs/performance.md) has the current ones.
+
+| Area | Entry | Decides |
+|---|---|---|
+| Start | [key-cost](key-cost.md) | Complete graph, sparse graph or striping: what a round costs in key |
+| | [baseline](baseline.md) | The commit that speed is measured against |
+| Masking | [field-and-packing](field-and-packing.md) | The prime, and how key bytes become symbols |
+| | [masking-arithmetic](masking-arithmetic.md) | Exact, fast arithmetic in NumPy |
+| | [participant-selection](participant-selection.md) | Which list a round closes with |
+| | [privacy-argument](privacy-argument.md) | What writing out the proof found |
+| Rounds | [lying-coordinator](lying-coordinator.md) | Signatures, boot nonces, and blame for a broken hospital |
+| | [round-timeouts](round-timeouts.md) | How long a phase waits |
+| | [leader-discovery](leader-discovery.md) | A connection to every coordinator; second copies of a hospital |
+| Scheduling | [striped-scheduling](striped-scheduling.md) | Holders and skips on uneven links |
+| | [spares](spares.md) | How many spare holders |
+| | [readiness](readiness.md) | Waiting for hospitals before a round |
+| Key delivery | [key-pools](key-pools.md) | Pools, voiding and silent key servers |
+| | [key-delivery-speed](key-delivery-speed.md) | Batch calls beside the standard ones |
+| | [standard-only-devices](standard-only-devices.md) | Devices without extensions |
+| Replication | [replica-recovery](replica-recovery.md) | Why etcd's data is disposable; witnesses |
+| | [leader-failure-detection](leader-failure-detection.md) | Failover without false alarms |
+| | [log-files](log-files.md) | Segments, blobs, backup and pruning |
+| Learning | [private-head](private-head.md) | A head that learns under noise |
+| | [leakage-defence](leakage-defence.md) | Noise against differences between sums |
+| | [compression](compression.md) | Fewer coordinates, not fewer bits |
+| | [federated-evaluation](federated-evaluation.md) | AUC from noisy sums |
+| | [stale-updates](stale-updates.md) | Updates from slow sites |
+| | [backbones](backbones.md), [data-import](data-import.md), [plugin-trainers](plugin-trainers.md) | Own images and models |
+| Operations | [certificates-and-membership](certificates-and-membership.md) | Identities, the roster, renewal |
+| | [local-launcher](local-launcher.md) | No orphans and no port races |
+| Evidence | [fault-injection](fault-injection.md), [history-checker](history-checker.md) | The benchmark and its check |
+| | [simulation](simulation.md) | The daemons on virtual time, and the faults that it found |
+| | [separate-machines](separate-machines.md), [soak](soak.md) | Real power loss, and 29,603 rounds |
+| | [independent-check](independent-check.md) | Every promise against recorded traffic |
+| Speed | [round-roofline](round-roofline.md) | Where a round's time goes, and what each change gained |
+| | [scaling-beyond-400](scaling-beyond-400.md) | 1,000 hospitals, and networks that lack most links |
+
+## Switches that are off by default
+
+| Switch | Entry |
+|---|---|
+| `rounds.scheme = "graph"`, `rounds.graph_degree` | [key-cost](key-cost.md) |
+| `job.bits` of 4 or 2, `job.coordinate_fraction` below 1 | [compression](compression.md) |
+| `job.control_variates`, `privacy.enabled = false` | [leakage-defence](leakage-defence.md) |
+| `job.optimizer` other than `momentum` | [private-head](private-head.md) |
+| `standard_only` | [standard-only-devices](standard-only-devices.md) |
+| An ONNX or timm backbone; a plug-in trainer | [backbones](backbones.md); [plugin-trainers](plugin-trainers.md) |
