@@ -33,3 +33,11 @@ def test_unknown_format_is_refused_by_name(tmp_path):
     (tmp_path / "000000000000.ids").write_bytes(b"padsum seen key IDs, version 2\n" + bytes(8))
     with pytest.raises(PadsumError, match="version 2"):
         open_record(tmp_path)
+
+
+async def test_opening_writes_nothing(tmp_path):
+    directory = tmp_path / "seen"
+    record = open_record(directory)
+    assert not directory.exists()
+    assert await record.admit_keys({1: build_ids([1])}) == {1}
+    assert await open_record(directory).admit_keys({1: build_ids([1])}) == set()

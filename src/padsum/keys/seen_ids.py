@@ -52,7 +52,6 @@ class SeenKeyIds:
         self._segment_id_count = segment_id_count
         self._max_segment_count = max_segment_count
         self._lock = asyncio.Lock()
-        create_directory(directory)
         remove_temporary_files(directory)
         self._segments = [_read_segment(path) for path in sorted(directory.glob("*.ids"))]
 
@@ -87,6 +86,8 @@ class SeenKeyIds:
                 self._segments[-1] = _write_segment(last.path, merged)
             else:
                 self._evict_if_full()
+                # Created on first use, so that a hospital with a full disk still starts and reports the problem.
+                create_directory(self._directory)
                 free_count = self._segment_id_count
                 path = self._directory / f"{0 if last is None else int(last.path.stem) + 1:012d}.ids"
                 self._segments.append(_write_segment(path, fingerprints[:free_count].copy()))
