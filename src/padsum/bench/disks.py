@@ -38,6 +38,11 @@ def replace_directory(directory: Path, copy: Path | None) -> None:
         directory.mkdir(mode=0o700, parents=True)
     else:
         update_copy(copy, directory)
+        # An old disk is durable. Without fsync, a power loss just after the restore would leave empty files.
+        for path in directory.rglob("*"):
+            if path.is_file():
+                with path.open("rb") as file:
+                    os.fsync(file.fileno())
 
 
 def measure_directory(directory: Path) -> int:
