@@ -117,3 +117,43 @@ Three checks had been changed by their own authors after a false alarm. The seco
 | The simulation attributes a response's pads by round | **No.** A response that also consumed a key of an earlier round passed in 4 of 4 seeds. The checker now requires one round and one direction per call, and such a reuse is a planted bug. The seed of the false alarm and 1,000 new ones pass. |
 | A simulated etcd client is bound to one member | Yes. It changes no assertion. The product kills the member and closes its client before it starts another, and a request in flight can still take effect in the model. |
 | The sample of an update avoids small int16 values | Yes. Each update still gives three 8-byte samples; 143 of 5,565 moved. An update planted in the frames and a pad planted in a log are still found. |
+
+## Repetition on commit 071b153
+
+The second reviewer ran everything again with new seeds, on virtual machines with AMD EPYC processors. No run was repeated.
+
+**One machine.** The 16 cases ran with three seeds each, two at a time on 8 cores: 7,653 saved rounds, 118,688 uploads,
+1,832,077 keys, 10,600 timed faults and dropouts, **no violation** and no stall. New leaders finished 57 closed rounds.
+The `budget` jobs ended with a true epsilon of at most 7.38, against 7.70 in the status. The longest gap was 19 s, apart
+from 35 s in `upkeep`, which pauses the job. One process crashed (finding 6).
+
+**Separate machines.** Two federations of 40 hospitals and 5 coordinators shared 18 machines of 2 cores at three sites,
+40 to 80 ms apart, for 1,230 s, with the process faults of [separate-machines.md](separate-machines.md). The machines had
+26 power losses, five of them at all coordinators at once, 20 partitions, 12 pauses and 19 clock changes. A coordinator's
+machine and that of four hospitals were replaced by empty ones. `padsum verify` and the second script checked both histories.
+
+| | 150,000 values | 1,000 values |
+|---|---|---|
+| Saved rounds, all exact and at all five replicas | 504 | 627 |
+| Key uses | 1,041,136 | 1,207,108 |
+| Updates/h | 46,109 | 57,697 |
+| Longest gap | 16.6 s | 27.0 s |
+| Violations; gaps in the evidence | **0**; 0 | **0**; 0 |
+| Hospitals that refused to start (finding 7); their exits | 2; 353 | 2; 69 |
+
+The two gaps above 17 s each span a power loss of all coordinators and a 12 s partition between two sites. In one, the
+leader suspended ten hospitals for 5 s because they could not reach a key server at the other site.
+
+**Scenarios.** Twelve shipped scenarios, and `reference` on 2 cores, ran three times each, with no violation, crash or
+missed target. [The performance page](../docs/performance.md) has their figures.
+
+6. **A hospital with standard-only devices crashed when it started on a disk that was both empty and full** (fixed in
+   adb2915). It could not create `seen-key-ids/`. It held no key then, and rejoined after its restart. The directory is
+   now created on first use.
+7. **The harness's old disk was not durable** (fixed in a9edb57). A power loss came 3 s after `restore_old_disk`, which did
+   not fsync its copy, and left four hospitals with empty files. They refused to start on the damaged privacy ledger, as
+   intended, and rounds went on without them. A separate power loss confirmed the cause: it emptied the harness's copy, and
+   spared both the fixed copy and a file written as the daemons do. One hospital's machine was then replaced. A second
+   hospital rejoined once its ledger was deleted by hand, a remedy that the docs had lacked. The other two stayed out.
+
+The runs above precede both fixes, and were not repeated after them.
