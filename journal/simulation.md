@@ -103,3 +103,4 @@ On 10 cores of a loaded AMD EPYC, at about 1,100 seeds per minute:
 | Faults 1 to 3 fixed | 11,000, then stopped | fault 4, and the checker's false report |
 | All four fixed | 15,000, then interrupted | 0 |
 | `b099d63`, on 16 cores | 20,000: 53,427 saved rounds in 63 virtual hours, 1,189 recoveries by witnesses | 0 |
+| `116efee`, with the stricter check of consumed pads | 20,000 new ones, 20,000 to 39,999 | 0 |
