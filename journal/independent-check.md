@@ -156,4 +156,5 @@ missed target. [The performance page](../docs/performance.md) has their figures.
    spared both the fixed copy and a file written as the daemons do. One hospital's machine was then replaced. A second
    hospital rejoined once its ledger was deleted by hand, a remedy that the docs had lacked. The other two stayed out.
 
-The runs above precede both fixes, and were not repeated after them.
+The runs above precede both fixes. Five of the one-machine cases ran again after them, the one of finding 6 included with
+its seed: 746 saved rounds, no violation and no crash. The run on separate machines was not repeated.
