@@ -61,6 +61,11 @@ def test_save_that_only_the_replicas_files_record_is_checked(history, round_id):
     assert violation.startswith(f"P5: the aggregate of round_id={round_id}")
 
 
+def test_pads_that_arrive_several_plans_late_are_no_violation(history):
+    history.events["hospital-4"].append(events.PadsReceived(1, "dec_keys", (3,), (b"k" * 16,), 0.0))
+    assert history.verify().violations == []
+
+
 def test_missing_log_of_a_participant_is_reported(history):
     del history.events["hospital-4"]
     verification = history.verify()

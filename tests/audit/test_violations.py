@@ -147,6 +147,19 @@ def test_p2_key_reserved_for_another_round(history):
     assert_violation(history, "P2", "appears in two rounds")
 
 
+def test_p2_key_crosses_rounds_when_deliveries_name_no_round(history):
+    """The standard API has no round ID. Hospital 4 swaps its copies of one link's pads of rounds 1 and 2."""
+    history.events["key-server-0"] = [replace(event, round_id=None) for event in history.events["key-server-0"]]
+    first_key_id, second_key_id = create_key_id(1, 3, 4), create_key_id(2, 3, 4)
+    for old_key_id, new_key_id in (
+        (first_key_id, b"x" * 16),
+        (second_key_id, first_key_id),
+        (b"x" * 16, second_key_id),
+    ):
+        history.replace_key_id(old_key_id, new_key_id, ["hospital-4"])
+    assert_violation(history, "P2", "appears in two rounds: mask on the link 3->4 .*; response")
+
+
 @pytest.mark.parametrize("purpose", ["mask", "response"])
 def test_p2_use_after_expiry(history, purpose):
     used_at = history.get_time(4, 2) + LIFETIME_S + 0.01
@@ -169,6 +182,12 @@ def test_p2_pad_survives_a_restart(history):
 def test_p2_pad_is_never_destroyed(history):
     history.remove_event("hospital-4", events.PadsDestroyed, round_id=1)
     assert_violation(history, "P2", "hospital-4 still held 1 pads of round_id=1")
+
+
+def test_p2_pad_is_destroyed_three_plans_late(history):
+    index, _ = history.find_event("hospital-4", events.PadsDestroyed, round_id=1)
+    history.events["hospital-4"].append(history.events["hospital-4"].pop(index))
+    assert_violation(history, "P2", "hospital-4 still held 1 pads of round_id=1 in round_id=4")
 
 
 def test_p3_saved_before_a_majority_acknowledged(history):

@@ -113,31 +113,19 @@ class KeyLedger:
             findings.add_gap("P2", message)
 
     def _check_partition(self, rows: Rows, findings: Findings) -> None:
-        previous, current = rows[:-1], rows[1:]
-        is_same_key = _compare_keys(previous, current)
-
-        def report_pairs(is_violation: NDArray[np.bool_], describe: Callable[[np.void, np.void], str]) -> None:
-            if len(indexes := np.flatnonzero(is_same_key & is_violation)):
-                first, second = previous[indexes[0]], current[indexes[0]]
-                others = f" (and {len(indexes) - 1} more)" if len(indexes) > 1 else ""
-                key_id = uuid.UUID(bytes=first["key"].tobytes())
-                findings.add_violation("P2", f"key_id={key_id} {describe(first, second)}{others}", len(indexes))
-
-        def report_conflicts(is_violation: NDArray[np.bool_], summary: str) -> None:
-            report_pairs(is_violation, lambda *pair: f"{summary}: {'; '.join(map(_describe_row, pair))}")
-
+        pairs = _RowPairs(rows, findings)
+        previous, current = pairs.previous, pairs.current
         is_use = rows["step"] % 2 == 1
         is_repeated = previous["step"] == current["step"]
-        report_conflicts(is_repeated & is_use[1:], "was used twice")
-        report_conflicts(is_repeated & ~is_use[1:], "was delivered twice")
+        pairs.report_conflicts(is_repeated & is_use[1:], "was used twice")
+        pairs.report_conflicts(is_repeated & ~is_use[1:], "was delivered twice")
         is_other_link = (previous["sender"] != current["sender"]) | (previous["recipient"] != current["recipient"])
-        report_conflicts(~is_repeated & is_other_link, "appears on two links or in two directions")
-        is_other_round = (previous["round_id"] != current["round_id"]) & (previous["round_id"] != UNKNOWN_ROUND_ID)
-        report_conflicts(
-            ~is_repeated & is_other_round & (current["round_id"] != UNKNOWN_ROUND_ID), "appears in two rounds"
-        )
+        pairs.report_conflicts(~is_repeated & is_other_link, "appears on two links or in two directions")
+        # A delivery through the standard API names no round, and must not separate the two uses of its key.
+        has_round = rows["round_id"] != UNKNOWN_ROUND_ID
+        _check_round_ids(pairs if has_round.all() else _RowPairs(rows[has_round], findings))
         follows_delivery = is_use[1:] & (previous["step"] + 1 == current["step"])
-        report_pairs(
+        pairs.report_violations(
             follows_delivery & (current["seconds"] > previous["seconds"]),
             lambda delivery, use: (
                 f"was used after expiry: {_describe_row(use)}, {use['seconds']:.3f} s after its request, "
@@ -145,10 +133,35 @@ class KeyLedger:
             ),
         )
         self._use_count += int(is_use.sum())
-        is_use[1:] &= ~(is_same_key & (follows_delivery | is_repeated))
+        is_use[1:] &= ~(pairs.is_same_key & (follows_delivery | is_repeated))
         undelivered = rows[is_use]
         user_ids = np.where(undelivered["step"] == Step.MASK, undelivered["sender"], undelivered["recipient"])
         self._undelivered_counts.update({user: int(count) for user, count in enumerate(np.bincount(user_ids)) if count})
+
+
+class _RowPairs:
+    """The adjacent pairs of sorted rows. Only a pair with one key ID can be a violation."""
+
+    def __init__(self, rows: Rows, findings: Findings) -> None:
+        self.previous, self.current = rows[:-1], rows[1:]
+        self.is_same_key = _compare_keys(self.previous, self.current)
+        self._findings = findings
+
+    def report_violations(self, is_violation: NDArray[np.bool_], describe: Callable[[np.void, np.void], str]) -> None:
+        if len(indexes := np.flatnonzero(self.is_same_key & is_violation)):
+            first, second = self.previous[indexes[0]], self.current[indexes[0]]
+            others = f" (and {len(indexes) - 1} more)" if len(indexes) > 1 else ""
+            key_id = uuid.UUID(bytes=first["key"].tobytes())
+            self._findings.add_violation("P2", f"key_id={key_id} {describe(first, second)}{others}", len(indexes))
+
+    def report_conflicts(self, is_violation: NDArray[np.bool_], summary: str) -> None:
+        self.report_violations(is_violation, lambda *pair: f"{summary}: {'; '.join(map(_describe_row, pair))}")
+
+
+def _check_round_ids(pairs: _RowPairs) -> None:
+    is_other_step = pairs.previous["step"] != pairs.current["step"]
+    is_other_round = pairs.previous["round_id"] != pairs.current["round_id"]
+    pairs.report_conflicts(is_other_step & is_other_round, "appears in two rounds")
 
 
 def _hash_keys(rows: Rows) -> NDArray[np.uint64]:

@@ -10,7 +10,7 @@ from padsum.audit.history import History, Node, Thresholds, read_events
 from padsum.audit.key_usage import KEY_ID_SIZE, UNKNOWN_ROUND_ID, KeyLedger, Step
 from padsum.audit.replicas import SavedRound
 
-# A key request may return after its round has ended, so a pad may outlast the acceptance of the next plan.
+# Counted from a pad's receipt, because a key request may return after its round has ended.
 MAX_PLANS_WHILE_HOLDING = 2
 
 
@@ -119,6 +119,7 @@ class _HospitalScanner(_Scanner):
         self._is_whole_process = False
         self._accepted_round_ids: list[int] = []
         self._held_pads: dict[int, dict[bytes, float]] = {}  # Round ID -> key ID -> time of the request.
+        self._receipt_round_ids: dict[int, set[int]] = {}  # Plans accepted before a receipt -> the pads' round IDs.
         self._update_rounds: dict[int, int] = {}
 
     def restart(self, *, is_process_start: bool) -> None:
@@ -126,19 +127,15 @@ class _HospitalScanner(_Scanner):
             self._facts.complete_ranges[self._node_id].append(
                 range(self._accepted_round_ids[0], self._accepted_round_ids[-1])
             )
-        for round_id, pads in self._held_pads.items():
-            later_round_ids = self._accepted_round_ids[-MAX_PLANS_WHILE_HOLDING - 1 :]
-            if pads and len(later_round_ids) > MAX_PLANS_WHILE_HOLDING and later_round_ids[0] > round_id:
-                message = f"{self._name} still held {len(pads)} pads of round_id={round_id} in {later_round_ids[-1]}"
-                self._findings.add_violation("P2", message)
         self._is_whole_process = is_process_start
-        self._accepted_round_ids, self._held_pads, self._update_rounds = [], {}, {}
+        self._accepted_round_ids, self._held_pads, self._receipt_round_ids, self._update_rounds = [], {}, {}, {}
 
     def handle_event(self, event: events.Event) -> None:
         match event:
             case events.PadsReceived():
                 _build_peer_mask(event.peer_ids, event.key_ids)
                 self._held_pads.setdefault(event.round_id, {}).update(dict.fromkeys(event.key_ids, event.requested_at))
+                self._receipt_round_ids.setdefault(len(self._accepted_round_ids), set()).add(event.round_id)
             case events.PadsUsed():
                 self._handle_use(event)
             case events.PadsDestroyed():
@@ -188,6 +185,10 @@ class _HospitalScanner(_Scanner):
             message = f"{self._name} accepted round_id={plan.round_id} after round_id={self._accepted_round_ids[-1]}"
             self._findings.add_violation("P1", message)
         self._accepted_round_ids.append(plan.round_id)
+        for round_id in self._receipt_round_ids.pop(len(self._accepted_round_ids) - MAX_PLANS_WHILE_HOLDING - 1, ()):
+            if pads := self._held_pads.get(round_id):
+                message = f"{self._name} still held {len(pads)} pads of round_id={round_id} in round_id={plan.round_id}"
+                self._findings.add_violation("P2", message)
         # A live deployment's configuration may be newer than its logs, so only a benchmark's is compared.
         configured = self._history.policies.get(self._node_id) if self._history.is_recorded else None
         self._check_thresholds(plan, configured, "its configuration")
