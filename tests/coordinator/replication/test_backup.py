@@ -70,3 +70,34 @@ async def test_unusable_backups_are_refused(cluster, tmp_path):
     with pytest.raises(FormatVersionError, match="format_version=2"):
         await restore_backup(config, backup_directory)
     assert not cluster.get_directory(0).exists()
+
+
+async def test_backup_repairs_corrupt_and_missing_log_segments(cluster, tmp_path):
+    operator, backup_directory = load_operator_config(cluster.directory), tmp_path / "backup"
+    await cluster.save_rounds(14)
+    await create_backup(operator, backup_directory)
+    contents = {path: path.read_bytes() for path in sorted(backup_directory.glob("log/*"))[:3]}
+    first_path, second_path, third_path = contents
+    first_path.write_bytes(contents[first_path][:-1])
+    second_path.unlink()
+    third_path.write_bytes(b"corrupt")
+    # Only a pass after the repair of the first segment can find this blob missing.
+    name = cluster.saved_entries[0].body.aggregate_digest.hex()
+    (blob_path := backup_directory / "blobs" / name[:2] / name).unlink()
+
+    await create_backup(operator, backup_directory)
+
+    assert {path: path.read_bytes() for path in contents} == contents
+    assert blob_path.exists()
+
+
+async def test_directory_that_is_no_backup_keeps_its_temporary_files(cluster, tmp_path):
+    await cluster.save_rounds(1)
+    paths = [tmp_path / "notes.txt", tmp_path / ".notes.tmp"]
+    for path in paths:
+        path.write_text("a user's file")
+
+    with pytest.raises(BackupError, match="is not a backup"):
+        await create_backup(load_operator_config(cluster.directory), tmp_path)
+
+    assert all(path.exists() for path in paths)

@@ -1,19 +1,21 @@
 """Backup and restore. A backup has the layout of a replica's directory, and a manifest that names its last entry."""
 
 import shutil
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
 from padsum.config.nodes import CoordinatorConfig, NodeConfig, OperatorConfig, check_bundle_owner
-from padsum.coordinator.replication.errors import FormatVersionError
+from padsum.coordinator.replication import segments
+from padsum.coordinator.replication.errors import DamagedLogError, FormatVersionError
 from padsum.coordinator.replication.maintenance import MaintenanceClient
 from padsum.coordinator.replication.messages import GetLogPosition, LogPosition
 from padsum.coordinator.replication.node import REPLICA_DIRECTORY_NAME
 from padsum.coordinator.replication.scrubber import list_segments, verify_segment
 from padsum.coordinator.replication.segments import FORMAT_VERSION, Versioned
 from padsum.coordinator.replication.store import ReplicaStore
-from padsum.coordinator.replication.transfer import copy_log, fetch_blob
+from padsum.coordinator.replication.transfer import Source, copy_log, fetch_blob, fetch_records
 from padsum.errors import PadsumError, check_format_version
 from padsum.storage import create_directory, lock_directory, sync_directory, write_durably
 
@@ -37,6 +39,9 @@ class BackupManifest(Versioned, frozen=True, kw_only=True):
 
 async def create_backup(config: OperatorConfig, output_directory: Path) -> BackupManifest:
     """Copy the log and its blobs from the running coordinators. An earlier backup is extended and repaired."""
+    if any(output_directory.glob("*")):
+        # `lock_directory` deletes temporary files, so a directory that is no backup is refused before that.
+        _read_manifest(output_directory, config)
     async with MaintenanceClient(config) as client:
         position = await client.call_leader(GetLogPosition(), LogPosition)
         with lock_directory(output_directory):
@@ -114,10 +119,26 @@ async def _extend_backup(
     await store.probe_disk()
     await copy_log(store, sources[0], position.index, position.entry_hash, find_blob)
     await _find_damage(store)
+    if store.damaged_segments:
+        await _repair_segments(store, sources[0])
+        await _find_damage(store)
     for digest, entry in list(store.damaged_blobs.items()):
         if (data := await find_blob(digest)) is not None:
             await store.write_blob(entry, digest, data)
     _require_no_damage(store)
+
+
+async def _repair_segments(store: ReplicaStore, source: Source) -> None:
+    """Rewrite the unreadable segments, the oldest first, because each header is the state after the previous one."""
+    end_index = store.head_state.index + 1
+    for first_index in reversed(list_segments(store)):
+        entry_count = min(segments.SEGMENT_ENTRY_COUNT, end_index - first_index)
+        try:
+            await store.run(partial(store.segments.read_state, first_index + entry_count - 1))
+        except DamagedLogError:
+            records = await fetch_records(source, first_index, entry_count)
+            await store.run_write(partial(store.segments.rewrite_segment, records))
+    store.damaged_segments.clear()
 
 
 async def _find_damage(store: ReplicaStore) -> None:

@@ -89,7 +89,7 @@ def _decode_state(payload: memoryview) -> LogState:
 
 
 class SegmentFiles:
-    """One thread at a time may call `open`, `write` and `replace_segment`. Reads of committed entries may overlap."""
+    """One thread at a time may call `open` or a method that writes. Reads of committed entries may overlap."""
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
@@ -173,6 +173,12 @@ class SegmentFiles:
         self._end = None
         create_directory(self.directory)
         write_durably(self.get_path(first_index), data[: _get_size(payloads)])
+
+    def rewrite_segment(self, records: Sequence[Record]) -> None:
+        """Replace one segment with `records`, which start at its first index. The previous segment must be intact."""
+        first, last = records[0].entry, records[-1].entry
+        header = SegmentHeader(FORMAT_VERSION, self.read_state(first.index - 1))
+        self.replace_segment(first.index, last.index, last.entry_hash, b"".join(map(encode_frame, (header, *records))))
 
     def _list_segments(self) -> list[int]:
         return sorted(int(path.stem) for path in self.directory.glob("[0-9]" * 12 + ".log"))

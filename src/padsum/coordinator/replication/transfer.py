@@ -6,6 +6,7 @@ from typing import Protocol, TypeVar
 
 from padsum.coordinator.replication.errors import ReplicationError
 from padsum.coordinator.replication.messages import MAX_FETCHED_RECORD_COUNT, FetchBlob, FetchRecords, RecordBatch
+from padsum.coordinator.replication.segments import Record
 from padsum.coordinator.replication.store import ReplicaStore
 from padsum.errors import PadsumError
 from padsum.protocol.log import get_blob_digests
@@ -44,6 +45,18 @@ async def fetch_blob(sources: Iterable[Source], digest: bytes) -> bytes | None:
             if compute_digest(data := await source.call(FetchBlob(digest), bytes)) == digest:
                 return data
     return None
+
+
+async def fetch_records(source: Source, first_index: int, count: int) -> list[Record]:
+    """Return exactly `count` records, without their blobs."""
+    records: list[Record] = []
+    while len(records) < count:
+        index, batch_count = first_index + len(records), min(count - len(records), MAX_FETCHED_RECORD_COUNT)
+        batch = await source.call(FetchRecords(index, batch_count, with_blobs=False), RecordBatch)
+        if not batch.records:
+            raise ReplicationError(f"the source has no entry with index={index}")
+        records += batch.records
+    return records
 
 
 async def copy_log(
