@@ -33,7 +33,7 @@ def parse_labels(tmp_path):
         "filename,lung_opacity,mass\na.png,1,0\nb.png,0,\n",
         "\ufeffFile Name;Lung Opacity;MASS\r\na.png;1,0;0,00\r\nb.png;0,0;\r\n;;\r\n",
         'sep=;\n"Export, March";;\n\nfilename;mass;lung opacity\n\na.png;FALSE;TRUE\nb.png;N/A;no\n',
-        "\tfilename\tlung_opacity\tmass\t\n0\ta.png\t1E+00\t0E+00\t\n1\tb.png\t0\n",
+        "\tfilename\tlung_opacity\tmass\t\n0\ta.png\t1E+00\t0E-01\t\n1\tb.png\t0\n",
         'filename, lung_opacity, mass, remarks, Age\r a.png , "1", 0, "ok, twice", 1\rb.png,0,,,70\r',
         "filename,lung_opacity,mass\na.png,1,0\nfilename,lung_opacity,mass\nb.png,0,NaN",
     ],
@@ -72,6 +72,28 @@ def test_class_names_become_labels(parse_labels):
     assert parse_labels("image,label\na,NORMAL\nb,PNEUMONIA\nc,\n") == {"pneumonia": [0, 1, -1]}
 
 
+def test_empty_column_does_not_replace_the_findings(parse_labels):
+    assert parse_labels("image,diagnosis,remarks\na,normal,\nb,Edema,\n") == {"edema": [0, 1]}
+
+
+def test_empty_column_among_label_columns_is_a_missing_label(parse_labels):
+    assert parse_labels("image,edema,mass\na,0,\nb,1,\n") == {"edema": [0, 1], "mass": [-1, -1]}
+
+
+def test_selected_no_finding_label_is_positive_for_a_row_without_findings(parse_labels):
+    labels = parse_labels("image,findings\na,No Finding\nb,Edema\nc,\n", label_names=("edema", "No Finding"))
+    assert labels == {"edema": [0, 1, -1], "no_finding": [1, 0, -1]}
+
+
+def test_selected_column_is_preferred_to_a_column_called_label(parse_labels):
+    assert parse_labels("file,LungOpacity,label\nx,1,0\n", label_names=("lung opacity",)) == {"lung_opacity": [1]}
+
+
+def test_unicode_forms_of_a_name_are_one_label(parse_labels):
+    content = "image,findings\na,Ode\N{COMBINING GRAVE ACCENT}me\nb,Od\N{LATIN SMALL LETTER E WITH GRAVE}me\n"
+    assert parse_labels(content) == {"od\N{LATIN SMALL LETTER E WITH GRAVE}me": [1, 1]}
+
+
 def test_label_option_selects_orders_and_names(parse_labels):
     assert list(parse_labels("file,a,b,c\nx,1,0,7\n", label_names=("B", "a")).items()) == [("b", [0]), ("a", [1])]
     assert parse_labels("scan,label\nx,1\ny,0\n", label_names=("Edema",), file_column="Scan") == {"edema": [1, 0]}
@@ -86,6 +108,7 @@ def test_label_option_selects_orders_and_names(parse_labels):
         ("file,mass\na,1\nb,\n", "ambiguous; pass --blank"),
         ("file,mass\na,1,0\n", "line 2: has 3 cells"),
         ("file,mass,Mass\na,1,0\n", "'mass' occurs more than once"),
+        pytest.param("file,mass" + "," * 20_000 + "\na,1\n", "has 20002 columns; the limit is", id="wide"),
         ("Image Index,Finding Labels\na,Mas\n", "line 2: 'mas' is not one of the 14"),
         ("a.png,1\nb.png,0\n", "--file-column"),
         ("file,mass\na,1\n".encode("utf-16"), "CSV UTF-8"),

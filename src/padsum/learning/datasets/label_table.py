@@ -1,6 +1,7 @@
 """The table structure of a label file: separator, header row and columns."""
 
 import csv
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from itertools import islice
@@ -26,6 +27,7 @@ FILE_COLUMNS: Final = (
 )
 SEPARATORS: Final = ",;\t|"
 _MAX_TITLE_ROWS: Final = 50
+_MAX_COLUMN_COUNT: Final = 16_384  # A full Excel row.
 
 
 @dataclass(frozen=True)
@@ -81,7 +83,10 @@ def open_label_table(path: Path, file_column: str | None) -> LabelTable:
             "name the column of file names with --file-column"
         )
     table = min(tables, key=lambda table: table.header_line_number)
-    if duplicates := sorted({name for name in table.columns if name and table.columns.count(name) > 1}):
+    if (column_count := len(table.columns)) > _MAX_COLUMN_COUNT:
+        message = f"has {column_count} columns; the limit is {_MAX_COLUMN_COUNT}"
+        raise table.create_error(table.header_line_number, message)
+    if duplicates := [name for name, count in Counter(table.columns).items() if name and count > 1]:
         raise table.create_error(table.header_line_number, f"column {duplicates[0]!r} occurs more than once")
     return table
 

@@ -50,12 +50,13 @@ def is_chexpert_layout(table: LabelTable) -> bool:
 def read_labels(table: LabelTable, options: SourceOptions) -> Labels:
     """Without `options.label_names`, labels are in NIH order for that layout and otherwise sorted by name."""
     names = options.label_names
-    if names and set(names) <= set(table.columns):
+    if names and all(table.find_column([name]) is not None for name in names):
         return _read_label_columns(table, {name: table.get_column_index(name) for name in names}, options)
-    label_columns, other_columns = _classify_columns(table, options)
+    label_columns, other_columns, has_binary_column = _classify_columns(table, options)
     finding_index = table.find_column(_FINDING_COLUMNS)
     has_finding_lists = finding_index is not None and table.columns[finding_index] in other_columns
-    if finding_index is not None and (_is_nih_layout(table) or (has_finding_lists and (names or not label_columns))):
+    prefers_finding_lists = has_finding_lists and (names or not has_binary_column)
+    if finding_index is not None and (_is_nih_layout(table) or prefers_finding_lists):
         return _read_finding_lists(table, finding_index, options)
     if finding_index is not None and len(names) == 1:  # A column called "label" takes the name that --label gives.
         return _read_label_columns(table, {names[0]: finding_index}, options)
@@ -74,13 +75,13 @@ def _is_nih_layout(table: LabelTable) -> bool:
 @lru_cache(maxsize=256)
 def _parse_code(cell: str) -> int | None:
     text = cell.casefold().replace("\N{MINUS SIGN}", "-")
-    if re.fullmatch(r"[+-]?\d([.,]0*)?(e[+-]?0+)?", text):
+    if re.fullmatch(r"[+-]?\d([.,]0*)?(e[+-]?0*\d)?", text):
         return _CODES_BY_NUMBER.get(float(text.replace(",", ".")))
     return _CODES_BY_WORD.get(text)
 
 
-def _classify_columns(table: LabelTable, options: SourceOptions) -> tuple[dict[str, int], list[str]]:
-    """Return the label columns, and the names of those that have values but not one valid label among them."""
+def _classify_columns(table: LabelTable, options: SourceOptions) -> tuple[dict[str, int], list[str], bool]:
+    """Return the label columns, the columns with other values and no 1 or 0, and whether any column has a 1 or 0."""
     known_names = (*FILE_COLUMNS, *PATIENT_COLUMNS, *SPLIT_COLUMNS, *_METADATA_COLUMNS, options.patient_column)
     known_indices = {table.file_index, *(table.find_column([name]) for name in known_names if name)}
     candidates = {name: index for index, name in enumerate(table.columns) if name and index not in known_indices}
@@ -94,7 +95,8 @@ def _classify_columns(table: LabelTable, options: SourceOptions) -> tuple[dict[s
         if not undecided_indices:
             break
     other_names = [table.columns[index] for index in sorted(undecided_indices & invalid_indices)]
-    return {name: candidates[name] for name in sorted(candidates) if name not in other_names}, other_names
+    label_names = sorted(candidates.keys() - other_names)
+    return {name: candidates[name] for name in label_names}, other_names, len(undecided_indices) < len(candidates)
 
 
 def _read_label_columns(table: LabelTable, indices_by_name: dict[str, int], options: SourceOptions) -> Labels:
@@ -169,7 +171,7 @@ def _read_finding_lists(table: LabelTable, finding_index: int, options: SourceOp
     values = np.full((len(rows), len(names)), MISSING_LABEL, np.int8)
     for row_index, row_findings in enumerate(rows):
         if row_findings is not None:
-            values[row_index] = [name in row_findings for name in names]
+            values[row_index] = [name in (row_findings or _NO_FINDING_NAMES) for name in names]
     notes = []
     if ignored := sorted(present - set(names)):
         notes.append(f"These findings are not among the labels: {', '.join(ignored)}.")

@@ -1,6 +1,7 @@
 """What an import reads, in one form for every kind of input."""
 
 import re
+import unicodedata
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -91,4 +92,4 @@ class Source:
 
 def normalize_name(name: str) -> str:
     """Return the form in which names are compared and stored: "Lung Opacity" becomes "lung_opacity"."""
-    return re.sub(r"[\W_]+", "_", name.casefold()).strip("_")
+    return re.sub(r"[\W_]+", "_", unicodedata.normalize("NFKC", name).casefold()).strip("_")
