@@ -66,21 +66,17 @@ def test_every_unusable_input_is_named_and_blocks_the_import_by_default(source, 
     assert (output / "problems.txt").read_text().splitlines() == expected_problems
 
 
-@pytest.mark.parametrize("origin", ["column", "dicom", "chexpert", "pattern"])
+@pytest.mark.parametrize("origin", ["column", "dicom", "chexpert", "pattern", "placeholder"])
 def test_images_of_a_patient_share_a_split(source, origin):
-    rows = [
-        "Path,mass,Patient ID"
-        if origin == "column"
-        else "Path,mass,Frontal/Lateral"
-        if origin == "chexpert"
-        else "Path,mass"
-    ]
+    third_columns = {"column": ",Patient ID", "placeholder": ",Patient ID", "chexpert": ",Frontal/Lateral"}
+    rows = ["Path,mass" + third_columns.get(origin, "")]
     for index, (image, _) in enumerate(draw_examples(60)):
         patient, name = index // 2, f"patient{index // 2:02d}-{index % 2}.dcm"
         (source / name).write_bytes(encode_dicom(image, PatientID=str(patient if origin == "dicom" else index)))
-        rows.append(f"{name},{index % 2}," + (f"{patient:0{1 + index % 2 * 4}d}" if origin == "column" else ""))
+        third_cells = {"column": f"{patient:0{1 + index % 2 * 4}d}", "placeholder": "Anonymous"}
+        rows.append(f"{name},{index % 2},{third_cells.get(origin, '')}")
     (source / "labels.csv").write_text("\n".join(rows))
-    pattern = r"t(\d+)" if origin == "pattern" else None
+    pattern = r"t(\d+)" if origin in ("pattern", "placeholder") else None
     report = check_source(source, SourceOptions(patient_pattern=pattern, validation_fraction=0.3, test_fraction=0.3))
     assert report.split_indices[::2].tolist() == report.split_indices[1::2].tolist()
     assert set(report.split_indices) == {0, 1, 2}
@@ -143,6 +139,40 @@ def test_medmnist_archive_keeps_its_splits_and_class_indices_become_labels(tmp_p
     dataset = import_dataset(tmp_path / "organs.npz", output).dataset
     assert dataset.label_names == ("label_0", "label_1", "label_2")
     assert [examples.labels[0].tolist() for examples in dataset.splits.values()] == np.eye(3).tolist()
+
+
+@pytest.mark.parametrize(
+    ("label_names", "expected_labels"),
+    [
+        (("Mass", "edema"), [("mass", [0, 1]), ("edema", [1, 0])]),
+        (("mass",), [("mass", [0, 1])]),
+        (("oedema", "mass"), [("oedema", [1, 0]), ("mass", [0, 1])]),
+    ],
+)
+def test_label_option_selects_or_renames_the_labels_of_an_archive(tmp_path, label_names, expected_labels):
+    np.savez(tmp_path / "data.npz", embeddings=np.eye(2, 8), labels=np.eye(2), label_names=["Edema", "Mass"])
+    report = check_source(tmp_path / "data.npz", SourceOptions(label_names=label_names))
+    assert list(zip(report.label_names, report.labels.T.tolist(), strict=True)) == expected_labels
+
+
+def test_label_option_selects_among_the_implied_names_of_chestmnist(tmp_path):
+    np.savez(tmp_path / "chestmnist.npz", embeddings=np.eye(2, 8), labels=np.eye(2, 14))
+    report = check_source(tmp_path / "chestmnist.npz", SourceOptions(label_names=("cardiomegaly", "atelectasis")))
+    assert report.labels.tolist() == [[0, 1], [1, 0]]
+
+
+def test_label_option_cannot_give_a_stored_name_to_another_column(tmp_path):
+    np.savez(tmp_path / "data.npz", embeddings=np.eye(2, 8), labels=np.eye(2), label_names=["edema", "mass"])
+    with pytest.raises(DataError, match="no label 'oedema'; its labels are edema, mass"):
+        check_source(tmp_path / "data.npz", SourceOptions(label_names=("mass", "oedema")))
+
+
+def test_import_keeps_a_foreign_file_with_the_name_of_the_manifest(source):
+    write_synthetic_directory(source, 3, 1, 0, lambda *_: None)
+    (source / "dataset.json").write_text('{"name": "chest"}')
+    with pytest.raises(DataError, match=r"dataset\.json.*choose another output directory"):
+        import_dataset(source, source)
+    assert (source / "dataset.json").read_text() == '{"name": "chest"}'
 
 
 @pytest.mark.parametrize("order", ["C", "F"])

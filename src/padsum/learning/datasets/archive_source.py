@@ -78,13 +78,11 @@ def open_archive_source(path: Path, options: SourceOptions) -> Source:
         )
     if len({array.shape[1] for array in label_arrays}) > 1 or (kind != "images" and len({s[1] for s in shapes}) > 1):
         raise DataError(f"{path}: the splits differ in their number of labels or in their embedding length")
-    names = options.label_names
-    if not names and "label_names" in keys:
-        names = tuple(map(normalize_name, _read_array(path, "label_names").astype(str).ravel()))
-    labels = _convert_labels(path, np.concatenate(label_arrays), len(names), options)
-    names = names or _choose_label_names(path, labels.shape[1])
-    if len(set(names)) != len(names) or len(names) != labels.shape[1]:
-        raise DataError(f"{path} has {labels.shape[1]} labels, which does not match the label names {list(names)}")
+    stored_names: tuple[str, ...] = ()
+    if "label_names" in keys:
+        stored_names = tuple(map(normalize_name, _read_array(path, "label_names").astype(str).ravel()))
+    labels = _convert_labels(path, np.concatenate(label_arrays), len(stored_names or options.label_names), options)
+    names, labels = _select_labels(path, labels, stored_names, options.label_names)
     starts = np.cumsum([0, *counts])
 
     def iterate_items() -> Iterator[NDArray[Any]]:
@@ -171,6 +169,26 @@ def _convert_labels(path: Path, values: NDArray[Any], name_count: int, options: 
     if values.shape[1] == 1 and max(class_count, name_count) > 2:
         values = np.where(values == MISSING_LABEL, MISSING_LABEL, values == np.arange(max(class_count, name_count)))
     return values.astype(np.int8)
+
+
+def _select_labels(
+    path: Path, labels: NDArray[np.int8], stored_names: tuple[str, ...], requested_names: tuple[str, ...]
+) -> tuple[tuple[str, ...], NDArray[np.int8]]:
+    """Return the names and their columns. `requested_names` select by name, or else rename all columns in order."""
+    label_count = labels.shape[1]
+    known_names = stored_names or _choose_label_names(path, label_count)
+    names = requested_names or known_names
+    if len(set(known_names)) == len(known_names) == label_count:
+        indices = [known_names.index(name) if name in known_names else None for name in names]
+        if None not in indices:
+            return names, labels[:, np.array(indices)]
+        # Renaming must not move a known name to another column.
+        if any(index not in (None, position) for position, index in enumerate(indices)):
+            unknown_name = names[indices.index(None)]
+            raise DataError(f"{path} has no label {unknown_name!r}; its labels are {', '.join(known_names)}")
+    if not len(set(names)) == len(names) == label_count:
+        raise DataError(f"{path} has {label_count} labels, which does not match the label names {list(names)}")
+    return names, labels
 
 
 def _choose_label_names(path: Path, label_count: int) -> tuple[str, ...]:

@@ -14,6 +14,7 @@ from padsum.learning.datasets.images import IMAGE_SUFFIXES, find_images
 from padsum.learning.datasets.label_table import open_label_table
 from padsum.learning.datasets.labels import PATIENT_COLUMNS, SPLIT_COLUMNS, is_chexpert_layout, read_labels
 from padsum.learning.datasets.source import SPLIT_INDICES, UNASSIGNED_SPLIT, Source, SourceOptions
+from padsum.learning.datasets.splits import is_unknown_patient
 
 _CHEXPERT_PATIENT_PATTERN: Final = r"(?i)patient\d+"
 _AMBIGUOUS: Final = -1
@@ -83,7 +84,7 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
             problems.append(f"{location}: {'no image' if index is None else 'more than one image'} matches {name!r}")
             continue
         patient_id = "" if patient_index is None else cells[patient_index]
-        if patient_pattern and not patient_id and (match := re.search(patient_pattern, name)):
+        if patient_pattern and is_unknown_patient(patient_id) and (match := re.search(patient_pattern, name)):
             patient_id = match[match.lastindex or 0]
         split_name = "" if split_index is None else cells[split_index].casefold()
         if split_name and split_name not in SPLIT_INDICES:

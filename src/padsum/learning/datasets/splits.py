@@ -15,11 +15,15 @@ _PLACEHOLDER_IDS: Final = {"", "-", "anon", "anonymous", "anonymized", "n/a", "n
 _TRAIN, _VALIDATION, _TEST = range(3)
 
 
+def is_unknown_patient(patient_id: str) -> bool:
+    return patient_id.strip().casefold() in _PLACEHOLDER_IDS
+
+
 def hash_patient_id(patient_id: str) -> bytes:
     """Return a digest that survives what spreadsheets do to an ID (007, 7 and 7.0 are equal); empty if unknown."""
-    canonical_id = patient_id.strip().casefold()
-    if canonical_id in _PLACEHOLDER_IDS:
+    if is_unknown_patient(patient_id):
         return b""
+    canonical_id = patient_id.strip().casefold()
     if match := re.fullmatch(r"(\d+)([.,]0{1,2})?", canonical_id):
         canonical_id = match[1].lstrip("0") or "0"
     return hashlib.sha256(canonical_id.encode()).digest()[:DIGEST_SIZE]

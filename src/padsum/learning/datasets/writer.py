@@ -12,10 +12,13 @@ from padsum.learning.datasets.dataset import (
     FORMAT_VERSION,
     MANIFEST_NAME,
     SPLIT_NAMES,
+    DataError,
     Dataset,
     DatasetManifest,
     Examples,
     get_array_path,
+    is_dataset,
+    read_manifest,
 )
 from padsum.storage import create_directory, write_durably
 
@@ -28,6 +31,7 @@ def write_dataset(
     batches_by_split: Mapping[str, Iterable[Examples]],
 ) -> None:
     """Write one batch at a time. A data set already in `directory` stays valid until the new one is complete."""
+    _check_replaceable(directory)
     create_directory(directory)
     revision = secrets.token_hex(8)
     try:
@@ -48,6 +52,15 @@ def write_dataset(
 def save_dataset(directory: Path, dataset: Dataset) -> None:
     batches_by_split = {name: [examples] for name, examples in dataset.splits.items()}
     write_dataset(directory, dataset.backbone, dataset.feature_count, dataset.label_names, batches_by_split)
+
+
+def _check_replaceable(directory: Path) -> None:
+    """Other tools also name a file MANIFEST_NAME, and theirs may be irreplaceable."""
+    if is_dataset(directory):
+        try:
+            read_manifest(directory)
+        except DataError as error:
+            raise DataError(f"{error}; delete that file or choose another output directory") from error
 
 
 def _find_arrays(directory: Path, revision_pattern: str) -> set[Path]:
