@@ -21,6 +21,32 @@ bound must hold for `dec_keys` too. The simulator keeps it by serving key up to 
 
 A full record forgets only segments older than the key lifetime. If there is none, it refuses key.
 
+**Repeats after a disk loss.** At first the docs only told operators to keep such a hospital stopped for one key
+lifetime. Reuse needs three things together: the device delivers a key again, the hospital's record lacks its ID, and
+less than the key's lifetime has passed. The two calls differ:
+
+- A repeated `enc_keys` leaks. The sender masks a second update with the key before the peer's record can refuse it.
+- A repeated `dec_keys` alone breaks P2 only on the link to a dishonest peer, which knows that key anyway. An honest
+  sender names only keys that it has just drawn, in a manifest that is bound to the holder's boot nonce. But it shows that
+  the device keeps delivered key, so it counts as a repeat too.
+
+| Option | Verdict |
+|---|---|
+| Wait one lifetime if the record is missing | Misses an old disk, and delays every first start |
+| Wait one lifetime after every start | Covers every device, but costs 15 minutes per restart on devices that conform to the standard |
+| The same, with a setting that declares a device safe | Existing configurations would start to wait, and the setting is a claim that nothing checks |
+| Ask the leader whether the disk is current | Coordinators may lie |
+| Have the peer approve the key IDs before masking | One more round trip in every round, and it fails if both ends lose their disks |
+| Store the result of one test | An old disk would restore the result for a device that has since been replaced |
+| **Test the device after every start; wait one lifetime only if it repeats** | Built. A conforming device costs three requests and two keys per start |
+
+The two keys are subtracted from the reported stock until the test has run; otherwise the first round from empty pools
+could find one link short. A repeat that the record finds within the first lifetime also starts the wait.
+
+What remains: no test can find a device that repeats only after its own state is rolled back. That leads to reuse only if
+the hospital's record is lost within the same key lifetime. Only the unconditional wait covers it. The tests ran against
+a mock device and the standard-only key server, not against the independent server below.
+
 **Stock of a pool per direction.** The status call shows only the caller's direction. Reporting twice that would be
 right for `striped`, but wrong for a device with one shared pool. The client reports what it sees. That costs a standing
 reserve of one pad per direction.

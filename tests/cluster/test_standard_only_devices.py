@@ -1,3 +1,4 @@
+from padsum.config.ports import PortAllocator
 from tests.support.cluster import run_padsum, start_cluster
 
 
@@ -5,4 +6,18 @@ def test_job_trains_on_standard_only_key_servers(tmp_path):
     with start_cluster(tmp_path, {"key": {"standard_only": True}}) as cluster:
         cluster.wait_for_rounds(3)
     assert list((cluster.directory / "hospital-0" / "data" / "seen-key-ids").glob("*.ids"))
+    run_padsum("verify", cluster.directory)
+
+
+def test_job_trains_on_a_device_that_passes_the_repeat_test(tmp_path):
+    with PortAllocator() as port_allocator:
+        address = str(port_allocator.allocate_address())
+    overrides = {
+        "key": {"standard_only": True},
+        "key_server_count": 1,
+        "key_server": [{"address": address}],
+        "hospital": [{"key_device": [{"address": address}]}] * 12,
+    }
+    with start_cluster(tmp_path, overrides) as cluster:
+        cluster.wait_for_rounds(3)
     run_padsum("verify", cluster.directory)

@@ -1,5 +1,6 @@
 import base64
 import os
+import shutil
 import uuid
 
 import pytest
@@ -8,7 +9,7 @@ from aiohttp import web
 from padsum.clock import get_monotonic_time
 from padsum.config.keys import KeyDevice
 from padsum.events import KeysDelivered
-from padsum.keys import seen_ids
+from padsum.keys import repeat_guard, seen_ids, standard
 from padsum.transport.tls import Address, create_server_context
 from tests.support.keys import read_material
 from tests.support.waiting import wait_until_async
@@ -82,11 +83,18 @@ async def test_key_is_refused_while_its_ids_cannot_be_recorded(standard_network,
     assert list(await draw(client, [1])) == [1]
 
 
+def generate_keys():
+    return [{"key_ID": str(uuid.uuid4()), "key": base64.b64encode(os.urandom(32)).decode()} for _ in range(4)]
+
+
 class RepeatingDevice:
-    """Delivers the same four 256-bit keys to every call; `dec_keys` returns them in reverse order."""
+    """Has 256-bit keys. `enc_keys` repeats `keys` unless that is None; `dec_keys` returns keys in reverse order."""
 
     def __init__(self):
-        self.keys = [{"key_ID": str(uuid.uuid4()), "key": base64.b64encode(os.urandom(32)).decode()} for _ in range(4)]
+        self.keys = generate_keys()
+        self.copies = {}
+        self.keeps_fetched_keys = True
+        self.drops_second_fetch = False
         self.paths = []
         self.body = None
 
@@ -99,12 +107,29 @@ class RepeatingDevice:
             return web.json_response(names | sizes | counts | {"max_SAE_ID_count": 0})
         if self.body is not None:
             return web.Response(body=self.body)
-        return web.json_response({"keys": self.keys if request.path.endswith("/enc_keys") else self.keys[::-1]})
+        message = await request.json()
+        if request.path.endswith("/enc_keys"):
+            keys = (self.keys or generate_keys())[: message["number"]]
+            self.copies |= {key["key_ID"]: key for key in keys}
+            return web.json_response({"keys": keys})
+        key_ids = [each["key_ID"] for each in reversed(message["key_IDs"])]
+        if not self.copies.keys() >= set(key_ids):
+            if self.drops_second_fetch:
+                request.transport.abort()
+            return web.json_response({"message": "not found"}, status=400)
+        get_copy = self.copies.get if self.keeps_fetched_keys else self.copies.pop
+        return web.json_response({"keys": [get_copy(key_id) for key_id in key_ids]})
+
+    def count_calls(self, call):
+        return sum(path.endswith(f"/{call}") for path in self.paths)
 
 
 @pytest.fixture
-async def device(network):
+async def device(network, monkeypatch):
     device = RepeatingDevice()
+    device.elapsed_s = 0
+    for module in (repeat_guard, standard):
+        monkeypatch.setattr(module, "get_monotonic_time", lambda: get_monotonic_time() + device.elapsed_s)
     runner = web.ServerRunner(web.Server(device.handle_request), shutdown_timeout=0.1)
     await runner.setup()
     context = create_server_context(network.load_config("key-server-0").credentials)
@@ -117,15 +142,93 @@ async def device(network):
 
 async def test_repeated_delivery_is_refused_at_both_ends_after_a_restart_too(device):
     sender, recipient = device.create_client(0), device.create_client(1)
+    device.elapsed_s += 900
     pads = await draw(sender, [1, 2], 128)
     assert (len(pads[1].key_id), len(pads[2].key_id)) == (64, 16)
     assert "/api/v1/keys/site%20B%2F1/enc_keys" in device.paths
     assert read_material((await recipient.fetch_pads(1, {0: pads[1].key_id}, 128))[0]) == read_material(pads[1])
-    for client in (sender, device.create_client(0)):
+    restarted_sender, restarted_recipient = device.create_client(0), device.create_client(1)
+    device.elapsed_s += 900
+    for client in (sender, restarted_sender):
         assert await draw(client, [1], 128) == {}
         assert await client.fetch_pads(1, {1: pads[1].key_id}, 128) == {}
-    for client in (recipient, device.create_client(1)):
+    for client in (recipient, restarted_recipient):
         assert await client.fetch_pads(1, {0: pads[1].key_id}, 128) == {}
+
+
+@pytest.mark.parametrize("has_old_disk", [False, True])
+async def test_repeated_draw_is_refused_for_one_lifetime_after_a_disk_loss(device, network, has_old_disk, caplog):
+    sender = device.create_client(0)
+    device.elapsed_s += 900
+    directory = network.load_config("hospital-0").data_directory / "seen-key-ids"
+    assert await draw(sender, [1], 128)
+    old_files = {path: path.read_bytes() for path in directory.iterdir()}
+    device.keys = generate_keys()
+    assert await draw(sender, [1], 128)
+    shutil.rmtree(directory)
+    if has_old_disk:
+        directory.mkdir()
+        for path, content in old_files.items():
+            path.write_bytes(content)
+
+    restarted = device.create_client(0)
+    assert list(await draw(restarted, [1, 2], 128)) == [2]
+    assert "refused for another" in caplog.text
+    device.keys = generate_keys()
+    device.elapsed_s += 800
+    assert await draw(restarted, [1], 128) == {}
+    assert (await restarted.get_stock([1], 30))[0].tolist() == [0]
+    device.elapsed_s += 100
+    assert (await restarted.get_stock([1], 30))[0].tolist() == [128]
+    assert await draw(restarted, [1], 128)
+
+
+async def test_repeated_fetch_is_refused_after_a_disk_loss(device, network):
+    device.keys = None
+    sender, recipient = device.create_client(0), device.create_client(1)
+    device.elapsed_s += 900
+    key_ids = {0: (await draw(sender, [1], 128))[1].key_id}
+    assert await recipient.fetch_pads(1, key_ids, 128)
+    shutil.rmtree(network.load_config("hospital-1").data_directory / "seen-key-ids")
+    restarted = device.create_client(1)
+    assert await restarted.fetch_pads(1, key_ids, 128) == {}
+    assert await draw(restarted, [0], 128) == {}
+
+
+async def test_repeat_after_a_passed_test_starts_the_refusal(device):
+    device.keys = None
+    sender = device.create_client(0)
+    assert await draw(sender, [1], 128)
+    device.keys = list(device.copies.values())[-4:]
+    assert await draw(sender, [1], 128) == {}
+    device.keys = None
+    assert await draw(sender, [1], 128) == {}
+
+
+async def test_device_that_delivers_once_is_usable_without_delay_and_tested_once(device, caplog):
+    device.keys, device.keeps_fetched_keys = None, False
+    sender, recipient = device.create_client(0), device.create_client(1)
+    for _ in range(5):
+        pad = (await draw(sender, [1], 128))[1]
+        assert read_material((await recipient.fetch_pads(1, {0: pad.key_id}, 128))[0]) == read_material(pad)
+    assert (device.count_calls("enc_keys"), device.count_calls("dec_keys")) == (5 + 2, 5 + 1)
+    assert "key server" not in caplog.text
+
+
+async def test_key_is_refused_while_the_repeat_test_gets_no_reply(device):
+    device.keys, device.keeps_fetched_keys = None, False
+    sender, recipient = device.create_client(0), device.create_client(1)
+    for device.drops_second_fetch, expected_ids in ((True, []), (False, [0])):
+        pad = (await draw(sender, [1], 128))[1]
+        assert list(await recipient.fetch_pads(1, {0: pad.key_id}, 128)) == expected_ids
+
+
+async def test_repeat_test_leaves_the_reported_stock_available(standard_network):
+    devices = (KeyDevice(address=standard_network.load_config("key-server-0").listen_address),)
+    sender = standard_network.create_client(0, devices=devices)
+    [stock_bytes], _ = await sender.get_stock([1], 30)
+    pad = (await draw(sender, [1], int(stock_bytes)))[1]
+    assert await standard_network.create_client(1, devices=devices).fetch_pads(1, {0: pad.key_id}, pad.size)
 
 
 @pytest.mark.parametrize(
@@ -136,5 +239,5 @@ async def test_repeated_delivery_is_refused_at_both_ends_after_a_restart_too(dev
 async def test_invalid_reply_gives_no_pad_and_logs_no_key(device, body, caplog):
     device.body = body
     assert await draw(device.create_client(0), [1], 128) == {}
-    assert sum(path.endswith("/enc_keys") for path in device.paths) == 1
+    assert device.count_calls("enc_keys") == 1
     assert "c2VjcmV0" not in caplog.text

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from padsum.config.keys import KeyDevice, KeySettings
 from padsum.keys import batch, standard
 from padsum.keys.endpoint import Endpoint
+from padsum.keys.repeat_guard import RepeatGuard
 from padsum.keys.seen_ids import SeenKeyIds
 from padsum.keys.source import KeySource
 from padsum.keys.tls import create_device_context, get_device_credentials
@@ -134,7 +135,9 @@ class KeyClient:
             seen_ids = self._open_seen_ids()
             probe_path = standard.get_call_path(device, peer_id, "status")
             endpoint = Endpoint(device.address, context, probe_path)
-            source = standard.StandardSource(endpoint, device, seen_ids)
+            # The federation's own key servers deliver each key once, even across their restarts.
+            guard = RepeatGuard(device.lifetime_s if device in self._settings.devices else 0.0)
+            source = standard.StandardSource(endpoint, device, seen_ids, guard)
         else:
             source = batch.BatchSource(Endpoint(device.address, context, HEALTH_PATH))
         source.endpoint.start_probe()

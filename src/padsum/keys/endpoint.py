@@ -61,9 +61,18 @@ class Endpoint:
         self._last_problem: str | None = None
 
     async def request(
-        self, path: str, body: bytes | None, max_reply_bytes: int, content_type: str = "application/msgpack"
+        self,
+        path: str,
+        body: bytes | None,
+        max_reply_bytes: int,
+        content_type: str = "application/msgpack",
+        *,
+        is_error_expected: bool = False,
     ) -> Reply | None:
-        """POST `body`, or GET if it is None. Return None after any failure, and at once while the server is silent."""
+        """POST `body`, or GET if it is None. Return None after any failure, and at once while the server is silent.
+
+        With `is_error_expected`, a reply with an HTTP error status is returned instead of logged.
+        """
         async with self._slots:
             if self._is_unresponsive or self._session.closed:
                 self.start_probe()
@@ -72,7 +81,9 @@ class Endpoint:
             timeout_s = min(MIN_TIMEOUT_S + 2 * self._get_peak_latency(sent_at), MAX_TIMEOUT_S)
             timeout_s += max_reply_bytes / MIN_TRANSFER_BYTES_PER_S
             task = self.start_task(
-                self._exchange(path, body, max_reply_bytes, content_type, timeout_s + LATE_REPLY_TIMEOUT_S)
+                self._exchange(
+                    path, body, max_reply_bytes, content_type, timeout_s + LATE_REPLY_TIMEOUT_S, is_error_expected
+                )
             )
             try:
                 await asyncio.wait([task], timeout=timeout_s)
@@ -127,7 +138,13 @@ class Endpoint:
             await self._exchange(self._probe_path, None, MAX_ERROR_BYTES, "application/json", timeout_s)
 
     async def _exchange(
-        self, path: str, body: bytes | None, max_reply_bytes: int, content_type: str, timeout_s: float
+        self,
+        path: str,
+        body: bytes | None,
+        max_reply_bytes: int,
+        content_type: str,
+        timeout_s: float,
+        is_error_expected: bool = False,
     ) -> bytearray | None:
         started_at = get_monotonic_time()
         try:
@@ -159,7 +176,7 @@ class Endpoint:
         self._is_unresponsive = False
         self._peak_latency_s = min(max(self._get_peak_latency(now), now - started_at), MAX_TIMEOUT_S)
         self._peak_latency_time = now
-        if response.status != 200:
+        if response.status != 200 and not is_error_expected:
             detail = bytes(reply_body[:200]) if response.status >= 400 else b""
             self.report_problem(f"{path} returned status={response.status} {detail!r}")
             return None
