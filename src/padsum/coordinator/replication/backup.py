@@ -94,7 +94,7 @@ async def _extend_backup(
     client: MaintenanceClient, store: ReplicaStore, manifest: BackupManifest, position: LogPosition
 ) -> None:
     statuses = await client.get_statuses()
-    # A follower spares the leader's event loop.
+    # An up-to-date follower comes first, to keep the load off the leader's event loop.
     source_ids = sorted(
         statuses,
         key=lambda replica_id: (

@@ -19,8 +19,10 @@ TICK_S = 0.1
 CANDIDATE_SPACING_S = 0.8
 IDLE_CONFIRMATION_INTERVAL_S = 2.0
 ETCD_QUORUM_INTERVAL_S = 0.4
+# A single failed check can rest on a report from before a member's start.
+ETCD_QUORUM_FAILURE_COUNT = 3
 # An excluded replica cannot stand in for a failed voter. That costs nothing if its process has ended, since it could
-# not prove that its disk is current. A silent one may only be cut off, and gets longer.
+# not prove that its disk is current. A silent one may only be partitioned, and gets a longer delay.
 DOWN_EXCLUSION_DELAY_S = 2.0
 SILENT_EXCLUSION_DELAY_S = 60.0
 
@@ -79,7 +81,7 @@ class Election:
             node.require_term(generation.number, etcd_term.term)
         except TermTakenError as error:
             node.observe_term(generation.number, error.term)
-            # The winner's report is on its way.
+            # Wait for the new leader's report, so that the next campaign does not depose it.
             await asyncio.sleep(CANDIDATE_SPACING_S / 2)
             return
         except ReplicationError as error:
@@ -126,8 +128,7 @@ class Election:
     async def _watch_etcd_quorum(self, leadership: Leadership) -> None:
         """Resign without waiting for a transaction's timeout, once most etcd members are known to have ended."""
         node, failure_count = self._node, 0
-        # A single observation can rest on a report from before a member's start.
-        while failure_count < 3:
+        while failure_count < ETCD_QUORUM_FAILURE_COUNT:
             await asyncio.sleep(ETCD_QUORUM_INTERVAL_S)
             reports = node.get_all_reports()
             ended_urls = {node.etcd_urls[report.replica_id] for report in reports if not report.is_etcd_running}

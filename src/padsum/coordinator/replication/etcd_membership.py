@@ -52,6 +52,7 @@ async def _join_etcd(node: Node, leader: Report) -> None:
     request = AddEtcdLearner(leader.generation, name)
     peer_urls = await node.peers.by_id[leader.replica_id].call(request, dict[str, str])
     await node.etcd.start(name, peer_urls, None, require_epoch)
+    # A learner that catches up from a snapshot may answer only after etcd's request timeout of 6.2 s (journal/soak.md).
     deadline = get_monotonic_time() + LEARNER_TIMEOUT_S
     while node.etcd.is_running and get_monotonic_time() < deadline:
         await asyncio.sleep(TICK_S)

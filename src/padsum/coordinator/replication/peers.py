@@ -98,7 +98,7 @@ class PeerSet:
 
     def get_silence(self, peer: Peer) -> float:
         """Return the seconds since `peer` was heard, without the time in which this process could not listen."""
-        return min(get_monotonic_time(), self._tick_at + STALL_TICK_S) - peer.heard_at
+        return self._get_listening_time() - peer.heard_at
 
     def get_reports(self) -> list[Report]:
         """Return the latest reports of the peers that have not failed."""
@@ -116,7 +116,7 @@ class PeerSet:
             peer.abort_transfers()
         if previous is None or previous.incarnation != report.incarnation or previous.sequence < report.sequence:
             peer.report = report
-        peer.heard_at, peer.refusal_count = min(get_monotonic_time(), self._tick_at + STALL_TICK_S), 0
+        peer.heard_at, peer.refusal_count = self._get_listening_time(), 0
         self._on_report(report)
         self._changed.notify()
 
@@ -136,6 +136,10 @@ class PeerSet:
             for peer in self.by_id.values():
                 peer.control.close()
                 peer.transfer.close()
+
+    def _get_listening_time(self) -> float:
+        """Return the monotonic time, without a stall that `_measure_stalls` has not yet added to `heard_at`."""
+        return min(get_monotonic_time(), self._tick_at + STALL_TICK_S)
 
     def _create_client(self, peer: CoordinatorPeer) -> RpcClient:
         return RpcClient(peer.address, self._context, Identity("coordinator", str(peer.coordinator_id)))

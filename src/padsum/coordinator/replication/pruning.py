@@ -7,7 +7,6 @@ import logging
 from padsum.coordinator.replication.errors import ReplicationError
 from padsum.coordinator.replication.leadership import Leadership
 from padsum.coordinator.replication.node import Node
-from padsum.coordinator.replication.scrubber import iterate_entries
 from padsum.coordinator.replication.store import ReplicaStore
 from padsum.protocol.log import AggregatesPruned, RoundClosed, RoundSaved, get_blob_digests
 
@@ -49,7 +48,7 @@ async def _delete_batch(store: ReplicaStore, end_index: int) -> None:
     """Delete the blobs of the entries before `end_index`, except those that a kept entry names too."""
     digests = {
         digest
-        async for entry in iterate_entries(store, store.progress.pruned_index, end_index)
+        async for entry in store.iterate_entries(store.progress.pruned_index, end_index)
         if not isinstance(entry.body, RoundClosed)
         for digest in get_blob_digests(entry.body)
     }
@@ -58,7 +57,7 @@ async def _delete_batch(store: ReplicaStore, end_index: int) -> None:
     async def keep_named_blobs() -> None:
         nonlocal scanned_index
         first_index, scanned_index = scanned_index, store.state.index + 1
-        async for entry in iterate_entries(store, first_index, store.head_state.index + 1):
+        async for entry in store.iterate_entries(first_index, store.head_state.index + 1):
             digests.difference_update(get_blob_digests(entry.body))
 
     await keep_named_blobs()

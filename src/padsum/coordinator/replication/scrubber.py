@@ -12,22 +12,16 @@ from padsum.coordinator.replication.messages import FetchSegment
 from padsum.coordinator.replication.node import Node
 from padsum.coordinator.replication.store import ReplicaStore
 from padsum.errors import PadsumError
-from padsum.protocol.log import Entry
 
 TICK_S = 0.25
 MIN_PASS_INTERVAL_S = 10.0
 # A pass reads at the peak rate, and is followed by a pause that brings its average down.
 PEAK_BYTES_PER_S = 50e6
 AVERAGE_BYTES_PER_S = 2e6
-READ_BATCH_COUNT = 128
+# What a log segment counts towards the average rate. Its blobs count with their actual size.
+SEGMENT_COST_BYTES = 2**20
 
 logger = logging.getLogger(__name__)
-
-
-async def iterate_entries(store: ReplicaStore, first_index: int, end_index: int) -> AsyncIterator[Entry]:
-    for index in range(max(first_index, 1), end_index, READ_BATCH_COUNT):
-        for record in await store.read_records(index, min(READ_BATCH_COUNT, end_index - index)):
-            yield record.entry
 
 
 async def get_segment_end(store: ReplicaStore, first_index: int) -> tuple[int, bytes]:
@@ -39,11 +33,11 @@ async def get_segment_end(store: ReplicaStore, first_index: int) -> tuple[int, b
 
 
 async def verify_segment(store: ReplicaStore, first_index: int) -> AsyncIterator[int]:
-    """Note the damage in one segment and in its blobs, and yield the size of each intact blob."""
+    """Record in `store` the damage in one segment and in its blobs, and yield the size of each intact blob."""
     with contextlib.suppress(DamagedLogError):
         last_index, last_hash = await get_segment_end(store, first_index)
         await store.run(lambda: store.segments.verify_segment(first_index, last_index, last_hash))
-        async for entry in iterate_entries(store, first_index, last_index + 1):
+        async for entry in store.iterate_entries(first_index, last_index + 1):
             for digest in store.get_needed_digests(entry):
                 size_bytes = await store.run(functools.partial(store.blobs.verify, entry, digest))
                 if size_bytes is not None:
@@ -58,7 +52,7 @@ def list_segments(store: ReplicaStore) -> range:
 
 
 async def scrub_files(node: Node) -> None:
-    """Verify all files, over and over."""
+    """Verify all files in repeated passes."""
     store = node.store
     await store.changed.wait_until(lambda: node.is_trusted)
     with contextlib.suppress(ReplicationError):
@@ -68,7 +62,7 @@ async def scrub_files(node: Node) -> None:
     while True:
         total_bytes = 0
         for first_index in list_segments(store):
-            total_bytes += 2**20
+            total_bytes += SEGMENT_COST_BYTES
             await asyncio.sleep(TICK_S)
             async for size_bytes in verify_segment(store, first_index):
                 total_bytes += size_bytes
@@ -118,7 +112,7 @@ async def _repair_segment(node: Node, first_index: int) -> None:
 
 
 async def watch_disk(node: Node) -> None:
-    """Follow the free space, and delete the masked sums of the rounds that have ended."""
+    """Monitor the free space, and delete the masked sums of the rounds that have ended."""
     store, cleaned_index = node.store, 0
     while True:
         had_space = store.has_space

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import shutil
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Self, TypeVar
@@ -30,6 +30,7 @@ from padsum.storage import create_directory, remove_temporary_files, write_durab
 from padsum.tasks import Notifier
 
 CACHED_RECORD_COUNT = 64
+READ_BATCH_COUNT = 128
 # Blobs are refused below this much free space. The rest lets etcd allocate a 64 MB log file and a prune be committed.
 RESERVED_BYTES = 96 * 2**20
 PROBE_BYTES = 2**20
@@ -223,6 +224,12 @@ class ReplicaStore:
         uncached = [index for index in indexes if index not in recent]
         older = await self.run(lambda: self.segments.read_records(uncached[0], len(uncached))) if uncached else []
         return older + [recent[index] for index in indexes if index in recent]
+
+    async def iterate_entries(self, first_index: int, end_index: int) -> AsyncIterator[Entry]:
+        """Yield the entries from `first_index` up to, and not including, `end_index`."""
+        for index in range(max(first_index, 1), end_index, READ_BATCH_COUNT):
+            for record in await self.read_records(index, min(READ_BATCH_COUNT, end_index - index)):
+                yield record.entry
 
     async def contains(self, index: int, entry_hash: bytes) -> bool:
         if index == self.head_state.index:
