@@ -8,7 +8,7 @@ from padsum.config import renewal
 from padsum.config.authority import load_authority
 from padsum.config.certificates import encode_pem, read_certificate, read_private_key
 from padsum.config.enrolment import create_request
-from padsum.config.federation import Federation, HospitalSpec
+from padsum.config.federation import Federation, HospitalSpec, parse_federation
 from padsum.config.membership import add_hospital, remove_hospital
 from padsum.config.nodes import (
     NodeConfig,
@@ -175,3 +175,12 @@ def test_expiry_is_announced_ahead_and_then_refused(directory):
     write_certificate(timedelta(hours=-1))
     with pytest.raises(ConfigError, match="is valid only from"):
         renewal.check_credentials(config)
+
+
+@pytest.mark.parametrize(
+    "options", [{"host": "db", "port": 5432}, {"server_address": "DB:5432"}, {"address": "/run/db"}, {"addresses.0": 1}]
+)
+def test_trainer_options_are_not_read_or_written_as_addresses(tmp_path, options):
+    table = {"hospital_count": 12, "job": {"trainer": "plugin:create_trainer", "trainer_options": options}}
+    provision_federation(parse_federation(table, "test federation"), tmp_path / "federation")
+    assert load_coordinator_config(tmp_path / "federation" / "coordinator-0").job.trainer_options == options

@@ -17,6 +17,8 @@ from padsum.config.address import Address, parse_address
 from padsum.errors import ConfigError, PadsumError
 
 MAX_FILE_SIZE_BYTES = 4 * 1024 * 1024
+# The keys inside this table belong to a plug-in, so none of its values is converted to or from an Address.
+_FREE_FORM_TABLE_NAME = "trainer_options"
 _ADDRESS_KEY_PATTERN = re.compile(r"(address|addresses\.\d+)$")
 _KEY_PATH_PATTERN = re.compile(r"([^.\[\]]+)|\[(\d+)\]")
 
@@ -109,7 +111,11 @@ def _format_value(value: Any) -> Any:
     if isinstance(value, dict):
         if value.keys() == set(Address.__struct_fields__):
             return str(Address(**value))
-        return {key: _format_value(item) for key, item in value.items() if item is not None}
+        return {
+            key: item if key == _FREE_FORM_TABLE_NAME else _format_value(item)
+            for key, item in value.items()
+            if item is not None
+        }
     if isinstance(value, list | tuple):
         return [_format_value(item) for item in value]
     return value
@@ -117,7 +123,8 @@ def _format_value(value: Any) -> Any:
 
 def _parse_value(value: Any, key_path: str) -> Any:
     """Parse addresses, and refuse NaN, which passes every range check that is written as a comparison."""
-    if _ADDRESS_KEY_PATTERN.search(key_path) and not isinstance(value, Address):
+    is_address = _ADDRESS_KEY_PATTERN.search(key_path) and _FREE_FORM_TABLE_NAME not in key_path.split(".")
+    if is_address and not isinstance(value, Address):
         try:
             return parse_address(str(value))
         except ValueError as error:
