@@ -92,6 +92,7 @@ class RepeatingDevice:
 
     def __init__(self):
         self.keys = generate_keys()
+        self.key_size = 256
         self.copies = {}
         self.keeps_fetched_keys = True
         self.drops_second_fetch = False
@@ -102,7 +103,7 @@ class RepeatingDevice:
         self.paths.append(request.raw_path)
         if request.path.endswith("/status"):
             names = dict.fromkeys(["source_KME_ID", "target_KME_ID", "master_SAE_ID", "slave_SAE_ID"], "name")
-            sizes = dict.fromkeys(["key_size", "max_key_size", "min_key_size"], 256)
+            sizes = dict.fromkeys(["key_size", "max_key_size", "min_key_size"], self.key_size)
             counts = dict.fromkeys(["stored_key_count", "max_key_count", "max_key_per_request"], 4)
             return web.json_response(names | sizes | counts | {"max_SAE_ID_count": 0})
         if self.body is not None:
@@ -229,6 +230,15 @@ async def test_repeat_test_leaves_the_reported_stock_available(standard_network)
     [stock_bytes], _ = await sender.get_stock([1], 30)
     pad = (await draw(sender, [1], int(stock_bytes)))[1]
     assert await standard_network.create_client(1, devices=devices).fetch_pads(1, {0: pad.key_id}, pad.size)
+
+
+async def test_device_whose_keys_are_too_short_for_a_manifest_gives_no_stock_and_no_pad(device, caplog):
+    device.keys, device.key_size = None, 128
+    client = device.create_client(0)
+    assert (await client.get_stock([1], 30))[0].tolist() == [0]
+    assert await draw(client, [1], 64) == {}
+    assert device.count_calls("enc_keys") == 0
+    assert "max_key_size=128" in caplog.text
 
 
 @pytest.mark.parametrize(

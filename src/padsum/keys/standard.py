@@ -21,6 +21,7 @@ from padsum.keys.seen_ids import SeenKeyIds, SeenKeyIdsFullError
 from padsum.keys.source import Stock
 from padsum.keys.wire import KEY_ID_SIZE, split_key_ids, zero_buffer
 from padsum.masking.pad import Pad
+from padsum.protocol.manifests import MIN_KEY_BYTES
 
 Message = TypeVar("Message")
 
@@ -162,10 +163,10 @@ class StandardSource:
         status = await self._call(peer_id, "status", None, Status, MAX_STATUS_BYTES)
         if status is None:
             return None
-        if status.max_key_size < 8 or status.max_key_per_request < 1:
+        if status.max_key_size < 8 * MIN_KEY_BYTES or status.max_key_per_request < 1:
             self.endpoint.report_problem(
                 f"the status has the unusable limits max_key_size={status.max_key_size} and "
-                f"max_key_per_request={status.max_key_per_request}"
+                f"max_key_per_request={status.max_key_per_request}; expected at least {8 * MIN_KEY_BYTES} and 1"
             )
             return None
         self._statuses[peer_id] = status
