@@ -67,6 +67,8 @@ def test_scenario_with_faults_saves_rounds_and_passes_the_check(tmp_path):
     assert report["faults_by_action"]["partition"] == report["faults_by_action"]["wipe_disk"] == 1
     assert report["faults_injected"] >= 2 + report["saved_rounds"] - 2  # A wiped hospital may miss its dropout.
     assert set(report["cpu_s"]) == {"hospital", "coordinator", "etcd", "key_server", "harness"}
+    etcd_sizes_mb = [sample["roles"]["etcd"]["data_mb"] for sample in report["resource_samples"]]
+    assert all(etcd_sizes_mb[1:]), "the final sample must hold the disk use too"
     commands = [" ".join(process.info["cmdline"] or ()) for process in psutil.process_iter(["cmdline"])]
     assert [command for command in commands if str(tmp_path) in command] == []
     assert run_padsum("verify", tmp_path / "run").returncode == 0

@@ -45,6 +45,7 @@ class Harness:
         self._layout = layout
         self._show_progress = show_progress
         self._meter = ResourceMeter()
+        self._data_mb_by_role: dict[str, float] = {}  # The latest measurement, which the final sample repeats.
         self._nodes: dict[str, Node] = {}
         self._network = Network(self._list_pids, can_cut=has_socket_diagnostics())
         self._file_stem = ""
@@ -157,7 +158,7 @@ class Harness:
                 is_job_finished = True
         ended_at = min(get_monotonic_time(), self._started_at + self._scenario.duration_s)
         self._record_sample(records.IntervalEnded(ended_at + wall_offset_s, is_job_finished))
-        self._record_resources({})
+        self._record_resources()
         if is_job_finished and start_time is not None:
             # The other machines learn from the leader that the job has finished, so it must outlast their next sample.
             await asyncio.sleep(2 * self._get_sample_interval_s())
@@ -281,12 +282,13 @@ class Harness:
             if coordinator := nodes_by_role.get("coordinator"):
                 etcd_mb = await asyncio.to_thread(measure_directory, coordinator.data_directory / "etcd") / BYTES_PER_MB
                 data_mb_by_role |= {"etcd": etcd_mb, "coordinator": data_mb_by_role["coordinator"] - etcd_mb}
-            self._record_resources(data_mb_by_role)
+            self._data_mb_by_role = data_mb_by_role
+            self._record_resources()
 
-    def _record_resources(self, data_mb_by_role: dict[str, float]) -> None:
+    def _record_resources(self) -> None:
         roles = self._meter.measure_nodes(self._get_roles_by_group_id())
-        for role in roles.keys() & data_mb_by_role.keys():
-            roles[role].data_mb = round(data_mb_by_role[role], 1)
+        for role in roles.keys() & self._data_mb_by_role.keys():
+            roles[role].data_mb = round(self._data_mb_by_role[role], 1)
         self._record_sample(records.ResourceSample(get_true_wall_time(), roles))
 
     async def _sample_status(self, client: OperatorClient) -> None:
