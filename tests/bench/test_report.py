@@ -1,4 +1,4 @@
-"""Checks the report's arithmetic on a hand-written history."""
+"""Checks the report's arithmetic on a synthetic history."""
 
 import msgspec
 import pytest
@@ -10,7 +10,7 @@ from padsum.bench.archive import merge_archives, pack_run
 from padsum.bench.dropouts import RoundDropout
 from padsum.bench.layout import RunLayout
 from padsum.bench.provision import provision_remote_run
-from padsum.bench.report import build_report
+from padsum.bench.report import build_report, format_report
 from padsum.bench.resources import RoleUsage
 from padsum.bench.scenario import FederationSection, Scenario
 from padsum.errors import PadsumError
@@ -98,6 +98,28 @@ def test_report_counts_the_measured_interval_only(layout, tmp_path):
     }
     assert {name: report[name] for name in expected_fields} == expected_fields
     assert report["violations"], "no hospital recorded an update, and no replica has an aggregate"
+
+
+def test_report_times_each_coordinator_restart(layout):
+    started = events.NodeStarted("coordinator-2")
+    recovering, follower = (events.ReplicaStateChanged(state, "") for state in ("recovering", "follower"))
+    write_events(layout, "coordinator-2/events-1.jsonl", (-2, started), (1, follower))
+    write_events(layout, "coordinator-2/events-2.jsonl", (3, started), (3.25, recovering), (5, follower), (9, follower))
+    write_events(layout, "coordinator-2/events-3.jsonl", (30, started), (30.5, recovering))
+    write_events(layout, "coordinator-2/events-4.jsonl")
+    restarts = build_report(layout, verify_history(layout.directory))["coordinator_restarts"]
+    assert restarts == [
+        {"elapsed_s": 3, "node_name": "coordinator-2", "saved_rounds": 1, "open_log_s": 0.25, "rejoin_s": 2},
+        {"elapsed_s": 30, "node_name": "coordinator-2", "saved_rounds": 2, "open_log_s": 0.5, "rejoin_s": None},
+    ]
+
+
+def test_summary_counts_the_violations_beyond_the_printed_ones(layout):
+    write_events(layout, "hospital-0/events-1.jsonl", *[(1, events.VersionShown(2, b""))] * 51)
+    verification = verify_history(layout.directory)
+    expected_count = sum(result.violation_count for result in verification.promises.values())
+    assert expected_count >= 50 > len(verification.violations)
+    assert f"violations     {expected_count}\n" in format_report(build_report(layout, verification))
 
 
 def test_archive_moves_history_and_replica_files_but_no_credentials(layout, tmp_path):

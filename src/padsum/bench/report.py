@@ -1,5 +1,6 @@
 """Computes a run's report from its history and samples. docs/scenarios.md defines every field."""
 
+from bisect import bisect
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
@@ -10,6 +11,7 @@ import numpy as np
 
 from padsum import events
 from padsum.audit.findings import Verification
+from padsum.audit.saved_rounds import CAUGHT_UP_STATES
 from padsum.bench import records
 from padsum.bench.layout import RunLayout, format_node_name
 from padsum.bench.records import read_records
@@ -78,6 +80,7 @@ def build_report(layout: RunLayout, verification: Verification) -> Report:
         "crashes": [_build_timeline_row(each, interval) for each in samples if isinstance(each, records.NodeCrashed)],
         "unready_at_start": sorted({name for start in starts if start.startup_s for name in start.unready_names}),
         "latencies_s": _summarize_latencies(layout, coordinator_records),
+        "coordinator_restarts": _summarize_restarts(layout, interval, save_times),
         "resource_samples": _build_timeline(samples, records.ResourceSample, interval),
         "status_samples": _build_timeline(samples, records.StatusSample, interval),
     }
@@ -232,6 +235,30 @@ def _summarize_latencies(layout: RunLayout, coordinator_records: Sequence[events
     }
 
 
+def _summarize_restarts(layout: RunLayout, interval: Interval, save_times: Sequence[float]) -> list[Report]:
+    """Time each coordinator process that started in `interval`, from its first event. It has one event file."""
+    restarts: list[Report] = []
+    for path in layout.history_directory.glob("coordinator-*/events-*.jsonl"):
+        start = next(read_records([path], _event_decoder), None)
+        if start is None or not isinstance(start.event, events.NodeStarted) or start.wall_time not in interval:
+            continue
+        states = [
+            (round(record.monotonic_time - start.monotonic_time, 3), record.event.state)
+            for record in read_records([path], _event_decoder, b'"ReplicaStateChanged"')
+            if isinstance(record.event, events.ReplicaStateChanged)
+        ]
+        restarts.append(
+            {
+                "elapsed_s": round(start.wall_time - interval.start_time, 1),
+                "node_name": start.event.node_name,
+                "saved_rounds": bisect(save_times, start.wall_time),
+                "open_log_s": next((delay_s for delay_s, _ in states), None),
+                "rejoin_s": next((delay_s for delay_s, state in states if state in CAUGHT_UP_STATES), None),
+            }
+        )
+    return sorted(restarts, key=lambda restart: (restart["elapsed_s"], restart["node_name"]))
+
+
 def _build_timeline(samples: Sequence[records.Sample], sample_type: type, interval: Interval) -> list[Report]:
     """Return at most MAX_TIMELINE_LENGTH evenly spaced samples of one type, the first and the last included."""
     selected = [sample for sample in samples if isinstance(sample, sample_type)]
@@ -243,6 +270,11 @@ def _build_timeline_row(sample: records.Sample, interval: Interval) -> Report:
     fields: Report = msgspec.to_builtins(sample)
     del fields["type"]
     return {"elapsed_s": round(fields.pop("wall_time") - interval.start_time, 1), **fields}
+
+
+def count_violations(report: Report) -> int:
+    """Return the full count; `violations` holds only the first messages of each promise."""
+    return sum(result["violation_count"] for result in report["promises"].values())
 
 
 def format_report(report: Report) -> str:
@@ -266,7 +298,7 @@ def format_report(report: Report) -> str:
         f"  CPU (s)        {format_roles(report['cpu_s'])}",
         f"  faults         {report['faults_injected']} injected, {len(report['crashes'])} unexpected process exits",
         *([] if report["test_auc"] is None else [f"  test AUC       {report['test_auc']}"]),
-        f"  violations     {len(report['violations'])}",
+        f"  violations     {count_violations(report)}",
         *(f"    {violation}" for violation in report["violations"][:10]),
         *(f"  evidence gap   {gap}" for gap in report["evidence_gaps"][:5]),
     ]
