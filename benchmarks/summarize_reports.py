@@ -1,7 +1,7 @@
 """Print the scenario table of docs/performance.md from the reports of `padsum bench`.
 
 Runs are grouped by scenario name and scheme, so pass only runs without overrides. Exits with 1 if the worst run of a
-scenario misses a target, has a violation or is incomplete.
+scenario misses a target, or if a run is interrupted or has a violation, missing evidence or a crash.
 """
 
 import argparse
@@ -9,11 +9,9 @@ import json
 import statistics
 from collections import defaultdict
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
-from padsum.bench.report import REPORT_FORMAT_VERSION
-
-Report = dict[str, Any]
+from padsum.bench.report import REPORT_FORMAT_VERSION, Report, count_violations
 
 
 class Metric(NamedTuple):
@@ -28,6 +26,7 @@ METRICS = {
     "key_kb_per_update": Metric("Key KB per update", ",.0f", False),
     "gap_max_s": Metric("Longest gap, s", ".1f", False),
     "rounds_per_hour": Metric("Rounds/h", ",.0f", True),
+    "saved_rounds": Metric("Saved rounds", ",.0f", True),
     "gap_p99_s": Metric("p99 gap, s", ".2f", False),
     "least_included_percent": Metric("Least included, %", ".0f", True),
     "abandoned_percent": Metric("Abandoned, %", ".1f", False),
@@ -60,6 +59,7 @@ TARGETS: dict[str, dict[str, float]] = {
     "large_update": {"updates_per_hour": 60_000},
     "hospitals_150": {"updates_per_hour": 200_000, "mean_participants": 120},
     "hospitals_400": {"updates_per_hour": 250_000, "mean_participants": 320},
+    "soak": {"saved_rounds": 20_000},
 }
 
 
@@ -70,7 +70,6 @@ def read_report(path: Path) -> Report:
         raise ValueError(f"format_version={version} is not supported; expected {REPORT_FORMAT_VERSION}")
     saved_count, abandoned_count = report["saved_rounds"], report["abandoned_rounds"]
     return report | {
-        "mean_participants": report["mean_participants"] or 0,
         "key_kb_per_update": (report["key_bytes_per_update"] or float("inf")) / 1000,
         "least_included_percent": 100 * min(report["rounds_per_hospital"]) / max(saved_count, 1),
         "abandoned_percent": 100 * abandoned_count / max(saved_count + abandoned_count, 1),
@@ -90,7 +89,8 @@ def get_group_name(report: Report) -> str:
 
 
 def find_worst_value(reports: list[Report], metric_name: str) -> float:
-    return (min if METRICS[metric_name].is_higher_better else max)(report[metric_name] for report in reports)
+    values: list[float] = [report[metric_name] for report in reports]
+    return min(values) if METRICS[metric_name].is_higher_better else max(values)
 
 
 def format_cell(reports: list[Report], metric_name: str) -> str:
@@ -110,7 +110,7 @@ def check_target(reports: list[Report], metric_name: str, target: float) -> tupl
 
 
 def print_table(reports_by_group: dict[str, list[Report]]) -> bool:
-    """Return whether every run is complete, has no violation and meets its targets."""
+    """Return whether every run is complete, has no violation, missing evidence or crash, and meets its targets."""
     titles = ["Scenario", "Runs", *(METRICS[name].title for name in COLUMN_NAMES), "Violations", "Targets"]
     print(f"| {' | '.join(titles)} |\n{'|---' * len(titles)}|")
     is_success = True
@@ -119,7 +119,11 @@ def print_table(reports_by_group: dict[str, list[Report]]) -> bool:
         results = [check_target(reports, *item) for item in TARGETS.get(name, {}).items()]
         if not all(report["is_complete"] for report in reports):
             results.append((False, "**a run is incomplete**"))
-        violation_count = sum(len(report["violations"]) for report in reports)
+        if any(report["evidence_gaps"] for report in reports):
+            results.append((False, "**evidence is missing**"))
+        if any(report["crashes"] for report in reports):
+            results.append((False, "**a process crashed**"))
+        violation_count = sum(map(count_violations, reports))
         is_success &= violation_count == 0 and all(is_met for is_met, _ in results)
         cells = [format_cell(reports, metric_name) for metric_name in COLUMN_NAMES]
         targets = "; ".join(text for _, text in results)
@@ -127,15 +131,22 @@ def print_table(reports_by_group: dict[str, list[Report]]) -> bool:
     return is_success
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def read_reports(description: str) -> list[Report]:
+    """Read the reports that the command line names."""
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("paths", type=Path, nargs="+", metavar="PATH", help="a report.json, or its directory")
-    reports_by_group = defaultdict(list)
+    reports = []
     for path in parser.parse_args().paths:
         try:
-            report = read_report(path)
+            reports.append(read_report(path))
         except (OSError, ValueError) as error:
             parser.error(f"{path}: {error}")
+    return reports
+
+
+def main() -> None:
+    reports_by_group = defaultdict(list)
+    for report in read_reports(__doc__):
         reports_by_group[get_group_name(report)].append(report)
     raise SystemExit(0 if print_table(reports_by_group) else 1)
 
