@@ -4,6 +4,7 @@ import signal
 import time
 from collections.abc import Callable
 
+from padsum.errors import PadsumError
 from padsum.launcher.cluster import LocalCluster, list_daemon_names
 
 RESTART_DELAY_S = 2.0
@@ -24,6 +25,7 @@ class Supervisor:
         self._report = report
         self._restart_times: dict[str, float] = {}
         self._misconfigured_names: set[str] = set()
+        self._start_errors: dict[str, str] = {}
 
     def restart_exited_nodes(self) -> None:
         """Restart each node RESTART_DELAY_S after its exit, unless it has refused its configuration."""
@@ -41,8 +43,15 @@ class Supervisor:
                 node.start()
 
     def start_new_nodes(self) -> None:
-        """Start the bundles that `padsum member add` has written since the last call."""
+        """Start the bundles that are new since the last call. An invalid one is reported once, and tried again."""
         for name in list_daemon_names(self._cluster.directory):
-            if name not in self._cluster.nodes:
+            if name in self._cluster.nodes:
+                continue
+            try:
                 self._cluster.start([name])
+            except (PadsumError, OSError) as error:
+                if self._start_errors.get(name) != str(error):
+                    self._start_errors[name] = str(error)
+                    self._report(f"{name} cannot start: {error}")
+            else:
                 self._report(f"Started {name}.")
