@@ -85,3 +85,11 @@ def test_name_outside_the_output_encoding_is_escaped(tmp_path, monkeypatch):
     run_padsum("init", tmp_path / "federation.toml", "--output", tmp_path / "output")
     monkeypatch.setenv("PYTHONIOENCODING", "ascii")
     assert "Zo\\xeb" in run_padsum("member", "list", tmp_path / "output").stdout
+
+
+def test_member_add_resolves_a_relative_data_path_from_the_working_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("federation.toml").write_text("hospital_count = 11")
+    run_padsum("init", "federation.toml", "--output", "output")
+    run_padsum("member", "add", "output", "--offline", "--data", "dataset")
+    assert load_hospital_config(tmp_path / "output" / "hospital-11").learning.data == tmp_path / "dataset"

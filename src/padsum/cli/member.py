@@ -37,7 +37,8 @@ def add_member(
     from padsum.launcher.rosters import open_authority
 
     authority = open_authority(directory, is_offline=offline)
-    learning = build_table(authority.federation.learning) | ({"data": data_path} if data_path else {})
+    # `convert_table` makes only strings absolute. A relative path in node.toml would start at the bundle.
+    learning = build_table(authority.federation.learning) | ({"data": str(data_path)} if data_path else {})
     table = {"name": name, "request": request_path, "learning": learning}
     spec = convert_table(merge_tables(table, parse_overrides(assignments or ())), HospitalSpec, "member add")
     config = add_hospital(authority, spec)
