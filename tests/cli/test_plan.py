@@ -70,3 +70,11 @@ def test_cadence_pays_for_the_busiest_link(tmp_path):
     striped = json.loads(run_plan("--links", path, "--rate", 10_000, "--json"))["schemes"]["striped"]
 
     assert 0.9 * striped["key_bytes_per_link"] / 10_000 <= striped["fastest_cadence_s"] < 60
+
+
+def test_table_with_too_few_hospitals_names_the_file_and_the_options(tmp_path):
+    path = tmp_path / "links.csv"
+    path.write_text("hospital_a,hospital_b,rate\nNorth,South,9000\n")
+
+    with pytest.raises(ConfigError, match=r"links\.csv names 2 hospitals.*--hospitals.*--rate"):
+        run_plan("--links", path)

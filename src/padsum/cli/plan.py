@@ -56,8 +56,9 @@ def plan_key_budget(
     from padsum.learning.job import JobSpec
     from padsum.protocol.policy import MIN_HONEST_PARTICIPANTS, RoundSettings, create_policy
 
+    min_hospital_count = MIN_HONEST_PARTICIPANTS + 1
     if hospital_count is not None:
-        check_range("--hospitals", hospital_count, MIN_HONEST_PARTICIPANTS + 1, MAX_PLANNED_HOSPITALS)
+        check_range("--hospitals", hospital_count, min_hospital_count, MAX_PLANNED_HOSPITALS)
     check_range("--cadence", cadence_s, 0.01, 1e7)
     check_range("--lifetime", lifetime_s, RoundSettings().stock_lifetime_s + 1, 1e9)
     try:
@@ -70,6 +71,11 @@ def plan_key_budget(
     else:
         links = read_link_rates(table_path, hospital_count, rate)
     hospital_count = len(links.names)
+    if hospital_count < min_hospital_count:
+        raise ConfigError(
+            f"{table_path} names {hospital_count} hospitals, but a round needs {min_hospital_count}; "
+            "add the others, or give the total with --hospitals and the rate of their links with --rate"
+        )
     policy = create_policy(hospital_count, collusion_threshold)
     max_dropout_count = hospital_count - policy.min_participants
     if dropout_count is None:
