@@ -47,10 +47,10 @@ class Stopwatch:
         return time.perf_counter(), time.process_time(), server_cpu_s
 
     async def measure_calls(self, name: str, calls: Iterable[Awaitable[Result]]) -> list[Result]:
-        slots = asyncio.Semaphore(MAX_CONCURRENT_HOSPITALS)
+        semaphore = asyncio.Semaphore(MAX_CONCURRENT_HOSPITALS)
 
         async def run_call(call: Awaitable[Result]) -> Result:
-            async with slots:
+            async with semaphore:
                 return await call
 
         before = self._read_clocks()

@@ -27,6 +27,7 @@ from padsum.audit.log import FILE_PATTERN
 from padsum.errors import ConfigError
 
 NODE_NAME_PATTERN = re.compile(r"(hospital|coordinator|key-server)-(\d{1,4})")
+# "replace_node" is no scenario action: whoever replaces a machine writes that line (docs/scenarios.md).
 DISK_LOSS_ACTIONS = frozenset({"wipe_disk", "restore_old_disk", "replace_node"})
 
 _decode_record = msgspec.json.Decoder(events.AuditRecord).decode

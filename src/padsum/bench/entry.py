@@ -1,7 +1,7 @@
 """The entry point of a node under the harness: `python -m padsum.bench.entry NOTICE_SOCKET BUNDLE`.
 
-It runs the real daemon with a recording observer and the scenario's stand-ins. Each role imports its daemon late, so
-that a process holds only its own libraries and its memory is that of a deployed node.
+It runs the real daemon with a recording observer, the shims and the synthetic workload. Each role imports its daemon
+late, so that a process holds only its own libraries and its memory is that of a deployed node.
 """
 
 import asyncio
