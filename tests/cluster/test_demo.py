@@ -38,6 +38,14 @@ def test_demo_refuses_wrong_options_before_it_writes(tmp_path, options, expected
     assert list(tmp_path.iterdir()) == []
 
 
+@pytest.mark.parametrize("name", ["all", "hospital-3"])
+def test_demo_does_not_replace_a_data_set_in_its_output_directory(tmp_path, name):
+    run_padsum("data", "synthesize", tmp_path / "images", "--images", 30)
+    run_padsum("data", "import", tmp_path / "images", "--output", tmp_path / "data" / name, "--workers", 1)
+    result = run_padsum("demo", "--output", tmp_path, "--hospitals", 12, "--rounds", 3, expected_exit_code=2)
+    assert f"already holds data/{name}" in result.stderr
+
+
 def test_up_restarts_a_node_and_leaves_no_process_when_killed(tmp_path):
     (tmp_path / "federation.toml").write_bytes(encode_table(build_table(build_federation_table(tmp_path))))
     directory = tmp_path / "federation"

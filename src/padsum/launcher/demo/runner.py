@@ -20,7 +20,7 @@ from padsum.launcher.demo.display import Display
 from padsum.launcher.demo.report import MODEL_FILE_NAME, REPORT_FILE_NAME, DemoReport, build_report, write_results
 from padsum.launcher.demo.setup import build_federation
 from padsum.launcher.demo.training import STALL_TIMEOUT_S, Dropouts, Training, count_connected_hospitals, describe_wait
-from padsum.learning.datasets.dataset import Dataset
+from padsum.learning.datasets.dataset import Dataset, is_dataset
 from padsum.learning.datasets.partition import partition_dataset
 from padsum.learning.datasets.preparation import prepare_dataset
 from padsum.learning.datasets.writer import save_dataset
@@ -41,14 +41,24 @@ class DemoOptions:
     seed: int
     overrides: Table
 
+    @property
+    def import_directory(self) -> Path:
+        return self.output_directory / DATA_DIRECTORY_NAME / "all"
+
+    @property
+    def hospital_data_directories(self) -> list[Path]:
+        directory = self.output_directory / DATA_DIRECTORY_NAME
+        return [directory / f"hospital-{hospital_id}" for hospital_id in range(self.hospital_count)]
+
 
 def run_demo(options: DemoOptions) -> DemoReport:
     display = Display()
     _check_options(options)
+    _check_output_directory(options)
     provide_etcd(display.print_line)
-    dataset, data_directories = _prepare_data(options, display)
+    dataset = _prepare_data(options, display)
     federation = build_federation(
-        options.hospital_count, options.round_count, options.overrides, data_directories, dataset
+        options.hospital_count, options.round_count, options.overrides, options.hospital_data_directories, dataset
     )
     job = _get_job(federation)
     with LocalCluster(options.output_directory / CLUSTER_DIRECTORY_NAME) as cluster:
@@ -91,29 +101,39 @@ def _check_options(options: DemoOptions) -> None:
         )
     if options.source_path is not None and not options.source_path.exists():
         raise ConfigError(f"--data {options.source_path} does not exist")
-    for name in (CLUSTER_DIRECTORY_NAME, REPORT_FILE_NAME, MODEL_FILE_NAME):
-        if (options.output_directory / name).exists():
-            raise ConfigError(f"--output {options.output_directory} already holds {name}; choose a new directory")
 
 
-def _prepare_data(options: DemoOptions, display: Display) -> tuple[Dataset, list[Path]]:
+def _check_output_directory(options: DemoOptions) -> None:
+    """Refuse to replace a result or a data set. An interrupted import is no data set yet, and is resumed."""
+    directory = options.output_directory
+    paths = [directory / name for name in (CLUSTER_DIRECTORY_NAME, REPORT_FILE_NAME, MODEL_FILE_NAME)]
+    paths += filter(is_dataset, options.hospital_data_directories)
+    needs_import = options.source_path is None or not is_dataset(options.source_path)
+    if needs_import and is_dataset(options.import_directory):
+        paths.append(options.import_directory)
+    for path in paths:
+        if path.exists():
+            raise ConfigError(
+                f"--output {directory} already holds {path.relative_to(directory)}; choose a new directory"
+            )
+
+
+def _prepare_data(options: DemoOptions, display: Display) -> Dataset:
     if options.source_path is None:
         display.print_line("Data: SYNTHETIC chest images, drawings without medical meaning. --data takes real ones.")
     else:
         display.print_line(f"Data: {options.source_path}")
-    directory = options.output_directory / DATA_DIRECTORY_NAME
     with display.show_progress("Embedding") as report_progress:
-        dataset = prepare_dataset(options.source_path, directory / "all", options.backbone_name, report_progress)
+        dataset = prepare_dataset(options.source_path, options.import_directory, options.backbone_name, report_progress)
     parts = partition_dataset(dataset, options.hospital_count, options.seed)
-    data_directories = [directory / f"hospital-{hospital_id}" for hospital_id in range(len(parts))]
-    for part, data_directory in zip(parts, data_directories, strict=True):
+    for part, data_directory in zip(parts, options.hospital_data_directories, strict=True):
         save_dataset(data_directory, part)
     sizes = [len(part.train) for part in parts]
     display.print_line(
         f"Split: {sum(sizes):,} training images, {min(sizes)} to {max(sizes)} per hospital; "
         f"{len(dataset.test):,} test images are held out. Backbone: {dataset.backbone}."
     )
-    return dataset, data_directories
+    return dataset
 
 
 def _describe_federation(federation: Federation, job: JobSpec, display: Display) -> None:
