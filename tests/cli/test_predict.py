@@ -1,15 +1,17 @@
 import csv
+import math
 from pathlib import Path
 
 import numpy as np
 import pytest
+import safetensors.numpy
 
 from padsum.learning.datasets.importer import import_dataset
 from padsum.learning.datasets.source import SourceOptions
 from padsum.learning.datasets.synthetic import write_synthetic_directory
 from padsum.learning.head import BuiltinHead
 from padsum.learning.job import JobSpec
-from padsum.learning.weights import Weights, serialize_weights
+from padsum.learning.weights import Weights, load_weights, serialize_weights
 from tests.support.cluster import run_padsum
 from tests.support.images import write_onnx_backbone
 
@@ -62,3 +64,14 @@ def test_other_backbone_is_refused_by_name(dataset):
     for arguments in (["images", "--backbone", "onnx:other.onnx"], ["dataset"]):
         result = run_padsum("predict", "model.safetensors", *arguments, expected_exit_code=1)
         assert "differs from the model's 'onnx:0123456789abcdef@48'" in result.stderr
+
+
+def test_model_with_an_infinite_trainer_option_can_be_read(dataset):
+    write_model(trainer_options={"max_norm": math.inf})
+    assert load_weights(Path("model.safetensors")).job.trainer_options == {"max_norm": math.inf}
+
+
+def test_aggregate_or_directory_is_refused_as_a_model(dataset):
+    safetensors.numpy.save_file({"aggregate": np.zeros(4, np.int32)}, "aggregate.safetensors", {"round_id": "3"})
+    for path, message in (("aggregate.safetensors", "is not a padsum model"), ("images", "is not a file")):
+        assert message in run_padsum("predict", path, "images", expected_exit_code=1).stderr

@@ -88,6 +88,11 @@ class BuiltinHead:
         return inputs, slopes, np.einsum("nlu,nlu->nl", slopes, activations)
 
 
+def get_parameter_count(job: JobSpec) -> int:
+    """Return the length of the job's parameter vector. The built-in head only approximates `job.parameter_count`."""
+    return BuiltinHead(job).parameter_count if job.has_builtin_head else job.parameter_count
+
+
 def _iterate_batches(row_count: int) -> Iterator[slice]:
     return (slice(start, start + _BATCH_SIZE) for start in range(0, row_count, _BATCH_SIZE))
 

@@ -211,7 +211,7 @@ def load_model(data: bytes) -> GlobalModel:
     except (msgspec.DecodeError, ConfigError, ValueError) as error:
         raise ModelError(f"the model is malformed: {error}") from error
     job = stored.progress.job
-    parameter_count = head.BuiltinHead(job).parameter_count if job.has_builtin_head else job.parameter_count
+    parameter_count = head.get_parameter_count(job)
     expected_lengths = dict.fromkeys(_get_state_names(job), encoding.get_trained_count(job))
     expected_lengths["parameters"] = parameter_count
     if stored.progress.best_evaluation is not None:

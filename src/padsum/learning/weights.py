@@ -1,5 +1,6 @@
 """The exported form of a model: a safetensors file with the tensor `parameters` and the job as metadata."""
 
+import json
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Final
@@ -10,7 +11,7 @@ import safetensors
 import safetensors.numpy
 
 from padsum.errors import PadsumError
-from padsum.learning.head import BuiltinHead
+from padsum.learning.head import get_parameter_count
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
 from padsum.learning.trainer import FloatArray
@@ -39,27 +40,40 @@ def get_weights(model: GlobalModel, best: bool = False) -> Weights:
 def serialize_weights(weights: Weights) -> bytes:
     metadata = {
         "padsum_format_version": FORMAT_VERSION,
-        "job": msgspec.json.encode(weights.job).decode(),
+        # msgspec.json would write an infinite trainer option as null, which no job accepts.
+        "job": json.dumps(msgspec.to_builtins(weights.job)),
         "round_count": str(weights.round_count),
     }
     return safetensors.numpy.save({"parameters": weights.parameters}, metadata)
 
 
 def load_weights(path: Path) -> Weights:
+    if not path.is_file():
+        raise PadsumError(f"the model {path} is not a file")
     try:
         with safetensors.safe_open(path, framework="numpy") as file:
             metadata = file.metadata() or {}
             version = metadata.get("padsum_format_version")
+            if version is None:
+                raise PadsumError(f"{path} is not a padsum model: its metadata lacks padsum_format_version")
             if version != FORMAT_VERSION:
                 raise PadsumError(f"{path} has padsum_format_version={version}; expected {FORMAT_VERSION}")
-            job = msgspec.json.decode(metadata["job"], type=JobSpec)
+            job = msgspec.convert(json.loads(metadata["job"]), JobSpec)
             weights = Weights(job, file.get_tensor("parameters"), int(metadata["round_count"]))
-    except (OSError, KeyError, TypeError, ValueError, msgspec.DecodeError, safetensors.SafetensorError) as error:
+    except (
+        OSError,
+        KeyError,
+        TypeError,
+        ValueError,
+        RecursionError,
+        msgspec.DecodeError,
+        safetensors.SafetensorError,
+    ) as error:
         raise PadsumError(
             f"cannot read the model {path}, which `padsum export` should have written: {error}"
         ) from error
     parameters = weights.parameters
-    expected_shape = (BuiltinHead(job).parameter_count if job.has_builtin_head else job.parameter_count,)
+    expected_shape = (get_parameter_count(job),)
     if parameters.shape != expected_shape or parameters.dtype != np.float32 or not np.isfinite(parameters).all():
         raise PadsumError(
             f"{path} holds {parameters.dtype} {parameters.shape}; expected finite float32 {expected_shape}"
