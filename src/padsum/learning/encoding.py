@@ -72,7 +72,7 @@ def build_task(progress: JobProgress) -> Task:
 
 def build_training_quantizer(progress: JobProgress) -> Quantizer:
     job = progress.job
-    # A block carries the updates of `block_count` rounds (docs/training.md, "Compression").
+    # A block carries the updates of `block_count` rounds (docs/training.md, "Quantization and compression").
     deviation = progress.noise_multiplier * (1 if job.has_builtin_head else 2) * math.sqrt(job.block_count)
     is_noise_shared = job.bits == 8 and not job.control_variates
     step = progress.adaptive_step

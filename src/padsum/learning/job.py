@@ -11,6 +11,7 @@ BUILTIN_TRAINER: Final = "builtin"
 NO_BACKBONE: Final = "none"
 MAX_PARAMETER_COUNT: Final = 4_000_000
 MAX_ROUNDS: Final = 100_000_000
+MAX_FEATURE_COUNT: Final = 16_384
 MAX_LABEL_COUNT: Final = 256
 MAX_EPSILON: Final = 500
 _DEFAULT_CLIP_NORM: Final = 0.5
@@ -84,7 +85,7 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             raise ConfigError(f"job.trainer={self.trainer!r} needs features, but job.backbone={NO_BACKBONE!r}")
 
     def _check_data_fields(self) -> None:
-        check_range("job.feature_count", self.feature_count, 1, 16_384)
+        check_range("job.feature_count", self.feature_count, 1, MAX_FEATURE_COUNT)
         check_range("the length of job.labels", len(self.labels), 1, MAX_LABEL_COUNT)
         if len({label.casefold() for label in self.labels}) < len(self.labels) or not all(self.labels):
             raise ConfigError(f"job.labels={list(self.labels)} has an empty or repeated name")

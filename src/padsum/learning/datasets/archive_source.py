@@ -23,10 +23,9 @@ from padsum.learning.datasets.source import (
     SourceOptions,
     normalize_name,
 )
-from padsum.learning.job import MAX_LABEL_COUNT
+from padsum.learning.job import MAX_FEATURE_COUNT, MAX_LABEL_COUNT
 
 MIN_EMBEDDING_LENGTH: Final = 8  # Standardizing a row removes two degrees of freedom.
-MAX_EMBEDDING_LENGTH: Final = 16_384
 _MAX_LOADED_BYTES: Final = 2**31  # For arrays that are read whole; images and embeddings are streamed.
 _PREFIXES: Final = {"": UNASSIGNED_SPLIT, **{f"{name}_": index for name, index in SPLIT_INDICES.items()}}
 _KINDS: Final = ("images", "embeddings", "features")
@@ -138,8 +137,8 @@ def _read_item_shape(path: Path, key: str, is_image: bool) -> tuple[int, ...]:
         expected = f"(count, height, width) or (count, height, width, 1 or 3), up to {MAX_PIXEL_COUNT} pixels each"
         is_valid = len(shape) >= 3 and shape[3:] in ((), (1,), (3,)) and 0 < shape[1] * shape[2] <= MAX_PIXEL_COUNT
     else:
-        expected = f"(count, {MIN_EMBEDDING_LENGTH} to {MAX_EMBEDDING_LENGTH})"
-        is_valid = len(shape) == 2 and MIN_EMBEDDING_LENGTH <= shape[1] <= MAX_EMBEDDING_LENGTH
+        expected = f"(count, {MIN_EMBEDDING_LENGTH} to {MAX_FEATURE_COUNT})"
+        is_valid = len(shape) == 2 and MIN_EMBEDDING_LENGTH <= shape[1] <= MAX_FEATURE_COUNT
     if not is_valid or dtype.kind not in "iuf":
         raise DataError(f"{key} in {path} holds {dtype} {shape}; expected numbers with shape {expected}")
     return shape

@@ -129,9 +129,9 @@ def read_items(
         return
     while unfinished_batches := (yield from _read_until_crash(batches, target, worker_count)):
         # A native decoder can crash on a damaged file. One item at a time shows which one it was.
-        items_in_doubt = deque([item] for batch in unfinished_batches for item in batch)
-        while items_in_doubt:
-            remaining = (items_in_doubt.popleft() for _ in range(len(items_in_doubt)))
+        retry_batches = deque([item] for batch in unfinished_batches for item in batch)
+        while retry_batches:
+            remaining = (retry_batches.popleft() for _ in range(len(retry_batches)))
             if (yield from _read_until_crash(remaining, target, worker_count=1)):
                 yield ["the process that read it crashed or ran out of memory"]
 

@@ -44,8 +44,7 @@ def check_dataset(dataset: Dataset) -> None:
     for name, examples in dataset.splits.items():
         for start in range(0, len(examples), _CHECK_BATCH_SIZE):
             batch = examples.select_rows(slice(start, start + _CHECK_BATCH_SIZE))
-            is_valid = np.isfinite(batch.features).all(axis=1) & np.isin(batch.labels, (1, 0, MISSING_LABEL)).all(
-                axis=1
-            )
+            is_valid = np.isfinite(batch.features).all(axis=1)
+            is_valid &= np.isin(batch.labels, (1, 0, MISSING_LABEL)).all(axis=1)
             if not is_valid.all():
                 raise DataError(f"row {start + is_valid.argmin()} of split {name} is damaged; import the data again")
