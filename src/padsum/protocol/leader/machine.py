@@ -85,7 +85,6 @@ class Leader:
         self._last_round: LeaderRound | None = None
         self._record_result_at: float | None = None
         self._next_round_id = state.last_round_id + 1
-        self._abandoned_round_id = 0
         self._earliest_decision_at = now
         if state.plan is not None:
             self.round = LeaderRound(state.plan, self.sessions.roster, self.health)
@@ -119,7 +118,6 @@ class Leader:
                 session.status = message
             elif isinstance(message, StockReport):
                 self._observe_stock(hospital_id, message, now)
-                session.stock_round_id = message.ended_round_id
             elif (round_ := self._find_round(message.round_id)) is not None:
                 self._effects += round_.handle_message(hospital_id, message, now)
         except PadsumError as error:
@@ -162,7 +160,6 @@ class Leader:
                 self._end_round(Publish(entry, commit.blobs[0]), now)
             case RoundAbandoned(round_id, reason):
                 self._effects.append(Record(RoundAbandonCommitted(round_id, reason)))
-                self._abandoned_round_id = round_id
                 self._end_round(Abandon(round_id), now)
             case _:
                 raise RuntimeError(f"entry index={entry.index} was not requested by this leader")
@@ -244,9 +241,7 @@ class Leader:
         member_ids = self.sessions.member_ids
         self._earliest_decision_at = now + DECISION_INTERVAL_S_PER_HOSPITAL * len(member_ids)
         statuses = self.sessions.get_live_statuses(self.state, now)
-        # A round may be lost because a key server is down, so the stock from before it is not trusted.
-        reported_ids = self.sessions.select_reported_ids(statuses, self._abandoned_round_id)
-        live_ids = self.health.select_usable_ids(reported_ids, self._policy.min_participants, now)
+        live_ids = self.health.select_usable_ids(statuses.keys(), self._policy.min_participants, now)
         ready_ids = {hospital_id for hospital_id in live_ids if statuses[hospital_id].is_ready}
         blocked_links = self.health.get_blocked_links(now)
         decision = self.scheduler.decide(now, self.history.model.task, member_ids, live_ids, ready_ids, blocked_links)

@@ -30,8 +30,6 @@ class Session:
     roster_version: int
     is_welcomed: bool = False
     status: Status | None = None
-    # The round after whose end its latest stock report was sampled.
-    stock_round_id: int = 0
     duplicate_seen_at: float | None = None
 
     def has_duplicate(self, now: float) -> bool:
@@ -109,10 +107,6 @@ class Sessions:
             and status.model_digest == model_digest
             and now < session.heard_at + self._max_silence_s
         }
-
-    def select_reported_ids(self, hospital_ids: Iterable[int], round_id: int) -> set[int]:
-        """Return the hospitals that have sampled their stock since `round_id` ended."""
-        return {key for key in hospital_ids if self._sessions[key].stock_round_id >= round_id}
 
     def announce_model(self, model_digest: bytes) -> list[int]:
         """Return the recipients of a round's outcome, and note the model that it leaves them with."""
