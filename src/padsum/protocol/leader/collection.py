@@ -10,12 +10,11 @@ from padsum.protocol.errors import ProtocolError
 from padsum.protocol.leader.effects import Commit, Effect, Send
 from padsum.protocol.leader.health import RoundObservations
 from padsum.protocol.leader.latency import LatencyHistory, PhaseTimer
-from padsum.protocol.log import RoundAbandoned, RoundClosed
+from padsum.protocol.log import RoundClosed
 from padsum.protocol.manifests import verify_manifest
 from padsum.protocol.messages import Acknowledge, Decline, Manifests, SignedManifest, Upload
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.roster import Roster
-from padsum.protocol.schemes import count_key_bytes
 from padsum.protocol.signing import compute_digest
 
 # The rest of the plan's timeout is for unmasking, a failover included.
@@ -60,6 +59,7 @@ class OpenRound:
         self._timeout_at = now + plan.timeout_s * OPEN_TIMEOUT_FRACTION
         self._is_decided = False
         self.deadline = self._timeout_at
+        self.failure_reason: str | None = None
 
     def handle_upload(self, hospital_id: int, upload: Upload, now: float) -> None:
         """A late upload is dropped; its pads are never subtracted, so it stays hidden."""
@@ -119,7 +119,7 @@ class OpenRound:
         return {holder_id for holder_id in self.holder_ids if self._usable_ids[holder_id].issuperset(participant_ids)}
 
     def poll(self, silent_ids: Set[int], now: float) -> list[Effect]:
-        """Return the effects that are due. The last is a Commit once the round closes or is abandoned.
+        """Return the effects that are due. A round ends with a Commit of its list, or with a `failure_reason`.
 
         A phase ends once it awaits only `silent_ids`. Until then their messages count like any others.
         """
@@ -137,7 +137,8 @@ class OpenRound:
                 ends_at = latest_at
             if now >= ends_at and not has_minimum:
                 minimum = self.plan.policy.min_participants
-                return [self._abandon(f"upload_count={len(self.uploads)} is below min_participants={minimum}")]
+                self._finish(f"upload_count={len(self.uploads)} is below min_participants={minimum}")
+                return effects
             if self._unsent_manifests and now >= min(ends_at, self._send_manifests_at):
                 effects.append(
                     Send(tuple(self.holder_ids), Manifests(self.plan.round_id, tuple(self._unsent_manifests)))
@@ -161,8 +162,9 @@ class OpenRound:
             return [*effects, self._close(participant_ids)]
         if expected_ids and now < self._timeout_at:
             self.deadline = self._timeout_at
-            return effects
-        return [*effects, self._abandon(self._explain_missing_list())]
+        else:
+            self._finish(self._explain_missing_list())
+        return effects
 
     def _add_upload(self, sender_id: int, upload: _ReceivedUpload, sign: int) -> None:
         length = self._scheme.get_upload_length(sender_id, upload.skipped_ids)
@@ -202,15 +204,8 @@ class OpenRound:
             RoundClosed(self.plan.round_id, self.plan.plan_hash, participant_ids, compute_digest(blob)), (blob,)
         )
 
-    def _abandon(self, reason: str) -> Commit:
-        self._finish()
-        layout = self.plan.layout
-        return Commit(
-            RoundAbandoned(self.plan.round_id, reason, count_key_bytes(layout, self._scheme, layout.contributor_ids))
-        )
-
-    def _finish(self) -> None:
-        self._is_decided = True
+    def _finish(self, failure_reason: str | None = None) -> None:
+        self._is_decided, self.failure_reason = True, failure_reason
         self.deadline = math.inf
         self._upload_timer.finish()
         if self._acknowledge_timer is not None:

@@ -113,14 +113,17 @@ class LeaderRound:
 
     def poll(self, state: LogState, model: Model, silent_ids: Set[int], now: float) -> list[Effect]:
         """Return the effects that are due. No commit may be in progress."""
+        effects: list[Effect] = []
         if self.closed_phase is not None:
             if self.closed_phase.can_unmask():
                 return self._decode_sum(self.closed_phase, state, model, now)
             reason = self.closed_phase.get_failure_reason(silent_ids, now)
-            return [] if reason is None else [self._abandon(reason)]
-        if self.open_phase is not None:
-            return self.open_phase.poll(silent_ids, now)
-        return [self._abandon("the leader changed while the round was open")]
+        elif self.open_phase is not None:
+            effects = self.open_phase.poll(silent_ids, now)
+            reason = self.open_phase.failure_reason
+        else:
+            reason = "the leader changed while the round was open"
+        return effects if reason is None else [*effects, self._abandon(reason)]
 
     def get_unanswered_ids(self) -> set[int]:
         """Return the connected holders that have not answered the last message to them, and have not failed before."""
