@@ -10,6 +10,7 @@ from padsum.cli.operator import call_coordinators, fetch_progress
 from padsum.errors import ConfigError
 
 if TYPE_CHECKING:
+    from padsum.config.toml import Table
     from padsum.coordinator.client import OperatorClient
     from padsum.learning.job import JobSpec
     from padsum.learning.progress import JobProgress
@@ -103,12 +104,27 @@ def build_job(
     file_table = {} if job_path is None else read_table(job_path)
     if job_path is not None and not file_table:
         raise ConfigError(f"{job_path} has no keys; omit it to use the defaults")
-    for overrides in (file_table, parse_overrides(assignments or ())):
-        job_table = overrides.get("job")
-        if isinstance(job_table, dict) and overrides.keys() & {*JobSpec.__struct_fields__} - {"name", "rounds"}:
-            raise ConfigError("job keys are given both inside and outside of the [job] table")
-        table = merge_tables(table, job_table if isinstance(job_table, dict) else overrides)
+    table = merge_tables(table, _select_job_table(file_table, ignored_keys=_list_federation_keys(file_table)))
+    table = merge_tables(table, _select_job_table(parse_overrides(assignments or ()), ignored_keys=set()))
     return convert_table(table, JobSpec, job_path or "the job")
+
+
+def _list_federation_keys(table: "Table") -> set[str]:
+    """Return the keys that may accompany [job] in a federation file. There, `rounds` is a table, not a count."""
+    from padsum.config.federation import Federation
+
+    keys = set(Federation.__struct_encode_fields__)
+    return keys if isinstance(table.get("rounds"), dict) else keys - {"rounds"}
+
+
+def _select_job_table(table: "Table", ignored_keys: set[str]) -> "Table":
+    """Return the [job] table, or `table` itself if it has none."""
+    job_table = table.get("job")
+    if not isinstance(job_table, dict):
+        return table
+    if outside_keys := sorted(table.keys() - ignored_keys - {"job"}):
+        raise ConfigError(f"keys are given both inside and outside of the [job] table: {', '.join(outside_keys)}")
+    return job_table
 
 
 def _load_initial_parameters(job: "JobSpec", weights_path: Path | None) -> "FloatArray | None":
