@@ -1,31 +1,14 @@
 """`padsum backup`, `restore`, `prune`, `restart`, `move-coordinator` and `recover`."""
 
-from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, TypeVar
+from typing import Annotated
 
 import typer
 
 from padsum.cli.arguments import FederationArgument, OperatorArgument
+from padsum.cli.operator import call_replicas
 
-if TYPE_CHECKING:
-    from padsum.config.nodes import OperatorConfig
-    from padsum.coordinator.replication.maintenance import MaintenanceClient
-
-Result = TypeVar("Result")
 YesOption = Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")]
-
-
-def _call_replicas(config: "OperatorConfig", call: Callable[["MaintenanceClient"], Awaitable[Result]]) -> Result:
-    import asyncio
-
-    from padsum.coordinator.replication.maintenance import MaintenanceClient
-
-    async def run_call() -> Result:
-        async with MaintenanceClient(config) as client:
-            return await call(client)
-
-    return asyncio.run(run_call())
 
 
 def back_up_log(
@@ -64,17 +47,14 @@ def prune_aggregates(
     yes: YesOption = False,
 ) -> None:
     """Delete old aggregates and checkpoints at all coordinators, up to the latest checkpoint that permits it."""
-
-    from padsum.config.nodes import load_operator_config
     from padsum.coordinator.replication.messages import PruneAggregates
 
-    config = load_operator_config(directory)
     if not yes:
         typer.confirm(
             f"Aggregates and models before round {before_round} will exist only in backups. Prune?", abort=True
         )
-
-    if oldest_round_id := _call_replicas(config, lambda client: client.call_leader(PruneAggregates(before_round), int)):
+    oldest_round_id = call_replicas(directory, lambda client: client.call_leader(PruneAggregates(before_round), int))
+    if oldest_round_id:
         print(f"The coordinators keep the aggregates from round {oldest_round_id} on, which has a checkpoint.")
     else:
         print(f"Nothing was pruned: no round up to {before_round} has a checkpoint.")
@@ -82,10 +62,7 @@ def prune_aggregates(
 
 def restart_coordinators(directory: OperatorArgument) -> None:
     """Restart the coordinators one at a time, with their installed program and configuration, while rounds go on."""
-
-    from padsum.config.nodes import load_operator_config
-
-    _call_replicas(load_operator_config(directory), lambda client: client.restart_coordinators(typer.echo))
+    call_replicas(directory, lambda client: client.restart_coordinators(typer.echo))
 
 
 def move_coordinator(
@@ -115,16 +92,13 @@ def move_coordinator(
 
 def recover_log(directory: OperatorArgument, yes: YesOption = False) -> None:
     """Continue from the newest log that a reachable coordinator holds, although saved rounds may be missing from it."""
-
-    from padsum.config.nodes import load_operator_config
     from padsum.coordinator.replication.maintenance import describe_problem
 
-    config = load_operator_config(directory)
-    if (problem := describe_problem(_call_replicas(config, lambda client: client.get_statuses()))) is None:
+    if (problem := describe_problem(call_replicas(directory, lambda client: client.get_statuses()))) is None:
         print("The coordinators have a leader and a complete log. Nothing was changed.")
         return
     print(f"Rounds have stopped: {problem}.")
     if not yes:
         typer.confirm("Rounds that only the missing disks hold will be lost. Continue?", abort=True)
-    _call_replicas(config, lambda client: client.force_recovery())
+    call_replicas(directory, lambda client: client.force_recovery())
     print("The coordinators have a leader again.")

@@ -1,27 +1,47 @@
 """Blocking calls to the coordinators, for the commands of an operator."""
 
 from collections.abc import Awaitable, Callable
+from contextlib import AbstractAsyncContextManager
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
 from padsum.errors import PadsumError
 
 if TYPE_CHECKING:
+    from padsum.config.nodes import OperatorConfig
     from padsum.coordinator.client import OperatorClient
+    from padsum.coordinator.replication.maintenance import MaintenanceClient
     from padsum.learning.progress import JobProgress
 
+Client = TypeVar("Client")
 Result = TypeVar("Result")
 
 
 def call_coordinators(directory: Path, call: Callable[["OperatorClient"], Awaitable[Result]]) -> Result:
     """Run `call` with the operator client of `directory`."""
+    from padsum.coordinator.client import OperatorClient
+
+    return _run_with_client(OperatorClient, directory, call)
+
+
+def call_replicas(directory: Path, call: Callable[["MaintenanceClient"], Awaitable[Result]]) -> Result:
+    """Run `call` with the maintenance client of `directory`, which addresses each replica."""
+    from padsum.coordinator.replication.maintenance import MaintenanceClient
+
+    return _run_with_client(MaintenanceClient, directory, call)
+
+
+def _run_with_client(
+    create_client: Callable[["OperatorConfig"], AbstractAsyncContextManager[Client]],
+    directory: Path,
+    call: Callable[[Client], Awaitable[Result]],
+) -> Result:
     import asyncio
 
     from padsum.config.nodes import load_operator_config
-    from padsum.coordinator.client import OperatorClient
 
     async def run_call() -> Result:
-        async with OperatorClient(load_operator_config(directory)) as client:
+        async with create_client(load_operator_config(directory)) as client:
             return await call(client)
 
     return asyncio.run(run_call())
