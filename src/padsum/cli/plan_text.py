@@ -14,14 +14,10 @@ def _format_rate(rate: float) -> str:
 
 
 def _format_cadence(scheme: SchemeReport) -> str:
+    if scheme.does_key_expire_first:
+        return "key expires first"
     cadence_s = scheme.fastest_cadence_s
-    return (
-        "key expires first"
-        if scheme.does_key_expire_first
-        else f"{cadence_s:.3g} s"
-        if cadence_s < 100
-        else f"{cadence_s:,.0f} s"
-    )
+    return f"{cadence_s:.3g} s" if cadence_s < 100 else f"{cadence_s:,.0f} s"
 
 
 def _build_table(report: PlanReport) -> Table:

@@ -110,6 +110,9 @@ class LocalCluster:
         for name in names:
             self.nodes[name].start()
 
+    def list_hospitals(self) -> list[NodeProcess]:
+        return [node for name, node in self.nodes.items() if name.startswith("hospital-")]
+
     def is_running(self, name: str) -> bool:
         return name in self.nodes and self.nodes[name].is_running
 
@@ -134,7 +137,7 @@ class LocalCluster:
     def close(self) -> None:
         try:
             # Hospitals go first, so that they do not report the servers' shutdown as a failure.
-            stop_processes([node for name, node in self.nodes.items() if name.startswith("hospital-")])
+            stop_processes(self.list_hospitals())
         finally:
             self._manager.close()
             self.port_allocator.close()

@@ -25,6 +25,7 @@ from padsum.config.nodes import (
 from padsum.config.ports import can_listen
 from padsum.config.renewal import check_credentials, describe_expiry, format_time
 from padsum.errors import PadsumError
+from padsum.formatting import format_ids
 from padsum.hospital.state import read_latest_roster
 from padsum.keys.client import KeyClient
 from padsum.launcher.cluster import list_listen_addresses
@@ -198,7 +199,6 @@ async def _check_key_links(config: HospitalConfig) -> Outcome:
     if not dead_ids:
         return "ok", detail
     addresses = sorted({str(config.keys.get_device(config.hospital_id, peer_id).address) for peer_id in dead_ids})
-    listed_ids = ", ".join(map(str, dead_ids[:MAX_LISTED_PEER_COUNT]))
-    ellipsis = ", ..." if len(dead_ids) > MAX_LISTED_PEER_COUNT else ""
-    detail += f"; none for the links to hospitals {listed_ids}{ellipsis} at {', '.join(addresses)}"
+    dead_peers = format_ids("hospital", dead_ids, MAX_LISTED_PEER_COUNT)
+    detail += f"; none for the links to {dead_peers} at {', '.join(addresses)}"
     return "warning" if len(peer_ids) - len(dead_ids) >= config.policy.min_participants - 1 else "failure", detail

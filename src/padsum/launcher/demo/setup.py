@@ -1,4 +1,4 @@
-"""The data and the federation of `padsum demo`."""
+"""The hospital count and the federation of `padsum demo`."""
 
 import os
 from collections.abc import Sequence

@@ -25,7 +25,7 @@ class Dropouts:
     """Keeps `count` random hospitals paused, and draws them again every DROPOUT_DURATION_S."""
 
     def __init__(self, cluster: LocalCluster, count: int, seed: int) -> None:
-        self._hospitals = [node for name, node in cluster.nodes.items() if name.startswith("hospital-")]
+        self._hospitals = cluster.list_hospitals()
         self._count = count
         self._random = random.Random(seed)
 
