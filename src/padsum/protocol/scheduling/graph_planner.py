@@ -1,7 +1,6 @@
 """Chooses the hospitals and edges of rounds under the graph scheme: complete, or sparse and rotating."""
 
 import math
-from collections import Counter
 from dataclasses import replace
 
 import numpy as np
@@ -10,7 +9,7 @@ from padsum.masking.connectivity import find_cut
 from padsum.protocol.plan import Layout
 from padsum.protocol.policy import Policy, RoundSettings
 from padsum.protocol.scheduling.cost import estimate_pad_bytes
-from padsum.protocol.scheduling.planner import PARTICIPATION_EXPONENT, Proposal
+from padsum.protocol.scheduling.planner import PARTICIPATION_EXPONENT, LeftOutCounts, Proposal
 from padsum.protocol.scheduling.stock import Floats, Indexes, Mask, Network
 from padsum.protocol.task import Task
 
@@ -25,13 +24,11 @@ class GraphPlanner:
     def __init__(self, policy: Policy, settings: RoundSettings) -> None:
         self._policy = policy
         self._degree = settings.graph_degree and max(settings.graph_degree, policy.collusion_threshold + 1)
-        self._left_out_counts: Counter[int] = Counter()
+        self._left_out_counts = LeftOutCounts()
         self._generator = np.random.default_rng(0)
 
     def record_open(self, layout: Layout, ready_ids: tuple[int, ...]) -> None:
-        self._left_out_counts.update(ready_ids)
-        for hospital_id in layout.contributor_ids:
-            del self._left_out_counts[hospital_id]
+        self._left_out_counts.record_open(layout, ready_ids)
 
     def propose_round(self, network: Network, task: Task, lookahead: float) -> Proposal:
         ready = np.flatnonzero(network.is_ready)
@@ -42,8 +39,7 @@ class GraphPlanner:
         supply = network.compute_supply(pad_bytes)[ready][:, ready] / pad_bytes
         is_complete = not 0 < self._degree < len(ready) - 1
         if is_complete:
-            left_out_counts = np.array([self._left_out_counts[i] for i in hospital_ids.tolist()])
-            members, period_s = self._choose_clique(supply, left_out_counts)
+            members, period_s = self._choose_clique(supply, self._left_out_counts.get_counts(hospital_ids))
         else:
             members, period_s = self._choose_sparse_members(supply)
         if math.isinf(period_s):

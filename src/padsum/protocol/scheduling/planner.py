@@ -1,10 +1,13 @@
 """The interface between the scheduler and the planner of each masking scheme."""
 
+from collections import Counter
 from dataclasses import dataclass
 from typing import Protocol
 
+import numpy as np
+
 from padsum.protocol.plan import Layout
-from padsum.protocol.scheduling.stock import Network
+from padsum.protocol.scheduling.stock import Indexes, Network
 from padsum.protocol.task import Task
 
 # A schedule is valued at participants ** PARTICIPATION_EXPONENT per second. An exponent of 1 would count only
@@ -27,6 +30,25 @@ class Proposal:
     period_s: float
     link_bytes: int
     rotation_length: float = 1.0
+
+
+class LeftOutCounts:
+    """The number of rounds that each hospital was ready for since a plan last made it a contributor."""
+
+    def __init__(self) -> None:
+        self._counts: Counter[int] = Counter()
+
+    @property
+    def is_empty(self) -> bool:
+        return not self._counts
+
+    def record_open(self, layout: Layout, ready_ids: tuple[int, ...]) -> None:
+        self._counts.update(ready_ids)
+        for hospital_id in layout.contributor_ids:
+            del self._counts[hospital_id]
+
+    def get_counts(self, hospital_ids: Indexes) -> Indexes:
+        return np.array([self._counts[hospital_id] for hospital_id in hospital_ids.tolist()], dtype=np.intp)
 
 
 class Planner(Protocol):

@@ -1,7 +1,6 @@
 """Chooses the stripe count, spares, holders and skips of striped rounds (journal/striped-scheduling.md)."""
 
 import math
-from collections import Counter
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -12,7 +11,7 @@ from padsum.protocol.scheduling.cost import estimate_pad_bytes
 from padsum.protocol.scheduling.failures import MAX_UPLOAD_RISK, FailureHistory, get_max_spare_count
 from padsum.protocol.scheduling.forecast import FluidModel, list_holder_sets
 from padsum.protocol.scheduling.packing import Demand, Packing, pack_round
-from padsum.protocol.scheduling.planner import PARTICIPATION_EXPONENT, Proposal
+from padsum.protocol.scheduling.planner import PARTICIPATION_EXPONENT, LeftOutCounts, Proposal
 from padsum.protocol.scheduling.stock import Floats, Mask, Network
 from padsum.protocol.task import Task
 
@@ -59,16 +58,14 @@ class StripedPlanner:
         self._policy = policy
         self._settings = settings
         self._failures = failures
-        self._left_out_counts: Counter[int] = Counter()
+        self._left_out_counts = LeftOutCounts()
         self._inclusion_credit = 0.0
         self._proposed_overhead = 0.0
 
     def record_open(self, layout: Layout, ready_ids: tuple[int, ...]) -> None:
-        self._left_out_counts.update(ready_ids)
-        for hospital_id in layout.contributor_ids:
-            del self._left_out_counts[hospital_id]
+        self._left_out_counts.record_open(layout, ready_ids)
         credit = max(self._inclusion_credit - self._proposed_overhead, 0) + INCLUSION_CREDIT
-        self._inclusion_credit = credit if self._left_out_counts else min(credit, INCLUSION_CREDIT)
+        self._inclusion_credit = min(credit, INCLUSION_CREDIT) if self._left_out_counts.is_empty else credit
 
     def propose_round(self, network: Network, task: Task, lookahead: float) -> Proposal:
         holder_count = min(len(network.hospital_ids), self._get_max_holder_count())
@@ -178,7 +175,7 @@ class StripedPlanner:
         A hospital with many dead links needs a round with fewer stripes. One whose links cannot pay for any round
         stops being a holder, so that its links accumulate key for its own update.
         """
-        left_out_counts = network.is_ready * [self._left_out_counts[i] for i in network.hospital_ids.tolist()]
+        left_out_counts = network.is_ready * self._left_out_counts.get_counts(network.hospital_ids)
         overdue = np.flatnonzero(left_out_counts >= MIN_OVERDUE_ROUNDS)
         if not overdue.size:
             return target
