@@ -64,9 +64,41 @@ tripled. A restart of its own coordinator resets it.
 Both count from the daemon's first event. Starting Python came before that, and took 2.4 to 3.0 s at every restart, because
 this machine had no bytecode cache. Neither time grows with the history.
 
-Three restarts took 6 s longer, always by the same amount. In the one that was examined, the replica had caught up and voted
-after 0.3 s, and the rest was its new etcd member. 6.2 s is etcd's request timeout under these settings, so the member's
-first request is probably lost; that is not confirmed. Rounds continue meanwhile.
+Three restarts took 6 s longer, always by the same amount. A shorter run reproduced that (AMD EPYC, 32 shared cores):
+
+    padsum bench scenarios/soak.toml --duration 480 \
+        --set 'fault=[{at_s=10,duration_s=1,repeat_every_s=13,action="kill",target="follower"}]'
+
+Of its 37 restarts, none of the first 5 was slow. From about 700 rounds on, 12 of 32 took 6.6 to 6.8 s and the others 0.5 to
+0.9 s. Every replica voted on the log within 0.6 s, no round was abandoned, and the longest gap was 0.5 s.
+
+**The cause is a race inside etcd, when a new member catches up from a snapshot.** A member opens its client port only after
+it has published its name through Raft, and it repeats that request after the request timeout: 5 s plus two election
+timeouts, so 6.2 s. Three plain etcd 3.4.16 members with the same timing and snapshot settings showed it without padsum, under
+about 30 writes per second:
+
+| The learner catches up from | Joins | Slow, 6.4 to 6.5 s | The others |
+|---|---|---|---|
+| the Raft log | 25 | 0 | 0.4 s, rising to 1.4 s as the log grew |
+| a snapshot, after 8,000 writes | 25 | 13 | 0.4 to 0.6 s |
+
+In the slow joins whose log was read, the member reported "failed to publish local member to cluster through raft", and in
+the one read in detail the second attempt took 3 ms. The first guess, a lost request, was mostly wrong: in 12 of the 13,
+the leader already listed the member's name after 3 s. So the request had been committed. Presumably its entry reaches the
+member inside the snapshot, where it is never applied by itself and so ends no wait. A second guess, that snapshots are sent
+only after the 5,000 entries that etcd keeps for slow followers, does not fit either: the slow restarts began near
+`snapshot-count`, 2,000 entries at three commits per round.
+
+Nothing was changed. For those 6 s the replica stores and acknowledges entries, but is no etcd voter and no candidate. If one
+of the two other coordinators fails just then, the replicas start a new generation instead of holding an election. The
+options were rejected by reasoning and not built:
+
+| Option | Why not |
+|---|---|
+| A `snapshot-count` that is never reached | etcd's memory and the time of a join would grow with the rounds. |
+| Replace a learner that is silent for 1 to 2 s | The next one loses the race as often, and a loaded or distant machine would never join. |
+| Promote a learner before its client port answers | It could vote in etcd, but still not run a candidate's transaction. Elections and recovery would have to tell the two states apart. |
+| A shorter request timeout | Only the election timeout is a setting, and it makes up 1.2 s of the 6.2 s. |
 
 ## Disk
 
