@@ -161,6 +161,14 @@ def test_label_option_selects_among_the_implied_names_of_chestmnist(tmp_path):
     assert report.labels.tolist() == [[0, 1], [1, 0]]
 
 
+def test_two_stored_class_names_give_one_label_per_class(tmp_path):
+    path = tmp_path / "data.npz"
+    np.savez(path, embeddings=np.eye(2, 8), labels=[0, 1], label_names=["normal", "pneumonia"])
+    assert check_source(path, SourceOptions(label_names=("normal",))).labels.tolist() == [[1], [0]]
+    assert check_source(path, SourceOptions(label_names=("pneumonia",))).labels.tolist() == [[0], [1]]
+    assert check_source(path).label_names == ("normal", "pneumonia")
+
+
 def test_label_option_cannot_give_a_stored_name_to_another_column(tmp_path):
     np.savez(tmp_path / "data.npz", embeddings=np.eye(2, 8), labels=np.eye(2), label_names=["edema", "mass"])
     with pytest.raises(DataError, match="no label 'oedema'; its labels are edema, mass"):

@@ -80,7 +80,7 @@ def open_archive_source(path: Path, options: SourceOptions) -> Source:
     stored_names: tuple[str, ...] = ()
     if "label_names" in keys:
         stored_names = tuple(map(normalize_name, _read_array(path, "label_names").astype(str).ravel()))
-    labels = _convert_labels(path, np.concatenate(label_arrays), len(stored_names or options.label_names), options)
+    labels = _convert_labels(path, np.concatenate(label_arrays), stored_names, options)
     names, labels = _select_labels(path, labels, stored_names, options.label_names)
     starts = np.cumsum([0, *counts])
 
@@ -144,7 +144,9 @@ def _read_item_shape(path: Path, key: str, is_image: bool) -> tuple[int, ...]:
     return shape
 
 
-def _convert_labels(path: Path, values: NDArray[Any], name_count: int, options: SourceOptions) -> NDArray[np.int8]:
+def _convert_labels(
+    path: Path, values: NDArray[Any], stored_names: tuple[str, ...], options: SourceOptions
+) -> NDArray[np.int8]:
     """Accept 1, 0, and -1 or NaN for missing. One column of class indices becomes one label per class."""
     if values.dtype.kind not in "biuf":
         raise DataError(f"the labels in {path} have type {values.dtype}; expected numbers")
@@ -164,9 +166,12 @@ def _convert_labels(path: Path, values: NDArray[Any], name_count: int, options: 
         raise DataError(f"the labels in {path} contain {values[is_invalid][0]:g}; expected 1, 0, or -1 for missing")
     if values.shape[1] > MAX_LABEL_COUNT:
         raise DataError(f"{path} has {values.shape[1]} labels; the limit is {MAX_LABEL_COUNT}")
-    class_count = int(values.max(initial=0)) + 1
-    if values.shape[1] == 1 and max(class_count, name_count) > 2:
-        values = np.where(values == MISSING_LABEL, MISSING_LABEL, values == np.arange(max(class_count, name_count)))
+    class_count = max(int(values.max(initial=0)) + 1, len(stored_names or options.label_names))
+    # A column of 1 and 0 is one label, unless the archive names both of its classes.
+    if values.shape[1] == 1 and (class_count > 2 or len(stored_names) == 2):
+        if class_count > MAX_LABEL_COUNT:
+            raise DataError(f"{path} has {class_count} classes; the limit is {MAX_LABEL_COUNT}")
+        values = np.where(values == MISSING_LABEL, MISSING_LABEL, values == np.arange(class_count))
     return values.astype(np.int8)
 
 

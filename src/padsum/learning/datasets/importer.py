@@ -202,7 +202,7 @@ def _build_report(
     if anonymous_count := np.count_nonzero(~has_patient[indices] & (splits != source.split_indices[indices])):
         notes.append(
             f"{anonymous_count} examples have no patient ID, so each was assigned to a split on its own "
-            "(see --patient-column and --patient-pattern)."
+            "(see --patient-column and --patient-pattern, or patient_ids in an .npz file)."
         )
     largest_count = np.unique(group_keys, return_counts=True)[1].max(initial=0)
     if largest_count > max(len(indices) / 2, _MAX_PLAUSIBLE_PATIENT_IMAGES):
