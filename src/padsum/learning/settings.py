@@ -12,7 +12,7 @@ class LearningSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A hospital refuses a job that names another `trainer` or promises less than `privacy`.
 
     `data` is an imported data set. `lifetime_epsilon` limits all jobs together, so that a coordinator cannot renew the
-    budget by starting new jobs; the default covers seven jobs at epsilon 8.
+    budget by starting new jobs; the default covers eight jobs at epsilon 8.
     """
 
     data: Path | None = None
