@@ -22,7 +22,11 @@ def run_demo(
         Path | None, typer.Option("--output", "-o", metavar="DIR", help="Default: runs/demo-TIME.")
     ] = None,
     backbone_name: Annotated[
-        str, typer.Option("--backbone", help="builtin, onnx:FILE[@SIZE], timm:MODEL[@SIZE] or embeddings:NAME.")
+        str,
+        typer.Option(
+            "--backbone",
+            help="builtin, onnx:FILE[@SIZE], timm:MODEL[@SIZE] or embeddings:NAME. An imported data set keeps its own.",
+        ),
     ] = "builtin",
     dropout_count: Annotated[
         int, typer.Option("--dropouts", min=0, help="Keep this many hospitals paused, drawn again every second.")
