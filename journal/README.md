@@ -46,5 +46,6 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | `job.bits` of 4 or 2, `job.coordinate_fraction` below 1 | [compression](compression.md) |
 | `job.control_variates`, `privacy.enabled = false` | [leakage-defence](leakage-defence.md) |
 | `job.optimizer` other than `momentum` | [private-head](private-head.md) |
+| `key.initial_age_s` | [key-pools](key-pools.md) |
 | `standard_only` | [standard-only-devices](standard-only-devices.md) |
 | An ONNX or timm backbone; a plug-in trainer | [backbones](backbones.md); [plugin-trainers](plugin-trainers.md) |

@@ -17,7 +17,9 @@ A stock poll of all 79,800 links costs the servers 127 ms of CPU, HTTP included.
 One cursor cannot represent a hole. A draw that needs 30 s of lifetime therefore discards the older key in front of it,
 which counts as expired up to 30 s early. Hospitals all ask for the same lifetime, so nobody could have used it.
 
-A restart does not apply `initial_age_s` again. Otherwise killing a key server would produce key faster than the links do.
+`initial_age_s` fills the pools at the first start, so that a trial need not wait for key. It is 0 by default: 900 s of stock
+is five times what a 180 s benchmark generates, so a rate measured with it would say little about the links.
+A restart does not apply it again. Otherwise killing a key server would produce key faster than the links do.
 
 ## Voiding
 

@@ -22,6 +22,8 @@ OptimizerName = Literal["fedavg", "momentum", "adam"]
 class PrivacySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Record-level differential privacy over all rounds of one job."""
 
+    # False gains under 0.01 of AUC with the built-in head, and lets any member estimate a hospital's update from the
+    # sums. Use it only for public data (journal/leakage-defence.md).
     enabled: bool = True
     epsilon: float = 8.0
     delta: float = 1e-5
@@ -37,15 +39,21 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     name: str = "job"
     rounds: int = 600
 
+    # A pretrained backbone gains about 0.01 of AUC. It is not the default because it needs an optional dependency and a
+    # weights file at every site; use one where those are available (journal/backbones.md).
     backbone: str = "builtin-v1"
     feature_count: int = 576
     labels: tuple[str, ...] = ("pneumonia",)
 
+    # A plug-in trains any model, but its whole update is clipped, so the noise costs more AUC. Use one only for a model
+    # that the built-in head cannot express (journal/plugin-trainers.md).
     trainer: str = BUILTIN_TRAINER
     trainer_options: dict[str, bool | int | float | str] = {}
     # The built-in head takes the hidden width that comes closest. A plug-in's initial parameters override it.
     parameter_count: int = 150_000
 
+    # The others measured no better with the built-in head, and momentum tolerates the large rates of short jobs. Choose
+    # "fedavg" to reproduce a plug-in's plain federated averaging (journal/private-head.md).
     optimizer: OptimizerName = "momentum"
     learning_rate: float | None = None
     clip_norm: float | None = None
