@@ -181,6 +181,14 @@ def test_round_that_may_miss_the_minimum_waits_longer_for_overdue_hospitals():
     assert len(decide(scheduler, 8, ready_ids=range(15)).contributor_ids) == 15
 
 
+def test_hospitals_are_named_as_missing_only_some_time_after_a_saved_round():
+    scheduler = create_scheduler()
+    run_round(scheduler, 0)
+
+    assert decide(scheduler, 0.1, live_ids=()).cause is WaitCause.READINESS
+    assert decide(scheduler, 1.1, live_ids=()).cause is WaitCause.HOSPITALS
+
+
 def test_lost_round_is_followed_only_by_new_reports():
     scheduler = create_scheduler()
     run_round(scheduler, 0, saved=False)

@@ -9,7 +9,7 @@ Link = tuple[int, int]  # (lower hospital ID, higher hospital ID)
 
 class WaitCause(StrEnum):
     HOSPITALS = "hospitals"  # too few hospitals are connected or ready
-    READINESS = "readiness"  # a round is possible, but more hospitals are expected soon
+    READINESS = "readiness"  # more hospitals are expected soon
     KEY = "key"  # the links cannot pay yet
     KEY_SHORTAGE = "key_shortage"  # the links cannot pay, and will not at their present rates
     PACING = "pacing"

@@ -25,6 +25,8 @@ IDLE_RETRY_S = 0.5
 ATTEMPTS_PER_ROTATION = 8
 MIN_RETRY_S = 0.02
 UNSAFE_ROUND_RISK = 0.25
+# For this long after a saved round, a hospital without a new report or update is not named as missing.
+REPORT_GRACE_S = 1.0
 
 
 class Scheduler:
@@ -85,6 +87,8 @@ class Scheduler:
             return wait
         min_count = self._policy.min_participants
         if len(ready) < min_count:
+            if now < self._ended_at + REPORT_GRACE_S and not self._failures.consecutive_loss_count:
+                return Wait("waiting for the hospitals' next updates", WaitCause.READINESS, now + IDLE_RETRY_S)
             return explain_missing_hospitals(
                 len(ready), min_count, members - available, available - ready, now + IDLE_RETRY_S
             )
