@@ -99,7 +99,7 @@ def build_status(
         status,
         job=progress,
         is_job_finished=model is not None and model.is_finished,
-        expired_key_bytes=sum(leader.sessions.expired_key_bytes.values()),
+        expired_key_bytes=leader.sessions.expired_key_bytes,
         hospitals=tuple(
             _describe_hospital(member, leader, member.member_id in live_ids, now) for member in roster.hospitals
         ),

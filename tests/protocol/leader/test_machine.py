@@ -1,7 +1,7 @@
 from padsum.protocol.leader.effects import Fence, Send
 from padsum.protocol.leader.machine import MAX_WELCOMES_PER_POLL, Leader
 from padsum.protocol.log import LogState
-from padsum.protocol.messages import NONCE_BYTES, Hello
+from padsum.protocol.messages import NONCE_BYTES, Hello, StockReport
 from padsum.protocol.policy import Policy, RoundSettings
 from padsum.protocol.roster import Member, Roster, sign_roster
 from padsum.protocol.signing import Signer
@@ -9,14 +9,32 @@ from padsum.protocol.signing import Signer
 HOSPITAL_COUNT = 30
 
 
-def test_restarted_hospitals_are_welcomed_after_one_fence_and_a_few_per_poll():
+def create_leader():
     signer = Signer(bytes(32))
     members = tuple(Member(key, f"hospital-{key}", signer.public_key) for key in range(HOSPITAL_COUNT))
     state = LogState(signed_roster=sign_roster(Roster("test", 1, members, (), HOSPITAL_COUNT), signer))
-    leader = Leader(1, state, None, None, Policy(1, 11), RoundSettings(), 0.0)
-    hello = Hello(term=1, boot_nonce=bytes(NONCE_BYTES), is_confirmed=False, roster_version=1, model_digest=b"")
-    for member in members:
-        leader.handle_hello(member.member_id, hello, 0.0)
+    return Leader(1, state, None, None, Policy(1, 11), RoundSettings(), 0.0)
+
+
+def create_hello(boot_index=0, is_confirmed=False):
+    boot_nonce = bytes([boot_index]) * NONCE_BYTES
+    return Hello(term=1, boot_nonce=boot_nonce, is_confirmed=is_confirmed, roster_version=1, model_digest=b"")
+
+
+def test_expired_key_accumulates_across_reconnections_and_restarts():
+    leader, hospital_id, totals = create_leader(), HOSPITAL_COUNT - 1, []
+    for boot_index, expired_bytes in ((0, 100), (0, 150), (1, 20), (2, 30)):
+        leader.handle_hello(hospital_id, create_hello(boot_index, is_confirmed=True), 0.0)
+        leader.handle_message(hospital_id, StockReport(0, 1, b"", b"", expired_bytes), 0.0)
+        leader.handle_disconnect(hospital_id, 0.0)
+        totals.append(leader.sessions.expired_key_bytes)
+    assert totals == [100, 150, 170, 200]
+
+
+def test_restarted_hospitals_are_welcomed_after_one_fence_and_a_few_per_poll():
+    leader = create_leader()
+    for hospital_id in range(HOSPITAL_COUNT):
+        leader.handle_hello(hospital_id, create_hello(), 0.0)
     assert [type(effect) for effect in leader.poll(0.0)] == [Fence]
     leader.handle_fence()
     batches = [leader.poll(1.0)]

@@ -63,7 +63,7 @@ def _collect_leader_metrics(status: FederationStatus) -> Iterator[Metric]:
     is_running = status.job_status == "running" and not status.is_job_finished
     yield _create_gauge("job_running", "1 while a job is running and has rounds left.", is_running)
     yield _create_labelled_gauge("waiting", "1 for what the next round waits for.", "cause", {status.waiting_cause: 1})
-    yield _create_counter("key_expired_bytes", "Expired key since each hospital started.", status.expired_key_bytes)
+    yield _create_counter("key_expired_bytes", "Expired key that this leader knows of.", status.expired_key_bytes)
     states = Counter(hospital.state for hospital in status.hospitals)
     yield _create_labelled_gauge("hospitals", "Hospitals in each state.", "state", states)
     yield _create_labelled_gauge(

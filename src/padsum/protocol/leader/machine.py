@@ -229,7 +229,7 @@ class Leader:
         if report.ended_round_id == self.state.ended_round_id and report.roster_version == sessions.roster.version:
             peer_ids = sessions.member_ids[bisect_right(sessions.member_ids, hospital_id) :]
             self.scheduler.observe_stock(hospital_id, peer_ids, *decode_stock_report(report, len(peer_ids)), now)
-            sessions.expired_key_bytes[hospital_id] = report.expired_bytes
+            sessions.record_expired_key(hospital_id, report.expired_bytes)
 
     def _decide_next_round(self, now: float) -> None:
         if self.is_held or self.state.job_status != "running" or self.history is None or self.history.model.is_finished:

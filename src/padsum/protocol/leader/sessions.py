@@ -38,11 +38,13 @@ class Session:
 
 class Sessions:
     def __init__(self, state: LogState, settings: RoundSettings) -> None:
-        self.expired_key_bytes: dict[int, int] = {}
+        self.expired_key_bytes = 0
         # Connected hospitals from which no byte arrives, not even a part of an upload.
         self.silent_ids: set[int] = set()
         self._settings = settings
         self._sessions: dict[int, Session] = {}
+        # By hospital ID: the boot nonce of the process that reported last, and its count of expired bytes.
+        self._expiry_reports: dict[int, tuple[bytes, int]] = {}
         self.set_roster(state)
 
     def set_roster(self, state: LogState) -> None:
@@ -73,6 +75,13 @@ class Sessions:
     def record_silence(self, silences_s: Mapping[int, float], min_timeout_s: float) -> None:
         timeout_s = max(self._max_silence_s, min_timeout_s)
         self.silent_ids = {hospital_id for hospital_id, silence_s in silences_s.items() if silence_s >= timeout_s}
+
+    def record_expired_key(self, hospital_id: int, expired_bytes: int) -> None:
+        """`expired_bytes` counts from the start of the hospital's process. The total never decreases."""
+        boot_nonce = self._sessions[hospital_id].hello.boot_nonce
+        previous_nonce, previous_bytes = self._expiry_reports.get(hospital_id, (b"", 0))
+        self.expired_key_bytes += max(expired_bytes - (previous_bytes if previous_nonce == boot_nonce else 0), 0)
+        self._expiry_reports[hospital_id] = boot_nonce, expired_bytes
 
     def remove(self, hospital_id: int) -> bool:
         return self._sessions.pop(hospital_id, None) is not None
