@@ -141,6 +141,18 @@ A round may also plan fewer of them, at an 8% risk, when that doubles its value.
 The same table made `padsum plan` divide by zero. It took the period as a difference of two maxima over links, which
 came from different links. It now takes the maximum of each link's own period.
 
+## A margin that stopped every round
+
+The planner aims for enough contributors that the usual dropouts still leave `min_participants`, capped by the hospitals that
+are ready. We assumed that a ready hospital has key. The independent check ran 14 hospitals, one of them with all links dead,
+and restarted the leader: no round opened, although 13 had key and 11 are enough. A new leader expects one upload in eight to
+fail, so it asked for all 14, and that estimate falls only when rounds run. With 40 hospitals the same happened when 14 to 18
+had key. The seeded simulation missed it because it checks progress only after every fault has ended.
+
+Counting only the hospitals with live links would need a second definition of "can pay" beside the packing. Instead, if no
+round with the margin can be packed within the lookahead, the planner searches again with `min_participants` itself. Such a
+round is lost more often, but the alternative is none.
+
 ## Known weak cases
 
 - With 150 of 780 links dead, throughput is a ninth of that on uniform links.

@@ -95,6 +95,18 @@ def test_site_with_many_dead_links_gets_rounds_with_fewer_stripes():
     assert count_inclusions(simulation)[3] >= 3
 
 
+@pytest.mark.parametrize(("hospital_count", "keyless_count"), [(12, 1), (13, 1), (16, 1), (40, 25), (40, 29)])
+def test_rounds_run_while_min_participants_hospitals_have_key(hospital_count, keyless_count):
+    rates = create_rates(hospital_count, rate=100_000)
+    rates[:keyless_count] = rates[:, :keyless_count] = 0
+    min_participants = create_policy(hospital_count).min_participants
+
+    inclusions = count_inclusions(simulate(Environment(rates), 30))
+
+    assert (inclusions.sum() > 0) == (hospital_count - keyless_count >= min_participants)
+    assert not inclusions[:keyless_count].any()
+
+
 def test_link_whose_key_expires_before_it_fills_a_pad_does_not_stop_the_rounds():
     rates = create_rates()
     rates[1, 2] = rates[2, 1] = 7000

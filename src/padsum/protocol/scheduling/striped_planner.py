@@ -72,8 +72,7 @@ class StripedPlanner:
         threshold = self._policy.collusion_threshold
         spare_count = self._failures.choose_spare_count(holder_count, len(network.hospital_ids), threshold)
         min_pad_bytes = self._compute_pad_bytes(network, task, holder_count - spare_count - threshold)
-        targets = self._list_targets(network, task, network.compute_supply(min_pad_bytes))
-        target = self._select_target(network, targets, lookahead)
+        target = self._find_target(network, task, network.compute_supply(min_pad_bytes), lookahead)
         if target is None:
             return Proposal(None, math.inf, 2 * min_pad_bytes)
         target = self._include_overdue(network, task, target, lookahead)
@@ -88,9 +87,15 @@ class StripedPlanner:
     def _get_max_holder_count(self) -> int:
         return max(MAX_HOLDER_COUNT, 4 * self._policy.collusion_threshold)
 
-    def _get_min_contributor_count(self, network: Network) -> int:
-        ready_count = int(network.is_ready.sum())
-        return self._failures.count_needed_senders(self._policy.min_participants, ready_count, MAX_SMALL_ROUND_RISK)
+    def _find_target(self, network: Network, task: Task, supply: Floats, lookahead: float) -> _Target | None:
+        """Aim for enough contributors to survive the usual dropouts or, if too few have key, for the bare minimum."""
+        min_participants, ready_count = self._policy.min_participants, int(network.is_ready.sum())
+        safe_count = self._failures.count_needed_senders(min_participants, ready_count, MAX_SMALL_ROUND_RISK)
+        for min_count in dict.fromkeys((safe_count, min_participants)):
+            targets = self._list_targets(network, task, supply, min_count)
+            if target := self._select_target(network, targets, min_count, lookahead):
+                return target
+        return None
 
     def _get_min_period_s(self) -> float:
         """Return the period below which key is not what limits the rounds."""
@@ -104,11 +109,10 @@ class StripedPlanner:
     def _get_stripe_count(self, target: _Target) -> int:
         return target.demand.share_count - target.spare_count - self._policy.collusion_threshold
 
-    def _list_targets(self, network: Network, task: Task, supply: Floats) -> list[_Target]:
+    def _list_targets(self, network: Network, task: Task, supply: Floats, min_count: int) -> list[_Target]:
         """Return the rounds that the fluid model sustains, the most valuable first."""
         threshold = self._policy.collusion_threshold
         ready_count = int(network.is_ready.sum())
-        min_count = self._get_min_contributor_count(network)
         # A round that loses more uploads than this misses min_participants anyway.
         max_full_count = min(threshold + 1 + ready_count - self._policy.min_participants, ready_count)
         full_sender_count, risky_count = (
@@ -148,9 +152,10 @@ class StripedPlanner:
                     targets.append(replace(targets[-1], demand=demand, value=FALLBACK_VALUE_FACTOR * value))
         return sorted(targets, key=lambda target: (-target.value, target.pad_bytes))
 
-    def _select_target(self, network: Network, targets: list[_Target], lookahead: float) -> _Target | None:
+    def _select_target(
+        self, network: Network, targets: list[_Target], min_count: int, lookahead: float
+    ) -> _Target | None:
         """Return the best target that can be packed in time. The fluid model does not see the pattern of dead links."""
-        min_count = self._get_min_contributor_count(network)
         best = None
         for target in targets:
             if best is not None and best.value >= target.value:
