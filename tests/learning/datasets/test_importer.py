@@ -213,3 +213,17 @@ def test_wrong_archive_is_refused_with_its_cause(tmp_path, arrays, message):
     np.savez(tmp_path / "wrong.npz", **arrays)
     with pytest.raises(DataError, match=message):
         check_source(tmp_path / "wrong.npz")
+
+
+def test_archive_column_with_minus_one_for_its_negatives_is_ambiguous_beside_other_columns(tmp_path):
+    path = tmp_path / "data.npz"
+    np.savez(path, embeddings=np.eye(2, 8), labels=[[1, -1, 1], [0, -1, -1]])
+    with pytest.raises(DataError, match="-1 but no 0 in column 2"):
+        check_source(path)
+    assert check_source(path, SourceOptions(uncertain="negative")).labels.tolist() == [[1, 0, 1], [0, 0, 0]]
+
+
+def test_archive_refuses_an_option_that_it_would_ignore(tmp_path):
+    np.savez(tmp_path / "data.npz", embeddings=np.eye(2, 8), labels=[0, 1])
+    with pytest.raises(DataError, match="--patient-pattern applies to a directory"):
+        check_source(tmp_path / "data.npz", SourceOptions(patient_pattern=r"\d+"))

@@ -53,8 +53,14 @@ class _Member:
 def open_archive_source(path: Path, options: SourceOptions) -> Source:
     if not zipfile.is_zipfile(path):
         raise DataError(f"{path} is neither a directory of images nor a complete .npz file")
-    if options.labels_path:
-        raise DataError(f"--labels applies to a directory of images; {path} holds its own labels")
+    for option, value in (
+        ("--labels", options.labels_path),
+        ("--file-column", options.file_column),
+        ("--patient-column", options.patient_column),
+        ("--patient-pattern", options.patient_pattern),
+    ):
+        if value:
+            raise DataError(f"{option} applies to a directory of images; {path} holds its own labels and patient_ids")
     with zipfile.ZipFile(path) as archive:
         keys = [name.removesuffix(".npy") for name in archive.namelist()]
     kinds = [kind for kind in _KINDS if any(prefix + kind in keys for prefix in _PREFIXES)]
@@ -151,9 +157,12 @@ def _convert_labels(
     if values.dtype.kind not in "biuf":
         raise DataError(f"the labels in {path} have type {values.dtype}; expected numbers")
     is_uncertain = values == -1
-    if is_uncertain.any() and not (values == 0).any() and options.uncertain is None:
+    has_negative, has_positive = (values == 0).any(axis=0), (values > 0).any(axis=0)
+    # A column of only -1 is an unlabelled finding, provided that another column writes its negatives as 0.
+    is_ambiguous = is_uncertain.any(axis=0) & ~has_negative & (has_positive | ~has_negative.any())
+    if is_ambiguous.any() and options.uncertain is None:
         raise DataError(
-            f"the labels in {path} have -1 but no 0, which is ambiguous; "
+            f"the labels in {path} have -1 but no 0 in column {int(is_ambiguous.argmax())}, which is ambiguous; "
             "pass --uncertain negative or --uncertain missing"
         )
     values = values.astype(np.float32)
