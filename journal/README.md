@@ -35,6 +35,7 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [simulation](simulation.md) | The daemons on virtual time, and the faults that it found |
 | | [separate-machines](separate-machines.md), [soak](soak.md) | Real power loss, and 29,603 rounds |
 | | [independent-check](independent-check.md) | Every promise against recorded traffic |
+| | [code-review](code-review.md) | What a full reading found after all tests passed |
 | Speed | [round-roofline](round-roofline.md) | Where a round's time goes, and what each change gained |
 | | [scaling-beyond-400](scaling-beyond-400.md) | 1,000 hospitals, and networks that lack most links |
 
