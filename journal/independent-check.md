@@ -37,15 +37,19 @@ only the field's parameters and its symbol encoding.
 | Damaged files are repaired; full disks stop rounds only without a majority | replication | Copies at the end; progress and status during each fault |
 | Confirmed job and membership changes last | operations, replication | Status after a rollback |
 | The ledger covers every upload, across restarts; epsilon <= 8 | training | The fsynced ledger against the summed costs of all of a hospital's processes; epsilon recomputed from the Gaussian profile |
+| A device that repeats deliveries causes no reuse, also after a hospital's disk loss | key-delivery | Every key ID within every pad is consumed once per end, over all of a hospital's processes; the hospital rejoins afterwards |
+| Sites without key do not stop the others | key-budget | Ten rounds within 30 s of a failover |
+| A removed hospital is locked out | operations | Its certificate gets HTTP 401 on open and new connections, also after a key server's rollback; it receives no pad, plan or model |
+| A backup is complete, and the next one repairs it | replication | It holds every round that any client had seen before the command, with the right digest |
+| Rounds continue through renewed certificates, backups and rolling restarts | operations, replication | Each running server presents a new certificate; progress after each command |
 
 Not checked here: lying coordinators, the size of the noise, the leakage estimates, access control, input handling and
 speed, which have tests of their own; that a key server zeroes voided copies; and key age, which only the key server knows.
 
-A second reviewer compared this list with the finished docs. P1 to P7 and every listed promise still stand there. These
-promises are missing from the list, and rest on the project's own tests: the lock-out of a removed hospital at the key
-servers; backups, rolling restarts, moved coordinators and renewed certificates while rounds continue; the refusal of
-unknown format versions; `lifetime_epsilon` over several jobs, and the ledger with `coordinate_fraction` below 1; and the
-connectivity of a sparse graph, which `padsum verify` and the simulation check.
+A second and a third model compared this list with the finished docs. P1 to P7 and every listed promise still stand there.
+The third added the last five rows. These promises are missing from the list, and rest on the project's own tests: moved
+coordinators; the refusal of unknown format versions; `lifetime_epsilon` over several jobs, and the ledger with
+`coordinate_fraction` below 1; and the connectivity of a sparse graph, which `padsum verify` and the simulation check.
 
 ## Runs
 
@@ -64,9 +68,12 @@ Unless noted: 14 to 20 hospitals, 3 coordinators, 1,000 to 5,000 values, a round
 | `budget` | A 100-round job with a hospital restart every 2.5 s (kept, old or empty disk) and leader kills |
 | `random3`, `random5`, `graph`, `standard`, `training` | 16 overlapping, repeating faults; with 5 coordinators, the graph scheme, standard-only key servers, real X-rays |
 | `full` | The same faults with 40 hospitals, 5 coordinators and 150,000 values |
+| `repeat` | A device repeats `enc_keys`, `dec_keys` or both to six hospitals in turn, which restart on an empty, old or kept disk, or keep running (added for bc7c639, like the next two) |
+| `deadsite` | All links of one or two of 14 sites have no key, and the leader is killed |
+| `maintenance` | Renewal, three backups with damage between them, two rolling restarts, a removal, a key server's old disk, a failover |
 | `restore` | All disks lost, an old backup, `padsum recover`; it loses rounds by design |
 
-After the fixes below, the 16 cases other than `restore` ran on commit fb9c88d: 1,959 saved rounds, 30,826 uploads,
+After the fixes below, the first 16 cases ran on commit fb9c88d: 1,959 saved rounds, 30,826 uploads,
 468,496 keys, 2,714 timed faults and dropouts, and **no violation**. New leaders finished 23 closed rounds. The `budget`
 job ended with a largest true epsilon of 7.28, against 7.73 in the status. The longest gap was 26 s, in `full`.
 Four cases ran again on df9496f with a new seed and no violation; there `upkeep` showed the cluster waiting for A's removal.
@@ -158,3 +165,64 @@ missed target. [The performance page](../docs/performance.md) has their figures.
 
 The runs above precede both fixes. Five of the one-machine cases ran again after them, the one of finding 6 included with
 its seed: 746 saved rounds, no violation and no crash. The run on separate machines was not repeated.
+
+## Repetition on commit bc7c639
+
+A third model, which had written none of the code, ran everything from an archive of that commit, with new seeds for the
+check, on virtual machines with AMD EPYC processors. No run was repeated. The two `training` runs were launched twice,
+because a wrong path in the check's script stopped the first launch before any node started.
+
+**One machine.** The 19 cases ran with two seeds each, two at a time on 8 cores: 6,592 saved rounds, 100,198 uploads,
+1,489,371 keys, 7,408 timed faults and dropouts, **no violation** and no stall. New leaders finished 40 closed rounds.
+The `budget` jobs ended with a true epsilon of at most 7.35, against 7.71 in the status. The longest gap was 19 s, apart
+from 34 s in `upkeep`. The only process exits are those of finding 9.
+
+In `repeat` the device sent 714 repeated replies, no key was used twice, and every hospital rejoined. The case can fail:
+with `RepeatGuard` disabled, hospitals that had lost their record reused 16 pads, which `padsum verify` also reported.
+A device that passes the test and repeats later, while the record is lost too, is a documented limit and was not run.
+
+**Separate machines.** The same two federations on 18 machines, for 1,290 s. The machines had 35 power losses, five of them at
+all coordinators and eight at all hospitals, 18 partitions, 11 pauses and 9 clock changes. A coordinator's machine and that
+of four hospitals were replaced by empty ones. `padsum verify` and the second script checked both histories. Rates and gaps
+are on clocks corrected for the changes.
+
+| | 150,000 values | 1,000 values |
+|---|---|---|
+| Saved rounds, all exact and at all five replicas | 503 | 639 |
+| Key uses | 1,081,205 | 1,190,946 |
+| Updates/h | 45,123 | 55,725 |
+| Longest gap; the next longest | 73.2 s; 25.1 s | 69.7 s; 22.0 s |
+| Violations; gaps in the evidence; unexpected exits | **0**; 0; 0 | **0**; 0; 0 |
+
+The longest gap had three of five coordinators out. Two had restarted after a power loss and were 2 s into catching up when
+a third was taken away for its replacement. The status named the coordinator that it waited for, as
+[replication.md](../docs/replication.md#when-rounds-wait-for-a-coordinator) says. In the small federation the next round was
+saved 3.6 s after the empty replacement started. The next longest gaps each span a power loss of all coordinators and a second fault.
+
+**Scenarios.** Twelve shipped scenarios, and `reference` on 2 cores, ran three times each, with no violation, crash or
+missed target. `all_faults`, which has no target, had gaps of 23 s in two runs, against at most 18 s before. In both, a round
+closed just before three coordinators' disks filled, and afterwards waited 8 s for holders that had been cut off or wiped.
+In the third run, and in a shortened run for diagnosis, that round was still open and the gap ended 8 s sooner.
+
+**Soak.** Three runs of 3,600 s saved 28,994, 34,240 and 33,182 rounds, with none abandoned, no violation, no crash and no gap
+above 0.65 s. At the end one coordinator's log held 1.7 KB per round, in 170 to 201 files. Each aggregate of about 0.5 KB
+took a 4 KiB block, so 16 to 18 MB of blobs occupied 120 to 142 MB.
+
+8. **One site without key could stop every round** (fixed in 91f1d12, before the runs above). A trial of `repeat` saved three
+   rounds in 29 s while two of 16 hospitals refused their device. The planner's margin for dropouts counted hospitals
+   without key; [striped-scheduling.md](striped-scheduling.md#a-margin-that-stopped-every-round) has the cause. `deadsite`
+   was written for it: it stalled twice before the fix, and continues 3 s after the failover with it.
+9. **Under the benchmark harness, `padsum restart` counts as a crash** (open). `bench/entry.py` does not execute the
+   program again as `padsum coordinator` does, so each coordinator exits with 1 and the harness restarts it. Deployed nodes
+   are not affected. `maintenance` therefore checks a rolling restart with a supervisor, not the re-execution.
+
+Seen once: a leader that woke from a pause logged "Future exception was never retrieved" for a TLS handshake that the peer
+had reset. It became a follower and went on.
+
+Three tests changed an existing input or mock since the last review. All are as strict as before.
+
+| Change | Evidence |
+|---|---|
+| The test of repeated deliveries advances the clock past the new guard, and its mock device answers by key ID | With the record of seen IDs ignored, it still fails |
+| A label file's `0E+00` became `0E-01` | The same row keeps `1E+00`, and the expected labels are unchanged |
+| The test of patient splits builds its rows from a table | The four earlier cases have the same rows and assertions |
