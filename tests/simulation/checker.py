@@ -53,6 +53,8 @@ class Checker:
         self._memories = defaultdict(HospitalMemory)
         self._use_counts = Counter()
         self._model_digests, self._saved_terms, self._announced_terms = {}, {}, {}
+        # By coordinator process: the round that it has closed, until one of its messages shows that round as ended.
+        self._closed_round_ids = {}
 
     def require(self, condition, promise, detail):
         if not condition:
@@ -97,19 +99,24 @@ class Checker:
             case "Beacon":
                 self._announced_terms[sender] = message["term"]
             case "Open":
+                self._closed_round_ids.pop(sender, None)
                 self._check_plan(message["plan"])
             case "Upload":
                 self._check_upload(sender, message)
             case "Close":
+                self._closed_round_ids[sender] = message["round_id"]
                 self._check_list(message["entry"]["body"])
             case "Confirm":
                 self.rounds[message["round_id"]].confirmed_ids.add(sender.machine.node_id)
             case "Response":
                 self._check_response(sender, message)
+            case "Abandon":
+                self._closed_round_ids.pop(sender, None)
             case "Publish":
+                self._closed_round_ids.pop(sender, None)
                 self._check_saved_round(message["entry"], message["aggregate"])
             case "Welcome":
-                self._check_welcome(message, self._announced_terms[sender])
+                self._check_welcome(sender, message)
             case "Status":
                 self._check_destruction(sender, message["ended_round_id"])
 
@@ -226,8 +233,20 @@ class Checker:
             is_zeroed = not any(map(any, buffers_by_round.pop(round_id)))
             self.require(is_zeroed, "P2", f"{process.machine.name} keeps key of the ended round_id={round_id}")
 
-    def _check_welcome(self, welcome, term):
-        saved_id = max((key for key, saved_term in self._saved_terms.items() if saved_term <= term), default=0)
+    def _check_welcome(self, sender, welcome):
+        term = self._announced_terms[sender]
+        if max(welcome["ended_round_id"], welcome["version"]["round_id"]) >= self._closed_round_ids.get(sender, 0):
+            self._closed_round_ids.pop(sender, None)
+        # A successor can publish this leader's own last entry while this leader still awaits the reply to that commit.
+        in_flight = (self._closed_round_ids.get(sender), term)
+        saved_id = max(
+            (
+                round_id
+                for round_id, saved_term in self._saved_terms.items()
+                if saved_term <= term and (round_id, saved_term) != in_flight
+            ),
+            default=0,
+        )
         is_complete = welcome["version"]["round_id"] >= saved_id
         self.require(is_complete, "P3", f"the leader of term={term} lacks the saved round_id={saved_id}")
         for step in welcome["missed"]:

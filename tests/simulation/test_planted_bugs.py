@@ -83,6 +83,11 @@ BUGS = {
             ("coordinator.replication.witnesses.Witnesses.observe", "get_monotonic_time(), entry", "0.0, None"),
         ],
     ),
+    "welcome_without_the_rounds_of_this_term": Bug(
+        "P3",
+        ("hospital_crash",),
+        [("protocol.leader.sessions.Sessions.build_welcome", "version=state.version,", "version=state.checkpoint,")],
+    ),
     "version_shown_after_a_restart": Bug(
         "P4",
         ("hospital_crash",),
