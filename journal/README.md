@@ -33,7 +33,7 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [local-launcher](local-launcher.md) | No orphans and no port races |
 | Evidence | [fault-injection](fault-injection.md), [history-checker](history-checker.md) | The benchmark and its check |
 | | [simulation](simulation.md) | The daemons on virtual time, and the faults that it found |
-| | [separate-machines](separate-machines.md), [soak](soak.md) | Real power loss, and 29,603 rounds |
+| | [separate-machines](separate-machines.md), [soak](soak.md) | Real power loss, and hours of rounds |
 | | [independent-check](independent-check.md) | Every promise against recorded traffic |
 | | [code-review](code-review.md) | What a full reading found after all tests passed |
 | Speed | [round-roofline](round-roofline.md) | Where a round's time goes, and what each change gained |

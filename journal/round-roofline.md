@@ -97,3 +97,5 @@ the second wait happens only if no list exists without it, and the third only fo
 - **Ingest spread over the replicas.** One leader carries 400 hospitals at 1.5 to 2 times the target; see scaling-beyond-400.md.
 - **The first round from empty pools** takes 3.5 to 6 s at 150 hospitals and 6.5 to 10.6 s at 400. A slow link between two
   holders needs about 3.5 s for its two pads. The remainder at 400 was not profiled. It happens once per deployment.
+  Two of the three final runs took 8 s, against at most 6.4 s in the three before, and the planner's new second search was the suspect.
+  It was not the cause: four alternating runs each of `74b0141` and `bc7c639` had the same median, 5.43 s, and the one slow run was the older commit's.

@@ -45,7 +45,7 @@ of three further runs, without restarts and at three times the key rate:
 
 About 2 MB of the bytes in use is one early step in every run. With the trim, the leader stayed near 158 MB from 5 to 14
 minutes, and rose by 5 MB when the round rate doubled. So nothing leaks, and the trim removes two thirds of the growth; but
-19 minutes do not prove a plateau, and the full soak has not been repeated with it. Which allocations fragment the heap is
+19 minutes do not prove a plateau; the last section has the full soak with it. Which allocations fragment the heap is
 not known. The trim keeps the allocator's settings, which hold freed buffers from one round to the next.
 
 ## etcd's memory
@@ -111,3 +111,35 @@ options were rejected by reasoning and not built:
 So the round log grows too, and `padsum prune` keeps it. With these tiny updates it exceeds the aggregates; a full-size
 aggregate is about 250 KB. A hospital's data directory held two files of 605 bytes in all, and the key server's only the roster.
 The benchmark keeps every event, which came to 1.4 GB. A deployed node rotates its audit log at 2 GB.
+
+## Three full runs with the trim
+
+Commit `bc7c639`, 3,600 s each, alone on 8-core AMD EPYC virtual machines: 28,994, 34,240 and 33,182 rounds, none abandoned, no
+violation. Cells are the median and, in parentheses, the largest of the runs.
+
+| From minute | 0 | 10 | 20 | 30 | 40 | 50 |
+|---|---|---|---|---|---|---|
+| Hospital memory, MB | 79.5 (79.5) | 79.5 (79.6) | 79.9 (79.9) | 80.0 (80.0) | 80.1 (80.2) | 80.0 (80.2) |
+| Key server memory, MB | 81.4 (81.4) | 77.8 (78.0) | 77.8 (78.0) | 77.8 (78.0) | 77.8 (78.0) | 77.8 (78.0) |
+| Coordinator memory, MB | 172.6 (173.2) | 176.5 (178.6) | 179.1 (179.7) | 179.6 (182.6) | 183.2 (184.0) | 181.4 (183.4) |
+| etcd memory, MB | 96.5 (97.2) | 97.3 (100.4) | 105.3 (106.2) | 112.2 (112.9) | 112.9 (112.9) | 112.0 (114.3) |
+| Hospital descriptors | 21 (21) | 21 (22) | 21 (21) | 21 (21) | 21 (21) | 21 (21) |
+| Key server descriptors | 30 (30) | 30 (30) | 30 (30) | 30 (30) | 30 (30) | 30 (30) |
+| Coordinator descriptors | 45 (45) | 44 (45) | 45 (45) | 45 (45) | 45 (45) | 45 (45) |
+| etcd descriptors | 30 (31) | 29 (30) | 29 (29) | 30 (30) | 29 (30) | 29 (29) |
+| Hospital directory, MB | 0.0 (0.0) | 0.0 (0.0) | 0.0 (0.0) | 0.0 (0.0) | 0.0 (0.0) | 0.0 (0.0) |
+| Key server directory, MB | 0.0 (0.0) | 0.0 (0.0) | 0.0 (0.0) | 0.0 (0.0) | 0.0 (0.0) | 0.0 (0.0) |
+| Coordinator directory, MB | 28.4 (34.2) | 61.5 (62.9) | 95.9 (96.0) | 125.1 (130.1) | 160.8 (164.6) | 195.3 (201.4) |
+| etcd directory, MB | 129.9 (130.4) | 130.1 (130.4) | 130.2 (130.4) | 194.2 (194.4) | 194.2 (194.4) | 194.4 (194.7) |
+| etcd database, MB | 1.9 (2.4) | 2.1 (2.4) | 2.1 (2.4) | 2.1 (2.4) | 2.1 (2.4) | 2.4 (2.6) |
+| Saved rounds so far | 4,896 (5,885) | 10,468 (10,705) | 16,330 (16,347) | 21,280 (22,217) | 27,190 (27,913) | 33,105 (34,168) |
+
+| Coordinator restart | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Saved rounds before it | 582 (594) | 3,155 (3,937) | 5,759 (6,690) | 8,505 (9,043) | 11,501 (11,569) | 14,336 (14,407) | 17,121 (17,247) | 19,784 (20,197) | 21,999 (22,959) | 24,861 (25,812) | 28,027 (28,713) | 30,939 (32,022) |
+| Opening the log, s | 0.03 (0.04) | 0.03 (0.04) | 0.03 (0.04) | 0.04 (0.04) | 0.03 (0.03) | 0.04 (0.05) | 0.03 (0.04) | 0.05 (0.06) | 0.03 (0.17) | 0.03 (0.03) | 0.03 (0.06) | 0.04 (0.04) |
+| Until it is a follower, s | 0.96 (1.02) | 0.65 (6.65) | 6.82 (6.84) | 6.73 (6.80) | 0.63 (6.71) | 6.70 (6.79) | 0.70 (6.69) | 6.73 (6.90) | 0.76 (6.76) | 0.55 (6.83) | 0.67 (6.71) | 6.64 (6.74) |
+
+The coordinator gained about 10 MB where it had gained 29, which is 0.3 KB per round, and nothing in the last 10 minutes. An hour
+still does not prove a plateau. etcd stopped near 113 MB after the eighth restart, the level of the first soak. Its directory again
+grew once, by one log file. The slow join is more frequent than the first soak suggested: 16 of 36 restarts.
