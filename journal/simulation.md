@@ -70,6 +70,11 @@ All four stop or delay rounds. None leaks an update or loses a saved round.
   checker took the most recently consumed pads for the response's. It now collects all fetched pads that a round consumed.
   A review found that this correction was less strict: it ignored any other pad that the response consumed, and a planted
   reuse of an earlier round's key passed. The pads of one call must now share a round and a direction.
+- One seed in 20,000 (117592, at `bc7c639`) reported a P3 violation that was none. A leader was paused while it awaited the reply
+  to its commit of a saved round, and its successor published that entry. On waking it welcomed hospitals with the previous
+  version, and they kept theirs. The checker required every round of a leader's own term, although the leader cannot know the
+  outcome of that one commit. It now exempts the round that this process has closed and has not yet shown as ended. A planted bug
+  covers the other rounds of the term.
 
 ## Planted bugs
 
@@ -80,7 +85,7 @@ fault that can expose it. The hardest need 15 to 20 seeds; the others 1 to 4.
 |---|---|
 | P1 | pads zeroed before masking; an update kept after masking; a response without a missing pad |
 | P2 | no expiry check after the arithmetic; pads kept after an abandoned round; a response that also consumes a used key |
-| P3 | a commit that does not wait for the acknowledgements; a restarted replica that trusts its disk |
+| P3 | a commit that does not wait for the acknowledgements; a restarted replica that trusts its disk; a `Welcome` without the rounds of its own term |
 | P4 | the first version after a restart is shown; a version confirmed without a fence |
 | P5 | a field too small for the sum, which the checksum cannot see |
 | P6 | the minimum list size is off by one |
