@@ -117,13 +117,15 @@ Seen, and left as they are:
 
 ## Review of changed tests
 
-Three checks had been changed by their own authors after a false alarm. The second reviewer tested each change.
+Four checks had been changed by their own authors after a false alarm. The second reviewer tested the first three changes,
+and a third reviewer the last.
 
 | Change | As strict? |
 |---|---|
 | The simulation attributes a response's pads by round | **No.** A response that also consumed a key of an earlier round passed in 4 of 4 seeds. The checker now requires one round and one direction per call, and such a reuse is a planted bug. The seed of the false alarm and 1,000 new ones pass. |
 | A simulated etcd client is bound to one member | Yes. It changes no assertion. The product kills the member and closes its client before it starts another, and a request in flight can still take effect in the model. |
 | The sample of an update avoids small int16 values | Yes. Each update still gives three 8-byte samples; 143 of 5,565 moved. An update planted in the frames and a pad planted in a log are still found. |
+| A simulated leader may lack the round whose commit it still awaits | **Not quite.** The alarm of seed 117592 was false: no hospital accepted the older version, a restarted one is offered none, and an operator's request for the model is refused. Seven mutations, 120 seeds each, failed in the same seeds under both checkers. But the exemption also covered restarted hospitals: in a scripted sequence, a missing fence passed if the hospital's disk was intact. The checker now requires that a restarted hospital is offered every round saved before its first Hello, and finds a missing fence in 20 of 120 seeds instead of 15. The sequence is `tests/simulation/test_commit_in_flight.py`. 4,000 seeds, with that of the false alarm, and 300 long ones pass. |
 
 ## Repetition on commit 071b153
 

@@ -55,6 +55,8 @@ class Checker:
         self._model_digests, self._saved_terms, self._announced_terms = {}, {}, {}
         # By coordinator process: the round that it has closed, until one of its messages shows that round as ended.
         self._closed_round_ids = {}
+        # By hospital process with only unconfirmed Hello messages: the last round saved before the first of them.
+        self._min_welcome_round_ids = {}
 
     def require(self, condition, promise, detail):
         if not condition:
@@ -94,8 +96,12 @@ class Checker:
             self.require(round_id in self.saved_rounds, "P3", f"{name} shows round_id={round_id}, which is not saved")
             self.shown_round_ids[name] = round_id
 
-    def observe_message(self, sender, message):
+    def observe_message(self, sender, recipient, message):
         match message["type"]:
+            case "Hello" if message["is_confirmed"]:
+                self._min_welcome_round_ids[sender] = 0
+            case "Hello":
+                self._min_welcome_round_ids.setdefault(sender, max(self.saved_rounds, default=0))
             case "Beacon":
                 self._announced_terms[sender] = message["term"]
             case "Open":
@@ -116,13 +122,14 @@ class Checker:
                 self._closed_round_ids.pop(sender, None)
                 self._check_saved_round(message["entry"], message["aggregate"])
             case "Welcome":
+                self._check_fence(recipient, message["version"]["round_id"])
                 self._check_welcome(sender, message)
             case "Status":
                 self._check_destruction(sender, message["ended_round_id"])
 
     def forget_saved_rounds(self):
         """Release the rounds so far from P3, after a loss of disks beyond what it promises to survive."""
-        for records in (self.saved_rounds, self.aggregates, self._saved_terms):
+        for records in (self.saved_rounds, self.aggregates, self._saved_terms, self._min_welcome_round_ids):
             records.clear()
 
     def check_final_model(self, steps):
@@ -232,6 +239,12 @@ class Checker:
         for round_id in [key for key in buffers_by_round if key <= ended_round_id]:
             is_zeroed = not any(map(any, buffers_by_round.pop(round_id)))
             self.require(is_zeroed, "P2", f"{process.machine.name} keeps key of the ended round_id={round_id}")
+
+    def _check_fence(self, recipient, round_id):
+        """A restarted hospital's disk may be old, so it may accept any version. No commit in flight is exempt here."""
+        saved_id = self._min_welcome_round_ids.get(recipient, 0)
+        detail = f"{recipient.machine.name} is offered round_id={round_id} for a Hello after round_id={saved_id}"
+        self.require(round_id >= saved_id, "P4", detail)
 
     def _check_welcome(self, sender, welcome):
         term = self._announced_terms[sender]

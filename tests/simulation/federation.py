@@ -154,5 +154,5 @@ class Simulation:
                 self.faults.handle_trigger("Prepare", sender)
         else:
             message = decode_frame(frame)
-            self.checker.observe_message(sender, message)
+            self.checker.observe_message(sender, recipient, message)
             self.faults.handle_trigger(message["type"], sender)

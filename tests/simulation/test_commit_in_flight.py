@@ -1,0 +1,88 @@
+"""A successor publishes a round while the deposed leader still awaits etcd's reply to the commit of that round."""
+
+import asyncio
+
+import pytest
+
+from padsum.coordinator.replication.errors import LeadershipLostError
+from padsum.coordinator.replication.etcd_log import EtcdTerm
+from padsum.coordinator.requests import GetModel
+from padsum.protocol.log import RoundSaved
+from tests.simulation.loop import ViolationError
+from tests.simulation.test_planted_bugs import BUGS, edit_function
+from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy
+
+PAUSE_S = 12.0
+
+
+def run_sequence(monkeypatch, restart_files=None):
+    """Return the round in flight, and the round IDs in the deposed leader's later Welcome messages to hospital 0.
+
+    `restart_files(files)` returns the disk on which that hospital restarts. With None, it keeps running.
+    """
+    [simulation] = create_simulations("striped", 1)
+    checker, hospital = simulation.checker, simulation.hospitals[0]
+    append, observe_message = EtcdTerm.append, checker.observe_message
+    round_ids, offered_ids, replies = [], [], []
+
+    def run_faults(simulation):
+        leader, *followers = run_until_healthy(simulation)
+
+        async def append_with_late_reply(self, record, timeout_s):
+            await append(self, record, timeout_s)
+            if isinstance(record.entry.body, RoundSaved) and not round_ids:
+                round_ids.append(record.entry.body.round_id)
+                await asyncio.sleep(2 * PAUSE_S)
+
+        def record_welcome(sender, recipient, message):
+            if message["type"] == "Welcome" and (sender.machine, recipient.machine) == (leader, hospital):
+                offered_ids.append(message["version"]["round_id"])
+            observe_message(sender, recipient, message)
+
+        async def request_model():
+            with pytest.raises(LeadershipLostError):
+                await leader.handle_operator_request(GetModel(None))
+            replies.append("refused")
+
+        monkeypatch.setattr(EtcdTerm, "append", append_with_late_reply)
+        run_until(simulation, lambda: round_ids)
+        leader.process.pause(PAUSE_S)
+        simulation.network.add_partition([leader], followers)
+        run_until(simulation, lambda: checker.shown_round_ids[hospital.name] >= round_ids[0], PAUSE_S)
+        # The successor saves no further round, so the deposed leader lacks only the round in flight.
+        [successor] = [machine.term.leader for machine in followers if machine.term]
+        successor.is_held = True
+        assert max(checker.saved_rounds) == round_ids[0]
+        monkeypatch.setattr(checker, "observe_message", record_welcome)
+        simulation.network.add_partition([hospital], followers)
+        if restart_files is not None:
+            hospital.stop()
+            hospital.disk.restore(restart_files(hospital.disk.files))
+            hospital.start()
+        run_until(simulation, lambda: simulation.timeline.now >= leader.process.paused_until)
+        leader.process.start(request_model(), may_return=True)
+        run_until(simulation, lambda: leader.term is None and replies)
+        monkeypatch.setattr(checker, "observe_message", observe_message)
+        successor.is_held = False
+        simulation.network.partitions.clear()
+
+    simulation.run(run_faults)
+    return round_ids[0], offered_ids
+
+
+def test_running_hospital_refuses_the_older_version(monkeypatch):
+    round_id, offered_ids = run_sequence(monkeypatch)
+    assert set(offered_ids) == {round_id - 1}
+
+
+@pytest.mark.parametrize("restart_files", [dict, lambda _: {}], ids=["intact_disk", "empty_disk"])
+def test_restarted_hospital_is_offered_no_version(monkeypatch, restart_files):
+    _, offered_ids = run_sequence(monkeypatch, restart_files)
+    assert offered_ids == []
+
+
+def test_checker_catches_a_missing_fence_although_the_hospital_refuses_the_version(monkeypatch):
+    for edit in BUGS["version_confirmed_without_a_fence"].edits:
+        edit_function(monkeypatch, *edit)
+    with pytest.raises(ViolationError, match="is offered round_id"):
+        run_sequence(monkeypatch, dict)
