@@ -72,6 +72,10 @@ class Election:
             return node.replica_ids
         return get_voter_ids(node.replica_ids, node.store.excluded_id_sets[:1])
 
+    def _has_voter_majority(self, leadership: Leadership) -> bool:
+        member_ids = {report.replica_id for report in leadership.get_member_reports()}
+        return len(self._get_voter_ids() & member_ids) >= self._node.majority
+
     async def _campaign(self, generation: Generation) -> None:
         node = self._node
         etcd_term, require_epoch = EtcdTerm(node.etcd, node.term + 1, node.replica_id), node.create_epoch_guard()
@@ -116,10 +120,7 @@ class Election:
                 leadership.resign("its etcd member has stopped")
             elif node.store.write_error is not None:
                 leadership.resign(node.store.write_error)
-            elif (
-                len(self._get_voter_ids() & {item.replica_id for item in leadership.get_member_reports()})
-                >= node.majority
-            ):
+            elif self._has_voter_majority(leadership):
                 majority_at = get_monotonic_time()
             elif get_monotonic_time() - majority_at > node.peers.failure_timeout_s / 2:
                 leadership.resign("no majority of the coordinators answers")
@@ -168,6 +169,10 @@ class Election:
         body: LogRecovered | TermStarted = TermStarted()
         if generation.round_id_floor is not None and state.recovery_term <= generation.base_term:
             body = LogRecovered(generation.round_id_floor, generation.basis == "forced")
+        # An inherited entry can exclude a replica that elected this leader. The missing voters must then join before
+        # the commit starts, because a join waits for the commit in progress, which would wait for them.
+        while not self._has_voter_majority(leadership):
+            await leadership.run_in_term(self._node.changed.wait(TICK_S))
         while True:
             try:
                 await leadership.commit(body)
