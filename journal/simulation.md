@@ -56,6 +56,15 @@ was then 150 s. It showed in the list of the slowest recoveries, eight of which 
 The timeout is now 45 s, counted from the end of a link's quarantine if there is one.
 
 All four stop or delay rounds. None leaks an update or loses a saved round.
+5. **Leaders that lasted one second each, for ever.** One seed in 40,000 (136286, at `bc7c639`). A leader died just after committing
+   the exclusion of a replica. That replica returned, and two others missed the installation of the next generation. The election
+   counts voters by the entries known to be committed, so the excluded replica voted; the first commit counts the inherited entry
+   too, so it needed one of the other two. Their joins waited for that commit. Each term ended after a second, and the next election
+   succeeded at once, so no new generation began. No data was at risk. Options:
+   - Let the election count uncommitted exclusions. But a withdrawn exclusion would then block an election that is safe.
+   - Replace a generation whose leaders commit nothing. That needs promises in the few milliseconds between two terms.
+   - Start the first commit only once a majority of its voters has joined (chosen). A scripted sequence with three coordinators
+     stalls without it.
 
 ## Faults in the simulation
 
