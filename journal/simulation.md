@@ -118,3 +118,5 @@ On 10 cores of a loaded AMD EPYC, at about 1,100 seeds per minute:
 | All four fixed | 15,000, then interrupted | 0 |
 | `b099d63`, on 16 cores | 20,000: 53,427 saved rounds in 63 virtual hours, 1,189 recoveries by witnesses | 0 |
 | `116efee`, with the stricter check of consumed pads | 20,000 new ones, 20,000 to 39,999 | 0 |
+| `bc7c639` | 40,000 new ones, 100,000 to 139,999 | fault 5, and a false report of the checker |
+| `b5dcd01`, with the corrected checker | 24,000 new ones, 200,000 to 223,999 | 0 |
