@@ -228,3 +228,19 @@ Three tests changed an existing input or mock since the last review. All are as 
 | The test of repeated deliveries advances the clock past the new guard, and its mock device answers by key ID | With the record of seen IDs ignored, it still fails |
 | A label file's `0E+00` became `0E-01` | The same row keeps `1E+00`, and the expected labels are unchanged |
 | The test of patient splits builds its rows from a table | The four earlier cases have the same rows and assertions |
+
+## Repetition on commit b5dcd01
+
+The simulation then found an election that looped ([simulation.md](simulation.md), fault 5). A fourth model read the fix, found
+no safety fault, and ran the check again with new seeds. The fix's author collected the histories from the separate machines and
+ran the two unchanged checkers on them.
+
+**One machine.** The 19 cases with one seed each: 3,381 saved rounds, 51,386 uploads, 756,136 keys, 3,723 timed faults and
+dropouts, **no violation** and no stall. The only process exits are those of finding 9.
+
+**Separate machines.** The same two federations for 1,230 s, with power losses, partitions, pauses, clock changes and two replaced
+machines: 445 and 610 saved rounds, all exact and at all five replicas, with **no violation**, evidence gap or unexpected exit.
+The first rounds were saved after 53 and 54 s, of which about 30 s passed before the nodes were launched. No later gap exceeded 17 s.
+
+**Scenarios.** All but the soak ran three times at full length, with no violation, crash or missed target. One run of
+`reference` on 2 cores gave 58,680 updates/h and a 12 s gap, against at least 74,000 in the other two; the cause was not examined.
