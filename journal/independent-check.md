@@ -232,8 +232,7 @@ Three tests changed an existing input or mock since the last review. All are as 
 ## Repetition on commit b5dcd01
 
 The simulation then found an election that looped ([simulation.md](simulation.md), fault 5). A fourth model read the fix, found
-no safety fault, and ran the check again with new seeds. The fix's author collected the histories from the separate machines and
-ran the two unchanged checkers on them.
+no safety fault, and ran the check again with new seeds.
 
 **One machine.** The 19 cases with one seed each: 3,381 saved rounds, 51,386 uploads, 756,136 keys, 3,723 timed faults and
 dropouts, **no violation** and no stall. The only process exits are those of finding 9.
@@ -243,4 +242,8 @@ machines: 445 and 610 saved rounds, all exact and at all five replicas, with **n
 The first rounds were saved after 53 and 54 s, of which about 30 s passed before the nodes were launched. No later gap exceeded 17 s.
 
 **Scenarios.** All but the soak ran three times at full length, with no violation, crash or missed target. One run of
-`reference` on 2 cores gave 58,680 updates/h and a 12 s gap, against at least 74,000 in the other two; the cause was not examined.
+`reference` on 2 cores gave 58,680 updates/h and a 12 s gap, against at least 74,000 in the other two. The gap was the wait for the first
+saved round, and one round was abandoned. Three soaks of 3,000 s saved 24,604 to 25,375 rounds, with none abandoned and no violation.
+
+**Open, from reading only.** Replicas count as trusted before `LogRecovered` is committed. If a recovery with witnesses fails in
+that interval, the next one might use the `quorum` basis and omit the jump in round IDs. No run or seed has shown it.
