@@ -12,8 +12,9 @@ import numpy as np
 
 from padsum.learning.encoding import get_training_task
 from padsum.learning.job import create_vector_job
-from padsum.protocol.policy import RoundSettings, create_policy
-from padsum.protocol.scheduling.budget import compute_budget
+from padsum.masking.policy import create_policy
+from padsum.scheduling.budget import compute_budget
+from padsum.scheduling.settings import RoundSettings
 
 HOSPITAL_COUNT = 40
 PARAMETER_COUNT = 150_000

@@ -9,11 +9,11 @@ from msgspec.structs import replace
 from padsum import events
 from padsum.audit.checker import verify_history
 from padsum.bench.recorder import Recorder
-from padsum.coordinator.replication.blobs import BlobFiles
-from padsum.coordinator.replication.segments import Record, SegmentHeader, encode_frame
 from padsum.protocol.aggregate import encode_aggregate
 from padsum.protocol.log import Entry, LogState, RoundSaved
-from padsum.protocol.recovery import Ballot
+from padsum.replication.blobs import BlobFiles
+from padsum.replication.recovery import Ballot
+from padsum.replication.segments import Record, SegmentHeader, encode_frame
 
 HOSPITAL_IDS = tuple(range(13))
 PARTICIPANT_IDS = HOSPITAL_IDS[:12]  # The upload of hospital 12 is always late.

@@ -5,11 +5,12 @@ import pytest
 from padsum.bench import interceptor as interceptor_module
 from padsum.bench.interceptor import Interceptor
 from padsum.bench.scenario import Dropout, Scenario
-from padsum.protocol import messages
+from padsum.masking.layout import Layout
+from padsum.masking.policy import Policy
+from padsum.masking.task import Task
+from padsum.protocol import messages, round_messages
 from padsum.protocol.log import Entry, RoundClosed
-from padsum.protocol.plan import Layout, RoundPlan
-from padsum.protocol.policy import Policy
-from padsum.protocol.task import Task
+from padsum.protocol.plan import RoundPlan
 from padsum.transport.connection import ConnectionClosedError
 from padsum.transport.tls import Address, Identity
 
@@ -31,18 +32,20 @@ def build_round(round_id, holder_ids=(0, 1)):
     """Return the messages of a round as (name, whether the hospital sends it, message)."""
     layout = Layout("striped", (0, 1), holder_ids)
     plan = RoundPlan(round_id, 1, 1, b"", Task("task", 1, 1), Policy(1, 11), layout, {}, 25.0)
-    own, other = (messages.SignedManifest(messages.Manifest(b"", sender_id, (), (), b""), b"") for sender_id in (0, 1))
+    own, other = (
+        round_messages.SignedManifest(round_messages.Manifest(b"", sender_id, (), (), b""), b"") for sender_id in (0, 1)
+    )
     entry = Entry(1, b"", 1, 0, 0.0, RoundClosed(round_id, b"", (0, 1), b""))
     steps = [
-        (False, messages.Open(plan)),
-        (True, messages.Upload(round_id, own, b"")),
-        (False, messages.Manifests(round_id, (other,))),
-        (False, messages.Manifests(round_id, (own,))),
-        (True, messages.Acknowledge(round_id, (1,), (), ())),
-        (False, messages.Close(round_id, entry)),
-        (True, messages.Confirm(round_id, b"", True)),
-        (False, messages.Unmask(round_id, {})),
-        (True, messages.Response(round_id, b"")),
+        (False, round_messages.Open(plan)),
+        (True, round_messages.Upload(round_id, own, b"")),
+        (False, round_messages.Manifests(round_id, (other,))),
+        (False, round_messages.Manifests(round_id, (own,))),
+        (True, round_messages.Acknowledge(round_id, (1,), (), ())),
+        (False, round_messages.Close(round_id, entry)),
+        (True, round_messages.Confirm(round_id, b"", True)),
+        (False, round_messages.Unmask(round_id, {})),
+        (True, round_messages.Response(round_id, b"")),
     ]
     return [(name, *step) for name, step in zip(STEP_NAMES, steps, strict=True)]
 
@@ -100,7 +103,7 @@ async def test_dropout_is_exact_and_final_for_its_round(phase, first_withheld_na
     assert hospital.run_steps(build_round(7)) == (expected_names, first_withheld_name)
     assert hospital.run_steps(build_round(7))[0] == []
     assert [(dropout.round_id, dropout.phase) for dropout in hospital.dropouts] == [(7, phase)]
-    assert hospital.interceptor.filter_incoming(messages.encode_message(messages.Abandon(7)))
+    assert hospital.interceptor.filter_incoming(messages.encode_message(round_messages.Abandon(7)))
 
 
 async def test_restarted_hospital_stays_out_of_its_dropped_round_only():

@@ -1,6 +1,6 @@
 import tomllib
 
-from padsum.learning.datasets.dataset import load_dataset
+from padsum.datasets.dataset import load_dataset
 from tests.support.cluster import run_padsum
 
 

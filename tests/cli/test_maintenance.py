@@ -4,7 +4,7 @@ import contextlib
 import shutil
 
 from padsum.config.ports import PortAllocator
-from padsum.coordinator.client import CoordinatorsUnavailableError
+from padsum.operations.client import CoordinatorsUnavailableError
 from tests.support.cluster import run_padsum
 from tests.support.waiting import wait_until
 

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from padsum.learning.datasets.importer import import_dataset
-from padsum.learning.datasets.source import SourceOptions
-from padsum.learning.datasets.synthetic import write_synthetic_directory
+from padsum.datasets.importer import import_dataset
+from padsum.datasets.source import SourceOptions
+from padsum.datasets.synthetic import write_synthetic_directory
 from padsum.learning.head import BuiltinHead
 from padsum.learning.job import JobSpec
 from padsum.learning.weights import Weights, load_weights, serialize_weights

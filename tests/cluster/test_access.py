@@ -11,14 +11,14 @@ from msgspec.structs import replace
 
 from padsum.config.federation import Federation
 from padsum.config.nodes import NodeConfig, load_coordinator_config, load_hospital_config, load_node_config
-from padsum.config.provision import provision_federation
 from padsum.coordinator import requests
-from padsum.coordinator.replication.messages import FetchSegment
 from padsum.coordinator.status import FederationStatus
 from padsum.errors import PadsumError
 from padsum.keys.wire import MAX_REQUEST_BYTES, ROSTER_PATH
+from padsum.operations.provision import provision_federation
 from padsum.protocol.messages import Beacon, decode_coordinator_message
 from padsum.protocol.roster import Member, sign_roster
+from padsum.replication.messages import FetchSegment
 from padsum.transport.connection import ConnectionClosedError, connect
 from padsum.transport.rpc import RemoteError, RpcClient, RpcUnavailableError
 from padsum.transport.tls import Identity, create_client_context

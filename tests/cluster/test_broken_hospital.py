@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from padsum.config.nodes import load_hospital_config
 from padsum.hospital.daemon import run_hospital
 from padsum.learning.privacy import ledger
-from padsum.protocol import messages
+from padsum.protocol import messages, round_messages
 from padsum.transport.connection import HEADER, PROTOCOL_VERSION, ConnectionClosedError, connect
 from padsum.transport.tls import Identity, create_client_context
 from tests.support.cluster import start_cluster
@@ -61,19 +61,21 @@ def replace_hospital(cluster, hospital_id, alter_message):
 
 
 def invent_key_ids(message, signer):
-    if not isinstance(message, messages.Upload):
+    if not isinstance(message, round_messages.Upload):
         return message
     manifest = message.signed_manifest.manifest
     manifest = replace(manifest, key_ids=tuple(os.urandom(16) for _ in manifest.key_ids))
-    return replace(message, signed_manifest=messages.SignedManifest(manifest, signer.sign("manifest", manifest)))
+    return replace(message, signed_manifest=round_messages.SignedManifest(manifest, signer.sign("manifest", manifest)))
 
 
 def truncate_upload(message, signer):
-    return replace(message, payload=message.payload[:-2]) if isinstance(message, messages.Upload) else message
+    return replace(message, payload=message.payload[:-2]) if isinstance(message, round_messages.Upload) else message
 
 
 def zero_upload(message, signer):
-    return replace(message, payload=bytes(len(message.payload))) if isinstance(message, messages.Upload) else message
+    return (
+        replace(message, payload=bytes(len(message.payload))) if isinstance(message, round_messages.Upload) else message
+    )
 
 
 @pytest.mark.parametrize(
@@ -131,7 +133,7 @@ def test_malformed_and_oversized_messages_get_errors_and_harm_no_round(cluster):
             return reply.reason
 
         assert "malformed message" in await get_refusal(b"\xc1 not MessagePack")
-        assert "malformed message" in await get_refusal(messages.encode_message(messages.Abandon(1)))
+        assert "malformed message" in await get_refusal(messages.encode_message(round_messages.Abandon(1)))
         second_copy = messages.Hello(status.replication.term, bytes(16), True, 1, b"")
         assert "another copy of hospital_id=0" in await get_refusal(messages.encode_message(second_copy))
         connection._transport.write(HEADER.pack(PROTOCOL_VERSION, 2**31))

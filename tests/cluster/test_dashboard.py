@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from padsum.coordinator.dashboard.server import get_dashboard_url
+from padsum.dashboard.server import get_dashboard_url
 from tests.support.cluster import run_padsum, start_cluster
 from tests.support.waiting import wait_until
 

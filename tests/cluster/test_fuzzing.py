@@ -11,12 +11,12 @@ import pytest
 
 from padsum.config.nodes import load_coordinator_config, load_hospital_config
 from padsum.coordinator import requests
-from padsum.coordinator.client import OperatorClient
-from padsum.coordinator.replication import messages as replication_messages
 from padsum.keys import etsi, wire
-from padsum.protocol import messages
+from padsum.operations.client import OperatorClient
+from padsum.protocol import messages, round_messages
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.roster import SignedRoster
+from padsum.replication import messages as replication_messages
 from padsum.transport.connection import ConnectionClosedError, connect
 from padsum.transport.rpc import RemoteError
 from padsum.transport.tls import create_client_context
@@ -76,13 +76,13 @@ async def send_random_messages(connection, fuzzer, stock, received_counts):
                 model_digest, fuzzer.hints["ended_round_id"] = message.version.digest, message.ended_round_id
             case messages.Publish(entry):
                 model_digest, fuzzer.hints["ended_round_id"] = entry.body.model_digest, entry.body.round_id
-            case messages.Abandon(round_id):
+            case round_messages.Abandon(round_id):
                 fuzzer.hints["ended_round_id"] = round_id
-            case messages.Open(plan):
+            case round_messages.Open(plan):
                 fuzzer.hints |= {"round_id": plan.round_id, "plan_hash": plan.plan_hash}
-        if isinstance(message, messages.Open | messages.LeaderRoundMessage):
+        if isinstance(message, round_messages.Open | round_messages.LeaderRoundMessage):
             for _ in range(4):
-                connection.send(generate_frame(fuzzer, messages.HospitalRoundMessage | messages.Witness))
+                connection.send(generate_frame(fuzzer, round_messages.HospitalRoundMessage | messages.Witness))
         elif model_digest and not isinstance(message, messages.Refusal):
             round_id = fuzzer.hints["ended_round_id"]
             if round_id >= fuzzer.hints.get("round_id", round_id + 1):
@@ -103,7 +103,7 @@ def test_leader_survives_a_hospital_that_sends_random_messages(cluster, hospital
     async def run_sessions():
         """The leader closes a connection after a number of refused messages."""
         async with asyncio.timeout(WAIT_TIMEOUT_S):
-            while not received_counts[messages.Open]:
+            while not received_counts[round_messages.Open]:
                 connection = await connect(
                     leader.listen_address, create_client_context(config.credentials), leader.identity
                 )

@@ -13,8 +13,8 @@ from padsum.config.federation import parse_federation
 from padsum.config.nodes import load_coordinator_config, load_hospital_config
 from padsum.events import AuditRecord, MessageRefused
 from padsum.launcher.cluster import LocalCluster, list_daemon_names
-from padsum.protocol.messages import Acknowledge, Decline, Open, Response, SignedManifest
-from padsum.protocol.policy import Policy
+from padsum.masking.policy import Policy
+from padsum.protocol.round_messages import Acknowledge, Decline, Open, Response, SignedManifest
 from tests.support.cluster import build_federation_table
 from tests.support.lying_coordinator import LyingCoordinator
 from tests.support.waiting import wait_until_async

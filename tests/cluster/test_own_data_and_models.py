@@ -6,10 +6,10 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from padsum.learning.datasets.dataset import load_dataset
-from padsum.learning.datasets.source import NIH_LABEL_NAMES
-from padsum.learning.datasets.synthetic import draw_examples
-from padsum.learning.datasets.writer import save_dataset
+from padsum.datasets.dataset import load_dataset
+from padsum.datasets.source import NIH_LABEL_NAMES
+from padsum.datasets.synthetic import draw_examples
+from padsum.datasets.writer import save_dataset
 from tests.support import faulty_trainer
 from tests.support.cluster import FEATURE_COUNT, run_padsum, start_cluster, write_dataset
 from tests.support.images import encode_dicom, encode_image, write_onnx_backbone

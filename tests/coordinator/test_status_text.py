@@ -1,6 +1,6 @@
 from padsum.coordinator.status import HospitalStatus
 from padsum.coordinator.status_text import describe_dead_links, describe_hospital_problems
-from padsum.protocol.scheduling.decisions import LinkStatus
+from padsum.scheduling.decisions import LinkStatus
 
 
 def test_hospitals_with_the_same_problem_share_a_line():

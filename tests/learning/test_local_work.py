@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from padsum.learning.datasets.dataset import Dataset, Examples
+from padsum.datasets.dataset import Dataset, Examples
 from padsum.learning.encoding import compute_record_weight
 from padsum.learning.head import BuiltinHead
 from padsum.learning.job import create_vector_job

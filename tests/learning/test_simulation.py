@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from padsum.datasets.partition import partition_dataset
 from padsum.learning.curve import draw_curve, format_history
-from padsum.learning.datasets.partition import partition_dataset
 from padsum.learning.evaluation import compute_exact_auc
 from padsum.learning.head import BuiltinHead
 from padsum.learning.leakage import LeakageProbe

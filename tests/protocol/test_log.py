@@ -1,13 +1,14 @@
 import pytest
 from msgspec.structs import replace
 
+from padsum.masking.layout import Layout
+from padsum.masking.policy import Policy
+from padsum.masking.task import Task
 from padsum.protocol import log
 from padsum.protocol.errors import LogError, ProtocolError
-from padsum.protocol.plan import Layout, RoundPlan
-from padsum.protocol.policy import Policy
+from padsum.protocol.plan import RoundPlan
 from padsum.protocol.roster import Member, Roster, sign_roster
 from padsum.protocol.signing import Signer
-from padsum.protocol.task import Task
 
 SIGNER = Signer(bytes(32))
 ROSTER = Roster("test", 1, (), (Member(0, "coordinator-0", SIGNER.public_key),), 0)

@@ -7,8 +7,8 @@ import asyncio
 import base64
 from dataclasses import dataclass, field
 
-from padsum.coordinator.replication.errors import EtcdError
-from padsum.coordinator.replication.etcd_client import REQUEST_TIMEOUT_S, EtcdMember, EtcdStatus, TransactionResult
+from padsum.replication.errors import EtcdError
+from padsum.replication.etcd.client import REQUEST_TIMEOUT_S, EtcdMember, EtcdStatus, TransactionResult
 
 QUORUM_RETRY_S = 0.4
 

@@ -6,9 +6,10 @@ import random
 from collections import Counter
 from dataclasses import dataclass
 
-from padsum.protocol.policy import Policy, RoundSettings
+from padsum.masking.policy import Policy
 from padsum.protocol.roster import Member, Roster, sign_roster
 from padsum.protocol.signing import Signer
+from padsum.scheduling.settings import RoundSettings
 from tests.simulation.checker import Checker, decode_frame
 from tests.simulation.faults import Faults
 from tests.simulation.keys import KeyService

@@ -7,7 +7,7 @@ from functools import cached_property
 import msgspec
 import numpy as np
 
-from padsum.protocol.task import Task
+from padsum.masking.task import Task
 
 TRAINING_TASK = Task("train", 6, 127)
 EVALUATION_TASK = Task("evaluate", 3, 1000)

@@ -21,13 +21,13 @@ from tests.simulation.keys import KeyClient
 
 # Polling takes most of a seed's CPU time, so it is slower here. All timeouts keep their values.
 POLLING_INTERVALS_S = {
-    "coordinator.replication.election.TICK_S": 0.4,
-    "coordinator.replication.etcd_membership.TICK_S": 0.4,
-    "coordinator.replication.following.TICK_S": 0.4,
-    "coordinator.replication.generations.TICK_S": 0.2,
-    "coordinator.replication.peers.REPORT_INTERVAL_S": 0.6,
-    "coordinator.replication.peers.STALL_TICK_S": 0.4,
-    "coordinator.replication.scrubber.TICK_S": 1.0,
+    "replication.election.TICK_S": 0.4,
+    "replication.etcd.membership.TICK_S": 0.4,
+    "replication.following.TICK_S": 0.4,
+    "replication.generations.TICK_S": 0.2,
+    "replication.peers.REPORT_INTERVAL_S": 0.6,
+    "replication.peers.STALL_TICK_S": 0.4,
+    "replication.scrubber.TICK_S": 1.0,
     "coordinator.hospitals.BEACON_CHECK_INTERVAL_S": 0.5,
     "hospital.dialer.MIN_RETRY_S": 0.4,
     "protocol.leader.sessions.MIN_REPORT_INTERVAL_S": 0.8,
@@ -56,7 +56,14 @@ class HashKey:
 
 @cache
 def _find_importers(name):
-    prefixes = ("padsum.coordinator.", "padsum.hospital.")
+    prefixes = (
+        "padsum.coordinator.",
+        "padsum.replication.",
+        "padsum.dashboard.",
+        "padsum.operations.maintenance",
+        "padsum.operations.client",
+        "padsum.hospital.",
+    )
     return [
         key.removeprefix("padsum.")
         for key, item in sys.modules.items()
@@ -110,16 +117,16 @@ def _build_replacements(simulation):
         "protocol.hospital.round.consume_pads": consume_observed_pads,
         "protocol.signing.Ed25519PrivateKey": SimpleNamespace(from_private_bytes=HashKey),
         "protocol.signing.Ed25519PublicKey": SimpleNamespace(from_public_bytes=HashKey),
-        "coordinator.replication.node.EtcdProcess": lambda config: EtcdServer(simulation, timeline.process),
-        "coordinator.replication.store.shutil": SimpleNamespace(disk_usage=get_disk_usage),
-        "coordinator.replication.store.PROBE_BYTES": 1,
-        "coordinator.replication.peers._get_busy_time": lambda: 0.0,
+        "replication.node.EtcdProcess": lambda config: EtcdServer(simulation, timeline.process),
+        "replication.store.shutil": SimpleNamespace(disk_usage=get_disk_usage),
+        "replication.store.PROBE_BYTES": 1,
+        "replication.peers._get_busy_time": lambda: 0.0,
         "coordinator.daemon.serve_dashboard": _do_nothing,
         # No fault corrupts a file in place, so the periodic rereading would find nothing.
-        "coordinator.replication.scrubber.scrub_files": _do_nothing,
+        "replication.scrubber.scrub_files": _do_nothing,
         # Small limits, so that a short run crosses segments and checkpoints and needs snapshots.
-        "coordinator.replication.segments.SEGMENT_ENTRY_COUNT": 8,
-        "coordinator.replication.store.CACHED_RECORD_COUNT": 6,
+        "replication.segments.SEGMENT_ENTRY_COUNT": 8,
+        "replication.store.CACHED_RECORD_COUNT": 6,
         "protocol.leader.rounds.CHECKPOINT_PERIOD": 3,
         "protocol.history.MAX_STEP_COUNT": 2,
     }

@@ -4,10 +4,10 @@ import asyncio
 
 import pytest
 
-from padsum.coordinator.replication.errors import LeadershipLostError
-from padsum.coordinator.replication.etcd_log import EtcdTerm
 from padsum.coordinator.requests import GetModel
 from padsum.protocol.log import RoundSaved
+from padsum.replication.errors import LeadershipLostError
+from padsum.replication.etcd.log import EtcdTerm
 from tests.simulation.loop import ViolationError
 from tests.simulation.test_planted_bugs import BUGS, edit_function
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy

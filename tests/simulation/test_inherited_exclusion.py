@@ -2,9 +2,9 @@
 
 import asyncio
 
-from padsum.coordinator.replication.etcd_log import EtcdTerm
-from padsum.coordinator.replication.generations import Generations
 from padsum.protocol.log import VotersChanged
+from padsum.replication.etcd.log import EtcdTerm
+from padsum.replication.generations import Generations
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy
 
 

@@ -69,7 +69,7 @@ BUGS = {
         ("partition", "slow_machine"),
         [
             (
-                "coordinator.replication.leadership.Leadership._write_to_majority",
+                "replication.leadership.Leadership._write_to_majority",
                 "await peer.call(request, type(None))",
                 "self._start_task(peer.call(request, type(None)))",
             )
@@ -79,8 +79,8 @@ BUGS = {
         "P3",
         ("stale_majority",),
         [
-            ("protocol.recovery.has_complete_log", "sum(not summary.is_trusted for summary in present)", "0"),
-            ("coordinator.replication.witnesses.Witnesses.observe", "get_monotonic_time(), entry", "0.0, None"),
+            ("replication.recovery.has_complete_log", "sum(not summary.is_trusted for summary in present)", "0"),
+            ("replication.witnesses.Witnesses.observe", "get_monotonic_time(), entry", "0.0, None"),
         ],
     ),
     "welcome_without_the_rounds_of_this_term": Bug(
@@ -97,7 +97,7 @@ BUGS = {
         "P4", ("deposed_leader",), [("protocol.leader.machine.Leader.handle_hello", "if hello.is_confirmed", "if True")]
     ),
     "field_too_small_for_the_sum": Bug(
-        "P5", (), [("protocol.schemes.choose_round_field", "task.bound * contributor_count", "task.bound * 3")]
+        "P5", (), [("masking.layout.choose_round_field", "task.bound * contributor_count", "task.bound * 3")]
     ),
     "minimum_list_size_off_by_one": Bug(
         "P6",

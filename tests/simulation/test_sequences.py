@@ -4,8 +4,8 @@ import itertools
 
 import pytest
 
-from padsum.coordinator.replication.messages import ForceRecovery
-from padsum.protocol.recovery import RECOVERY_JUMP
+from padsum.replication.messages import ForceRecovery
+from padsum.replication.recovery import RECOVERY_JUMP
 from tests.simulation.federation import Simulation
 
 

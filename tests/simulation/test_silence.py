@@ -2,7 +2,7 @@
 
 import pytest
 
-from padsum.protocol.policy import RoundSettings
+from padsum.scheduling.settings import RoundSettings
 from tests.simulation.network import Endpoint
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy, run_until_sent
 

@@ -13,10 +13,10 @@ import psutil
 
 from padsum.config.federation import parse_federation
 from padsum.config.toml import merge_tables
-from padsum.coordinator.client import CoordinatorsUnavailableError, OperatorClient
+from padsum.datasets.dataset import Dataset, Examples
+from padsum.datasets.writer import save_dataset
 from padsum.launcher.cluster import LocalCluster
-from padsum.learning.datasets.dataset import Dataset, Examples
-from padsum.learning.datasets.writer import save_dataset
+from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient
 from tests.support.waiting import wait_until
 
 BACKBONE = "embeddings:test"

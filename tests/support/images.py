@@ -7,7 +7,7 @@ from PIL import Image
 from pydicom.dataset import Dataset
 from pydicom.uid import DigitalXRayImageStorageForPresentation
 
-from padsum.learning.datasets.synthetic import draw_examples
+from padsum.datasets.synthetic import draw_examples
 
 
 def draw_image(seed=0):

@@ -2,15 +2,15 @@
 
 import numpy as np
 
+from padsum.datasets.dataset import Dataset, Examples
+from padsum.datasets.partition import partition_dataset
 from padsum.learning.contributor import Contributor
-from padsum.learning.datasets.dataset import Dataset, Examples
-from padsum.learning.datasets.partition import partition_dataset
 from padsum.learning.job import JobSpec, PrivacySettings
 from padsum.learning.model import create_model
 from padsum.learning.settings import LearningSettings
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
-from padsum.protocol.policy import create_policy
-from padsum.protocol.task import RoundSummary
+from padsum.masking.policy import create_policy
+from padsum.protocol.model import RoundSummary
 
 FEATURE_COUNT = 24
 NO_PRIVACY = PrivacySettings(enabled=False)

@@ -9,13 +9,14 @@ from msgspec.structs import replace
 from padsum.learning.model import create_model
 from padsum.masking.field import Field
 from padsum.masking.graph import GraphScheme
+from padsum.masking.layout import Layout
 from padsum.masking.striped import StripedScheme
-from padsum.protocol import messages
+from padsum.protocol import messages, round_messages
 from padsum.protocol.aggregate import encode_aggregate
 from padsum.protocol.log import LogState, ModelVersion, RoundClosed, RoundSaved, create_entry
-from padsum.protocol.plan import Layout, RoundPlan
+from padsum.protocol.model import RoundSummary
+from padsum.protocol.plan import RoundPlan
 from padsum.protocol.signing import compute_digest
-from padsum.protocol.task import RoundSummary
 from padsum.transport.connection import serve_connections
 from padsum.transport.tls import create_server_context
 from tests.masking.rank import View
@@ -60,7 +61,7 @@ class LyingCoordinator:
 
     async def start_round(self):
         """Abandon the last round, and wait until every hospital has a new update."""
-        self.send(tuple(self.statuses), messages.Abandon(self.round_id))
+        self.send(tuple(self.statuses), round_messages.Abandon(self.round_id))
         expected = messages.Status(self.round_id, self.model.digest, is_ready=True)
         await wait_until_async(lambda: all(self.statuses.get(key) == expected for key in self.hospital_ids))
         self.round_id += 1
@@ -89,30 +90,30 @@ class LyingCoordinator:
         """Show `plan` to `hospital_ids`, and return their signed manifests."""
         hospital_ids = self.hospital_ids if hospital_ids is None else hospital_ids
         self._plans[plan.plan_hash] = plan
-        self.send(hospital_ids, messages.Open(plan))
-        uploads = await self.receive(hospital_ids, messages.Upload)
+        self.send(hospital_ids, round_messages.Open(plan))
+        uploads = await self.receive(hospital_ids, round_messages.Upload)
         return {hospital_id: upload.signed_manifest for hospital_id, upload in uploads.items()}
 
     def send_manifests(self, holder_ids, manifests):
-        self.send(holder_ids, messages.Manifests(self.round_id, tuple(manifests.values())))
+        self.send(holder_ids, round_messages.Manifests(self.round_id, tuple(manifests.values())))
 
     async def distribute_pads(self, plan):
         """Run the open phase honestly."""
         self.send_manifests(self.hospital_ids, await self.collect_manifests(plan))
-        await self.receive(self.hospital_ids, messages.Acknowledge)
+        await self.receive(self.hospital_ids, round_messages.Acknowledge)
 
     def send_list(self, holder_ids, plan, participant_ids):
         body = RoundClosed(plan.round_id, plan.plan_hash, tuple(participant_ids), b"")
-        self.send(holder_ids, messages.Close(plan.round_id, self._create_entry(body)))
+        self.send(holder_ids, round_messages.Close(plan.round_id, self._create_entry(body)))
 
     async def collect_signatures(self, holder_ids, plan, participant_ids):
         self.send_list(holder_ids, plan, participant_ids)
-        confirmations = await self.receive(holder_ids, messages.Confirm)
+        confirmations = await self.receive(holder_ids, round_messages.Confirm)
         self._confirmed_lists |= {(plan.round_id, key): (plan.plan_hash, tuple(participant_ids)) for key in holder_ids}
         return {holder_id: confirmation.signature for holder_id, confirmation in confirmations.items()}
 
     def send_signatures(self, holder_ids, signatures):
-        self.send(holder_ids, messages.Unmask(self.round_id, signatures))
+        self.send(holder_ids, round_messages.Unmask(self.round_id, signatures))
 
     def create_step(self, value):
         """Return the publication of a made-up aggregate for the current round, and the model that it leads to."""
@@ -154,13 +155,13 @@ class LyingCoordinator:
         view, uploads, key_ids, revealed_lists = View(), {}, [], {}
         inbox = [item for item in self._transcript if item[1].round_id >= first_round_id]
         for hospital_id, message in inbox:
-            if isinstance(message, messages.Upload):
+            if isinstance(message, round_messages.Upload):
                 manifest = message.signed_manifest.manifest
                 scheme = _build_probe_scheme(self._plans[manifest.plan_hash])
                 assert (manifest.plan_hash, hospital_id) not in uploads
                 uploads[manifest.plan_hash, hospital_id] = view.add_upload(scheme, hospital_id, manifest.skipped_ids)
                 key_ids += manifest.key_ids
-            elif isinstance(message, messages.Response):
+            elif isinstance(message, round_messages.Response):
                 plan_hash, participant_ids = self._confirmed_lists[message.round_id, hospital_id]
                 listed_uploads = [uploads[plan_hash, sender_id] for sender_id in participant_ids]
                 view.add_response(hospital_id, listed_uploads)
@@ -181,7 +182,7 @@ class LyingCoordinator:
                 self.send([hospital_id], self.create_welcome(self.version, self.model))
             elif isinstance(message, messages.Status):
                 self.statuses[hospital_id] = message
-            elif isinstance(message, messages.HospitalRoundMessage):
+            elif isinstance(message, round_messages.HospitalRoundMessage):
                 self.received[message.round_id, hospital_id, type(message)].append(message)
                 self._transcript.append((hospital_id, message))
 

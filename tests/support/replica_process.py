@@ -10,9 +10,9 @@ import msgspec
 from padsum.audit.log import AuditLog
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import load_coordinator_config
-from padsum.coordinator.replication.errors import ReplicationError
-from padsum.coordinator.replication.replica import Replica
 from padsum.launcher.daemon import run_daemon
+from padsum.replication.errors import ReplicationError
+from padsum.replication.replica import Replica
 from tests.support.replicas import save_round, serve_replica
 
 

@@ -7,15 +7,16 @@ import time
 
 from padsum.config.federation import Federation
 from padsum.config.nodes import load_coordinator_config
-from padsum.config.provision import provision_federation
-from padsum.coordinator.replication.errors import ReplicationError
-from padsum.coordinator.replication.messages import MaintenanceRequest
-from padsum.coordinator.replication.replica import Replica
+from padsum.masking.layout import Layout
+from padsum.masking.policy import Policy
+from padsum.masking.task import Task
+from padsum.operations.provision import provision_federation
 from padsum.protocol.log import JobChanged, RoundAbandoned, RoundClosed, RoundOpened, RoundSaved
-from padsum.protocol.plan import Layout, RoundPlan
-from padsum.protocol.policy import Policy
+from padsum.protocol.plan import RoundPlan
 from padsum.protocol.signing import compute_digest
-from padsum.protocol.task import Task
+from padsum.replication.errors import ReplicationError
+from padsum.replication.messages import MaintenanceRequest
+from padsum.replication.replica import Replica
 from padsum.transport.connection import serve_connections
 from padsum.transport.rpc import serve_requests
 from padsum.transport.tls import create_server_context

@@ -7,8 +7,8 @@ import pytest
 
 from padsum.config.federation import Federation
 from padsum.config.nodes import load_coordinator_config
-from padsum.config.provision import provision_federation
 from padsum.errors import PadsumError
+from padsum.operations.provision import provision_federation
 from padsum.transport.connection import Connection
 from padsum.transport.rpc import RemoteError, RpcClient, RpcUnavailableError, serve_requests
 from padsum.transport.tls import Address, Identity, create_client_context, create_server_context

@@ -3,12 +3,12 @@ import asyncio
 import pytest
 import uvloop
 
-from padsum.config.authority import load_authority
-from padsum.config.certificates import read_certificate
 from padsum.config.federation import Federation
 from padsum.config.nodes import load_coordinator_config, load_hospital_config
-from padsum.config.provision import provision_federation
-from padsum.config.renewal import install_certificates, renew_certificates
+from padsum.operations.authority import load_authority
+from padsum.operations.certificates import read_certificate
+from padsum.operations.provision import provision_federation
+from padsum.operations.renewal import install_certificates, renew_certificates
 from padsum.transport.tls import create_client_context, create_server_context
 
 

@@ -25,10 +25,10 @@ from padsum.bench.shims import get_true_wall_time
 from padsum.bench.sockets import has_socket_diagnostics
 from padsum.clock import get_monotonic_time
 from padsum.config.federation import Federation
-from padsum.coordinator.client import OperatorClient
 from padsum.errors import PadsumError
 from padsum.launcher.cluster import LOG_DIRECTORY_NAME, LocalCluster
 from padsum.launcher.supervisor import RESTART_DELAY_S
+from padsum.operations.client import OperatorClient
 from padsum.tasks import unwrap_task_errors
 
 STARTUP_TIMEOUT_S = 120.0  # Without any further node becoming ready.

@@ -9,7 +9,7 @@ import msgspec
 from padsum.bench.dropouts import RoundDropout, draw_dropouts
 from padsum.bench.scenario import Scenario
 from padsum.clock import get_monotonic_time
-from padsum.protocol import messages
+from padsum.protocol import messages, round_messages
 from padsum.transport.connection import Channel, ConnectionClosedError, Connector
 from padsum.transport.tls import Address, Identity
 
@@ -37,7 +37,7 @@ class _Header(msgspec.Struct):
     plan: _Plan | None = None
     is_ready: bool = False
 
-    def is_a(self, *message_types: type[messages.BaseMessage]) -> bool:
+    def is_a(self, *message_types: type[round_messages.BaseMessage]) -> bool:
         return any(self.type_name == message_type.__name__ for message_type in message_types)
 
 
@@ -95,7 +95,7 @@ class Interceptor:
         if self._pending is not None and self._is_triggered_by_incoming(self._pending, header, frame):
             self._apply_dropout()
         # The end of a round is not participation in it, so Abandon passes, as does Publish, which has no round_id.
-        return round_id is None or round_id != self._dropped_round_id or header.is_a(messages.Abandon)
+        return round_id is None or round_id != self._dropped_round_id or header.is_a(round_messages.Abandon)
 
     def filter_outgoing(self, frame: bytes) -> bool:
         """Return whether the hospital may send `frame`."""
@@ -108,14 +108,14 @@ class Interceptor:
         if self._pending is None or header.round_id != self._pending.round_id:
             return header.round_id != self._dropped_round_id
         phase = self._pending.phase
-        is_upload_decided = header.is_a(messages.Upload, messages.Decline) or not self._is_contributor
+        is_upload_decided = header.is_a(round_messages.Upload, round_messages.Decline) or not self._is_contributor
         if self._upload_timer is not None:
             return False
-        if phase == "after_upload" and header.is_a(messages.Upload):
+        if phase == "after_upload" and header.is_a(round_messages.Upload):
             delay_s = UPLOAD_DELIVERY_S + self._scenario.network.round_trip_ms / 1000
             self._upload_timer = asyncio.get_running_loop().call_later(delay_s, self._apply_dropout)
             return True
-        if phase == "after_confirm" and header.is_a(messages.Confirm):
+        if phase == "after_confirm" and header.is_a(round_messages.Confirm):
             return True
         if self._is_closed or (is_upload_decided and phase not in _PHASES_AFTER_CLOSE):
             self._apply_dropout()
@@ -138,14 +138,14 @@ class Interceptor:
             return True
         if header.round_id != dropout.round_id:
             return False
-        if header.is_a(messages.Abandon):
+        if header.is_a(round_messages.Abandon):
             self._clear_pending()
-        elif header.is_a(messages.Close):
+        elif header.is_a(round_messages.Close):
             self._is_closed = True
             return dropout.phase not in _PHASES_AFTER_CLOSE or not self._is_holder
         elif self._upload_timer is not None:
             message = messages.decode_coordinator_message(frame)
-            return isinstance(message, messages.Manifests) and any(
+            return isinstance(message, round_messages.Manifests) and any(
                 signed.manifest.sender_id == self._hospital_id for signed in message.signed_manifests
             )
         return False

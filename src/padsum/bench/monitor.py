@@ -5,9 +5,9 @@ from typing import Any, NamedTuple
 import msgspec
 
 from padsum.bench.layout import format_node_name
-from padsum.coordinator.client import OperatorClient
 from padsum.coordinator.status import FederationStatus
 from padsum.errors import PadsumError
+from padsum.operations.client import OperatorClient
 
 
 class Snapshot(NamedTuple):

@@ -5,15 +5,15 @@ from pathlib import Path
 
 from padsum.audit.history import find_history
 from padsum.config.nodes import load_hospital_config
-from padsum.coordinator.replication.blobs import BlobFiles
-from padsum.coordinator.replication.segments import decode_record, read_frames
+from padsum.datasets.dataset import Dataset, load_dataset
 from padsum.errors import PadsumError
-from padsum.learning.datasets.dataset import Dataset, load_dataset
 from padsum.learning.local_work import compute_values
 from padsum.learning.model import GlobalModel, load_model
 from padsum.learning.simulation import SavedRound
 from padsum.protocol.aggregate import decode_aggregate
 from padsum.protocol.log import Body, JobChanged, RoundSaved
+from padsum.replication.blobs import BlobFiles
+from padsum.replication.segments import decode_record, read_frames
 
 
 class RecordedJob:

@@ -16,8 +16,8 @@ from padsum.bench import records
 from padsum.bench.layout import RunLayout, format_node_name
 from padsum.bench.records import read_records
 from padsum.config.nodes import load_coordinator_config
+from padsum.datasets.dataset import load_dataset
 from padsum.errors import PadsumError
-from padsum.learning.datasets.dataset import load_dataset
 from padsum.learning.model import load_model
 from padsum.learning.scoring import compute_label_aucs, compute_mean_auc
 

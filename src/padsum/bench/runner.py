@@ -14,10 +14,10 @@ from padsum.bench.layout import RunLayout
 from padsum.bench.provision import provision_local_run
 from padsum.bench.report import Report, build_report
 from padsum.bench.scenario import Scenario
-from padsum.config.etcd import find_etcd
 from padsum.errors import ConfigError
 from padsum.launcher.cluster import list_daemon_names
 from padsum.launcher.daemon import raise_open_file_limit
+from padsum.replication.etcd.installation import find_etcd
 from padsum.storage import create_directory, lock_directory
 
 ShowProgress = Callable[[str], None]

@@ -15,7 +15,7 @@ def request_certificate(
     bundle_directory: Annotated[Path, typer.Argument(metavar="BUNDLE", help="The hospital's future bundle.")],
 ) -> None:
     """At a hospital: generate its private keys, which never leave the site, and a request for the authority."""
-    from padsum.config.enrolment import create_request, read_request
+    from padsum.operations.enrolment import create_request, read_request
 
     request_path = create_request(bundle_directory)
     print(f"Send {request_path} to the authority. Its fingerprint is {read_request(request_path).fingerprint}.")
@@ -30,10 +30,10 @@ def renew_certificates(
     ] = None,
 ) -> None:
     """At the authority: reissue certificates into DIR/renewed, and install them in the bundles that are in DIR."""
-    from padsum.config import renewal
-    from padsum.config.authority import load_authority
+    import padsum.operations.renewal as renewal
     from padsum.config.nodes import CONFIG_FILE_NAME, NodeConfig, load_node_config
     from padsum.errors import ConfigError
+    from padsum.operations.authority import load_authority
 
     authority = load_authority(directory)
     member_names = renewal.list_member_names(authority)
@@ -61,7 +61,7 @@ def install_certificates(
     renewed_path: Annotated[Path, typer.Argument(metavar="NODE.pem", help="A file from `padsum certificate renew`.")],
 ) -> None:
     """At a site: check a renewed certificate and install it. The running daemon needs no restart."""
-    from padsum.config import renewal
+    import padsum.operations.renewal as renewal
     from padsum.config.nodes import NodeConfig, load_node_config
 
     config = load_node_config(bundle_directory, NodeConfig)
@@ -72,10 +72,10 @@ def install_certificates(
 @app.command("list")
 def list_certificates(directory: FederationArgument) -> None:
     """At the authority: show when the latest certificate of each member expires."""
-    from padsum.config import renewal
-    from padsum.config.authority import load_authority
-    from padsum.config.certificates import read_certificate
+    import padsum.operations.renewal as renewal
     from padsum.config.nodes import TLS_DIRECTORY_NAME
+    from padsum.operations.authority import load_authority
+    from padsum.operations.certificates import read_certificate
 
     authority = load_authority(directory)
     for node_name in renewal.list_member_names(authority):

@@ -10,7 +10,7 @@ from padsum.cli.progress import show_progress
 from padsum.errors import PadsumError
 
 if TYPE_CHECKING:
-    from padsum.learning.datasets.importer import SourceReport
+    from padsum.datasets.importer import SourceReport
 
 app = typer.Typer(help="Import and check images and labels.")
 
@@ -62,9 +62,9 @@ def import_data(
     worker_count: WorkersOption = None,
 ) -> None:
     """Embed labelled images into a data set. Run it again to resume, or after adding images."""
-    from padsum.learning.datasets.importer import PROBLEMS_NAME, import_dataset
-    from padsum.learning.datasets.source import SourceOptions
-    from padsum.learning.datasets.summary import describe_dataset
+    from padsum.datasets.importer import PROBLEMS_NAME, import_dataset
+    from padsum.datasets.source import SourceOptions
+    from padsum.datasets.summary import describe_dataset
 
     options = SourceOptions(
         *(labels_path, tuple(label_names or ()), file_column, patient_column, patient_pattern),
@@ -103,10 +103,10 @@ def check_data(
     worker_count: WorkersOption = None,
 ) -> None:
     """Decode every image, count the labels and name every problem. Exits with 1 if there is one."""
-    from padsum.learning.datasets.dataset import is_dataset, load_dataset
-    from padsum.learning.datasets.importer import check_source
-    from padsum.learning.datasets.source import SourceOptions
-    from padsum.learning.datasets.summary import check_dataset, describe_dataset, describe_labels
+    from padsum.datasets.dataset import is_dataset, load_dataset
+    from padsum.datasets.importer import check_source
+    from padsum.datasets.source import SourceOptions
+    from padsum.datasets.summary import check_dataset, describe_dataset, describe_labels
 
     if is_dataset(source) and labels_path is None:
         dataset = load_dataset(source)
@@ -137,9 +137,9 @@ def split_data(
     seed: Annotated[int, typer.Option(min=0)] = 0,
 ) -> None:
     """Divide a data set unevenly over simulated hospitals."""
-    from padsum.learning.datasets.dataset import load_dataset
-    from padsum.learning.datasets.partition import partition_dataset
-    from padsum.learning.datasets.writer import save_dataset
+    from padsum.datasets.dataset import load_dataset
+    from padsum.datasets.partition import partition_dataset
+    from padsum.datasets.writer import save_dataset
 
     parts = partition_dataset(load_dataset(dataset_directory), hospital_count, seed, concentration)
     for hospital_id, part in enumerate(parts):
@@ -156,7 +156,7 @@ def synthesize_data(
     seed: Annotated[int, typer.Option(min=0)] = 0,
 ) -> None:
     """Draw synthetic chest images, to try padsum without patient data."""
-    from padsum.learning.datasets.synthetic import write_synthetic_directory
+    from padsum.datasets.synthetic import write_synthetic_directory
 
     with show_progress("Drawing") as report_progress:
         write_synthetic_directory(output_directory, image_count, label_count, seed, report_progress)

@@ -26,7 +26,7 @@ def check_installation(
 
     from padsum.config.nodes import find_federation_directory
     from padsum.launcher.cluster import list_daemon_names
-    from padsum.launcher.doctor import check_bundle
+    from padsum.operations.doctor import check_bundle
 
     # The findings already name each unreachable server.
     logging.getLogger("padsum").setLevel(logging.ERROR)

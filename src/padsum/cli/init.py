@@ -17,10 +17,10 @@ def provision_bundles(
     The file `hospital_count = 12` alone describes a federation on this machine.
     """
     from padsum.config.address import is_loopback
-    from padsum.config.authority import AUTHORITY_DIRECTORY_NAME
-    from padsum.config.enrolment import read_request
     from padsum.config.federation import load_federation, require_address
-    from padsum.config.provision import provision_federation
+    from padsum.operations.authority import AUTHORITY_DIRECTORY_NAME
+    from padsum.operations.enrolment import read_request
+    from padsum.operations.provision import provision_federation
 
     federation = provision_federation(load_federation(federation_path), output_directory)
     policy = federation.get_policy()
@@ -42,6 +42,6 @@ def provision_bundles(
 
 def locate_etcd() -> None:
     """Find etcd, or install it from conda-forge or Debian without root access, and print its path."""
-    from padsum.config.etcd import provide_etcd
+    from padsum.replication.etcd.installation import provide_etcd
 
     print(f"etcd: {provide_etcd(print)}")

@@ -11,10 +11,10 @@ from padsum.errors import ConfigError
 
 if TYPE_CHECKING:
     from padsum.config.toml import Table
-    from padsum.coordinator.client import OperatorClient
     from padsum.learning.job import JobSpec
     from padsum.learning.progress import JobProgress
     from padsum.learning.trainer import FloatArray
+    from padsum.operations.client import OperatorClient
 
 app = typer.Typer(help="Start, change, pause, resume or stop the training job. One job runs at a time.")
 
@@ -95,7 +95,7 @@ def build_job(
 ) -> "JobSpec":
     """Return `base_job` or the defaults, overridden in turn by the data set, the file and the assignments."""
     from padsum.config.toml import build_table, convert_table, merge_tables, parse_overrides, read_table
-    from padsum.learning.datasets.dataset import get_job_fields, read_manifest
+    from padsum.datasets.dataset import get_job_fields, read_manifest
     from padsum.learning.job import JobSpec
 
     table = {} if base_job is None else build_table(base_job)

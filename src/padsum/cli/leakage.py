@@ -39,7 +39,7 @@ def measure_leakage(
 
     import msgspec
 
-    from padsum.learning.datasets.dataset import is_dataset
+    from padsum.datasets.dataset import is_dataset
     from padsum.learning.privacy.accounting import compute_spent_epsilon
 
     if is_dataset(directory):
@@ -81,12 +81,12 @@ def _replay_job(directory: Path) -> tuple["LeakageProbe", "Iterator[SavedRound]"
 def _simulate_job(
     directory: Path, hospital_count: int, dropout_count: int, seed: int, assignments: list[str] | None
 ) -> tuple["LeakageProbe", "Iterator[SavedRound]"]:
-    from padsum.learning.datasets.dataset import load_dataset
-    from padsum.learning.datasets.partition import partition_dataset
+    from padsum.datasets.dataset import load_dataset
+    from padsum.datasets.partition import partition_dataset
     from padsum.learning.leakage import LeakageProbe
     from padsum.learning.model import create_model
     from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
-    from padsum.protocol.policy import create_policy
+    from padsum.masking.policy import create_policy
 
     min_participants = create_policy(hospital_count).min_participants
     if hospital_count - dropout_count - 1 < min_participants:

@@ -19,7 +19,7 @@ def back_up_log(
     import asyncio
 
     from padsum.config.nodes import load_operator_config
-    from padsum.coordinator.replication.backup import create_backup
+    from padsum.operations.backup import create_backup
 
     manifest = asyncio.run(create_backup(load_operator_config(directory), output_directory))
     print(f"{output_directory} holds {manifest.saved_round_count} saved rounds, up to round {manifest.round_id}.")
@@ -33,7 +33,7 @@ def restore_log(
     import asyncio
 
     from padsum.config.nodes import load_coordinator_config
-    from padsum.coordinator.replication.backup import restore_backup
+    from padsum.operations.backup import restore_backup
 
     config = load_coordinator_config(bundle_directory)
     manifest = asyncio.run(restore_backup(config, backup_directory))
@@ -47,7 +47,7 @@ def prune_aggregates(
     yes: YesOption = False,
 ) -> None:
     """Delete old aggregates and checkpoints at all coordinators, up to the latest checkpoint that permits it."""
-    from padsum.coordinator.replication.messages import PruneAggregates
+    from padsum.replication.messages import PruneAggregates
 
     if not yes:
         typer.confirm(
@@ -71,10 +71,10 @@ def move_coordinator(
     address: Annotated[str, typer.Argument(metavar="HOST:PORT", help="The address of its new machine.")],
 ) -> None:
     """At the authority: give a coordinator's replacement a new address. With the old address this is not needed."""
-    from padsum.config import replacement
+    import padsum.operations.replacement as replacement
     from padsum.config.address import parse_address
-    from padsum.config.authority import load_authority
     from padsum.errors import ConfigError
+    from padsum.operations.authority import load_authority
 
     try:
         new_address = parse_address(address)
@@ -92,7 +92,7 @@ def move_coordinator(
 
 def recover_log(directory: OperatorArgument, yes: YesOption = False) -> None:
     """Continue from the newest log that a reachable coordinator holds, although saved rounds may be missing from it."""
-    from padsum.coordinator.replication.maintenance import describe_problem
+    from padsum.operations.maintenance import describe_problem
 
     if (problem := describe_problem(call_replicas(directory, lambda client: client.get_statuses()))) is None:
         print("The coordinators have a leader and a complete log. Nothing was changed.")

@@ -30,11 +30,11 @@ def add_member(
     offline: OfflineOption = False,
 ) -> None:
     """Sign a roster with one more hospital, write its bundle, and send the roster to the cluster."""
-    from padsum.config.enrolment import read_request
     from padsum.config.federation import HospitalSpec
-    from padsum.config.membership import add_hospital
     from padsum.config.toml import build_table, convert_table, merge_tables, parse_overrides
-    from padsum.launcher.rosters import open_authority
+    from padsum.operations.enrolment import read_request
+    from padsum.operations.membership import add_hospital
+    from padsum.operations.rosters import open_authority
 
     authority = open_authority(directory, is_offline=offline)
     # `convert_table` makes only strings absolute. A relative path in node.toml would start at the bundle.
@@ -56,8 +56,8 @@ def remove_member(
     offline: OfflineOption = False,
 ) -> None:
     """Sign a roster without a hospital and send it to the cluster, which locks the hospital out."""
-    from padsum.config.membership import remove_hospital
-    from padsum.launcher.rosters import open_authority
+    from padsum.operations.membership import remove_hospital
+    from padsum.operations.rosters import open_authority
 
     authority = open_authority(directory, is_offline=offline)
     member = remove_hospital(authority, hospital)
@@ -72,7 +72,7 @@ def remove_member(
 @app.command("publish")
 def publish_members(directory: FederationArgument) -> None:
     """Send the latest signed roster to the key servers and the leader. It is safe to repeat."""
-    from padsum.launcher.rosters import publish_roster
+    from padsum.operations.rosters import publish_roster
 
     publish_roster(directory, print)
 
@@ -80,7 +80,7 @@ def publish_members(directory: FederationArgument) -> None:
 @app.command("list")
 def list_members(directory: FederationArgument) -> None:
     """Show the hospitals in the latest signed roster."""
-    from padsum.config.authority import load_authority
+    from padsum.operations.authority import load_authority
 
     roster = load_authority(directory).read_roster().roster
     print(f"Roster version {roster.version} of {roster.federation_name}: {len(roster.hospitals)} hospitals")

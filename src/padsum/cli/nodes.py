@@ -25,11 +25,11 @@ def start_coordinator(bundle_directory: BundleArgument, log_level: LogLevelOptio
     import os
     import sys
 
-    from padsum.config.etcd import find_etcd
     from padsum.config.nodes import load_coordinator_config
     from padsum.coordinator.daemon import run_coordinator
-    from padsum.coordinator.replication.errors import RestartRequestedError
     from padsum.launcher.daemon import run_node
+    from padsum.replication.errors import RestartRequestedError
+    from padsum.replication.etcd.installation import find_etcd
 
     config = load_coordinator_config(bundle_directory)
     find_etcd(config.etcd.binary)

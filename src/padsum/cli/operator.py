@@ -9,9 +9,9 @@ from padsum.errors import PadsumError
 
 if TYPE_CHECKING:
     from padsum.config.nodes import OperatorConfig
-    from padsum.coordinator.client import OperatorClient
-    from padsum.coordinator.replication.maintenance import MaintenanceClient
     from padsum.learning.progress import JobProgress
+    from padsum.operations.client import OperatorClient
+    from padsum.operations.maintenance import MaintenanceClient
 
 Client = TypeVar("Client")
 Result = TypeVar("Result")
@@ -19,14 +19,14 @@ Result = TypeVar("Result")
 
 def call_coordinators(directory: Path, call: Callable[["OperatorClient"], Awaitable[Result]]) -> Result:
     """Run `call` with the operator client of `directory`."""
-    from padsum.coordinator.client import OperatorClient
+    from padsum.operations.client import OperatorClient
 
     return _run_with_client(OperatorClient, directory, call)
 
 
 def call_replicas(directory: Path, call: Callable[["MaintenanceClient"], Awaitable[Result]]) -> Result:
     """Run `call` with the maintenance client of `directory`, which addresses each replica."""
-    from padsum.coordinator.replication.maintenance import MaintenanceClient
+    from padsum.operations.maintenance import MaintenanceClient
 
     return _run_with_client(MaintenanceClient, directory, call)
 

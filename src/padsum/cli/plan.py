@@ -54,7 +54,8 @@ def plan_key_budget(
     from padsum.config.toml import convert_table
     from padsum.errors import ConfigError, check_range
     from padsum.learning.job import JobSpec
-    from padsum.protocol.policy import MIN_HONEST_PARTICIPANTS, RoundSettings, create_policy
+    from padsum.masking.policy import MIN_HONEST_PARTICIPANTS, create_policy
+    from padsum.scheduling.settings import RoundSettings
 
     min_hospital_count = MIN_HONEST_PARTICIPANTS + 1
     if hospital_count is not None:

@@ -12,9 +12,10 @@ from padsum.learning.encoding import get_training_task
 from padsum.learning.job import JobSpec, create_vector_job
 from padsum.learning.privacy.accounting import compute_cost_limit
 from padsum.learning.progress import JobProgress
-from padsum.protocol.policy import Policy, RoundSettings
-from padsum.protocol.scheduling.budget import Budget, choose_sparse_degree, compute_budget
-from padsum.protocol.task import Task
+from padsum.masking.policy import Policy
+from padsum.masking.task import Task
+from padsum.scheduling.budget import Budget, choose_sparse_degree, compute_budget
+from padsum.scheduling.settings import RoundSettings
 
 COORDINATE_FRACTIONS = (0.5, 0.25, 0.2, 0.1, 0.05, 0.02, 0.01)
 

@@ -27,7 +27,7 @@ def predict_images(
     worker_count: WorkersOption = None,
 ) -> None:
     """Print each image's probability per label as CSV. For an imported data set, print the AUC per label."""
-    from padsum.learning.datasets.dataset import is_dataset
+    from padsum.datasets.dataset import is_dataset
     from padsum.learning.plugins.prediction import open_predictor
     from padsum.learning.weights import load_weights
 
@@ -42,7 +42,7 @@ def predict_images(
 
 
 def _find_files(paths: list[Path]) -> list[str]:
-    from padsum.learning.datasets.images import find_images
+    from padsum.datasets.images import find_images
 
     file_paths = []
     for path in paths:
@@ -62,9 +62,9 @@ def _print_probabilities(
 
     import numpy as np
 
-    from padsum.learning.backbones.loading import load_backbone
-    from padsum.learning.datasets.embedding import EmbeddingTarget, choose_worker_count, read_items
-    from padsum.learning.datasets.importer import EMBEDDINGS_PREFIX
+    from padsum.datasets.backbones.loading import load_backbone
+    from padsum.datasets.embedding import EmbeddingTarget, choose_worker_count, read_items
+    from padsum.datasets.importer import EMBEDDINGS_PREFIX
 
     if job.backbone.startswith(EMBEDDINGS_PREFIX):
         raise PadsumError(f"the model takes {job.backbone!r}, not images; import the embeddings and pass that data set")
@@ -102,7 +102,7 @@ def _print_probabilities(
 
 
 def _print_auc(job: "JobSpec", predict: "Predictor", directory: Path) -> None:
-    from padsum.learning.datasets.dataset import load_dataset
+    from padsum.datasets.dataset import load_dataset
     from padsum.learning.evaluation import compute_exact_auc
 
     dataset = load_dataset(directory)

@@ -24,8 +24,8 @@ def show_status(
     from rich.text import Text
 
     from padsum.config.nodes import load_operator_config
-    from padsum.coordinator.client import CoordinatorsUnavailableError, OperatorClient
     from padsum.coordinator.status_text import format_status
+    from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient
 
     as_json = as_json or links
 

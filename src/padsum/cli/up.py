@@ -12,7 +12,7 @@ def start_federation(directory: FederationArgument) -> None:
     import time
 
     from padsum.config.nodes import find_federation_directory
-    from padsum.coordinator.dashboard.server import get_dashboard_url
+    from padsum.dashboard.server import get_dashboard_url
     from padsum.launcher.cluster import LOG_DIRECTORY_NAME, LocalCluster, check_local_servers
     from padsum.launcher.supervisor import Supervisor, interrupt_on_termination
 

@@ -1,1 +1,1 @@
-"""The federation file, node configurations, certificates and provisioning."""
+"""Settings and their validation: the federation file and node configurations."""

@@ -16,7 +16,8 @@ from padsum.config.toml import convert_table, merge_tables, read_table
 from padsum.errors import ConfigError
 from padsum.learning.job import JobSpec
 from padsum.learning.settings import LearningSettings
-from padsum.protocol.policy import Policy, RoundSettings, create_policy
+from padsum.masking.policy import Policy, create_policy
+from padsum.scheduling.settings import RoundSettings
 
 FEDERATION_VERSION = 1
 MAX_HOSPITAL_COUNT = 4096

@@ -9,9 +9,9 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from padsum.datasets.dataset import DataError
+from padsum.datasets.label_table import SEPARATORS, iterate_csv_rows
 from padsum.errors import ConfigError
-from padsum.learning.datasets.dataset import DataError
-from padsum.learning.datasets.label_table import SEPARATORS, iterate_csv_rows
 
 MAX_PLANNED_HOSPITALS = 1000
 MAX_TABLE_BYTES = 50_000_000

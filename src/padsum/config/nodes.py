@@ -13,10 +13,11 @@ from padsum.config.toml import build_table, convert_table, encode_table, read_ta
 from padsum.errors import ConfigError
 from padsum.learning.job import JobSpec
 from padsum.learning.settings import LearningSettings
+from padsum.masking.policy import Policy
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.policy import Policy, RoundSettings
 from padsum.protocol.roster import Member, Roster, SignedRoster, verify_roster
 from padsum.protocol.signing import Signer
+from padsum.scheduling.settings import RoundSettings
 from padsum.storage import write_durably
 from padsum.transport.tls import Credentials, Identity, Role
 

@@ -6,22 +6,22 @@ import logging
 from padsum.audit.log import AuditLog
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
-from padsum.coordinator.dashboard.server import serve_dashboard
-from padsum.coordinator.dashboard.snapshot import GetSnapshot, SnapshotSource
 from padsum.coordinator.hospitals import HospitalConnections
 from padsum.coordinator.models import ModelStore
 from padsum.coordinator.operator import OperatorService
-from padsum.coordinator.replication.errors import LeadershipLostError, ReplicationError
-from padsum.coordinator.replication.leadership import Leadership
-from padsum.coordinator.replication.replica import Replica
 from padsum.coordinator.requests import MAX_OPERATOR_FRAME_BYTES
 from padsum.coordinator.term import LeaderTerm
+from padsum.dashboard.server import serve_dashboard
+from padsum.dashboard.snapshot import GetSnapshot, SnapshotSource
 from padsum.errors import PadsumError
 from padsum.events import LeadershipGained, MessageRefused, NodeStarted, Observer
 from padsum.learning.model import create_model
 from padsum.protocol.leader.machine import Leader
 from padsum.protocol.log import JobChanged, RosterChanged, RoundClosed
 from padsum.protocol.roster import Roster
+from padsum.replication.errors import LeadershipLostError, ReplicationError
+from padsum.replication.leadership import Leadership
+from padsum.replication.replica import Replica
 from padsum.storage import lock_directory
 from padsum.tasks import unwrap_task_errors
 from padsum.transport.connection import MAX_FRAME_BYTES, Connection, serve_connections

@@ -4,12 +4,13 @@ import asyncio
 from collections.abc import Callable
 
 from padsum.clock import get_monotonic_time
-from padsum.coordinator.replication.replica import Replica
 from padsum.coordinator.term import LeaderTerm
 from padsum.events import MessageRefused, Observer
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.messages import Beacon, Refusal, Witness, decode_hospital_message, encode_message, truncate_text
+from padsum.protocol.messages import Beacon, Refusal, Witness, decode_hospital_message, encode_message
 from padsum.protocol.roster import Roster
+from padsum.protocol.round_messages import truncate_text
+from padsum.replication.replica import Replica
 from padsum.tasks import wait_for_event
 from padsum.transport.connection import Connection
 

@@ -3,12 +3,12 @@
 import asyncio
 from collections.abc import AsyncIterator
 
-from padsum.coordinator.replication.replica import Replica
 from padsum.errors import PadsumError
 from padsum.learning.model import load_model
 from padsum.protocol.history import ModelHistory, apply_step
 from padsum.protocol.log import Entry, JobChanged, LogState, ModelVersion, RoundOpened, RoundSaved
 from padsum.protocol.messages import Publish
+from padsum.replication.replica import Replica
 
 ENTRY_BATCH_COUNT = 256
 # Up to this many entries before the latest checkpoint are replayed, so that the recent steps stay known.

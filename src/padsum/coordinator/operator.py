@@ -6,15 +6,15 @@ from collections.abc import Callable
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator import requests
 from padsum.coordinator.models import ENTRY_BATCH_COUNT, ModelStore
-from padsum.coordinator.replication.messages import MaintenanceRequest
-from padsum.coordinator.replication.replica import Replica
 from padsum.coordinator.status import FederationStatus, build_status
 from padsum.coordinator.term import LeaderTerm
 from padsum.errors import PadsumError
 from padsum.learning.model import GlobalModel, load_model
+from padsum.masking.layout import choose_round_field
 from padsum.protocol.log import JobChanged, RosterChanged, RoundAbandoned, RoundSaved
 from padsum.protocol.roster import SignedRoster, verify_roster
-from padsum.protocol.schemes import choose_round_field
+from padsum.replication.messages import MaintenanceRequest
+from padsum.replication.replica import Replica
 from padsum.transport.connection import Connection
 from padsum.transport.rpc import serve_requests
 

@@ -5,17 +5,17 @@ from datetime import datetime
 import msgspec
 
 from padsum.clock import get_monotonic_time
-from padsum.config.certificates import read_certificate
 from padsum.config.nodes import CoordinatorConfig
-from padsum.coordinator.replication.messages import ReplicationStatus
-from padsum.coordinator.replication.replica import Replica
 from padsum.learning.model import GlobalModel
 from padsum.learning.privacy.accounting import compute_spent_epsilon
 from padsum.learning.progress import JobProgress
+from padsum.masking.policy import Policy
+from padsum.operations.certificates import read_certificate
 from padsum.protocol.leader.machine import Leader
-from padsum.protocol.policy import Policy
 from padsum.protocol.roster import Member
-from padsum.protocol.scheduling.decisions import LinkStatus
+from padsum.replication.messages import ReplicationStatus
+from padsum.replication.replica import Replica
+from padsum.scheduling.decisions import LinkStatus
 
 
 class HospitalStatus(msgspec.Struct, frozen=True):

@@ -3,10 +3,10 @@
 from collections import Counter
 from collections.abc import Iterator, Sequence
 
-from padsum.config.renewal import describe_expiry
 from padsum.coordinator.status import FederationStatus, HospitalStatus
 from padsum.formatting import format_bytes, format_names, replace_control_characters
-from padsum.protocol.scheduling.decisions import LinkStatus
+from padsum.operations.renewal import describe_expiry
+from padsum.scheduling.decisions import LinkStatus
 
 MAX_PROBLEM_LINE_COUNT = 20
 LABEL_WIDTH = 12

@@ -7,15 +7,16 @@ from collections.abc import AsyncIterator
 
 from padsum import events
 from padsum.clock import get_monotonic_time
-from padsum.coordinator.replication.errors import LeadershipLostError, StorageUnavailableError
-from padsum.coordinator.replication.leadership import Leadership
-from padsum.coordinator.replication.replica import Replica
 from padsum.protocol.leader.effects import Commit, Effect, Fence, Record, Send
 from padsum.protocol.leader.machine import Leader
 from padsum.protocol.log import JobChanged, RosterChanged
 from padsum.protocol.manifests import get_max_message_bytes
-from padsum.protocol.messages import Hello, HospitalRoundMessage, Status, StockReport, encode_message
-from padsum.protocol.task import Model
+from padsum.protocol.messages import Hello, Status, StockReport, encode_message
+from padsum.protocol.model import Model
+from padsum.protocol.round_messages import HospitalRoundMessage
+from padsum.replication.errors import LeadershipLostError, StorageUnavailableError
+from padsum.replication.leadership import Leadership
+from padsum.replication.replica import Replica
 from padsum.tasks import wait_for_event
 from padsum.transport.connection import Connection
 

@@ -25,7 +25,8 @@ from padsum.protocol.hospital import effects
 from padsum.protocol.hospital.machine import Hospital, HospitalIdentity
 from padsum.protocol.hospital.updates import Updates
 from padsum.protocol.hospital.versions import Versions
-from padsum.protocol.messages import NONCE_BYTES, Decline, Refusal, Status, decode_coordinator_message, encode_message
+from padsum.protocol.messages import NONCE_BYTES, Refusal, Status, decode_coordinator_message, encode_message
+from padsum.protocol.round_messages import Decline
 from padsum.storage import lock_directory
 from padsum.tasks import unwrap_task_errors, wait_for_event
 from padsum.transport.connection import Connector

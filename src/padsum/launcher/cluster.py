@@ -7,7 +7,6 @@ from pathlib import Path
 from typing import Self
 
 from padsum.config.address import Address, is_loopback
-from padsum.config.etcd import find_etcd
 from padsum.config.federation import Federation
 from padsum.config.nodes import (
     CONFIG_FILE_NAME,
@@ -19,9 +18,10 @@ from padsum.config.nodes import (
     load_operator_config,
 )
 from padsum.config.ports import PortAllocator
-from padsum.config.provision import provision_federation
 from padsum.errors import ConfigError, PadsumError
 from padsum.launcher.process import NodeProcess, ProcessManager, stop_processes
+from padsum.operations.provision import provision_federation
+from padsum.replication.etcd.installation import find_etcd
 
 LOG_DIRECTORY_NAME = "logs"
 DAEMON_ROLES = ("key-server", "coordinator", "hospital")

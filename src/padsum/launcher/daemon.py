@@ -13,9 +13,9 @@ from typing import Any
 import uvloop
 
 from padsum.config.nodes import NodeConfig, check_secret_permissions
-from padsum.config.renewal import check_credentials, describe_expiry
 from padsum.errors import ConfigError
 from padsum.launcher.logs import configure_logging
+from padsum.operations.renewal import check_credentials, describe_expiry
 
 OPEN_FILE_LIMIT = 65536
 CERTIFICATE_CHECK_INTERVAL_S = 3600.0

@@ -12,9 +12,9 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from padsum.datasets.dataset import Dataset, load_dataset
 from padsum.errors import PadsumError
 from padsum.learning import encoding
-from padsum.learning.datasets.dataset import Dataset, load_dataset
 from padsum.learning.feedback import Feedback
 from padsum.learning.job import JobSpec
 from padsum.learning.local_work import compute_values
@@ -26,7 +26,7 @@ from padsum.learning.privacy.noise import create_secret_generator
 from padsum.learning.progress import COST_TOLERANCE, SPLITS, JobProgress
 from padsum.learning.settings import LearningSettings
 from padsum.learning.trainer import FloatArray, Trainer, TrainerContext
-from padsum.protocol.policy import Policy
+from padsum.masking.policy import Policy
 from padsum.storage import create_directory, write_durably
 
 LEDGER_NAME: Final = "privacy-ledger.json"

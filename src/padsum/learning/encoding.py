@@ -15,7 +15,7 @@ from padsum.learning import evaluation, head
 from padsum.learning.job import JobSpec
 from padsum.learning.progress import JobProgress
 from padsum.learning.quantizer import CLIP_SYMBOL_COUNT, INT8_BOUND, NOMINAL_LIMIT, Quantizer, get_min_step
-from padsum.protocol.task import IntegerVector, Task
+from padsum.masking.task import IntegerVector, Task
 
 _STATISTIC_LENGTH: Final = 16_384
 _MIN_REPEAT_COUNT: Final = 4

@@ -19,7 +19,7 @@ from padsum.learning.head import BuiltinHead
 from padsum.learning.model import GlobalModel
 from padsum.learning.simulation import SavedRound
 from padsum.learning.trainer import FloatArray
-from padsum.protocol.policy import MIN_HONEST_PARTICIPANTS
+from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 
 MAX_VALUE_COUNT: Final = 500_000_000  # The sums of all training rounds stay in memory, as float32.
 _SEGMENT_COUNT: Final = 6

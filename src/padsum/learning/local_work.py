@@ -6,9 +6,9 @@ import secrets
 import numpy as np
 from numpy.typing import NDArray
 
+from padsum.datasets.dataset import Dataset
 from padsum.errors import PadsumError
 from padsum.learning import encoding
-from padsum.learning.datasets.dataset import Dataset
 from padsum.learning.evaluation import build_histograms, get_histogram_length
 from padsum.learning.head import BuiltinHead
 from padsum.learning.model import GlobalModel

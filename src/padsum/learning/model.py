@@ -20,7 +20,8 @@ from padsum.learning.optimizers import MAX_MAGNITUDE
 from padsum.learning.privacy.accounting import calibrate_budget
 from padsum.learning.progress import JobProgress
 from padsum.learning.trainer import FloatArray
-from padsum.protocol.task import IntegerVector, RoundSummary, Task
+from padsum.masking.task import IntegerVector, Task
+from padsum.protocol.model import RoundSummary
 
 FORMAT_VERSION: Final = 1
 MAX_STORED_EVALUATIONS: Final = 200

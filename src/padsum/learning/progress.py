@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from padsum.learning.evaluation import Evaluation
 from padsum.learning.job import JobSpec
-from padsum.protocol.task import RoundSummary
+from padsum.protocol.model import RoundSummary
 
 RoundKind = Literal["centering", "training", "evaluation"]
 Split = Literal["train", "validation"]

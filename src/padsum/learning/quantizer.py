@@ -10,8 +10,8 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.protocol.policy import MIN_HONEST_PARTICIPANTS
-from padsum.protocol.task import IntegerVector
+from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
+from padsum.masking.task import IntegerVector
 
 INT8_BOUND: Final = 127
 CLIP_SYMBOL_COUNT: Final = 4

@@ -3,7 +3,7 @@
 import statistics
 from collections.abc import Iterable
 
-from padsum.learning.datasets.dataset import Examples
+from padsum.datasets.dataset import Examples
 from padsum.learning.evaluation import compute_exact_auc
 from padsum.learning.head import BuiltinHead
 from padsum.learning.model import GlobalModel

@@ -6,13 +6,14 @@ from dataclasses import dataclass, field
 import numpy as np
 from numpy.typing import NDArray
 
+from padsum.datasets.dataset import Dataset
 from padsum.learning.contributor import Contribution, Contributor
-from padsum.learning.datasets.dataset import Dataset
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
 from padsum.learning.settings import LearningSettings
-from padsum.protocol.policy import create_policy
-from padsum.protocol.task import IntegerVector, RoundSummary
+from padsum.masking.policy import create_policy
+from padsum.masking.task import IntegerVector
+from padsum.protocol.model import RoundSummary
 
 
 @dataclass(frozen=True)

@@ -10,8 +10,8 @@ from typing import Protocol, TypeAlias, runtime_checkable
 import numpy as np
 from numpy.typing import NDArray
 
+from padsum.datasets.dataset import MISSING_LABEL, Examples
 from padsum.errors import PadsumError
-from padsum.learning.datasets.dataset import MISSING_LABEL, Examples
 
 __all__ = [
     "MISSING_LABEL",

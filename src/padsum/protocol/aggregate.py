@@ -8,8 +8,8 @@ import struct
 import numpy as np
 
 from padsum.errors import check_format_version
+from padsum.masking.task import IntegerVector
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.task import IntegerVector
 
 AGGREGATE_FORMAT_VERSION = 1
 MAGIC = b"PSAG"

@@ -6,8 +6,8 @@ from padsum.protocol.aggregate import decode_aggregate
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.log import RoundSaved
 from padsum.protocol.messages import Publish
+from padsum.protocol.model import Model
 from padsum.protocol.signing import compute_digest
-from padsum.protocol.task import Model
 
 MAX_STEP_COUNT = 32
 MAX_STEP_BYTES = 32 * 2**20

@@ -7,10 +7,10 @@ import msgspec
 from msgspec.structs import replace
 
 from padsum.protocol.errors import LogError, ProtocolError
+from padsum.protocol.model import RoundSummary
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.roster import Roster, SignedRoster
 from padsum.protocol.signing import Signer, compute_digest, encode_canonically, verify_signature
-from padsum.protocol.task import RoundSummary
 
 JobStatus = Literal["running", "paused", "stopped"]
 

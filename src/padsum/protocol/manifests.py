@@ -1,12 +1,12 @@
 """The checks on a contributor's manifest, made by the leader and again by every holder."""
 
+from padsum.masking.layout import get_pad_bytes
 from padsum.masking.pad import TAG_SIZE
 from padsum.masking.scheme import Scheme
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.messages import SignedManifest
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.roster import Roster
-from padsum.protocol.schemes import get_pad_bytes
+from padsum.protocol.round_messages import SignedManifest
 
 KEY_ID_BYTES = 16
 # A pad is joined from keys of at least 256 bits.

@@ -1,4 +1,4 @@
-"""Messages between hospitals and coordinators, in the order in which a session and a round use them."""
+"""The messages of a session between a hospital and a coordinator, and the encoding of all messages."""
 
 from typing import Annotated
 
@@ -7,19 +7,19 @@ import msgspec
 from padsum.errors import ConfigError
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.log import Entry, ModelVersion
-from padsum.protocol.plan import RoundPlan
-from padsum.protocol.policy import MAX_ROUND_TIMEOUT_S
 from padsum.protocol.roster import SignedRoster
+from padsum.protocol.round_messages import (
+    Abandon,
+    BaseMessage,
+    HospitalRoundMessage,
+    LeaderRoundMessage,
+    Open,
+    Text,
+)
+from padsum.scheduling.settings import MAX_ROUND_TIMEOUT_S
 
 NONCE_BYTES = 16
-MAX_TEXT_LENGTH = 500
-
-Text = Annotated[str, msgspec.Meta(max_length=MAX_TEXT_LENGTH)]
 Seconds = Annotated[float, msgspec.Meta(gt=0, le=2 * MAX_ROUND_TIMEOUT_S)]
-
-
-class BaseMessage(msgspec.Struct, frozen=True, tag=True):
-    pass
 
 
 class Beacon(BaseMessage, frozen=True):
@@ -95,91 +95,13 @@ class StockReport(BaseMessage, frozen=True):
     expired_bytes: int = 0
 
 
-class Open(BaseMessage, frozen=True):
-    plan: RoundPlan
-
-
-class Manifest(msgspec.Struct, frozen=True, array_like=True):
-    """The pads that a contributor drew, in the order of the scheme's recipients. `tags` has 16 bytes per pad."""
-
-    plan_hash: bytes
-    sender_id: int
-    skipped_ids: tuple[int, ...]
-    key_ids: tuple[bytes, ...]
-    tags: bytes
-
-
-class SignedManifest(msgspec.Struct, frozen=True, array_like=True):
-    manifest: Manifest
-    signature: bytes
-
-
-class Upload(BaseMessage, frozen=True):
-    round_id: int
-    signed_manifest: SignedManifest
-    payload: bytes
-
-
-class Manifests(BaseMessage, frozen=True):
-    round_id: int
-    signed_manifests: tuple[SignedManifest, ...]
-
-
-class Acknowledge(BaseMessage, frozen=True):
-    """A holder's result for one `Manifests` message, by sender: usable, not delivered, or with a wrong MAC."""
-
-    round_id: int
-    verified_ids: tuple[int, ...]
-    missing_ids: tuple[int, ...]
-    corrupt_ids: tuple[int, ...]
-
-
-class Close(BaseMessage, frozen=True):
-    """A committed RoundClosed entry."""
-
-    round_id: int
-    entry: Entry
-
-
-class Confirm(BaseMessage, frozen=True):
-    """A holder's signature over (plan_hash, participant_ids). Without `can_respond` it lacks a listed pad or share."""
-
-    round_id: int
-    signature: bytes
-    can_respond: bool
-
-
-class Unmask(BaseMessage, frozen=True):
-    round_id: int
-    signatures: dict[int, bytes]
-
-
-class Response(BaseMessage, frozen=True):
-    round_id: int
-    payload: bytes
-
-
-class Abandon(BaseMessage, frozen=True):
-    round_id: int
-
-
-class Decline(BaseMessage, frozen=True):
-    """The hospital will not upload in this round. With `is_holding` it still serves as a holder."""
-
-    round_id: int
-    reason: Text
-    is_holding: bool
-
-
 class Refusal(BaseMessage, frozen=True):
     """A coordinator's reply to a message that it refused."""
 
     reason: Text
 
 
-HospitalRoundMessage = Upload | Acknowledge | Confirm | Response | Decline
 HospitalMessage = Witness | Hello | Status | StockReport | HospitalRoundMessage
-LeaderRoundMessage = Manifests | Close | Unmask
 CoordinatorMessage = Beacon | Welcome | Publish | Open | Abandon | Refusal | LeaderRoundMessage
 
 encode_message = msgspec.msgpack.Encoder().encode
@@ -202,7 +124,3 @@ def decode_coordinator_message(frame: bytes) -> CoordinatorMessage:
         return _coordinator_decoder.decode(frame)
     except _DECODE_ERRORS as error:
         raise ProtocolError(f"malformed message: {error}") from None
-
-
-def truncate_text(text: object) -> str:
-    return str(text)[:MAX_TEXT_LENGTH]

@@ -4,29 +4,10 @@ from functools import cached_property
 
 import msgspec
 
-from padsum.protocol.policy import Policy, SchemeName
+from padsum.masking.layout import Layout
+from padsum.masking.policy import Policy
+from padsum.masking.task import Task
 from padsum.protocol.signing import compute_digest, encode_canonically
-from padsum.protocol.task import Task
-
-
-class Layout(msgspec.Struct, frozen=True):
-    """Who uploads, who holds pads, and which links they use.
-
-    `striped` uses `spare_count`, `skip_limit` and `skips` (contributor -> holders whose links it should not use).
-    `graph` has the same contributors and holders, and uses `recipients` (sender -> peers), with each edge once.
-    """
-
-    scheme: SchemeName
-    contributor_ids: tuple[int, ...]
-    holder_ids: tuple[int, ...]
-    spare_count: int = 0
-    skip_limit: int = 0
-    skips: dict[int, tuple[int, ...]] = {}
-    recipients: dict[int, tuple[int, ...]] = {}
-
-    @property
-    def member_ids(self) -> frozenset[int]:
-        return frozenset(self.contributor_ids).union(self.holder_ids)
 
 
 class RoundPlan(msgspec.Struct, frozen=True, dict=True):

@@ -7,8 +7,8 @@ import numpy as np
 import psutil
 import pytest
 
-from padsum.learning.datasets.dataset import Dataset, load_dataset
-from padsum.learning.datasets.writer import save_dataset
+from padsum.datasets.dataset import Dataset, load_dataset
+from padsum.datasets.writer import save_dataset
 from padsum.learning.plugins.isolation import IsolatedTrainer
 from padsum.learning.trainer import Examples, TrainerContext, TrainerError
 from tests.support import faulty_trainer

@@ -1,10 +1,11 @@
+from padsum.masking.policy import Policy
 from padsum.protocol.leader.effects import Fence, Send
 from padsum.protocol.leader.machine import MAX_WELCOMES_PER_POLL, Leader
 from padsum.protocol.log import LogState
 from padsum.protocol.messages import NONCE_BYTES, Hello, StockReport
-from padsum.protocol.policy import Policy, RoundSettings
 from padsum.protocol.roster import Member, Roster, sign_roster
 from padsum.protocol.signing import Signer
+from padsum.scheduling.settings import RoundSettings
 
 HOSPITAL_COUNT = 30
 

@@ -5,13 +5,13 @@ from pathlib import Path
 import msgspec
 
 from padsum.coordinator.status import FederationStatus
-from padsum.learning.datasets.dataset import Examples
+from padsum.datasets.dataset import Examples
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
 from padsum.learning.privacy.accounting import compute_spent_epsilon
 from padsum.learning.scoring import compute_label_aucs, compute_mean_auc
 from padsum.learning.weights import get_weights, serialize_weights
-from padsum.protocol.policy import Policy
+from padsum.masking.policy import Policy
 from padsum.storage import write_durably
 
 REPORT_FILE_NAME = "report.json"

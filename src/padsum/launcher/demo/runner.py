@@ -7,25 +7,25 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from padsum.config.etcd import provide_etcd
 from padsum.config.federation import Federation
 from padsum.config.nodes import CLUSTER_DIRECTORY_NAME
 from padsum.config.toml import Table
-from padsum.coordinator.client import OperatorClient
-from padsum.coordinator.dashboard.server import get_dashboard_url
 from padsum.coordinator.status import FederationStatus
+from padsum.dashboard.server import get_dashboard_url
+from padsum.datasets.dataset import Dataset, is_dataset
+from padsum.datasets.partition import partition_dataset
+from padsum.datasets.preparation import prepare_dataset
+from padsum.datasets.writer import save_dataset
 from padsum.errors import ConfigError
 from padsum.launcher.cluster import LocalCluster
 from padsum.launcher.demo.display import Display
 from padsum.launcher.demo.report import MODEL_FILE_NAME, REPORT_FILE_NAME, DemoReport, build_report, write_results
 from padsum.launcher.demo.setup import build_federation
 from padsum.launcher.demo.training import STALL_TIMEOUT_S, Dropouts, Training, count_connected_hospitals, describe_wait
-from padsum.learning.datasets.dataset import Dataset, is_dataset
-from padsum.learning.datasets.partition import partition_dataset
-from padsum.learning.datasets.preparation import prepare_dataset
-from padsum.learning.datasets.writer import save_dataset
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
+from padsum.operations.client import OperatorClient
+from padsum.replication.etcd.installation import provide_etcd
 
 DATA_DIRECTORY_NAME = "data"
 

@@ -9,7 +9,7 @@ import psutil
 from padsum.config.federation import Federation, parse_federation
 from padsum.config.keys import KeySupply
 from padsum.config.toml import Table, merge_tables
-from padsum.learning.datasets.dataset import Dataset, get_job_fields
+from padsum.datasets.dataset import Dataset, get_job_fields
 from padsum.learning.job import MAX_EPSILON
 
 MIN_HOSPITAL_COUNT = 12

@@ -5,7 +5,6 @@ import random
 import time
 from collections.abc import Callable
 
-from padsum.coordinator.client import CoordinatorsUnavailableError, OperatorClient
 from padsum.coordinator.status import FederationStatus
 from padsum.errors import PadsumError
 from padsum.launcher.cluster import LOG_DIRECTORY_NAME, LocalCluster
@@ -13,6 +12,7 @@ from padsum.launcher.process import NodeProcess
 from padsum.launcher.supervisor import Supervisor
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel, create_model, load_model
+from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient
 
 POLL_INTERVAL_S = 0.2
 STALL_TIMEOUT_S = 300.0

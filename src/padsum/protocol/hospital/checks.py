@@ -2,13 +2,14 @@
 
 from collections.abc import Mapping
 
+from padsum.masking.policy import Policy
 from padsum.masking.scheme import Scheme
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.messages import Manifest
+from padsum.protocol.model import Model
 from padsum.protocol.plan import RoundPlan
-from padsum.protocol.policy import MAX_ROUND_TIMEOUT_S, Policy
 from padsum.protocol.roster import Roster
-from padsum.protocol.task import Model
+from padsum.protocol.round_messages import Manifest
+from padsum.scheduling.settings import MAX_ROUND_TIMEOUT_S
 
 
 def check_plan(

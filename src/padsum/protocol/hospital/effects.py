@@ -5,10 +5,11 @@ from dataclasses import dataclass
 import msgspec
 
 from padsum.events import Event
+from padsum.masking.task import IntegerVector
 from padsum.protocol.log import Entry, ModelVersion
 from padsum.protocol.messages import HospitalMessage
+from padsum.protocol.model import Model
 from padsum.protocol.roster import SignedRoster
-from padsum.protocol.task import IntegerVector, Model
 
 
 class DurableState(msgspec.Struct, frozen=True):

@@ -14,6 +14,7 @@ from numpy.typing import ArrayLike
 from padsum.errors import PadsumError
 from padsum.events import MessageRefused, PlanAccepted, UpdateMasked
 from padsum.masking.pad import Pad
+from padsum.masking.policy import Policy
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.hospital.checks import check_plan
 from padsum.protocol.hospital.effects import (
@@ -33,27 +34,19 @@ from padsum.protocol.hospital.round import HospitalRound, destroy_pads, record_p
 from padsum.protocol.hospital.updates import Updates
 from padsum.protocol.hospital.versions import Versions
 from padsum.protocol.log import RoundSaved
-from padsum.protocol.messages import (
+from padsum.protocol.messages import Beacon, CoordinatorMessage, Hello, Publish, Status, StockReport, Welcome, Witness
+from padsum.protocol.plan import RoundPlan
+from padsum.protocol.roster import Roster, verify_roster
+from padsum.protocol.round_messages import (
     Abandon,
-    Beacon,
     Close,
-    CoordinatorMessage,
     Decline,
-    Hello,
     LeaderRoundMessage,
     Manifests,
     Open,
-    Publish,
-    Status,
-    StockReport,
     Unmask,
-    Welcome,
-    Witness,
     truncate_text,
 )
-from padsum.protocol.plan import RoundPlan
-from padsum.protocol.policy import Policy
-from padsum.protocol.roster import Roster, verify_roster
 from padsum.protocol.signing import Signer
 
 

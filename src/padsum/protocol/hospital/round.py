@@ -7,13 +7,17 @@ from padsum.events import ListConfirmed, PadsDestroyed, PadsReceived, PadsUsed, 
 from padsum.masking.checksum import append_checksum
 from padsum.masking.errors import SchemeError
 from padsum.masking.field import Symbols
+from padsum.masking.layout import build_scheme, get_pad_bytes, get_responder_ids
 from padsum.masking.pad import TAG_SIZE, Pad, check_expiry, consume_pads
+from padsum.masking.task import IntegerVector
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.hospital.checks import check_confirmations, check_list
 from padsum.protocol.hospital.effects import DrawPads, Effect, FetchPads, Record, Send, VoidPads
 from padsum.protocol.log import RoundClosed
 from padsum.protocol.manifests import build_tag_context, verify_manifest
-from padsum.protocol.messages import (
+from padsum.protocol.plan import RoundPlan
+from padsum.protocol.roster import Roster
+from padsum.protocol.round_messages import (
     Acknowledge,
     Close,
     Confirm,
@@ -24,11 +28,7 @@ from padsum.protocol.messages import (
     Unmask,
     Upload,
 )
-from padsum.protocol.plan import RoundPlan
-from padsum.protocol.roster import Roster
-from padsum.protocol.schemes import build_scheme, get_pad_bytes, get_responder_ids
 from padsum.protocol.signing import Signer
-from padsum.protocol.task import IntegerVector
 
 
 def record_pad_receipt(request: DrawPads | FetchPads, pads: Mapping[int, Pad]) -> Record:

@@ -5,8 +5,9 @@ from dataclasses import dataclass
 from typing import Any, Protocol
 
 from padsum.errors import PadsumError
+from padsum.masking.task import IntegerVector
 from padsum.protocol.hospital.effects import Compute
-from padsum.protocol.task import IntegerVector, Model
+from padsum.protocol.model import Model
 
 # A training update waits while an evaluation round passes.
 MAX_PENDING_COUNT = 2

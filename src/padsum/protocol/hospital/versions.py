@@ -8,7 +8,7 @@ from padsum.protocol.history import apply_step
 from padsum.protocol.hospital.effects import DurableState, Effect, Persist, Record, Send
 from padsum.protocol.log import Entry, ModelVersion, RoundSaved
 from padsum.protocol.messages import Publish, Welcome
-from padsum.protocol.task import Model
+from padsum.protocol.model import Model
 
 
 class Versions:

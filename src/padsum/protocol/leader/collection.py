@@ -12,9 +12,9 @@ from padsum.protocol.leader.health import RoundObservations
 from padsum.protocol.leader.latency import LatencyHistory, PhaseTimer
 from padsum.protocol.log import RoundClosed
 from padsum.protocol.manifests import verify_manifest
-from padsum.protocol.messages import Acknowledge, Decline, Manifests, SignedManifest, Upload
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.roster import Roster
+from padsum.protocol.round_messages import Acknowledge, Decline, Manifests, SignedManifest, Upload
 from padsum.protocol.signing import compute_digest
 
 # The rest of the plan's timeout is for unmasking, a failover included.

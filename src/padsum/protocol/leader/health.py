@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 
 from padsum.events import Event, HospitalSuspended, LinkQuarantined
-from padsum.protocol.scheduling.decisions import Link
+from padsum.scheduling.decisions import Link
 
 FIRST_QUARANTINE_S = 60.0
 MAX_QUARANTINE_S = 3600.0

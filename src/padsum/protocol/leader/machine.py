@@ -10,6 +10,8 @@ from collections.abc import Mapping
 
 from padsum.errors import PadsumError
 from padsum.events import MessageRefused, RoundAbandonCommitted, RoundOpenCommitted, RoundSaveCommitted
+from padsum.masking.layout import Layout, get_pad_bytes
+from padsum.masking.policy import Policy
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.history import ModelHistory
 from padsum.protocol.leader.effects import Commit, Effect, Fence, Record, Send
@@ -18,24 +20,13 @@ from padsum.protocol.leader.latency import LatencyHistory
 from padsum.protocol.leader.rounds import LeaderRound
 from padsum.protocol.leader.sessions import Sessions, decode_stock_report
 from padsum.protocol.log import Entry, LogState, RoundAbandoned, RoundClosed, RoundOpened, RoundSaved
-from padsum.protocol.messages import (
-    Abandon,
-    Decline,
-    Hello,
-    HospitalRoundMessage,
-    Open,
-    Publish,
-    Refusal,
-    Status,
-    StockReport,
-    truncate_text,
-)
-from padsum.protocol.plan import Layout, RoundPlan
-from padsum.protocol.policy import Policy, RoundSettings
-from padsum.protocol.scheduling.decisions import Wait
-from padsum.protocol.scheduling.scheduler import Scheduler
-from padsum.protocol.schemes import get_pad_bytes
-from padsum.protocol.task import Model
+from padsum.protocol.messages import Hello, Publish, Refusal, Status, StockReport
+from padsum.protocol.model import Model
+from padsum.protocol.plan import RoundPlan
+from padsum.protocol.round_messages import Abandon, Decline, HospitalRoundMessage, Open, truncate_text
+from padsum.scheduling.decisions import Wait
+from padsum.scheduling.scheduler import Scheduler
+from padsum.scheduling.settings import RoundSettings
 
 COMMIT_RETRY_S = 0.5
 # How long after a round its spare holders may still answer before they count as failed.

@@ -5,6 +5,7 @@ from collections.abc import Collection, Set
 
 from padsum.events import RoundCloseCommitted
 from padsum.masking.errors import ChecksumError
+from padsum.masking.layout import build_scheme, count_key_bytes
 from padsum.protocol.aggregate import decode_aggregate, encode_aggregate
 from padsum.protocol.leader.collection import OpenRound
 from padsum.protocol.leader.effects import Commit, Effect, Record
@@ -12,7 +13,10 @@ from padsum.protocol.leader.health import Health
 from padsum.protocol.leader.latency import LatencyHistory
 from padsum.protocol.leader.unmasking import ClosedRound
 from padsum.protocol.log import Entry, LogState, RoundAbandoned, RoundSaved
-from padsum.protocol.messages import (
+from padsum.protocol.model import Model, RoundSummary
+from padsum.protocol.plan import RoundPlan
+from padsum.protocol.roster import Roster
+from padsum.protocol.round_messages import (
     Acknowledge,
     Confirm,
     Decline,
@@ -21,12 +25,8 @@ from padsum.protocol.messages import (
     Upload,
     truncate_text,
 )
-from padsum.protocol.plan import RoundPlan
-from padsum.protocol.roster import Roster
-from padsum.protocol.scheduling.decisions import RoundResult
-from padsum.protocol.schemes import build_scheme, count_key_bytes
 from padsum.protocol.signing import compute_digest
-from padsum.protocol.task import Model, RoundSummary
+from padsum.scheduling.decisions import RoundResult
 
 CHECKPOINT_PERIOD = 100
 RECONNECT_TIMEOUT_S = 1.0

@@ -11,7 +11,7 @@ from padsum.protocol.history import ModelHistory
 from padsum.protocol.log import LogState
 from padsum.protocol.messages import Hello, Status, StockReport, Welcome
 from padsum.protocol.plan import RoundPlan
-from padsum.protocol.policy import RoundSettings
+from padsum.scheduling.settings import RoundSettings
 
 MIN_REPORT_INTERVAL_S = 0.4
 MAX_REPORTS_PER_S = 400

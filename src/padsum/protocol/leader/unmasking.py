@@ -5,15 +5,15 @@ from collections.abc import Collection, Set
 
 from padsum.masking.checksum import verify_checksum
 from padsum.masking.field import Symbols
+from padsum.masking.layout import get_responder_ids
 from padsum.masking.scheme import Scheme
+from padsum.masking.task import IntegerVector
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.leader.effects import Effect, Send
 from padsum.protocol.log import Entry, RoundClosed
-from padsum.protocol.messages import Close, Confirm, Response, Unmask
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.roster import Roster
-from padsum.protocol.schemes import get_responder_ids
-from padsum.protocol.task import IntegerVector
+from padsum.protocol.round_messages import Close, Confirm, Response, Unmask
 
 
 class ClosedRound:

@@ -1,0 +1,211 @@
+"""An `.npz` archive of images in the MedMNIST layout, or of precomputed embeddings."""
+
+import math
+import zipfile
+import zlib
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import IO, Any, Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from padsum.datasets.dataset import MISSING_LABEL, DataError
+from padsum.datasets.images import MAX_PIXEL_COUNT
+from padsum.datasets.source import (
+    LABEL_VALUES,
+    NIH_LABEL_NAMES,
+    SPLIT_INDICES,
+    UNASSIGNED_SPLIT,
+    Source,
+    SourceOptions,
+    normalize_name,
+)
+from padsum.learning.job import MAX_FEATURE_COUNT, MAX_LABEL_COUNT
+
+MIN_EMBEDDING_LENGTH: Final = 8  # Standardizing a row removes two degrees of freedom.
+_MAX_LOADED_BYTES: Final = 2**31  # For arrays that are read whole; images and embeddings are streamed.
+_PREFIXES: Final = {"": UNASSIGNED_SPLIT, **{f"{name}_": index for name, index in SPLIT_INDICES.items()}}
+_KINDS: Final = ("images", "embeddings", "features")
+# MedMNIST files do not store their label names.
+_LABEL_NAMES_BY_FILE_PREFIX: Final = {"pneumonia": ("pneumonia",), "chestmnist": NIH_LABEL_NAMES}
+
+
+@dataclass(frozen=True)
+class _Member:
+    """An open array of the archive, positioned after its header."""
+
+    file: IO[bytes]
+    shape: tuple[int, ...]
+    is_fortran_order: bool
+    dtype: np.dtype[Any]
+
+    def read_array(self, shape: tuple[int, ...]) -> NDArray[Any]:
+        byte_count = math.prod(shape) * self.dtype.itemsize
+        if byte_count > _MAX_LOADED_BYTES:
+            raise ValueError(f"reading it needs {byte_count} bytes; the limit is {_MAX_LOADED_BYTES}")
+        array = np.frombuffer(self.file.read(byte_count), self.dtype)
+        return array.reshape(shape, order="F" if self.is_fortran_order else "C")
+
+
+def open_archive_source(path: Path, options: SourceOptions) -> Source:
+    if not zipfile.is_zipfile(path):
+        raise DataError(f"{path} is neither a directory of images nor a complete .npz file")
+    for option, value in (
+        ("--labels", options.labels_path),
+        ("--file-column", options.file_column),
+        ("--patient-column", options.patient_column),
+        ("--patient-pattern", options.patient_pattern),
+    ):
+        if value:
+            raise DataError(f"{option} applies to a directory of images; {path} holds its own labels and patient_ids")
+    with zipfile.ZipFile(path) as archive:
+        keys = [name.removesuffix(".npy") for name in archive.namelist()]
+    kinds = [kind for kind in _KINDS if any(prefix + kind in keys for prefix in _PREFIXES)]
+    if len(kinds) != 1:
+        raise DataError(
+            f"{path} has the arrays {', '.join(keys[:20])}; expected train_images and train_labels, "
+            "or train_embeddings and train_labels (also with val_, test_ or no prefix)"
+        )
+    kind = kinds[0]
+    prefixes = [prefix for prefix in _PREFIXES if f"{prefix}{kind}" in keys or f"{prefix}labels" in keys]
+    shapes = [_read_item_shape(path, prefix + kind, is_image=kind == "images") for prefix in prefixes]
+    counts = [shape[0] for shape in shapes]
+    label_arrays = []
+    patient_ids: list[str] = []
+    for prefix, count in zip(prefixes, counts, strict=True):
+        label_arrays.append(_read_rows(path, f"{prefix}labels", count))
+        has_patients = f"{prefix}patient_ids" in keys
+        patient_ids += (
+            _read_rows(path, f"{prefix}patient_ids", count)[:, 0].astype(str).tolist() if has_patients else [""] * count
+        )
+    if len({array.shape[1] for array in label_arrays}) > 1 or (kind != "images" and len({s[1] for s in shapes}) > 1):
+        raise DataError(f"{path}: the splits differ in their number of labels or in their embedding length")
+    stored_names: tuple[str, ...] = ()
+    if "label_names" in keys:
+        stored_names = tuple(map(normalize_name, _read_array(path, "label_names").astype(str).ravel()))
+    labels = _convert_labels(path, np.concatenate(label_arrays), stored_names, options)
+    names, labels = _select_labels(path, labels, stored_names, options.label_names)
+    starts = np.cumsum([0, *counts])
+
+    def iterate_items() -> Iterator[NDArray[Any]]:
+        for prefix in prefixes:
+            with _open_member(path, prefix + kind) as member:
+                if member.is_fortran_order:
+                    yield from member.read_array(member.shape)
+                else:
+                    yield from (member.read_array(member.shape[1:]) for _ in range(member.shape[0]))
+
+    def get_item_name(index: int) -> str:
+        part_index = int(np.searchsorted(starts, index, side="right")) - 1
+        return f"{prefixes[part_index]}{kind}[{index - starts[part_index]}]"
+
+    split_indices = np.repeat([_PREFIXES[prefix] for prefix in prefixes], counts).astype(np.int8)
+    embedding_length = None if kind == "images" else shapes[0][1]
+    return Source(names, labels, split_indices, patient_ids, iterate_items, get_item_name, embedding_length)
+
+
+@contextmanager
+def _open_member(path: Path, key: str) -> Iterator[_Member]:
+    try:
+        with zipfile.ZipFile(path) as archive, archive.open(f"{key}.npy") as file:
+            if np.lib.format.read_magic(file) == (1, 0):
+                member = _Member(file, *np.lib.format.read_array_header_1_0(file))
+            else:
+                member = _Member(file, *np.lib.format.read_array_header_2_0(file))
+            if member.dtype.hasobject:
+                raise ValueError("it holds pickled objects; save it as an array of numbers or strings")
+            yield member
+    except KeyError:
+        raise DataError(f"{path} has no array {key}") from None
+    except (ValueError, EOFError, zipfile.BadZipFile, zlib.error) as error:
+        raise DataError(f"cannot read {key} in {path}: {error}") from error
+
+
+def _read_array(path: Path, key: str) -> NDArray[Any]:
+    with _open_member(path, key) as member:
+        return member.read_array(member.shape)
+
+
+def _read_rows(path: Path, key: str, row_count: int) -> NDArray[Any]:
+    array = _read_array(path, key)
+    if array.ndim not in (1, 2) or len(array) != row_count or 0 in array.shape[1:]:
+        raise DataError(f"{key} in {path} has shape {array.shape}; expected ({row_count},) or ({row_count}, columns)")
+    return array[:, None] if array.ndim == 1 else array
+
+
+def _read_item_shape(path: Path, key: str, is_image: bool) -> tuple[int, ...]:
+    with _open_member(path, key) as member:
+        shape, dtype = member.shape, member.dtype
+    if is_image:
+        expected = f"(count, height, width) or (count, height, width, 1 or 3), up to {MAX_PIXEL_COUNT} pixels each"
+        is_valid = len(shape) >= 3 and shape[3:] in ((), (1,), (3,)) and 0 < shape[1] * shape[2] <= MAX_PIXEL_COUNT
+    else:
+        expected = f"(count, {MIN_EMBEDDING_LENGTH} to {MAX_FEATURE_COUNT})"
+        is_valid = len(shape) == 2 and MIN_EMBEDDING_LENGTH <= shape[1] <= MAX_FEATURE_COUNT
+    if not is_valid or dtype.kind not in "iuf":
+        raise DataError(f"{key} in {path} holds {dtype} {shape}; expected numbers with shape {expected}")
+    return shape
+
+
+def _convert_labels(
+    path: Path, values: NDArray[Any], stored_names: tuple[str, ...], options: SourceOptions
+) -> NDArray[np.int8]:
+    """Accept 1, 0, and -1 or NaN for missing. One column of class indices becomes one label per class."""
+    if values.dtype.kind not in "biuf":
+        raise DataError(f"the labels in {path} have type {values.dtype}; expected numbers")
+    is_uncertain = values == -1
+    has_negative, has_positive = (values == 0).any(axis=0), (values > 0).any(axis=0)
+    # A column of only -1 is an unlabelled finding, provided that another column writes its negatives as 0.
+    is_ambiguous = is_uncertain.any(axis=0) & ~has_negative & (has_positive | ~has_negative.any())
+    if is_ambiguous.any() and options.uncertain is None:
+        raise DataError(
+            f"the labels in {path} have -1 but no 0 in column {int(is_ambiguous.argmax())}, which is ambiguous; "
+            "pass --uncertain negative or --uncertain missing"
+        )
+    values = values.astype(np.float32)
+    values[is_uncertain] = LABEL_VALUES[options.uncertain or "missing"]
+    values[np.isnan(values)] = LABEL_VALUES[options.blank or "missing"]
+    # The value 255 is what -1 becomes in uint8, and is far more often that than a class index.
+    max_value = 254 if values.shape[1] == 1 else 1
+    is_invalid = (values != np.round(values)) | (values < MISSING_LABEL) | (values > max_value)
+    if is_invalid.any():
+        raise DataError(f"the labels in {path} contain {values[is_invalid][0]:g}; expected 1, 0, or -1 for missing")
+    if values.shape[1] > MAX_LABEL_COUNT:
+        raise DataError(f"{path} has {values.shape[1]} labels; the limit is {MAX_LABEL_COUNT}")
+    class_count = max(int(values.max(initial=0)) + 1, len(stored_names or options.label_names))
+    # A column of 1 and 0 is one label, unless the archive names both of its classes.
+    if values.shape[1] == 1 and (class_count > 2 or len(stored_names) == 2):
+        if class_count > MAX_LABEL_COUNT:
+            raise DataError(f"{path} has {class_count} classes; the limit is {MAX_LABEL_COUNT}")
+        values = np.where(values == MISSING_LABEL, MISSING_LABEL, values == np.arange(class_count))
+    return values.astype(np.int8)
+
+
+def _select_labels(
+    path: Path, labels: NDArray[np.int8], stored_names: tuple[str, ...], requested_names: tuple[str, ...]
+) -> tuple[tuple[str, ...], NDArray[np.int8]]:
+    """Return the names and their columns. `requested_names` select by name, or else rename all columns in order."""
+    label_count = labels.shape[1]
+    known_names = stored_names or _choose_label_names(path, label_count)
+    names = requested_names or known_names
+    if len(set(known_names)) == len(known_names) == label_count:
+        indices = [known_names.index(name) if name in known_names else None for name in names]
+        if None not in indices:
+            return names, labels[:, np.array(indices)]
+        # Renaming must not move a known name to another column.
+        if any(index not in (None, position) for position, index in enumerate(indices)):
+            unknown_name = names[indices.index(None)]
+            raise DataError(f"{path} has no label {unknown_name!r}; its labels are {', '.join(known_names)}")
+    if not len(set(names)) == len(names) == label_count:
+        raise DataError(f"{path} has {label_count} labels, which does not match the label names {list(names)}")
+    return names, labels
+
+
+def _choose_label_names(path: Path, label_count: int) -> tuple[str, ...]:
+    for prefix, names in _LABEL_NAMES_BY_FILE_PREFIX.items():
+        if path.name.lower().startswith(prefix) and len(names) == label_count:
+            return names
+    return tuple(f"label_{index}" for index in range(label_count))

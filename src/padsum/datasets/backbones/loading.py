@@ -1,0 +1,42 @@
+"""Backbones by name."""
+
+import re
+from pathlib import Path
+from typing import Final
+
+from padsum.datasets.backbones.backbone import Backbone, BackboneError
+from padsum.datasets.backbones.builtin import BUILTIN_IDENTITY, BuiltinBackbone
+from padsum.errors import ConfigError
+
+MIN_IMAGE_SIZE: Final = 8
+MAX_IMAGE_SIZE: Final = 2048
+_NAME_PATTERN: Final = re.compile(r"(?P<kind>onnx|timm):(?P<source>.+?)(@(?P<image_size>\d+))?")
+
+
+def load_backbone(name: str) -> Backbone:
+    """Load `builtin`, `onnx:FILE[@SIZE]` or `timm:MODEL[@SIZE]`. Except for ONNX, an identity is a valid name."""
+    if name in ("builtin", BUILTIN_IDENTITY):
+        return BuiltinBackbone()
+    match = _NAME_PATTERN.fullmatch(name)
+    if match is None:
+        raise ConfigError(f"backbone={name!r} must be builtin, onnx:FILE[@SIZE] or timm:MODEL[@SIZE]")
+    kind, source = match["kind"], match["source"]
+    image_size = int(match["image_size"]) if match["image_size"] else None
+    if image_size is not None and not MIN_IMAGE_SIZE <= image_size <= MAX_IMAGE_SIZE:
+        raise ConfigError(f"backbone={name!r}: the image size must be in [{MIN_IMAGE_SIZE}, {MAX_IMAGE_SIZE}]")
+    try:
+        if kind == "onnx":
+            from padsum.datasets.backbones.onnx_file import OnnxBackbone
+
+            return OnnxBackbone(Path(source).expanduser(), image_size)
+        from padsum.datasets.backbones.timm_model import TimmBackbone
+
+        return TimmBackbone(source, image_size)
+    except BackboneError:
+        raise
+    except ModuleNotFoundError as error:
+        raise BackboneError(
+            f'backbone={name!r} needs {error.name}: run `pip install ".[{kind}]"` in the padsum source directory'
+        ) from error
+    except Exception as error:  # The errors of onnxruntime, torch and the model hub share no narrower base class.
+        raise BackboneError(f"cannot load backbone={name!r}: {error}") from error

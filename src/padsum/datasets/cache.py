@@ -1,0 +1,72 @@
+"""The embedding cache, which also lets an interrupted import resume."""
+
+import hashlib
+import sqlite3
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from padsum.datasets.dataset import DataError
+from padsum.datasets.images import PREPROCESSING_VERSION
+
+CACHE_FORMAT_VERSION: Final = 1
+
+
+class EmbeddingCache:
+    """Features by backbone identity and content digest, in one SQLite file with one writer and many readers."""
+
+    def __init__(self, path: Path, backbone_identity: str) -> None:
+        self._path = path
+        self._key_prefix = hashlib.sha256(f"{PREPROCESSING_VERSION} {backbone_identity}".encode()).digest()[:8]
+        if not path.exists():
+            path.touch(mode=0o600)
+        self._connection = sqlite3.connect(path, timeout=60)
+        with self._run_transaction() as connection:
+            (version,) = connection.execute("PRAGMA user_version").fetchone()
+            if version == 0:
+                connection.executescript(f"""
+                    PRAGMA page_size = 16384;
+                    PRAGMA journal_mode = WAL;
+                    CREATE TABLE IF NOT EXISTS embeddings (key BLOB PRIMARY KEY, patient_digest BLOB, features BLOB);
+                    PRAGMA user_version = {CACHE_FORMAT_VERSION};
+                """)
+            elif version != CACHE_FORMAT_VERSION:
+                raise DataError(f"{path} has format version {version}; expected {CACHE_FORMAT_VERSION}. Delete it")
+            connection.execute("PRAGMA synchronous = NORMAL")
+
+    def find_patient_digest(self, digest: bytes) -> bytes | None:
+        """Return None if `digest` is not cached, and an empty value if its file names no patient."""
+        with self._run_transaction() as connection:
+            query = "SELECT patient_digest FROM embeddings WHERE key = ?"
+            rows = connection.execute(query, (self._key_prefix + digest,)).fetchall()
+        return bytes(rows[0][0]) if rows else None
+
+    def read_features(self, digests: Sequence[bytes]) -> NDArray[np.float32]:
+        keys = [self._key_prefix + digest for digest in digests]
+        with self._run_transaction() as connection:
+            query = f"SELECT key, features FROM embeddings WHERE key IN ({','.join('?' * len(keys))})"
+            features_by_key = dict(connection.execute(query, keys))
+        return np.frombuffer(b"".join(features_by_key[key] for key in keys), "<f4").reshape(len(keys), -1)
+
+    def add_features(self, rows: Iterable[tuple[bytes, bytes, bytes | None]]) -> None:
+        """Commit rows of (content digest, patient digest, little-endian float32 features)."""
+        with self._run_transaction() as connection:
+            connection.executemany(
+                "INSERT OR IGNORE INTO embeddings VALUES (?, ?, ?)",
+                ((self._key_prefix + digest, patient_digest, features) for digest, patient_digest, features in rows),
+            )
+
+    def close(self) -> None:
+        self._connection.close()
+
+    @contextmanager
+    def _run_transaction(self) -> Iterator[sqlite3.Connection]:
+        try:
+            with self._connection:
+                yield self._connection
+        except sqlite3.Error as error:
+            raise DataError(f"cannot use the embedding cache {self._path} (it can be deleted): {error}") from error

@@ -1,0 +1,198 @@
+"""Parallel reading and embedding of items, with a bounded number in memory. See journal/data-import.md."""
+
+import hashlib
+import multiprocessing
+import os
+import signal
+import threading
+from collections import deque
+from collections.abc import Generator, Iterable, Iterator
+from concurrent.futures import Future, ProcessPoolExecutor
+from concurrent.futures.process import BrokenProcessPool
+from contextlib import closing
+from dataclasses import dataclass
+from functools import cache
+from itertools import islice
+from pathlib import Path
+from typing import Final, NamedTuple, TypeAlias
+
+import numpy as np
+import psutil
+from numpy.typing import NDArray
+
+from padsum.datasets.backbones.backbone import Backbone, BackboneError, embed_images, standardize_rows
+from padsum.datasets.backbones.loading import load_backbone
+from padsum.datasets.cache import EmbeddingCache
+from padsum.datasets.dataset import DataError
+from padsum.datasets.images import DecodedImage, ImageError, decode_image, prepare_pixels, read_image_file
+from padsum.datasets.source import SourceItem
+from padsum.datasets.splits import DIGEST_SIZE, hash_patient_id
+
+_BATCH_SIZE: Final = 32
+_MIN_ITEMS_PER_WORKER: Final = 64
+_WORKER_MARGIN_BYTES: Final = 300 * 2**20  # For one decoded radiograph and a batch of activations.
+_CHECK_IMAGE_SIZE: Final = 96
+
+
+class ReadItem(NamedTuple):
+    """`features` is None if they are cached already or were not requested."""
+
+    digest: bytes
+    patient_digest: bytes
+    features: bytes | None
+
+
+# A string is the reason why the item is unusable.
+ReadResult: TypeAlias = ReadItem | str
+
+
+@dataclass(frozen=True)
+class EmbeddingTarget:
+    """`backbone_name` is None for precomputed embeddings."""
+
+    backbone_name: str | None
+    backbone_identity: str
+    cache_path: Path | None = None
+
+
+class _BatchReader:
+    """Embeds the items that the cache lacks. Without a target it only decodes them."""
+
+    def __init__(self, target: EmbeddingTarget | None, backbone: Backbone | None = None) -> None:
+        self._target = target
+        self._backbone = backbone
+        self._cache = (
+            EmbeddingCache(target.cache_path, target.backbone_identity) if target and target.cache_path else None
+        )
+
+    def read_batch(self, items: list[SourceItem]) -> list[ReadResult]:
+        results: list[ReadResult] = []
+        inputs: dict[int, tuple[ReadItem, NDArray[np.float32]]] = {}
+        for item in items:
+            try:
+                result, values = self._read_item(item)
+            except ImageError as error:
+                results.append(str(error))
+                continue
+            if values is not None:
+                inputs[len(results)] = result, values
+            results.append(result)
+        if self._target and inputs:
+            batch = np.stack([values for _, values in inputs.values()])
+            backbone = self._get_backbone()
+            features = embed_images(backbone, batch) if backbone else standardize_rows(batch)
+            for (index, (result, _)), row in zip(inputs.items(), features.astype("<f4"), strict=True):
+                results[index] = result._replace(features=row.tobytes())
+        return results
+
+    def close(self) -> None:
+        if self._cache:
+            self._cache.close()
+
+    def _read_item(self, item: SourceItem) -> tuple[ReadItem, NDArray[np.float32] | None]:
+        is_file = isinstance(item, Path)
+        content = (
+            read_image_file(item) if isinstance(item, Path) else f"{item.dtype}{item.shape}".encode() + item.tobytes()
+        )
+        digest = hashlib.sha256(content).digest()[:DIGEST_SIZE]
+        if self._cache and (patient_digest := self._cache.find_patient_digest(digest)) is not None:
+            return ReadItem(digest, patient_digest, None), None
+        backbone = self._get_backbone()
+        image_size = backbone.image_size if backbone else _CHECK_IMAGE_SIZE
+        decoded = decode_image(content, image_size) if is_file else _convert_array(np.asarray(item), image_size)
+        return ReadItem(digest, hash_patient_id(decoded.patient_id), None), decoded.pixels
+
+    def _get_backbone(self) -> Backbone | None:
+        """Load on first use, so that a worker that finds everything cached loads no model."""
+        if self._backbone is None and self._target and self._target.backbone_name:
+            self._backbone = load_backbone(self._target.backbone_name)
+            if self._backbone.identity != self._target.backbone_identity:
+                raise BackboneError(f"backbone={self._target.backbone_name!r} changed during the import")
+        return self._backbone
+
+
+def choose_worker_count(item_count: int) -> int:
+    """One worker per core, limited by the work and by memory. A worker is about as large as this process."""
+    worker_bytes = psutil.Process().memory_info().rss + _WORKER_MARGIN_BYTES
+    memory_limit = psutil.virtual_memory().available // 2 // worker_bytes
+    return max(1, min(len(os.sched_getaffinity(0)), item_count // _MIN_ITEMS_PER_WORKER, int(memory_limit)))
+
+
+def read_items(
+    items: Iterable[SourceItem], target: EmbeddingTarget | None, backbone: Backbone | None, worker_count: int
+) -> Generator[list[ReadResult], None, None]:
+    """Yield batches of results in the order of `items`. `backbone` is the target's, if this process has loaded it."""
+    batches = _iterate_batches(items)
+    if worker_count == 1:
+        with closing(_BatchReader(target, backbone)) as reader:
+            yield from map(reader.read_batch, batches)
+        return
+    while unfinished_batches := (yield from _read_until_crash(batches, target, worker_count)):
+        # A native decoder can crash on a damaged file. One item at a time shows which one it was.
+        retry_batches = deque([item] for batch in unfinished_batches for item in batch)
+        while retry_batches:
+            remaining = (retry_batches.popleft() for _ in range(len(retry_batches)))
+            if (yield from _read_until_crash(remaining, target, worker_count=1)):
+                yield ["the process that read it crashed or ran out of memory"]
+
+
+def _read_until_crash(
+    batches: Iterator[list[SourceItem]], target: EmbeddingTarget | None, worker_count: int
+) -> Generator[list[ReadResult], None, list[list[SourceItem]]]:
+    """Return the batches that were in progress when a worker died: at most one if `worker_count` is 1."""
+    context = multiprocessing.get_context("forkserver")
+    context.set_forkserver_preload([__name__])
+    executor = ProcessPoolExecutor(worker_count, context, _initialize_worker)
+    try:
+        executor.submit(int).result()
+    except BrokenProcessPool as error:
+        raise DataError("worker processes cannot start; a calling script needs a `__main__` guard") from error
+    unfinished_batches: deque[list[SourceItem]] = deque()
+    futures: deque[Future[list[ReadResult]]] = deque()
+    try:
+        while True:
+            for batch in islice(batches, 2 * worker_count - 1 - len(futures)):
+                unfinished_batches.append(batch)
+                futures.append(executor.submit(_read_batch_in_worker, target, batch))
+            if not futures:
+                return []
+            yield futures.popleft().result()
+            unfinished_batches.popleft()
+    except BrokenProcessPool:
+        return list(unfinished_batches)
+    finally:
+        executor.shutdown(cancel_futures=True)
+
+
+def _iterate_batches(items: Iterable[SourceItem]) -> Iterator[list[SourceItem]]:
+    iterator = iter(items)
+    while batch := list(islice(iterator, _BATCH_SIZE)):
+        yield batch
+
+
+def _initialize_worker() -> None:
+    def exit_with_parent() -> None:
+        if parent := multiprocessing.parent_process():
+            parent.join()
+            os._exit(1)
+
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    threading.Thread(target=exit_with_parent, daemon=True).start()
+
+
+_get_worker_reader = cache(_BatchReader)
+
+
+def _read_batch_in_worker(target: EmbeddingTarget | None, items: list[SourceItem]) -> list[ReadResult]:
+    return _get_worker_reader(target).read_batch(items)
+
+
+def _convert_array(array: NDArray[np.generic], image_size: int) -> DecodedImage:
+    if array.ndim > 1:
+        return DecodedImage(prepare_pixels(array, image_size))
+    if not np.isfinite(array).all():
+        raise ImageError("the embedding has non-finite values")
+    values = array.astype(np.float64)
+    if values.min() == values.max():
+        raise ImageError("the embedding is constant")
+    return DecodedImage((values / np.abs(values).max()).astype(np.float32))

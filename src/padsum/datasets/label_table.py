@@ -1,0 +1,113 @@
+"""The table structure of a label file: separator, header row and columns."""
+
+import csv
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from itertools import islice
+from pathlib import Path
+from typing import Final
+
+from padsum.datasets.dataset import DataError
+from padsum.datasets.source import normalize_name
+
+# In order of preference, without underscores.
+FILE_COLUMNS: Final = (
+    "path",
+    "filepath",
+    "imagepath",
+    "filename",
+    "file",
+    "imageindex",
+    "imagefile",
+    "imagename",
+    "image",
+    "imageid",
+    "dicomid",
+)
+SEPARATORS: Final = ",;\t|"
+_MAX_TITLE_ROWS: Final = 50
+_MAX_COLUMN_COUNT: Final = 16_384  # A full Excel row.
+
+
+@dataclass(frozen=True)
+class LabelTable:
+    """`columns` holds the normalized header. Rows are read again on each iteration, so memory stays flat."""
+
+    path: Path
+    separator: str
+    header_line_number: int
+    columns: tuple[str, ...]
+    file_index: int
+
+    def iterate_rows(self) -> Iterator[tuple[int, list[str]]]:
+        """Yield the line number and the cells of each data row, padded to the header's length."""
+        for line_number, cells in iterate_csv_rows(self.path, self.separator):
+            if line_number <= self.header_line_number:
+                continue
+            if any(cells[len(self.columns) :]):
+                raise self.create_error(line_number, f"has {len(cells)} cells, but the header has {len(self.columns)}")
+            cells += [""] * (len(self.columns) - len(cells))
+            is_repeated_header = normalize_name(cells[self.file_index]) == self.columns[self.file_index]
+            if not is_repeated_header:
+                yield line_number, cells
+
+    def find_column(self, names: Sequence[str]) -> int | None:
+        return _find_column(self.columns, names)
+
+    def get_column_index(self, name: str) -> int:
+        index = self.find_column([name])
+        if index is None:
+            raise DataError(f"{self.path} has no column {name!r}; its columns are {', '.join(self.columns)}")
+        return index
+
+    def create_error(self, line_number: int, message: str) -> DataError:
+        return DataError(f"{self.path} line {line_number}: {message}")
+
+
+def open_label_table(path: Path, file_column: str | None) -> LabelTable:
+    """Find the header: the first row that has a file name column and another column, under any separator."""
+    file_columns = [file_column] if file_column else FILE_COLUMNS
+    tables = []
+    for separator in SEPARATORS:
+        for line_number, cells in islice(iterate_csv_rows(path, separator), _MAX_TITLE_ROWS):
+            columns = tuple(map(normalize_name, cells))
+            file_index = _find_column(columns, file_columns)
+            if file_index is not None and sum(map(bool, columns)) > 1:
+                tables.append(LabelTable(path, separator, line_number, columns, file_index))
+                break
+    if not tables:
+        expected = repr(file_column) if file_column else "filename, file, path, image or Image Index"
+        raise DataError(
+            f"{path} has no header row with a label column and a column named {expected}; "
+            "name the column of file names with --file-column"
+        )
+    table = min(tables, key=lambda table: table.header_line_number)
+    if (column_count := len(table.columns)) > _MAX_COLUMN_COUNT:
+        message = f"has {column_count} columns; the limit is {_MAX_COLUMN_COUNT}"
+        raise table.create_error(table.header_line_number, message)
+    if duplicates := [name for name, count in Counter(table.columns).items() if name and count > 1]:
+        raise table.create_error(table.header_line_number, f"column {duplicates[0]!r} occurs more than once")
+    return table
+
+
+def _find_column(columns: Sequence[str], names: Sequence[str]) -> int | None:
+    keys = [column.replace("_", "") for column in columns]
+    for name in names:
+        if (key := normalize_name(name).replace("_", "")) in keys:
+            return keys.index(key)
+    return None
+
+
+def iterate_csv_rows(path: Path, separator: str) -> Iterator[tuple[int, list[str]]]:
+    try:
+        with path.open(encoding="utf-8-sig", newline="") as file:
+            reader = csv.reader(file, delimiter=separator, skipinitialspace=True)
+            for row in reader:
+                cells = [cell.strip() for cell in row]
+                if any(cells):
+                    yield reader.line_num, cells
+    except UnicodeDecodeError as error:
+        raise DataError(f'{path} is not UTF-8 text; save it as "CSV UTF-8"') from error
+    except (OSError, csv.Error) as error:
+        raise DataError(f"cannot read {path}: {error}") from error

@@ -1,0 +1,95 @@
+"""What an import reads, in one form for every kind of input."""
+
+import re
+import unicodedata
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Final, Literal, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from padsum.datasets.dataset import MISSING_LABEL
+from padsum.errors import ConfigError
+
+LabelMeaning: TypeAlias = Literal["missing", "negative", "positive"]
+SourceItem: TypeAlias = Path | NDArray[Any]
+
+LABEL_VALUES: Final = {"missing": MISSING_LABEL, "negative": 0, "positive": 1}
+UNASSIGNED_SPLIT: Final = -1
+SPLIT_INDICES: Final = {
+    **dict.fromkeys(("train", "training"), 0),
+    **dict.fromkeys(("val", "valid", "validate", "validation"), 1),
+    **dict.fromkeys(("test", "testing"), 2),
+}
+NIH_LABEL_NAMES: Final = (
+    "atelectasis",
+    "cardiomegaly",
+    "effusion",
+    "infiltration",
+    "mass",
+    "nodule",
+    "pneumonia",
+    "pneumothorax",
+    "consolidation",
+    "edema",
+    "emphysema",
+    "fibrosis",
+    "pleural_thickening",
+    "hernia",
+)
+
+
+@dataclass(frozen=True)
+class SourceOptions:
+    """The options of `padsum data import` that decide examples, labels and splits. None selects by layout."""
+
+    labels_path: Path | None = None
+    label_names: tuple[str, ...] = ()
+    file_column: str | None = None
+    patient_column: str | None = None
+    patient_pattern: str | None = None
+    uncertain: LabelMeaning | None = None
+    blank: LabelMeaning | None = None
+    validation_fraction: float = 0.1
+    test_fraction: float = 0.1
+
+    def __post_init__(self) -> None:
+        fractions = (self.validation_fraction, self.test_fraction)
+        if not (min(fractions) >= 0 and sum(fractions) < 1):
+            raise ConfigError(
+                f"validation_fraction={self.validation_fraction} and test_fraction={self.test_fraction} "
+                "must not be negative, and their sum must be below 1"
+            )
+        names = tuple(map(normalize_name, self.label_names))
+        if "" in names or len(set(names)) != len(names):
+            raise ConfigError(f"label names {list(self.label_names)} must be distinct and not empty")
+        object.__setattr__(self, "label_names", names)
+        try:
+            re.compile(self.patient_pattern or "")
+        except re.error as error:
+            raise ConfigError(f"patient_pattern={self.patient_pattern!r} is invalid: {error}") from error
+
+
+@dataclass(frozen=True)
+class Source:
+    """Labelled examples whose items (image files, pixel arrays or embeddings) are read on demand, in order.
+
+    `problems` names every input that is not among the examples. An empty patient ID means unknown.
+    """
+
+    label_names: tuple[str, ...]
+    labels: NDArray[np.int8]
+    split_indices: NDArray[np.int8]
+    patient_ids: list[str]
+    iterate_items: Callable[[], Iterator[SourceItem]]
+    get_item_name: Callable[[int], str]
+    embedding_length: int | None = None
+    problems: list[str] = field(default_factory=list)
+    notes: list[str] = field(default_factory=list)
+
+
+def normalize_name(name: str) -> str:
+    """Return the form in which names are compared and stored: "Lung Opacity" becomes "lung_opacity"."""
+    return re.sub(r"[\W_]+", "_", unicodedata.normalize("NFKC", name).casefold()).strip("_")

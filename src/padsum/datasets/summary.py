@@ -1,0 +1,50 @@
+"""Text summaries and the integrity check of a data set."""
+
+import json
+from collections.abc import Sequence
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from padsum.datasets.dataset import MISSING_LABEL, SPLIT_NAMES, DataError, Dataset
+
+_CHECK_BATCH_SIZE: Final = 1024
+
+
+def describe_dataset(dataset: Dataset) -> str:
+    """The first three lines are the TOML that a job for this data set needs."""
+    return "\n".join(
+        [
+            f"backbone = {json.dumps(dataset.backbone, ensure_ascii=False)}",
+            f"feature_count = {dataset.feature_count}",
+            f"labels = {json.dumps(dataset.label_names, ensure_ascii=False)}",
+            "",
+            describe_labels(dataset.label_names, [examples.labels for examples in dataset.splits.values()]),
+        ]
+    )
+
+
+def describe_labels(label_names: Sequence[str], labels_by_split: Sequence[NDArray[np.int8]]) -> str:
+    header = ["positive/negative/missing"]
+    header += [f"{name} ({len(labels)})" for name, labels in zip(SPLIT_NAMES, labels_by_split, strict=True)]
+    rows = [header]
+    for index, name in enumerate(label_names):
+        counts = (
+            [np.count_nonzero(labels[:, index] == value) for value in (1, 0, MISSING_LABEL)]
+            for labels in labels_by_split
+        )
+        rows.append([name, *("/".join(map(str, split_counts)) for split_counts in counts)])
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    return "\n".join("  ".join([row[0].ljust(widths[0]), *map(str.rjust, row[1:], widths[1:])]) for row in rows)
+
+
+def check_dataset(dataset: Dataset) -> None:
+    """Read every row, and raise DataError at the first that an import cannot have written."""
+    for name, examples in dataset.splits.items():
+        for start in range(0, len(examples), _CHECK_BATCH_SIZE):
+            batch = examples.select_rows(slice(start, start + _CHECK_BATCH_SIZE))
+            is_valid = np.isfinite(batch.features).all(axis=1)
+            is_valid &= np.isin(batch.labels, (1, 0, MISSING_LABEL)).all(axis=1)
+            if not is_valid.all():
+                raise DataError(f"row {start + is_valid.argmin()} of split {name} is damaged; import the data again")

@@ -1,0 +1,65 @@
+"""From a layout to its masking scheme. The leader and every hospital derive the same one."""
+
+from collections.abc import Collection
+
+import msgspec
+
+from padsum.masking.checksum import CHECKSUM_LENGTH
+from padsum.masking.field import Field, choose_field
+from padsum.masking.graph import GraphScheme
+from padsum.masking.pad import get_pad_size
+from padsum.masking.policy import Policy, SchemeName
+from padsum.masking.scheme import Scheme
+from padsum.masking.striped import StripedScheme
+from padsum.masking.task import Task
+
+
+class Layout(msgspec.Struct, frozen=True):
+    """Who uploads, who holds pads, and which links they use.
+
+    `striped` uses `spare_count`, `skip_limit` and `skips` (contributor -> holders whose links it should not use).
+    `graph` has the same contributors and holders, and uses `recipients` (sender -> peers), with each edge once.
+    """
+
+    scheme: SchemeName
+    contributor_ids: tuple[int, ...]
+    holder_ids: tuple[int, ...]
+    spare_count: int = 0
+    skip_limit: int = 0
+    skips: dict[int, tuple[int, ...]] = {}
+    recipients: dict[int, tuple[int, ...]] = {}
+
+    @property
+    def member_ids(self) -> frozenset[int]:
+        return frozenset(self.contributor_ids).union(self.holder_ids)
+
+
+def choose_round_field(task: Task, contributor_count: int, point_count: int = 3) -> Field:
+    """Return a field that holds the worst-case sum, since the checksum cannot see an overflow."""
+    return choose_field(task.bound * contributor_count, point_count)
+
+
+def build_scheme(layout: Layout, task: Task, policy: Policy) -> Scheme:
+    """Raise MaskingError for a layout that the scheme cannot run safely."""
+    vector_length = task.length + CHECKSUM_LENGTH
+    threshold = policy.collusion_threshold
+    if layout.scheme == "graph":
+        field = choose_round_field(task, len(layout.contributor_ids))
+        return GraphScheme(field, vector_length, threshold, layout.holder_ids, layout.recipients)
+    field = choose_round_field(task, len(layout.contributor_ids), 2 * len(layout.holder_ids))
+    return StripedScheme(field, vector_length, threshold, layout.holder_ids, layout.spare_count, layout.skip_limit)
+
+
+def get_pad_bytes(scheme: Scheme) -> int:
+    return get_pad_size(scheme.field, scheme.pad_length)
+
+
+def count_key_bytes(layout: Layout, scheme: Scheme, sender_ids: Collection[int]) -> int:
+    """Return the key that the layout has `sender_ids` draw."""
+    recipients = (scheme.get_recipient_ids(sender_id, layout.skips.get(sender_id, ())) for sender_id in sender_ids)
+    return sum(map(len, recipients)) * get_pad_bytes(scheme)
+
+
+def get_responder_ids(layout: Layout, participant_ids: Collection[int]) -> frozenset[int]:
+    """Return the holders whose responses can help to unmask this list."""
+    return frozenset(participant_ids if layout.scheme == "graph" else layout.holder_ids)

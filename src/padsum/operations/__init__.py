@@ -1,0 +1,1 @@
+"""What operators do: provisioning, certificates, membership, backups, diagnosis and calls to the coordinators."""

@@ -1,0 +1,204 @@
+"""Checks of one bundle before its daemon starts. No check draws key or changes the node's data."""
+
+import asyncio
+import shutil
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from typing import Literal
+
+import numpy as np
+from msgspec import Struct
+
+from padsum.config.address import Address
+from padsum.config.nodes import (
+    CoordinatorConfig,
+    HospitalConfig,
+    NodeConfig,
+    OperatorConfig,
+    check_secret_permissions,
+    load_node_config,
+)
+from padsum.config.ports import can_listen
+from padsum.datasets.dataset import load_dataset
+from padsum.errors import PadsumError
+from padsum.formatting import format_ids
+from padsum.hospital.state import read_latest_roster
+from padsum.keys.client import KeyClient
+from padsum.launcher.cluster import list_listen_addresses
+from padsum.learning.job import BUILTIN_TRAINER
+from padsum.operations.renewal import check_credentials, describe_expiry, format_time
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.messages import Refusal, decode_coordinator_message
+from padsum.replication.etcd.installation import find_etcd
+from padsum.scheduling.settings import RoundSettings
+from padsum.storage import write_durably
+from padsum.transport.connection import ConnectionClosedError, connect
+from padsum.transport.tls import Identity, create_client_context
+
+MIN_FREE_BYTES = 256 * 10**6
+# Six weeks of three-minute rounds store about 5 GB of aggregates.
+RECOMMENDED_COORDINATOR_FREE_BYTES = 10 * 10**9
+SLOW_FSYNC_S = 0.25
+GREETING_TIMEOUT_S = 2.0
+MAX_LISTED_PEER_COUNT = 20
+
+Severity = Literal["ok", "warning", "failure"]
+Outcome = tuple[Severity, str]
+
+
+class Finding(Struct, frozen=True):
+    node: str
+    check: str
+    severity: Severity
+    detail: str
+
+
+def check_bundle(bundle_directory: Path, *, is_offline: bool = False) -> list[Finding]:
+    """Run every check that applies to the bundle's role. `is_offline` omits those that need other nodes."""
+    try:
+        config = load_node_config(bundle_directory, NodeConfig)
+    except PadsumError as error:
+        return [Finding(bundle_directory.name, "configuration", "failure", str(error))]
+    findings = [Finding(config.name, "configuration", "ok", f"federation {config.roster.federation_name}")]
+
+    def run_check(name: str, check: Callable[[], Outcome]) -> bool:
+        try:
+            severity, detail = check()
+        except (PadsumError, OSError, subprocess.SubprocessError) as error:
+            severity, detail = "failure", str(error)
+        findings.append(Finding(config.name, name, severity, detail))
+        return severity != "failure"
+
+    can_connect = run_check("certificates", lambda: _check_certificates(config)) and not is_offline
+    run_check("secrets", lambda: _check_secrets(config))
+    if not isinstance(config, OperatorConfig):
+        run_check("disk", lambda: _check_disk(config))
+    if list_listen_addresses(config):
+        run_check("ports", lambda: _check_ports(config))
+    if isinstance(config, CoordinatorConfig):
+        run_check("etcd", lambda: _check_etcd(config))
+    if isinstance(config, HospitalConfig):
+        run_check("data", lambda: _check_data(config))
+    if can_connect and isinstance(config, HospitalConfig | CoordinatorConfig | OperatorConfig):
+        run_check("coordinators", lambda: asyncio.run(_check_coordinators(config)))
+    if can_connect and isinstance(config, HospitalConfig):
+        run_check("key links", lambda: asyncio.run(_check_key_links(config)))
+    return findings
+
+
+def _check_certificates(config: NodeConfig) -> Outcome:
+    expires_at = check_credentials(config)
+    warning = describe_expiry(expires_at)
+    return ("warning", warning) if warning else ("ok", f"valid until {format_time(expires_at)}")
+
+
+def _check_secrets(config: NodeConfig) -> Outcome:
+    check_secret_permissions(config)
+    if isinstance(config, HospitalConfig | CoordinatorConfig):
+        config.load_signer()
+    return "ok", "present and owner-only"
+
+
+def _check_disk(config: NodeConfig) -> Outcome:
+    directory = next(path for path in (config.data_directory, *config.data_directory.parents) if path.exists())
+    with tempfile.TemporaryDirectory(dir=directory, prefix=".doctor-") as probe_directory:
+        started_at = time.monotonic()
+        write_durably(Path(probe_directory, "probe"), bytes(4096))
+        fsync_s = time.monotonic() - started_at
+    free_bytes = shutil.disk_usage(directory).free
+    detail = f"{directory}: {free_bytes / 1e9:.1f} GB free, a durable write takes {fsync_s * 1000:.0f} ms"
+    if free_bytes < MIN_FREE_BYTES:
+        return "failure", f"{detail}; at least {MIN_FREE_BYTES / 1e9:g} GB must be free"
+    if isinstance(config, CoordinatorConfig) and free_bytes < RECOMMENDED_COORDINATOR_FREE_BYTES:
+        return "warning", f"{detail}; {RECOMMENDED_COORDINATOR_FREE_BYTES / 1e9:g} GB are recommended"
+    return ("warning", f"{detail}; every round waits for such writes") if fsync_s > SLOW_FSYNC_S else ("ok", detail)
+
+
+def _check_ports(config: NodeConfig) -> Outcome:
+    addresses = list_listen_addresses(config)
+    if unavailable := [f'{key} = "{address}"' for key, address in addresses.items() if not can_listen(address)]:
+        return "warning", f"cannot bind {', '.join(unavailable)}; this is normal only while {config.name} runs"
+    return "ok", f"{', '.join(map(str, addresses.values()))} free"
+
+
+def _check_etcd(config: CoordinatorConfig) -> Outcome:
+    path = find_etcd(config.etcd.binary)
+    output = subprocess.run([path, "--version"], capture_output=True, text=True, check=True, timeout=30).stdout
+    first_line = output.partition("\n")[0]
+    return "ok" if first_line.startswith("etcd Version") else "failure", f"{path}: {first_line}"
+
+
+def _check_data(config: HospitalConfig) -> Outcome:
+    if config.learning.data is None:
+        if config.learning.trainer != BUILTIN_TRAINER:
+            return "ok", f"learning.data is not set; trainer {config.learning.trainer} must load its own"
+        return "warning", "learning.data is not set, so this hospital cannot train; run `padsum data import`"
+    dataset = load_dataset(config.learning.data)
+    detail = (
+        f"{len(dataset.train)} training and {len(dataset.validation)} validation examples, "
+        f"backbone {dataset.backbone}, labels {', '.join(dataset.label_names)}"
+    )
+    return "ok" if len(dataset.train) else "failure", detail
+
+
+async def _check_coordinators(config: HospitalConfig | CoordinatorConfig | OperatorConfig) -> Outcome:
+    addresses: Mapping[int, Address]
+    if isinstance(config, CoordinatorConfig):
+        addresses = {peer.coordinator_id: peer.address for peer in config.peers}
+        addresses = {peer_id: address for peer_id, address in addresses.items() if peer_id != config.coordinator_id}
+    else:
+        addresses = config.coordinator_addresses
+    context = create_client_context(config.credentials)
+
+    async def probe_coordinator(coordinator_id: int, address: Address) -> str | None:
+        try:
+            connection = await connect(address, context, Identity("coordinator", str(coordinator_id)))
+        except ConnectionClosedError as error:
+            return str(error)
+        try:
+            # With TLS 1.3, the server's refusal of this certificate arrives only after the client's handshake.
+            greeting = decode_coordinator_message(await asyncio.wait_for(connection.receive(), GREETING_TIMEOUT_S))
+            if isinstance(greeting, Refusal):
+                raise ProtocolError(greeting.reason)
+        except (ConnectionClosedError, ProtocolError) as error:
+            return f"coordinator-{coordinator_id} at {address} refused {config.name}: {error}"
+        except TimeoutError:
+            pass
+        finally:
+            connection.abort()
+        return None
+
+    results = await asyncio.gather(*(probe_coordinator(*item) for item in addresses.items()))
+    problems = [problem for problem in results if problem is not None]
+    detail = "; ".join([f"{len(addresses) - len(problems)} of {len(addresses)} reachable", *problems])
+    if not problems:
+        return "ok", detail
+    # One coordinator has to be the first to start.
+    can_run = isinstance(config, CoordinatorConfig) or len(problems) < len(addresses) / 2
+    return "warning" if can_run else "failure", detail
+
+
+async def _check_key_links(config: HospitalConfig) -> Outcome:
+    signed_roster = read_latest_roster(config)
+    peer_ids = sorted(signed_roster.roster.hospital_ids - {config.hospital_id})
+    # A running daemon owns the files in the real data directory.
+    with tempfile.TemporaryDirectory() as data_directory:
+        client = KeyClient(config.hospital_id, config.keys, config.credentials, Path(data_directory))
+        try:
+            client.set_roster(signed_roster)
+            stock_bytes, rates = await client.get_stock(peer_ids, RoundSettings().stock_lifetime_s)
+        finally:
+            await client.close()
+    dead_ids = [peer_ids[index] for index in np.flatnonzero((stock_bytes == 0) & (rates == 0))]
+    detail = (
+        f"{len(peer_ids) - len(dead_ids)} of {len(peer_ids)} have key, median stock {np.median(stock_bytes):,.0f} B"
+    )
+    if not dead_ids:
+        return "ok", detail
+    addresses = sorted({str(config.keys.get_device(config.hospital_id, peer_id).address) for peer_id in dead_ids})
+    dead_peers = format_ids("hospital", dead_ids, MAX_LISTED_PEER_COUNT)
+    detail += f"; none for the links to {dead_peers} at {', '.join(addresses)}"
+    return "warning" if len(peer_ids) - len(dead_ids) >= config.policy.min_participants - 1 else "failure", detail

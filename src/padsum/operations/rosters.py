@@ -1,0 +1,74 @@
+"""Sends the authority's roster to a running federation."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from pathlib import Path
+
+import aiohttp
+import msgspec
+
+from padsum.config.keys import KeyShard
+from padsum.config.nodes import OperatorConfig, load_operator_config
+from padsum.errors import PadsumError
+from padsum.keys.wire import ROSTER_PATH
+from padsum.operations.authority import Authority, load_authority
+from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient
+from padsum.protocol.roster import SignedRoster
+from padsum.transport.tls import create_client_context
+
+KEY_SERVER_TIMEOUT_S = 5.0
+
+
+def open_authority(directory: Path, *, is_offline: bool) -> Authority:
+    """Load the authority. Refuse a copy that is older than the cluster's roster, which would reuse an ID or version."""
+    authority = load_authority(directory)
+    if not is_offline:
+        own_version = authority.read_roster().roster.version
+        # A removal must also work while the coordinators are down.
+        with contextlib.suppress(CoordinatorsUnavailableError):
+            committed_version = asyncio.run(_get_committed_version(load_operator_config(directory)))
+            if committed_version > own_version:
+                raise PadsumError(
+                    f"{authority.directory} has roster version={own_version}, but the cluster has version="
+                    f"{committed_version}: use the latest copy of the authority directory"
+                )
+    return authority
+
+
+def publish_roster(directory: Path, report: Callable[[str], object]) -> None:
+    signed_roster = load_authority(directory).read_roster()
+    try:
+        asyncio.run(_send_roster(load_operator_config(directory), signed_roster, report))
+    except PadsumError as error:
+        raise PadsumError(
+            f"roster version={signed_roster.roster.version} is signed but not committed: {error}. "
+            f"Run `padsum member publish {directory}` when the cluster is up"
+        ) from error
+    report(f"The cluster has committed roster version {signed_roster.roster.version}.")
+
+
+async def _get_committed_version(config: OperatorConfig) -> int:
+    async with OperatorClient(config) as client:
+        return (await client.get_status()).roster_version
+
+
+async def _send_roster(config: OperatorConfig, signed_roster: SignedRoster, report: Callable[[str], object]) -> None:
+    """The key servers get it directly, so that a lockout from key depends on no coordinator."""
+    connector = aiohttp.TCPConnector(ssl=create_client_context(config.credentials, check_hostname=True))
+    async with aiohttp.ClientSession(
+        connector=connector, timeout=aiohttp.ClientTimeout(KEY_SERVER_TIMEOUT_S)
+    ) as session:
+
+        async def send_to_key_server(shard: KeyShard) -> None:
+            url = f"https://{shard.address}{ROSTER_PATH}"
+            try:
+                async with session.post(url, json=msgspec.to_builtins(signed_roster), raise_for_status=True):
+                    pass
+            except (aiohttp.ClientError, TimeoutError) as error:
+                cause = str(error) or f"no reply in {KEY_SERVER_TIMEOUT_S:g} s"
+                report(f"key-server-{shard.key_server_id} will get the roster from the hospitals later: {cause}")
+
+        await asyncio.gather(*map(send_to_key_server, config.key_shards))
+    async with OperatorClient(config) as client:
+        await client.change_roster(signed_roster)

@@ -1,0 +1,191 @@
+"""Starts and watches this coordinator's etcd member. A member is never restarted from its old data."""
+
+import asyncio
+import contextlib
+import ctypes
+import logging
+import os
+import re
+import shutil
+import signal
+import subprocess
+from collections.abc import Callable, Mapping
+
+from padsum.clock import get_monotonic_time
+from padsum.config.nodes import CoordinatorConfig
+from padsum.replication.errors import EtcdError
+from padsum.replication.etcd.client import EtcdClient, EtcdStatus
+from padsum.replication.etcd.installation import find_etcd
+from padsum.transport.tls import create_client_context
+
+# The election timeout is 7 round trips of 80 ms. An etcd election does not end the coordinator's term.
+HEARTBEAT_INTERVAL_MS = 60
+ELECTION_TIMEOUT_MS = 600
+STATUS_INTERVAL_S = 0.4
+STARTUP_STATUS_INTERVAL_S = 0.05
+UNRESPONSIVE_TIMEOUT_S = 30.0
+MAX_OUTPUT_LENGTH = 300
+FAILURE_DISPLAY_S = 12.0
+_PR_SET_PDEATHSIG = 1
+
+logger = logging.getLogger(__name__)
+
+
+def _read_output(process: subprocess.Popen[bytes]) -> str:
+    """Drain etcd's standard error, and return the start of the first fatal message or else of the last line."""
+    if process.stderr is None or process.stderr.closed:
+        return ""
+    lines = (process.stderr.read() or b"").decode(errors="replace").splitlines() or [""]
+    for line in filter(None, lines):
+        logger.debug("etcd: %s", line)
+    return next((line for line in lines if re.search("fatal|panic|not defined", line)), lines[-1])[:MAX_OUTPUT_LENGTH]
+
+
+class EtcdProcess:
+    """`status` is the latest answer of the running member. `is_voter` is false for a learner."""
+
+    def __init__(self, config: CoordinatorConfig) -> None:
+        self._config = config
+        self._binary = find_etcd(config.etcd.binary)
+        self._directory = config.data_directory / "etcd"
+        self._process: subprocess.Popen[bytes] | None = None
+        self._client: EtcdClient | None = None
+        self._lock = asyncio.Lock()
+        self._answered_at = 0.0
+        self.status: EtcdStatus | None = None
+        self.is_voter = False
+        self._failure: str | None = None
+        self._failed_at = 0.0
+
+    @property
+    def failure(self) -> str | None:
+        """Why the member has recently exited, unless another one has answered since."""
+        return self._failure if get_monotonic_time() - self._failed_at < FAILURE_DISPLAY_S else None
+
+    @property
+    def is_running(self) -> bool:
+        return self._process is not None and self._process.returncode is None
+
+    @property
+    def voter_id(self) -> str | None:
+        return self.status.member_id if self.is_running and self.is_voter and self.status else None
+
+    @property
+    def client(self) -> EtcdClient:
+        if self._client is None or not self.is_running:
+            raise EtcdError("etcd is not running")
+        return self._client
+
+    async def start(
+        self, name: str, peer_urls: Mapping[str, str], token: str | None, require_current: Callable[[], None]
+    ) -> None:
+        """Start an empty member: of a new cluster with `token`, or else as a learner of a running one.
+
+        `require_current` raises if the replica has meanwhile left that generation.
+        """
+        require_current()
+        await self.stop()
+        async with self._lock:
+            await asyncio.to_thread(shutil.rmtree, self._directory, ignore_errors=True)
+            require_current()
+            context = create_client_context(self._config.etcd_credentials)
+            self._client = EtcdClient(f"https://{self._config.etcd.client_listen_address}", context)
+            prctl, parent_id = ctypes.CDLL(None).prctl, os.getpid()
+
+            def bind_to_parent() -> None:
+                prctl(_PR_SET_PDEATHSIG, int(signal.SIGKILL))
+                if os.getppid() != parent_id:
+                    os._exit(1)
+
+            # The signal follows the death of the forking thread, so the fork must happen on the event loop's thread.
+            self._process = subprocess.Popen(
+                self._build_command(name, peer_urls, token),
+                stdin=subprocess.DEVNULL,
+                stderr=subprocess.PIPE,
+                # etcd refuses to start if a variable repeats a flag. More threads only add scheduling overhead.
+                env={key: value for key, value in os.environ.items() if not key.startswith("ETCD_")}
+                | {"GOMAXPROCS": "2"},
+                umask=0o077,
+                preexec_fn=bind_to_parent,
+            )
+            assert self._process.stderr is not None
+            os.set_blocking(self._process.stderr.fileno(), False)
+            self.is_voter, self._answered_at = token is not None, get_monotonic_time()
+
+    def kill(self) -> None:
+        """End the member at once. Its data is never read again, so it needs no clean shutdown."""
+        if self._process is not None and self.is_running:
+            self._process.kill()
+        self.status, self.is_voter = None, False
+
+    async def stop(self) -> None:
+        """End the member and delete its data, which is mostly preallocated and never read again."""
+        async with self._lock:
+            self.kill()
+            if self._process is not None:
+                await asyncio.to_thread(self._process.wait)
+                if self._process.stderr is not None:
+                    self._process.stderr.close()
+            if self._client is not None:
+                await self._client.close()
+            self._process = self._client = None
+            await asyncio.to_thread(shutil.rmtree, self._directory, ignore_errors=True)
+
+    async def watch(self) -> None:
+        """Keep `status` and `is_running` current, and end a member that has stopped answering."""
+        while True:
+            process = self._process
+            if process is not None and self.is_running:
+                with contextlib.suppress(EtcdError):
+                    status = await self.client.get_status()
+                    if process is self._process:
+                        self.status, self._answered_at, self._failure = status, get_monotonic_time(), None
+                exit_code, output = process.poll(), _read_output(process)
+                if exit_code not in (None, -signal.SIGKILL):
+                    self._failed_at = get_monotonic_time()
+                    self._failure = f"etcd at {self._config.name} exited with code {exit_code}: {output}"
+                    logger.error("%s", self.failure)
+                elif exit_code is None and get_monotonic_time() - self._answered_at > UNRESPONSIVE_TIMEOUT_S:
+                    logger.warning("etcd has not answered for %g s and is replaced", UNRESPONSIVE_TIMEOUT_S)
+                    self.kill()
+            is_starting = self.is_running and self.status is None
+            await asyncio.sleep(STARTUP_STATUS_INTERVAL_S if is_starting else STATUS_INTERVAL_S)
+
+    def _build_command(self, name: str, peer_urls: Mapping[str, str], token: str | None) -> list[str]:
+        settings, credentials = self._config.etcd, self._config.etcd_credentials
+        options = {
+            "name": name,
+            "data-dir": self._directory,
+            "listen-peer-urls": f"https://{settings.peer_listen_address}",
+            "initial-advertise-peer-urls": peer_urls[name],
+            "listen-client-urls": f"https://{settings.client_listen_address}",
+            "advertise-client-urls": f"https://{settings.client_listen_address}",
+            "initial-cluster": ",".join(f"{member_name}={url}" for member_name, url in peer_urls.items()),
+            "initial-cluster-state": "existing" if token is None else "new",
+            "initial-cluster-token": token or "unused",
+            "heartbeat-interval": HEARTBEAT_INTERVAL_MS,
+            "election-timeout": ELECTION_TIMEOUT_MS,
+            "pre-vote": "true",
+            # The check refuses every new member while another is down. Removing a dead member, adding a learner and
+            # promoting one that has caught up cannot cost a quorum.
+            "strict-reconfig-check": "false",
+            "auto-compaction-mode": "periodic",
+            "auto-compaction-retention": "30s",
+            "snapshot-count": 2000,
+            "max-wals": 2,
+            "max-snapshots": 2,
+            "max-request-bytes": 8 * 2**20,
+            "enable-grpc-gateway": "true",
+            "logger": "zap",
+            "log-level": "fatal",
+            # Behind a proxy or NAT, the source address of a peer differs from the addresses in its certificate.
+            "experimental-peer-skip-client-san-verification": "true",
+        }
+        for prefix in ("", "peer-"):
+            options |= {
+                f"{prefix}cert-file": credentials.certificate_path,
+                f"{prefix}key-file": credentials.private_key_path,
+                f"{prefix}trusted-ca-file": credentials.authority_path,
+                f"{prefix}client-cert-auth": "true",
+            }
+        return [str(self._binary), *(f"--{key}={value}" for key, value in options.items())]

@@ -1,0 +1,127 @@
+"""Background tasks on a replica's files: verification, repair from peers, and monitoring of the free space."""
+
+import asyncio
+import contextlib
+import functools
+import logging
+from collections.abc import AsyncIterator
+
+from padsum.errors import PadsumError
+from padsum.replication import segments
+from padsum.replication.errors import DamagedLogError, ReplicationError
+from padsum.replication.messages import FetchSegment
+from padsum.replication.node import Node
+from padsum.replication.store import ReplicaStore
+
+TICK_S = 0.25
+MIN_PASS_INTERVAL_S = 10.0
+# A pass reads at the peak rate, and is followed by a pause that brings its average down.
+PEAK_BYTES_PER_S = 50e6
+AVERAGE_BYTES_PER_S = 2e6
+# What a log segment counts towards the average rate. Its blobs count with their actual size.
+SEGMENT_COST_BYTES = 2**20
+
+logger = logging.getLogger(__name__)
+
+
+async def get_segment_end(store: ReplicaStore, first_index: int) -> tuple[int, bytes]:
+    """Return the index and the hash at which a segment must end, without reading that segment."""
+    last_index = first_index + segments.SEGMENT_ENTRY_COUNT - 1
+    if last_index >= store.head_state.index:
+        return store.head_state.index, store.head_state.head_hash
+    return last_index, await store.run(lambda: store.segments.read_final_hash(first_index))
+
+
+async def verify_segment(store: ReplicaStore, first_index: int) -> AsyncIterator[int]:
+    """Record in `store` the damage in one segment and in its blobs, and yield the size of each intact blob."""
+    with contextlib.suppress(DamagedLogError):
+        last_index, last_hash = await get_segment_end(store, first_index)
+        await store.run(lambda: store.segments.verify_segment(first_index, last_index, last_hash))
+        async for entry in store.iterate_entries(first_index, last_index + 1):
+            for digest in store.get_needed_digests(entry):
+                size_bytes = await store.run(functools.partial(store.blobs.verify, entry, digest))
+                if size_bytes is not None:
+                    yield size_bytes
+                elif store.get_needed_digests(entry) and await store.contains(entry.index, entry.entry_hash):
+                    store.damaged_blobs[digest] = entry
+
+
+def list_segments(store: ReplicaStore) -> range:
+    """Return the first index of each segment, the newest first."""
+    return range(segments.get_segment_start(store.head_state.index), 0, -segments.SEGMENT_ENTRY_COUNT)
+
+
+async def scrub_files(node: Node) -> None:
+    """Verify all files in repeated passes."""
+    store = node.store
+    await store.changed.wait_until(lambda: node.is_trusted)
+    with contextlib.suppress(ReplicationError):
+        for prefix in range(256):
+            async with store.lock:
+                await store.run_write(functools.partial(store.blobs.remove_temporary_files, prefix))
+    while True:
+        total_bytes = 0
+        for first_index in list_segments(store):
+            total_bytes += SEGMENT_COST_BYTES
+            await asyncio.sleep(TICK_S)
+            async for size_bytes in verify_segment(store, first_index):
+                total_bytes += size_bytes
+                await asyncio.sleep(size_bytes / PEAK_BYTES_PER_S)
+        await asyncio.sleep(max(total_bytes / AVERAGE_BYTES_PER_S, MIN_PASS_INTERVAL_S))
+
+
+async def repair_files(node: Node) -> None:
+    """Replace what readers and `scrub_files` have found damaged."""
+    store = node.store
+    while True:
+        await asyncio.sleep(TICK_S)
+        with contextlib.suppress(ReplicationError):
+            for first_index in sorted(store.damaged_segments, reverse=True):
+                await _repair_segment(node, first_index)
+            for digest, entry in list(store.damaged_blobs.items()):
+                if (data := await node.fetch_blob(digest)) is not None:
+                    async with store.lock:
+                        await store.write_blob(entry, digest, data)
+                    logger.warning("repaired blob %s from a peer", digest.hex())
+        if store.damaged_segments or store.damaged_blobs:
+            await asyncio.sleep(4 * TICK_S)
+
+
+async def _repair_segment(node: Node, first_index: int) -> None:
+    store = node.store
+
+    async def get_expected_end() -> tuple[int, int, bytes]:
+        return first_index, *await get_segment_end(store, first_index)
+
+    async with store.lock:
+        # A reader that overlaps the replacement of an uncommitted entry can see damage where there is none.
+        with contextlib.suppress(DamagedLogError):
+            if first_index <= store.head_state.index:
+                await store.run(functools.partial(store.segments.verify_segment, *await get_expected_end()))
+            store.damaged_segments.discard(first_index)
+            return
+        for peer in node.get_live_peers():
+            with contextlib.suppress(PadsumError):
+                data = await peer.call(FetchSegment(first_index), bytes)
+                await store.run_write(
+                    functools.partial(store.segments.replace_segment, *await get_expected_end(), data)
+                )
+                store.damaged_segments.discard(first_index)
+                logger.warning("repaired the log segment with first_index=%d from a peer", first_index)
+                return
+
+
+async def watch_disk(node: Node) -> None:
+    """Monitor the free space, and delete the masked sums of the rounds that have ended."""
+    store, cleaned_index = node.store, 0
+    while True:
+        had_space = store.has_space
+        await store.probe_disk()
+        if store.has_space != had_space:
+            node.announce()
+        if store.state.index != cleaned_index and node.is_trusted:
+            with contextlib.suppress(ReplicationError):
+                index = store.state.index
+                await store.delete_masked_sums()
+                cleaned_index = index
+        await asyncio.sleep(TICK_S)

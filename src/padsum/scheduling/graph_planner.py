@@ -1,0 +1,135 @@
+"""Chooses the hospitals and edges of rounds under the graph scheme: complete, or sparse and rotating."""
+
+import math
+from dataclasses import replace
+
+import numpy as np
+
+from padsum.masking.connectivity import find_cut
+from padsum.masking.layout import Layout
+from padsum.masking.policy import Policy
+from padsum.masking.task import Task
+from padsum.scheduling.cost import estimate_pad_bytes
+from padsum.scheduling.planner import PARTICIPATION_EXPONENT, LeftOutCounts, Proposal
+from padsum.scheduling.settings import RoundSettings
+from padsum.scheduling.stock import Floats, Indexes, Mask, Network
+
+# Links whose stocks differ by less than this fraction of a pad are taken in random order, which mixes the graph.
+JITTER_PADS = 0.2
+MAX_LEFT_OUT_ROUNDS = 4
+
+
+class GraphPlanner:
+    """Every planned hospital contributes and holds, and each edge takes one full-length pad."""
+
+    def __init__(self, policy: Policy, settings: RoundSettings) -> None:
+        self._policy = policy
+        self._degree = settings.graph_degree and max(settings.graph_degree, policy.collusion_threshold + 1)
+        self._left_out_counts = LeftOutCounts()
+        self._generator = np.random.default_rng(0)
+
+    def record_open(self, layout: Layout, ready_ids: tuple[int, ...]) -> None:
+        self._left_out_counts.record_open(layout, ready_ids)
+
+    def propose_round(self, network: Network, task: Task, lookahead: float) -> Proposal:
+        ready = np.flatnonzero(network.is_ready)
+        hospital_ids = network.hospital_ids[ready]
+        pad_bytes = estimate_pad_bytes(task, len(ready))
+        pad_counts = network.stock_bytes[ready][:, ready] / pad_bytes
+        pad_rates = network.rates[ready][:, ready] / pad_bytes
+        supply = network.compute_supply(pad_bytes)[ready][:, ready] / pad_bytes
+        is_complete = not 0 < self._degree < len(ready) - 1
+        if is_complete:
+            members, period_s = self._choose_clique(supply, self._left_out_counts.get_counts(hospital_ids))
+        else:
+            members, period_s = self._choose_sparse_members(supply)
+        if math.isinf(period_s):
+            return Proposal(None, period_s, pad_bytes)
+
+        # A link that cannot pay within the lookahead is not waited for.
+        rotation_length = 1.0 if is_complete else (len(ready) - 1) / self._degree
+        waiting = Proposal(None, period_s, pad_bytes, rotation_length)
+        is_usable = pad_counts + lookahead * rotation_length * period_s * pad_rates >= 1
+        members = _peel_graph(is_usable, members, None if is_complete else self._degree)
+        if len(members) < self._policy.min_participants:
+            return waiting if lookahead else Proposal(None, math.inf, pad_bytes)
+        pad_counts, pad_rates = pad_counts[members][:, members], pad_rates[members][:, members]
+        can_pay = pad_counts >= 1
+        if can_pay.sum(axis=1).min() < (len(members) - 1 if is_complete else self._degree):
+            return waiting
+        edges = can_pay if is_complete else self._choose_edges(can_pay, pad_counts + period_s * pad_rates)
+        return waiting if edges is None else replace(waiting, layout=_build_layout(hospital_ids[members], edges))
+
+    def _choose_clique(self, supply: Floats, left_out_counts: Indexes) -> tuple[Indexes, float]:
+        """Return the best clique on the way down from all hospitals, removing an end of the slowest link each time."""
+        delays = 1 / np.maximum(supply, 1e-30)
+        np.fill_diagonal(delays, 0)
+        is_overdue = left_out_counts >= MAX_LEFT_OUT_ROUNDS
+        members = np.arange(len(supply))
+        best_members, best_period_s, best_value = members, math.inf, 0.0
+        slowest_peers, max_supply = delays.argmax(axis=1), supply.max()
+        while len(members) >= self._policy.min_participants:
+            if len(members) ** PARTICIPATION_EXPONENT * max_supply <= best_value:
+                break
+            first = members[np.argmax(delays[members, slowest_peers[members]])]
+            second = slowest_peers[first]
+            period_s = float(delays[first, second])
+            value = len(members) ** PARTICIPATION_EXPONENT / period_s
+            if value > best_value and period_s < 1e29:
+                best_members, best_period_s, best_value = members, period_s, value
+            removed = max(first, second, key=lambda node: (not is_overdue[node], delays[node].sum()))
+            delays[removed] = delays[:, removed] = 0
+            members = members[members != removed]
+            affected = members[slowest_peers[members] == removed]
+            slowest_peers[affected] = delays[affected].argmax(axis=1)
+        return best_members, best_period_s
+
+    def _choose_sparse_members(self, supply: Floats) -> tuple[Indexes, float]:
+        """Return the hospitals that can keep up with the median hospital, and the period that they sustain."""
+        members = _peel_graph(supply > 0, np.arange(len(supply)), self._degree)
+        if len(members) < self._policy.min_participants:
+            return members, math.inf
+        round_rates = supply[members][:, members].sum(axis=1) / self._degree
+        return members, 1 / float(np.median(round_rates))
+
+    def _choose_edges(self, can_pay: Mask, outlook: Floats) -> Mask | None:
+        """Give each hospital `degree` edges, on its richest links. Return None unless the graph is (T+1)-connected."""
+        jitter = self._generator.uniform(0, JITTER_PADS / 2, outlook.shape)
+        preferences = np.where(can_pay, np.minimum(outlook, 1e6) + jitter + jitter.T, -np.inf)
+        edges = np.zeros_like(can_pay)
+        missing_counts = np.full(len(edges), self._degree)
+        for _ in range(self._degree):
+            for node in np.argsort(can_pay.sum(axis=1), kind="stable"):
+                if missing_counts[node] > 0 and missing_counts[node] == missing_counts.max():
+                    peer = int(np.argmax(preferences[node] + 1e7 * (missing_counts > 0)))
+                    edges[node, peer] = edges[peer, node] = True
+                    preferences[node, peer] = preferences[peer, node] = -np.inf
+                    missing_counts[[node, peer]] -= 1
+        return next((graph for graph in (edges, can_pay) if self._is_connected(graph)), None)
+
+    def _is_connected(self, edges: Mask) -> bool:
+        rows = np.packbits(edges, axis=1, bitorder="little")
+        neighbors = {node: int.from_bytes(row.tobytes(), "little") for node, row in enumerate(rows)}
+        return find_cut(neighbors, self._policy.collusion_threshold + 1) is None
+
+
+def _peel_graph(edges: Mask, members: Indexes, min_degree: int | None) -> Indexes:
+    """Remove the member of least degree until all have `min_degree` edges, or form a clique if it is None."""
+    edges = edges[members][:, members]
+    degrees = edges.sum(axis=1).astype(float)
+    for count in range(len(members), 0, -1):
+        node = int(np.argmin(degrees))
+        if degrees[node] >= (count - 1 if min_degree is None else min_degree):
+            break
+        degrees -= edges[node]
+        degrees[node] = np.inf
+    return np.compress(np.isfinite(degrees), members)
+
+
+def _build_layout(hospital_ids: Indexes, edges: Mask) -> Layout:
+    """Orient the edges by the parity of their ends, so that every hospital draws about half of its pads."""
+    rows, columns = np.indices(edges.shape)
+    is_sender = edges & ((rows < columns) == ((rows + columns) % 2 == 0))
+    member_ids = tuple(hospital_ids.tolist())
+    recipients = {i: tuple(hospital_ids[row].tolist()) for i, row in zip(member_ids, is_sender, strict=True)}
+    return Layout("graph", member_ids, member_ids, recipients=recipients)

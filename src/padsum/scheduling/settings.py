@@ -1,0 +1,34 @@
+"""The round settings."""
+
+import math
+
+import msgspec
+
+from padsum.errors import ConfigError
+from padsum.masking.policy import SchemeName
+
+MAX_ROUND_TIMEOUT_S = 600
+
+
+class RoundSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """How the leader runs rounds. `timeout_s` covers a round and a failover; all drawn key must outlive it."""
+
+    scheme: SchemeName = "striped"
+    # 0 is the complete graph. A sparse graph costs less key, but still loses a round to one late dropout, so
+    # `graph` is for comparisons only (journal/key-cost.md).
+    graph_degree: int = 0
+    interval_s: float = 180.0
+    timeout_s: float = 25.0
+
+    def __post_init__(self) -> None:
+        if self.graph_degree < 0:
+            raise ConfigError(f"rounds.graph_degree={self.graph_degree} is negative")
+        if not 0 <= self.interval_s < math.inf:
+            raise ConfigError(f"rounds.interval_s={self.interval_s} is not a finite number of at least 0")
+        if not 1 <= self.timeout_s <= MAX_ROUND_TIMEOUT_S:
+            raise ConfigError(f"rounds.timeout_s={self.timeout_s} is not between 1 and {MAX_ROUND_TIMEOUT_S}")
+
+    @property
+    def stock_lifetime_s(self) -> float:
+        """The remaining lifetime above which key counts as stock. The margin covers the age of a stock report."""
+        return self.timeout_s * 1.2

@@ -1,0 +1,151 @@
+"""Runs the scheduler against modelled links, training times and dropouts, in simulated time."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from padsum.masking.errors import UnsafeParticipantsError
+from padsum.masking.layout import Layout, build_scheme, get_pad_bytes
+from padsum.masking.policy import Policy
+from padsum.masking.task import Task
+from padsum.scheduling.decisions import RoundResult, Wait
+from padsum.scheduling.failures import get_max_spare_count
+from padsum.scheduling.scheduler import Scheduler
+from padsum.scheduling.settings import RoundSettings
+from padsum.scheduling.stock import Floats, Mask, count_pads
+
+BEFORE_KEY_FETCH, AFTER_KEY_FETCH, AFTER_UPLOAD, DURING_UNMASK = PHASES = range(4)
+MIN_STEP_S = 0.01
+
+
+@dataclass(frozen=True)
+class Dropouts:
+    """`count` hospitals fail in every round, each in one of `phases`, and are back after `duration_s`."""
+
+    count: int
+    phases: tuple[int, ...] = tuple(PHASES)
+    duration_s: float = 1.0
+    zipf_exponent: float = 0.0
+
+
+@dataclass(frozen=True)
+class Environment:
+    """`rates` is the symmetric matrix of key bytes per second, with a zero diagonal."""
+
+    rates: Floats
+    lifetime_s: float = 900.0
+    initial_age_s: float = 0.0
+    training_s: Floats | float = 0.2
+    round_s: float = 0.3
+    report_interval_s: float = 0.25
+    dropouts: tuple[Dropouts, ...] = ()
+
+
+@dataclass(frozen=True)
+class SimulatedRound:
+    opened_at: float
+    layout: Layout
+    participant_ids: tuple[int, ...]  # empty if the round was lost
+    drawn_bytes: float
+
+
+@dataclass
+class Simulation:
+    """Raises if the scheduler opens a round that a link cannot pay for. `rates` may be changed between runs."""
+
+    policy: Policy
+    settings: RoundSettings
+    task: Task
+    environment: Environment
+    seed: int = 0
+    now: float = 0.0
+    rounds: list[SimulatedRound] = field(default_factory=list)
+    last_wait: Wait | None = None
+
+    def __post_init__(self) -> None:
+        count = len(self.environment.rates)
+        self.scheduler = Scheduler(self.policy, self.settings)
+        self.rates = self.environment.rates.copy()
+        self._generator = np.random.default_rng(self.seed)
+        self._failure_ranks = self._generator.permutation(count) + 1.0
+        self._usable_lifetime_s = max(self.environment.lifetime_s - self.settings.stock_lifetime_s, 0)
+        self._capacities = self.rates * self._usable_lifetime_s
+        self.stock_bytes = self.rates * min(self.environment.initial_age_s, self._usable_lifetime_s)
+        self.live_at = np.zeros(count)
+        self._training_s = np.broadcast_to(self.environment.training_s, count)
+        self._ready_at = np.zeros(count)
+        self._reported_at = -np.inf
+
+    def run_until(self, is_done: Callable[["Simulation"], bool]) -> None:
+        hospital_ids = range(len(self.rates))
+        while not is_done(self):
+            is_live = self.live_at <= self.now
+            self._report_stock(is_live)
+            live_ids = np.flatnonzero(is_live).tolist()
+            ready_ids = np.flatnonzero(is_live & (self._ready_at <= self.now)).tolist()
+            decision = self.scheduler.decide(self.now, self.task, hospital_ids, live_ids, ready_ids)
+            if isinstance(decision, Layout):
+                self._run_round(decision)
+                continue
+            self.last_wait = decision
+            events = np.concatenate([self.live_at, self._ready_at])
+            self._advance(max(events[events > self.now].min(initial=decision.retry_at) - self.now, MIN_STEP_S))
+
+    def _advance(self, duration_s: float) -> None:
+        self.now += duration_s
+        self.stock_bytes = np.minimum(self.stock_bytes + self.rates * duration_s, self._capacities)
+
+    def _report_stock(self, is_live: Mask) -> None:
+        is_due = self.now >= self._reported_at + self.environment.report_interval_s
+        for hospital_id in np.flatnonzero(is_live & (is_due | (self.live_at > self._reported_at))).tolist():
+            peers = np.arange(hospital_id + 1, len(is_live))
+            stock_bytes, rates = self.stock_bytes[hospital_id, peers], self.rates[hospital_id, peers]
+            self.scheduler.observe_stock(hospital_id, peers, stock_bytes, rates, self.now)
+        if is_due:
+            self._reported_at = self.now
+
+    def _draw_failure_phases(self, layout: Layout) -> dict[int, int]:
+        phases: dict[int, int] = {}
+        for dropouts in self.environment.dropouts:
+            candidates = np.array(sorted(layout.member_ids - phases.keys()))
+            weights = self._failure_ranks[candidates] ** -dropouts.zipf_exponent
+            count = min(dropouts.count, len(candidates))
+            for hospital_id in self._generator.choice(candidates, count, replace=False, p=weights / weights.sum()):
+                phases[int(hospital_id)] = int(self._generator.choice(dropouts.phases))
+                self.live_at[hospital_id] = self.now + self.environment.round_s / 2 + dropouts.duration_s
+        return phases
+
+    def _run_round(self, layout: Layout) -> None:
+        self.scheduler.record_open(layout, self.task, self.now)
+        pad_sizes = count_pads(layout, len(self.rates)) * get_pad_bytes(build_scheme(layout, self.task, self.policy))
+        if (pad_sizes + pad_sizes.T > self.stock_bytes).any():
+            raise RuntimeError(f"the round at now={self.now} needs more key than a link holds")
+        phases = self._draw_failure_phases(layout)
+        pad_sizes[[hospital_id for hospital_id, phase in phases.items() if phase == BEFORE_KEY_FETCH]] = 0
+        self.stock_bytes -= pad_sizes + pad_sizes.T
+
+        listed_ids = tuple(i for i in layout.contributor_ids if phases.get(i, DURING_UNMASK) >= AFTER_UPLOAD)
+        if layout.scheme == "graph":
+            listed_ids = tuple(i for i in listed_ids if phases.get(i) != AFTER_UPLOAD)
+        failed_holder_ids = tuple(phases.keys() & set(layout.holder_ids))
+        saved = self._is_saved(layout, listed_ids, failed_holder_ids)
+        self.rounds.append(SimulatedRound(self.now, layout, listed_ids if saved else (), float(pad_sizes.sum())))
+        self._advance(self.environment.round_s)
+        contributors = list(layout.contributor_ids)
+        self._ready_at[contributors] = np.maximum(self.live_at, self.now)[contributors] + self._training_s[contributors]
+        self._reported_at = -np.inf
+        self.scheduler.record_result(RoundResult(saved, listed_ids, failed_holder_ids), self.now)
+
+    def _is_saved(self, layout: Layout, listed_ids: tuple[int, ...], failed_holder_ids: tuple[int, ...]) -> bool:
+        if len(listed_ids) < self.policy.min_participants:
+            return False
+        try:
+            scheme = build_scheme(layout, self.task, self.policy)
+            scheme.check_participants({i: layout.skips.get(i, ()) for i in listed_ids})
+        except UnsafeParticipantsError:
+            return False
+        can_confirm = len(failed_holder_ids) <= get_max_spare_count(
+            len(layout.holder_ids), self.policy.collusion_threshold
+        )
+        return can_confirm and scheme.can_unmask(listed_ids, set(layout.holder_ids).difference(failed_holder_ids))

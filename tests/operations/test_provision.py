@@ -1,0 +1,186 @@
+import shutil
+from datetime import timedelta
+
+import pytest
+from msgspec.structs import replace
+
+import padsum.operations.renewal as renewal
+from padsum.config.federation import Federation, HospitalSpec, parse_federation
+from padsum.config.nodes import (
+    NodeConfig,
+    check_secret_permissions,
+    load_coordinator_config,
+    load_hospital_config,
+    load_key_server_config,
+    load_node_config,
+    save_node_config,
+)
+from padsum.errors import ConfigError, PadsumError
+from padsum.operations.authority import load_authority
+from padsum.operations.certificates import encode_pem, read_certificate, read_private_key
+from padsum.operations.enrolment import create_request
+from padsum.operations.membership import add_hospital, remove_hospital
+from padsum.operations.provision import provision_federation
+
+
+@pytest.fixture
+def directory(tmp_path):
+    provision_federation(Federation(hospital_count=12, key_server_count=2), tmp_path / "federation")
+    return tmp_path / "federation"
+
+
+def list_private_keys(directory):
+    return [path for path in directory.rglob("*") if path.name in ("private-key.pem", "signing.key")]
+
+
+def test_every_bundle_loads_after_a_move_and_is_owner_only(directory, tmp_path):
+    moved = directory.rename(tmp_path / "moved")
+    configs = [load_node_config(path.parent, NodeConfig) for path in moved.glob("*/node.toml")]
+    assert len(configs) == 12 + 3 + 2 + 1
+    for config in configs:
+        assert config.data_directory == moved / config.name / "data"
+        assert renewal.describe_expiry(renewal.check_credentials(config)) is None
+    assert [path for path in [moved, *moved.rglob("*")] if path.stat().st_mode & 0o077] == []
+
+
+def test_no_private_key_is_in_two_places(directory):
+    contents = [path.read_bytes() for path in list_private_keys(directory)]
+    assert len(contents) == len(set(contents)) == 3 + 12 * 2 + 3 * 3 + 2 + 1
+
+
+def test_key_servers_cover_the_shards_that_hospitals_dial(directory):
+    keys = load_hospital_config(directory / "hospital-5").keys
+    first, last = (load_key_server_config(directory / f"key-server-{index}") for index in range(2))
+    assert (first.first_hospital_id, first.end_hospital_id, last.end_hospital_id) == (0, last.first_hospital_id, None)
+    assert keys.get_device(11, last.first_hospital_id - 1).address == first.listen_address
+    assert keys.get_device(11, last.first_hospital_id).address == last.listen_address
+
+
+def test_saved_config_loads_unchanged(directory):
+    config = replace(load_hospital_config(directory / "hospital-0"), max_staleness_s=5.0)
+    save_node_config(config)
+    assert load_hospital_config(config.bundle_directory) == config
+
+
+def test_existing_federation_is_never_overwritten(directory):
+    with pytest.raises(ConfigError, match="not empty"):
+        provision_federation(Federation(hospital_count=12), directory)
+
+
+def test_failed_provisioning_leaves_nothing(tmp_path):
+    federation = Federation(hospital_count=12, hospitals=(HospitalSpec(request=tmp_path / "missing.pem"),))
+    with pytest.raises(ConfigError, match=r"missing\.pem"):
+        provision_federation(federation, tmp_path / "federation")
+    assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize(
+    ("file_name", "old", "new", "expected_message"),
+    [
+        ("node.toml", "version = 1", "version = 2", "version = 2 is not supported"),
+        ("node.toml", 'role = "hospital"', 'role = "coordinator"', "role = 'coordinator'; expected 'hospital'"),
+        ("node.toml", "min_participants = 11", "min_participants = 9", "min_participants=9"),
+        ("roster.json", '"version":1', '"version":2', "signature of the roster authority is invalid"),
+    ],
+)
+def test_edited_bundle_is_refused(directory, file_name, old, new, expected_message):
+    path = directory / "hospital-0" / file_name
+    path.write_text(path.read_text().replace(old, new, 1))
+    with pytest.raises(ConfigError, match=expected_message):
+        load_hospital_config(path.parent)
+
+
+def test_readable_secret_is_refused(directory):
+    (directory / "hospital-0" / "signing.key").chmod(0o640)
+    with pytest.raises(ConfigError, match=r"signing\.key has mode=640"):
+        check_secret_permissions(load_hospital_config(directory / "hospital-0"))
+
+
+def test_enrolled_hospital_keeps_its_private_keys_at_the_site(tmp_path):
+    site = tmp_path / "site"
+    hospitals = (HospitalSpec(name="St. Mary's", request=create_request(site)),)
+    provision_federation(Federation(hospital_count=12, hospitals=hospitals), tmp_path / "federation")
+    assert list_private_keys(tmp_path / "federation" / "hospital-0") == []
+    shutil.copytree(tmp_path / "federation" / "hospital-0", site, dirs_exist_ok=True)
+    config = load_hospital_config(site)
+    renewal.check_credentials(config)
+    assert config.load_signer().public_key == config.roster.hospitals_by_id[0].public_key
+    with pytest.raises(PadsumError, match="never overwritten"):
+        create_request(site)
+
+
+def test_one_request_cannot_enrol_two_hospitals(directory, tmp_path):
+    authority, spec = load_authority(directory), HospitalSpec(request=create_request(tmp_path / "site"))
+    add_hospital(authority, spec)
+    with pytest.raises(ConfigError, match="has the key of hospital_id=12"):
+        add_hospital(authority, spec)
+    assert authority.read_roster().roster.version == 2
+
+
+def test_hospital_ids_are_not_reused_and_removed_hospitals_are_not_renewed(directory):
+    authority = load_authority(directory)
+    remove_hospital(authority, "Hospital-11")
+    config = add_hospital(authority, HospitalSpec(name="North"))
+    assert (config.hospital_id, config.roster.version) == (12, 3)
+    assert load_hospital_config(directory / "hospital-12") == config
+    assert {"hospital-11", "hospital-12"} & set(renewal.list_member_names(authority)) == {"hospital-12"}
+    with pytest.raises(ConfigError, match="hospital='11' is not in roster version=3"):
+        remove_hospital(authority, "11")
+
+
+def test_renewal_replaces_both_certificates_of_a_coordinator(directory):
+    config = load_coordinator_config(directory / "coordinator-0")
+    paths = [credentials.certificate_path for credentials in renewal.list_credentials(config)]
+    previous = [read_certificate(path) for path in paths]
+    renewal.install_certificates(config, renewal.renew_certificates(load_authority(directory), config.name))
+    for old, new in zip(previous, map(read_certificate, paths), strict=True):
+        assert new.serial_number != old.serial_number
+        assert (new.subject, new.issuer, list(new.extensions)) == (old.subject, old.issuer, list(old.extensions))
+
+
+def test_certificate_of_another_node_or_federation_is_not_installed(directory, tmp_path):
+    provision_federation(Federation(hospital_count=12), tmp_path / "other")
+    config = load_hospital_config(directory / "hospital-0")
+    previous = config.credentials.certificate_path.read_bytes()
+    with pytest.raises(ConfigError, match="certifies 'hospital-1'"):
+        renewal.install_certificates(config, renewal.renew_certificates(load_authority(directory), "hospital-1"))
+    with pytest.raises(ConfigError, match="this federation's authority"):
+        renewal.install_certificates(
+            config, renewal.renew_certificates(load_authority(tmp_path / "other"), config.name)
+        )
+    assert config.credentials.certificate_path.read_bytes() == previous
+
+
+def test_certificate_is_not_installed_by_another_user_than_the_owner(directory, monkeypatch):
+    config = load_hospital_config(directory / "hospital-0")
+    renewed_path = renewal.renew_certificates(load_authority(directory), config.name)
+    previous = config.credentials.certificate_path.read_bytes()
+    monkeypatch.setattr("os.geteuid", lambda: directory.stat().st_uid + 1)
+    with pytest.raises(ConfigError, match="run this command as the owner"):
+        renewal.install_certificates(config, renewed_path)
+    assert config.credentials.certificate_path.read_bytes() == previous
+
+
+def test_expiry_is_announced_ahead_and_then_refused(directory):
+    config = load_hospital_config(directory / "hospital-0")
+    certificate_authority = load_authority(directory).certificate_authorities["tls"]
+    public_key = read_private_key(config.credentials.private_key_path).public_key()
+
+    def write_certificate(lifetime):
+        certificate = certificate_authority.issue_certificate(config.name, public_key, lifetime)
+        config.credentials.certificate_path.write_bytes(encode_pem(certificate))
+
+    write_certificate(timedelta(days=10))
+    assert "expires in 10.0 days" in renewal.describe_expiry(renewal.check_credentials(config))
+    write_certificate(timedelta(hours=-1))
+    with pytest.raises(ConfigError, match="is valid only from"):
+        renewal.check_credentials(config)
+
+
+@pytest.mark.parametrize(
+    "options", [{"host": "db", "port": 5432}, {"server_address": "DB:5432"}, {"address": "/run/db"}, {"addresses.0": 1}]
+)
+def test_trainer_options_are_not_read_or_written_as_addresses(tmp_path, options):
+    table = {"hospital_count": 12, "job": {"trainer": "plugin:create_trainer", "trainer_options": options}}
+    provision_federation(parse_federation(table, "test federation"), tmp_path / "federation")
+    assert load_coordinator_config(tmp_path / "federation" / "coordinator-0").job.trainer_options == options

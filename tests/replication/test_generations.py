@@ -1,0 +1,246 @@
+"""Restarts with old and empty disks. Each test ends by looking for every saved round at every replica."""
+
+import asyncio
+import contextlib
+import socket
+
+import pytest
+from msgspec.structs import replace
+
+from padsum.replication import election
+from padsum.replication.errors import ReplicationError, StorageUnavailableError
+from padsum.replication.messages import ForceRecovery
+from padsum.replication.recovery import RECOVERY_JUMP
+from tests.support.replicas import HOSPITAL_IDS, close_round
+from tests.support.waiting import wait_until_async
+
+
+@pytest.fixture
+def no_exclusion(monkeypatch):
+    """Replicas fail in such quick succession that no leader records an absence."""
+    monkeypatch.setattr(election, "DOWN_EXCLUSION_DELAY_S", 1e9)
+    monkeypatch.setattr(election, "SILENT_EXCLUSION_DELAY_S", 1e9)
+
+
+@pytest.fixture
+async def set_witnesses(cluster):
+    entries_by_hospital = {}
+    task = asyncio.create_task(cluster.present_witnesses(entries_by_hospital))
+    yield lambda entry, hospital_ids=HOSPITAL_IDS: entries_by_hospital.update(dict.fromkeys(hospital_ids, entry))
+    task.cancel()
+
+
+async def force_recovery(cluster):
+    for replica in cluster.replicas.values():
+        await replica.handle_operator_request(ForceRecovery())
+
+
+async def lose_rounds_except_at_leader(cluster):
+    """Save rounds on A and B, stop A, and return B with an old disk beside the stale C. Return the ID of A."""
+    await cluster.wait_until_healthy()
+    a, b, c = await cluster.save_rounds(2)
+    await cluster.wait_until_healthy()
+    restore_disk = cluster.copy_disk(b)
+    await cluster.stop(c)
+    await cluster.save_rounds(4)
+    await cluster.stop(a, b)
+    restore_disk()
+    cluster.start(b, c)
+    return a
+
+
+@pytest.mark.parametrize("cluster", [3, 5], indirect=True)
+async def test_minority_rejoins_with_old_and_empty_disks(cluster):
+    await cluster.wait_until_healthy()
+    _, *follower_ids = await cluster.save_rounds(2)
+    restore_disk = cluster.copy_disk(follower_ids[0])
+    await cluster.save_rounds(6)
+    failed_ids = follower_ids[: len(cluster.configs) // 2]
+    for damage_disks in (restore_disk, lambda: [*map(cluster.wipe_disk, failed_ids)]):
+        await cluster.stop(*failed_ids)
+        damage_disks()
+        await cluster.save_rounds(2)
+        cluster.start(*failed_ids)
+        await cluster.assert_no_loss()
+
+
+@pytest.mark.parametrize("cluster", [3, 5], indirect=True)
+async def test_restart_of_all_replicas_with_a_minority_of_empty_disks(cluster):
+    replica_ids = await cluster.save_rounds(5)
+    await cluster.wait_until_healthy()
+    await cluster.stop()
+    for key in replica_ids[: len(replica_ids) // 2]:
+        cluster.wipe_disk(key)
+    cluster.start()
+
+    await cluster.assert_no_loss()
+
+    assert cluster.saved_entries[-1].body.round_id < RECOVERY_JUMP
+
+
+async def test_round_on_stopped_replica_is_awaited(cluster, no_exclusion, set_witnesses):
+    stopped_id = await lose_rounds_except_at_leader(cluster)
+    await cluster.wait_for_reason(f"waiting for coordinator {stopped_id}")
+    set_witnesses(cluster.saved_entries[-1])
+    await cluster.wait_for_reason("a hospital holds the signed log entry")
+    assert not any(replica.is_caught_up for replica in cluster.replicas.values())
+
+    cluster.start(stopped_id)
+
+    await cluster.assert_no_loss()
+
+
+async def test_forced_recovery_reuses_no_round_id_and_keeps_replaced_entries(cluster, set_witnesses, no_exclusion):
+    stopped_id = await lose_rounds_except_at_leader(cluster)
+    lost_entry = cluster.saved_entries[-1]
+    del cluster.saved_entries[2:]
+    set_witnesses(lost_entry)
+    await cluster.wait_for_reason("`padsum recover`")
+
+    await force_recovery(cluster)
+    leader_id, leadership = await cluster.find_leader()
+
+    assert cluster.replicas[leader_id].state.version.round_id > lost_entry.body.round_id
+    assert leadership.term > lost_entry.term
+    cluster.start(stopped_id)
+    await cluster.assert_no_loss()
+    (archive_path,) = (cluster.get_directory(stopped_id) / "replaced").iterdir()
+    assert lost_entry.signature in archive_path.read_bytes()
+    assert cluster.get_blob_path(stopped_id, lost_entry.body.aggregate_digest).exists()
+
+
+async def test_restart_recovers_without_replica_that_is_gone(cluster):
+    await cluster.wait_until_healthy()
+    a, b, c = await cluster.save_rounds(1)
+    await cluster.stop(c)
+    await wait_until_async(lambda: cluster.replicas[b].state.excluded_ids == (c,), "the absence was recorded")
+    restore_disk = cluster.copy_disk(a)
+    await cluster.save_rounds(3)
+
+    await cluster.stop()
+    restore_disk()
+    cluster.start(a, b)
+    await cluster.assert_no_loss()
+
+    await cluster.stop(a)
+    cluster.start(c)
+    await cluster.wait_for_reason(f"waiting for coordinator {a}, because rounds were saved without coordinator {c}")
+    cluster.start(a)
+    await cluster.assert_no_loss()
+
+
+async def test_witnesses_stand_in_for_absent_replica(cluster, no_exclusion, set_witnesses):
+    await cluster.save_rounds(3)
+    await cluster.wait_until_healthy()
+    await cluster.stop()
+    cluster.start(0, 1)
+    forged_entry = replace(cluster.saved_entries[-1], index=1000)
+    set_witnesses(cluster.saved_entries[-1], HOSPITAL_IDS[3:])
+    set_witnesses(None, [0])
+    set_witnesses(forged_entry, [1])
+    await cluster.wait_for_reason("2 of hospitals 0, 1, 2 as witnesses")
+
+    set_witnesses(cluster.saved_entries[0], [1, 2])
+
+    await cluster.assert_no_loss()
+    assert cluster.saved_entries[-1].body.round_id > RECOVERY_JUMP
+
+
+async def test_witnesses_cannot_resolve_closed_round(cluster, no_exclusion, set_witnesses):
+    await cluster.wait_until_healthy()
+    leader_id, leadership = await cluster.find_leader()
+    closed_entry = await close_round(cluster.replicas[leader_id], leadership)
+    await cluster.stop()
+    cluster.start(leader_id, (leader_id + 1) % 3)
+    set_witnesses(closed_entry)
+
+    await cluster.wait_for_reason(f"round {closed_entry.body.round_id} may have been saved")
+
+    assert all(replica.leader_id is None for replica in cluster.replicas.values())
+
+
+async def test_majority_of_empty_disks_stops_rounds(cluster):
+    _, *follower_ids = await cluster.save_rounds(2)
+    await cluster.stop(*follower_ids)
+    for key in follower_ids:
+        cluster.wipe_disk(key)
+    cluster.start(*follower_ids)
+    await cluster.wait_for_reason("empty disks")
+
+    await force_recovery(cluster)
+
+    await cluster.assert_no_loss()
+
+
+async def test_witness_stops_rounds_after_all_disks_have_gone_back(cluster):
+    await cluster.save_rounds(1)
+    await cluster.wait_until_healthy()
+    restore_functions = [cluster.copy_disk(key) for key in range(3)]
+    await cluster.save_rounds(1)
+    await cluster.stop()
+    for restore_disk in restore_functions:
+        restore_disk()
+    cluster.start()
+    leader_id, leadership = await cluster.find_leader()
+
+    cluster.replicas[leader_id].observe_witness(0, cluster.saved_entries.pop())
+
+    with pytest.raises(StorageUnavailableError, match="a hospital holds"):
+        await close_round(cluster.replicas[leader_id], leadership)
+    with pytest.raises(StorageUnavailableError, match="a hospital holds"):
+        await leadership.confirm()
+    await force_recovery(cluster)
+    await cluster.assert_no_loss()
+
+
+async def test_idle_leader_reports_witness_while_operators_read(cluster):
+    await cluster.save_rounds(2)
+    await cluster.wait_until_healthy()
+    await cluster.stop()
+    for key in range(3):
+        cluster.wipe_disk(key)
+    cluster.start()
+
+    async def confirm_term_repeatedly():
+        while True:
+            leader_id, leadership = await cluster.find_leader()
+            cluster.replicas[leader_id].observe_witness(0, cluster.saved_entries[-1])
+            with contextlib.suppress(ReplicationError):
+                await leadership.confirm_term()
+            await asyncio.sleep(0.05)
+
+    reader = asyncio.create_task(confirm_term_repeatedly())
+    try:
+        await cluster.wait_for_reason("a hospital holds the signed log entry")
+    finally:
+        reader.cancel()
+
+
+async def test_proposers_that_cannot_hear_each_other_take_turns(cluster, no_exclusion):
+    await cluster.wait_until_healthy()
+    await cluster.save_rounds(1)
+    await cluster.wait_until_healthy()
+    for source_id, target_id in ((0, 1), (1, 0)):
+        peer = cluster.replicas[source_id]._node.peers.by_id[target_id]
+        for client in (peer.control, peer.transfer):
+            client.address = cluster.configs[target_id].dashboard_address  # Reserved, and nothing listens there.
+            client.close()
+    for replica in cluster.replicas.values():
+        replica._node.etcd.kill()
+
+    await cluster.save_rounds(2)
+
+    assert cluster.saved_entries[-1].term > cluster.saved_entries[0].term
+
+
+async def test_status_names_cause_when_etcd_cannot_start(cluster):
+    await cluster.stop()
+    address = cluster.configs[0].etcd.peer_listen_address
+    with socket.create_server((address.host, address.port)):
+        cluster.start()
+        await cluster.save_rounds(1)
+        problem = await wait_until_async(
+            lambda: cluster.replicas[1].get_status().replicas[0].problem, "a problem was named"
+        )
+        assert "address already in use" in problem
+    await cluster.assert_no_loss()

@@ -1,0 +1,97 @@
+import os
+
+import pytest
+
+from padsum.protocol.log import JobChanged, TermStarted, create_entry
+from padsum.protocol.signing import Signer, compute_digest, generate_signing_key
+from padsum.replication import segments
+from padsum.replication.errors import FormatVersionError, ReplicationError
+from padsum.replication.recovery import Ballot
+from padsum.replication.segments import Record, Versioned, encode_frame
+from padsum.replication.store import ReplicaStore
+from padsum.replication.transfer import copy_log, read_batch
+
+pytestmark = pytest.mark.usefixtures("short_segments")
+SIGNER = Signer(generate_signing_key())
+
+
+def build_record(state, term=1, body=None):
+    entry = create_entry(state, body or TermStarted(), term, 0, 0.0, SIGNER)
+    return Record(entry, Ballot(1, term, entry.index), state.index)
+
+
+async def append_entries(store, count, term=1):
+    for _ in range(count):
+        await store.append([build_record(store.head_state, term)], {})
+
+
+class LocalSource:
+    def __init__(self, store):
+        self.store = store
+
+    async def call(self, request, reply_type):
+        return await read_batch(self.store, request)
+
+
+async def test_write_cut_at_any_byte_leaves_log_that_opens_and_grows(tmp_path):
+    async with ReplicaStore(tmp_path) as store:
+        await append_entries(store, 10)
+        records = await store.read_records(1, 10)
+    path = store.segments.get_path(9)
+    data, last_indexes = path.read_bytes(), []
+    for size_bytes in [*range(0, len(data), 29), len(data)]:
+        # A file system can also have extended the file with zeros.
+        path.write_bytes(data[:size_bytes] + bytes(size_bytes % 2 * 4096))
+        async with ReplicaStore(tmp_path) as store:
+            last_indexes.append(store.head_state.index)
+            await append_entries(store, 1, term=2)
+        async with ReplicaStore(tmp_path) as store:
+            *kept, appended = await store.read_records(1, 20)
+            assert kept == records[: last_indexes[-1]]
+            assert appended.entry.term == 2
+    assert last_indexes == sorted(last_indexes)
+    assert set(last_indexes) == {8, 9, 10}
+
+
+async def test_open_reads_only_last_segments(tmp_path, monkeypatch):
+    async with ReplicaStore(tmp_path) as store:
+        await append_entries(store, 81)
+        expected_state = store.head_state
+    names, read_frames = set(), segments.read_frames
+    monkeypatch.setattr(segments, "read_frames", lambda path: names.add(path.name) or read_frames(path))
+
+    async with ReplicaStore(tmp_path) as store:
+        assert (store.head_state, store.state.index) == (expected_state, 80)
+
+    assert names == {"000000000073.log", "000000000081.log"}
+
+
+@pytest.mark.parametrize("common_count", [0, 1, 7, 8, 9, 19, 20])
+async def test_copy_replaces_divergent_entries(tmp_path, common_count):
+    async with ReplicaStore(tmp_path / "source") as source, ReplicaStore(tmp_path / "target") as target:
+        for store in (source, target):
+            await append_entries(store, common_count)
+        await append_entries(target, 20 - common_count, term=2)
+        await append_entries(source, 25 - common_count, term=3)
+
+        await copy_log(target, LocalSource(source), 25, source.head_state.head_hash, None)
+
+        async with ReplicaStore(tmp_path / "target") as reopened:
+            assert await reopened.read_records(1, 30) == await source.read_records(1, 30)
+
+
+async def test_blob_with_wrong_content_is_refused(tmp_path):
+    async with ReplicaStore(tmp_path) as store:
+        digest = compute_digest(b"model")
+        record = build_record(store.state, body=JobChanged("running", digest, True))
+        with pytest.raises(ReplicationError, match="another digest"):
+            await store.append([record], {digest: b"other"})
+        assert store.head_state.index == 0
+
+
+@pytest.mark.parametrize("name", ["progress", "log/000000000001.log"])
+async def test_unknown_format_version_is_refused(tmp_path, name):
+    os.mkdir(tmp_path / "log")
+    (tmp_path / name).write_bytes(encode_frame(Versioned(2)))
+    with pytest.raises(FormatVersionError, match="format_version=2"):
+        await ReplicaStore(tmp_path).open()

@@ -1,0 +1,177 @@
+"""Whole schedules in simulated time. The simulation raises if a round takes key that a link does not hold."""
+
+import numpy as np
+import pytest
+
+from padsum.masking.policy import create_policy
+from padsum.masking.task import Task
+from padsum.scheduling.decisions import WaitCause
+from padsum.scheduling.settings import RoundSettings
+from padsum.scheduling.simulation import Dropouts, Environment, Simulation
+
+FIVE_DROPOUTS = (Dropouts(5),)
+
+
+def create_rates(count=40, sigma=0.0, dead_count=0, rate=10_000):
+    generator = np.random.default_rng(7)
+    upper = np.triu_indices(count, 1)
+    values = rate * generator.lognormal(0, sigma, len(upper[0]))
+    values[generator.choice(len(values), dead_count, replace=False)] = 0
+    rates = np.zeros((count, count))
+    rates[upper] = values
+    return rates + rates.T
+
+
+def simulate(environment, duration_s, **settings):
+    policy = create_policy(len(environment.rates))
+    simulation = Simulation(
+        policy, RoundSettings(interval_s=0, **settings), Task("training", 150_000, 127), environment
+    )
+    simulation.run_until(lambda _: simulation.now >= duration_s)
+    return simulation
+
+
+def count_inclusions(simulation):
+    participant_ids = [hospital_id for simulated in simulation.rounds for hospital_id in simulated.participant_ids]
+    return np.bincount(participant_ids, minlength=len(simulation.rates))
+
+
+def get_updates_per_hour(simulation):
+    return count_inclusions(simulation).sum() * 3600 / simulation.now
+
+
+@pytest.mark.parametrize(
+    ("rates", "min_updates_per_hour"),
+    [
+        (create_rates(), 77_000),
+        (create_rates(sigma=0.3), 63_000),
+        (create_rates(sigma=0.6, dead_count=20), 40_000),
+        (create_rates(dead_count=40), 52_000),
+    ],
+)
+def test_striped_rounds_approach_the_key_roofline(rates, min_updates_per_hour):
+    simulation = simulate(Environment(rates, dropouts=FIVE_DROPOUTS), 90)
+
+    assert get_updates_per_hour(simulation) >= min_updates_per_hour
+    assert all(simulated.participant_ids for simulated in simulation.rounds)
+    assert count_inclusions(simulation).min() >= 0.7 * len(simulation.rounds)
+
+
+@pytest.mark.parametrize(("graph_degree", "min_updates_per_hour"), [(0, 5000), (13, 14_500)])
+def test_graph_rounds_approach_the_key_roofline(graph_degree, min_updates_per_hour):
+    simulation = simulate(Environment(create_rates()), 300, scheme="graph", graph_degree=graph_degree)
+
+    assert get_updates_per_hour(simulation) >= min_updates_per_hour
+    assert all(len(simulated.participant_ids) == 40 for simulated in simulation.rounds)
+
+
+def test_complete_graph_takes_turns_around_a_dead_link():
+    rates = create_rates(16, rate=200_000)
+    rates[2, 5] = rates[5, 2] = 0
+
+    inclusions = count_inclusions(simulate(Environment(rates), 40, scheme="graph"))
+
+    assert inclusions.min() >= 4
+    assert inclusions[2] + inclusions[5] == inclusions.max()
+
+
+def test_site_with_slow_links_neither_slows_the_others_nor_is_left_out():
+    rates = create_rates()
+    rates[0] *= 0.1
+    rates[:, 0] *= 0.1
+
+    simulation = simulate(Environment(rates, dropouts=FIVE_DROPOUTS), 90)
+
+    assert get_updates_per_hour(simulation) >= 70_000
+    assert count_inclusions(simulation)[0] >= 6
+
+
+def test_site_with_many_dead_links_gets_rounds_with_fewer_stripes():
+    rates = create_rates()
+    rates[3, 10:25] = rates[10:25, 3] = 0
+
+    simulation = simulate(Environment(rates, dropouts=FIVE_DROPOUTS), 90)
+
+    assert get_updates_per_hour(simulation) >= 66_000
+    assert count_inclusions(simulation)[3] >= 3
+
+
+@pytest.mark.parametrize(("hospital_count", "keyless_count"), [(12, 1), (13, 1), (16, 1), (40, 25), (40, 29)])
+def test_rounds_run_while_min_participants_hospitals_have_key(hospital_count, keyless_count):
+    rates = create_rates(hospital_count, rate=100_000)
+    rates[:keyless_count] = rates[:, :keyless_count] = 0
+    min_participants = create_policy(hospital_count).min_participants
+
+    inclusions = count_inclusions(simulate(Environment(rates), 30))
+
+    assert (inclusions.sum() > 0) == (hospital_count - keyless_count >= min_participants)
+    assert not inclusions[:keyless_count].any()
+
+
+def test_link_whose_key_expires_before_it_fills_a_pad_does_not_stop_the_rounds():
+    rates = create_rates()
+    rates[1, 2] = rates[2, 1] = 7000
+
+    simulation = simulate(Environment(rates, lifetime_s=32), 60)
+
+    assert len(simulation.rounds) >= 10
+
+
+def test_rounds_stop_in_an_outage_and_resume_at_full_size():
+    simulation = simulate(Environment(create_rates(), lifetime_s=90, dropouts=FIVE_DROPOUTS), 10)
+    simulation.rates[:] = 0
+    simulation.run_until(lambda _: simulation.now >= 15)
+    round_count = len(simulation.rounds)
+    simulation.run_until(lambda _: simulation.now >= 60)
+    assert len(simulation.rounds) == round_count
+    assert simulation.last_wait.cause is WaitCause.KEY_SHORTAGE
+
+    simulation.rates[:] = create_rates()
+    simulation.run_until(lambda _: len(simulation.rounds) > round_count)
+    assert simulation.now < 64
+    assert len(simulation.rounds[-1].layout.contributor_ids) == 40
+
+
+def test_spares_catch_up_with_more_dropouts_than_expected():
+    simulation = simulate(Environment(create_rates(), dropouts=(Dropouts(12),)), 60)
+
+    assert sum(not simulated.participant_ids for simulated in simulation.rounds) == 1
+
+
+def test_fast_rounds_wait_for_dropouts_to_return():
+    dropouts = (Dropouts(5, duration_s=0.2),)
+    simulation = simulate(Environment(create_rates(rate=1e7), training_s=0.02, round_s=0.1, dropouts=dropouts), 15)
+
+    assert count_inclusions(simulation).sum() / len(simulation.rounds) >= 34
+    assert len(simulation.rounds) >= 40
+
+
+def test_large_federation_rotates_a_subset_of_holders():
+    environment = Environment(create_rates(150, sigma=0.6), round_s=0.8, dropouts=(Dropouts(19, zipf_exponent=0.8),))
+
+    simulation = simulate(environment, 60)
+
+    assert get_updates_per_hour(simulation) >= 250_000
+    assert count_inclusions(simulation).sum() / len(simulation.rounds) >= 125
+    assert max(len(simulated.layout.holder_ids) for simulated in simulation.rounds) <= 64
+
+
+def test_regions_with_slow_links_between_them_take_turns():
+    rates = create_rates()
+    rates[:20, 20:] *= 0.1
+    rates[20:, :20] *= 0.1
+
+    simulation = simulate(Environment(rates, dropouts=FIVE_DROPOUTS), 120)
+
+    assert get_updates_per_hour(simulation) >= 14_000
+    assert count_inclusions(simulation).min() >= len(simulation.rounds) / 4
+
+
+def test_small_federation_does_not_wait_for_its_slowest_links():
+    rates = create_rates(12, dead_count=13)
+    rates[rates == 0] = 138
+    np.fill_diagonal(rates, 0)
+
+    simulation = simulate(Environment(rates, dropouts=(Dropouts(1),)), 200)
+
+    assert len(simulation.rounds) >= 5
