@@ -42,6 +42,7 @@ from padsum.transport.rpc import serve_requests
 STATE_INTERVAL_S = 0.1
 REPAIR_TIMEOUT_S = 5.0
 HANDOVER_TIMEOUT_S = 10.0
+CONFIRMATION_TIMEOUT_S = 2.0
 
 logger = logging.getLogger(__name__)
 
@@ -109,6 +110,14 @@ class Replica:
         while not (self._election.is_ready and (leadership := self._election.leadership) and not leadership.is_lost):
             await self._node.changed.wait()
         return leadership
+
+    async def confirm_leadership(self) -> bool:
+        """Return whether etcd and a majority confirm, within CONFIRMATION_TIMEOUT_S, that this replica leads."""
+        with contextlib.suppress(ReplicationError, TimeoutError):
+            async with asyncio.timeout(CONFIRMATION_TIMEOUT_S):
+                await self._get_leadership().confirm_term()
+                return True
+        return False
 
     async def wait_for_entry(self, index: int) -> None:
         await self._store.changed.wait_until(lambda: self.is_caught_up and self.state.index >= index)

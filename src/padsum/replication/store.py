@@ -29,6 +29,7 @@ from padsum.replication.segments import (
 from padsum.storage import create_directory, remove_temporary_files, write_durably
 from padsum.tasks import Notifier
 
+REPLICA_DIRECTORY_NAME = "replica"
 CACHED_RECORD_COUNT = 64
 READ_BATCH_COUNT = 128
 # Blobs are refused below this much free space. The rest lets etcd allocate a 64 MB log file and a prune be committed.
