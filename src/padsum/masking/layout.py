@@ -54,6 +54,12 @@ def get_pad_bytes(scheme: Scheme) -> int:
     return get_pad_size(scheme.field, scheme.pad_length)
 
 
+def compute_pad_bytes(task: Task, contributor_count: int, holder_count: int = 0, stripe_count: int = 1) -> int:
+    """Return the pad size of a round with these counts. The defaults are the graph scheme's."""
+    field = choose_round_field(task, contributor_count, 2 * holder_count)
+    return get_pad_size(field, -(-(task.length + CHECKSUM_LENGTH) // stripe_count))
+
+
 def count_key_bytes(layout: Layout, scheme: Scheme, sender_ids: Collection[int]) -> int:
     """Return the key that the layout has `sender_ids` draw."""
     recipients = (scheme.get_recipient_ids(sender_id, layout.skips.get(sender_id, ())) for sender_id in sender_ids)

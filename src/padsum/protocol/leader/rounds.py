@@ -6,13 +6,14 @@ from collections.abc import Collection, Set
 from padsum.events import RoundCloseCommitted
 from padsum.masking.errors import ChecksumError
 from padsum.masking.layout import build_scheme, count_key_bytes
-from padsum.protocol.aggregate import decode_aggregate, encode_aggregate
 from padsum.protocol.leader.collection import OpenRound
+from padsum.protocol.leader.decoding import Decoder
 from padsum.protocol.leader.effects import Commit, Effect, Record
-from padsum.protocol.leader.health import Health
+from padsum.protocol.leader.health import Health, RoundObservations
 from padsum.protocol.leader.latency import LatencyHistory
+from padsum.protocol.leader.summation import Summation
 from padsum.protocol.leader.unmasking import ClosedRound
-from padsum.protocol.log import Entry, LogState, RoundAbandoned, RoundSaved
+from padsum.protocol.log import Entry, LogState, RoundAbandoned
 from padsum.protocol.model import Model, RoundSummary
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.roster import Roster
@@ -25,7 +26,6 @@ from padsum.protocol.round_messages import (
     Upload,
     truncate_text,
 )
-from padsum.protocol.signing import compute_digest
 from padsum.scheduling.decisions import RoundResult
 
 CHECKPOINT_PERIOD = 100
@@ -42,6 +42,7 @@ class LeaderRound:
     def __init__(self, plan: RoundPlan, roster: Roster, health: Health) -> None:
         self.plan = plan
         self.scheme = build_scheme(plan.layout, plan.task, plan.policy)
+        self.observations = RoundObservations(len(plan.layout.member_ids))
         self.open_phase: OpenRound | None = None
         self.closed_phase: ClosedRound | None = None
         self.next_model: Model | None = None
@@ -58,7 +59,8 @@ class LeaderRound:
     def start_collection(
         self, connected_ids: Collection[int], latencies: tuple[LatencyHistory, LatencyHistory], now: float
     ) -> None:
-        self.open_phase = OpenRound(self.plan, self.scheme, self._roster, connected_ids, latencies, now)
+        summation = Summation(self.plan, self.scheme, self._roster, self.observations)
+        self.open_phase = OpenRound(self.plan, summation, self.observations, connected_ids, latencies, now)
 
     def start_unmasking(
         self, entry: Entry, masked_sum: bytes, connected_ids: Collection[int], min_timeout_s: float, now: float
@@ -70,9 +72,8 @@ class LeaderRound:
             reconnect_timeout_s = RECONNECT_TIMEOUT_S
         timeout_at = now + min(max(timeout_s, min_timeout_s), self.plan.timeout_s)
         reconnect_timeout_s = max(reconnect_timeout_s, min_timeout_s)
-        phase = self.closed_phase = ClosedRound(
-            self.plan, self.scheme, self._roster, entry, decode_aggregate(masked_sum), timeout_at, reconnect_timeout_s
-        )
+        decoder = Decoder(self.plan, self.scheme, self._roster, self.observations, entry, masked_sum)
+        phase = self.closed_phase = ClosedRound(decoder, timeout_at, reconnect_timeout_s)
         effects = self.add_holders(connected_ids)
         if self.open_phase is not None:
             effects.insert(0, Record(RoundCloseCommitted(self.plan.round_id, phase.participant_ids)))
@@ -94,7 +95,7 @@ class LeaderRound:
                 effects = self.closed_phase.handle_confirmation(hospital_id, message)
                 return [] if self._is_decided else effects
             case Response() if self.closed_phase is not None:
-                self.closed_phase.handle_response(hospital_id, message)
+                self.closed_phase.decoder.add_response(hospital_id, message)
         return []
 
     def handle_disconnect(self, hospital_id: int, now: float) -> None:
@@ -115,8 +116,8 @@ class LeaderRound:
         """Return the effects that are due. No commit may be in progress."""
         effects: list[Effect] = []
         if self.closed_phase is not None:
-            if self.closed_phase.can_unmask():
-                return self._decode_sum(self.closed_phase, state, model, now)
+            if self.closed_phase.decoder.can_decode():
+                return self._decode_sum(self.closed_phase.decoder, state, model)
             reason = self.closed_phase.get_failure_reason(silent_ids, now)
         elif self.open_phase is not None:
             effects = self.open_phase.poll(silent_ids, now)
@@ -130,41 +131,31 @@ class LeaderRound:
         if self.closed_phase is None:
             return set()
         overdue_ids = set() if self.open_phase is None else self.open_phase.get_overdue_ids()
-        return self.closed_phase.get_unanswered_ids() - self._failed_ids - overdue_ids
+        return self.closed_phase.decoder.get_unanswered_ids() - self._failed_ids - overdue_ids
 
     def get_result(self) -> RoundResult:
-        uploader_ids = tuple(sorted(self.open_phase.uploads)) if self.open_phase is not None else ()
+        uploader_ids = tuple(sorted(self.open_phase.summation.uploader_ids)) if self.open_phase is not None else ()
         if self.closed_phase is not None:
-            participant_ids, failed_ids = self.closed_phase.participant_ids, self.closed_phase.get_unanswered_ids()
+            participant_ids, failed_ids = (
+                self.closed_phase.participant_ids,
+                self.closed_phase.decoder.get_unanswered_ids(),
+            )
         else:
             participant_ids, failed_ids = uploader_ids, set(self.plan.layout.holder_ids)
             if self.open_phase is not None:
                 failed_ids -= self.open_phase.get_complete_holder_ids(uploader_ids)
         return RoundResult(self.next_model is not None, participant_ids, tuple(sorted(failed_ids)))
 
-    def _decode_sum(self, phase: ClosedRound, state: LogState, model: Model, now: float) -> list[Effect]:
+    def _decode_sum(self, decoder: Decoder, state: LogState, model: Model) -> list[Effect]:
         try:
-            total = phase.unmask_total()
+            decoded = decoder.decode_sum()
         except ChecksumError as error:
-            events = self._health.record_checksum(False, phase.participant_ids, phase.responses.keys(), now)
-            return [*map(Record, events), self._abandon(str(error))]
-        self._health.record_checksum(True, phase.participant_ids, phase.responses.keys(), now)
+            return [self._abandon(str(error))]
         self._is_decided = True
-        summary = RoundSummary(self.plan.round_id, len(phase.participant_ids), state.job_closed_round_count)
-        aggregate = encode_aggregate(total)
-        model = self.next_model = model.apply_aggregate(decode_aggregate(aggregate), summary)
+        summary = RoundSummary(self.plan.round_id, len(decoder.participant_ids), state.job_closed_round_count)
+        model = self.next_model = model.apply_aggregate(decoded.total, summary)
         has_checkpoint = (state.saved_round_count + 1) % CHECKPOINT_PERIOD == 0 or model.is_finished
-        body = RoundSaved(
-            self.plan.round_id,
-            phase.participant_ids,
-            summary.closed_round_count,
-            compute_digest(aggregate),
-            model.digest,
-            has_checkpoint,
-            used_key_bytes=count_key_bytes(self.plan.layout, self.scheme, phase.participant_ids),
-            drawn_key_bytes=self._count_drawn_key_bytes(),
-        )
-        return [Commit(body, (aggregate, model.serialize()) if has_checkpoint else (aggregate,))]
+        return [decoder.build_saved_commit(decoded, model, summary.closed_round_count, has_checkpoint)]
 
     def _abandon(self, reason: str) -> Commit:
         self._is_decided = True

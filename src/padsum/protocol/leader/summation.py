@@ -1,0 +1,119 @@
+"""The content of an open round at the leader: uploads, acknowledgements and the participant list. It has no timers."""
+
+from collections.abc import Collection, Set
+from dataclasses import dataclass
+
+from padsum.masking.scheme import Scheme
+from padsum.protocol.aggregate import encode_aggregate
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.leader.effects import Commit
+from padsum.protocol.leader.health import RoundObservations
+from padsum.protocol.log import RoundClosed
+from padsum.protocol.manifests import verify_manifest
+from padsum.protocol.plan import RoundPlan
+from padsum.protocol.roster import Roster
+from padsum.protocol.round_messages import Acknowledge, Upload
+from padsum.protocol.signing import compute_digest
+
+
+@dataclass
+class _ReceivedUpload:
+    # Decoded symbols can take twice the memory, and are needed again only if the sender is not listed.
+    payload: bytes
+    skipped_ids: tuple[int, ...]
+    recipient_ids: frozenset[int]
+
+
+class Summation:
+    """Adds the uploads of one round, and writes what it learns about hospitals and links to `observations`."""
+
+    def __init__(self, plan: RoundPlan, scheme: Scheme, roster: Roster, observations: RoundObservations) -> None:
+        self._plan = plan
+        self._scheme = scheme
+        self._roster = roster
+        self._observations = observations
+        self._uploads: dict[int, _ReceivedUpload] = {}
+        self._masked_sum = scheme.create_masked_sum()
+        self._answered_ids: dict[int, set[int]] = {holder_id: set() for holder_id in plan.layout.holder_ids}
+        self._usable_ids: dict[int, set[int]] = {holder_id: set() for holder_id in plan.layout.holder_ids}
+
+    @property
+    def uploader_ids(self) -> Set[int]:
+        return self._uploads.keys()
+
+    def add_upload(self, hospital_id: int, upload: Upload) -> bool:
+        """Add the first upload of a hospital. Return False if it has wrong symbols; the hospital remains a holder."""
+        manifest = upload.signed_manifest.manifest
+        if manifest.sender_id != hospital_id:
+            raise ProtocolError(f"hospital_id={hospital_id} sent the manifest of sender_id={manifest.sender_id}")
+        recipient_ids = verify_manifest(upload.signed_manifest, self._plan, self._scheme, self._roster)
+        received = _ReceivedUpload(upload.payload, manifest.skipped_ids, frozenset(recipient_ids))
+        self._add_payload(hospital_id, received, sign=1)
+        self._uploads[hospital_id] = received
+        return True
+
+    def add_acknowledgement(self, holder_id: int, message: Acknowledge) -> None:
+        sender_ids = {*message.verified_ids, *message.missing_ids, *message.corrupt_ids}
+        if holder_id not in self._answered_ids or not sender_ids <= self._uploads.keys():
+            raise ProtocolError(f"hospital_id={holder_id} acknowledged manifests that it was not sent")
+        self._answered_ids[holder_id] |= sender_ids
+        self._usable_ids[holder_id].update(message.verified_ids)
+        for ids, pads in (
+            (message.verified_ids, self._observations.verified_pads),
+            (message.missing_ids, self._observations.missing_pads),
+            (message.corrupt_ids, self._observations.corrupt_pads),
+        ):
+            pads.update(
+                (sender_id, holder_id) for sender_id in ids if holder_id in self._uploads[sender_id].recipient_ids
+            )
+
+    def has_acknowledged_all(self, holder_id: int) -> bool:
+        """Return whether the holder has answered the manifest of every upload so far."""
+        return len(self._answered_ids.get(holder_id, ())) == len(self._uploads)
+
+    def select_complete_holders(self, holder_ids: Collection[int], participant_ids: Collection[int]) -> set[int]:
+        """Return those of `holder_ids` that have acknowledged every pad of this list."""
+        return {holder_id for holder_id in holder_ids if self._usable_ids[holder_id].issuperset(participant_ids)}
+
+    def close_round(self, holder_ids: Collection[int]) -> Commit | None:
+        """Return the RoundClosed commit of a safe list that the connected `holder_ids` can unmask, if there is one."""
+        if len(holder_ids) < self._plan.confirmation_threshold:
+            return None
+        participant_ids = self._scheme.select_participants(
+            {sender_id: upload.skipped_ids for sender_id, upload in self._uploads.items()},
+            {
+                holder_id: self._uploads.keys() - self._usable_ids[holder_id]
+                for holder_id in sorted(holder_ids)
+                if self._answered_ids[holder_id]
+            },
+            self._plan.policy.min_participants,
+            margin=self._plan.layout.spare_count,
+        )
+        if participant_ids is None:
+            return None
+        for sender_id in self._uploads.keys() - set(participant_ids):
+            self._add_payload(sender_id, self._uploads[sender_id], sign=-1)
+        blob = encode_aggregate(self._scheme.reduce(self._masked_sum))
+        body = RoundClosed(self._plan.round_id, self._plan.plan_hash, participant_ids, compute_digest(blob))
+        return Commit(body, (blob,))
+
+    def explain_missing_list(self, holder_ids: Collection[int]) -> str:
+        """Return why `close_round` has returned None."""
+        layout = self._plan.layout
+        full_count = sum(not upload.skipped_ids for upload in self._uploads.values())
+        return (
+            "too few holders have the pads of any safe participant list: "
+            f"{len(holder_ids)} of {len(layout.holder_ids)} holders are connected, "
+            f"{len(self.select_complete_holders(holder_ids, self._uploads))} have every pad, "
+            f"spare_count={layout.spare_count}, {full_count} of {len(self._uploads)} uploads skip no link"
+        )
+
+    def release_payloads(self) -> None:
+        """Free the uploads' memory once the round is closed or lost. Acknowledgements may still be added."""
+        for upload in self._uploads.values():
+            upload.payload = b""
+
+    def _add_payload(self, sender_id: int, upload: _ReceivedUpload, sign: int) -> None:
+        length = self._scheme.get_upload_length(sender_id, upload.skipped_ids)
+        symbols = self._scheme.field.decode(upload.payload, length)
+        self._scheme.add_upload(self._masked_sum, sender_id, symbols, upload.skipped_ids, sign)
