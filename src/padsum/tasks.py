@@ -20,8 +20,12 @@ def unwrap_task_errors() -> Iterator[None]:
     """Raise the first PadsumError of a task group by itself, so that the user gets its message and exit code."""
     try:
         yield
-    except* PadsumError as errors:
-        error: BaseException = errors
+    except BaseExceptionGroup as group:
+        # Not `except*`, which on Python before 3.11.4 wraps the error that it raises in another group.
+        error: BaseException | None
+        error, others = group.split(PadsumError)
+        if error is None or others is not None:
+            raise
         while isinstance(error, BaseExceptionGroup):
             error = error.exceptions[0]
         raise error from None

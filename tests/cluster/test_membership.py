@@ -7,7 +7,7 @@ import socket
 import pytest
 
 from padsum.config.nodes import load_coordinator_config, load_hospital_config, load_key_server_config
-from padsum.operations.certificates import read_certificate
+from padsum.transport.pem import read_certificate
 from padsum.transport.tls import create_client_context
 from tests.support.cluster import run_padsum
 from tests.support.waiting import wait_until

@@ -17,10 +17,11 @@ from padsum.config.nodes import (
 )
 from padsum.errors import ConfigError, PadsumError
 from padsum.operations.authority import load_authority
-from padsum.operations.certificates import encode_pem, read_certificate, read_private_key
+from padsum.operations.certificates import encode_pem
 from padsum.operations.enrolment import create_request
 from padsum.operations.membership import add_hospital, remove_hospital
 from padsum.operations.provision import provision_federation
+from padsum.transport.pem import read_certificate, read_private_key
 
 
 @pytest.fixture

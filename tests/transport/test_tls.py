@@ -6,9 +6,9 @@ import uvloop
 from padsum.config.federation import Federation
 from padsum.config.nodes import load_coordinator_config, load_hospital_config
 from padsum.operations.authority import load_authority
-from padsum.operations.certificates import read_certificate
 from padsum.operations.provision import provision_federation
 from padsum.operations.renewal import install_certificates, renew_certificates
+from padsum.transport.pem import read_certificate
 from padsum.transport.tls import create_client_context, create_server_context
 
 

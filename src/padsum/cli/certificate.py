@@ -75,7 +75,7 @@ def list_certificates(directory: FederationArgument) -> None:
     import padsum.operations.renewal as renewal
     from padsum.config.nodes import TLS_DIRECTORY_NAME
     from padsum.operations.authority import load_authority
-    from padsum.operations.certificates import read_certificate
+    from padsum.transport.pem import read_certificate
 
     authority = load_authority(directory)
     for node_name in renewal.list_member_names(authority):

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Annotated, ClassVar, TypeVar
 
 import msgspec
+from cryptography import x509
 from msgspec import Meta, Struct, field
 
 from padsum.config.address import Address
@@ -15,10 +16,12 @@ from padsum.learning.job import JobSpec
 from padsum.learning.settings import LearningSettings
 from padsum.masking.policy import Policy
 from padsum.protocol.errors import ProtocolError
+from padsum.protocol.operators import OperatorSigner, is_read_only
 from padsum.protocol.roster import Member, Roster, SignedRoster, verify_roster
 from padsum.protocol.signing import Signer
 from padsum.scheduling.settings import RoundSettings
 from padsum.storage import write_durably
+from padsum.transport.pem import read_certificate, read_private_key
 from padsum.transport.tls import Credentials, Identity, Role
 
 BUNDLE_VERSION = 1
@@ -84,6 +87,9 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     @property
     def credentials(self) -> Credentials:
         return get_credentials(self.bundle_directory / TLS_DIRECTORY_NAME)
+
+    def load_authority_certificate(self) -> x509.Certificate:
+        return read_certificate(self.credentials.authority_path)
 
     def _load_member_signer(self, members: tuple[Member, ...]) -> Signer:
         path = self.bundle_directory / SIGNING_KEY_FILE_NAME
@@ -178,6 +184,12 @@ class OperatorConfig(NodeConfig, frozen=True, kw_only=True):
     @property
     def identity(self) -> Identity:
         return Identity(self.role, self.operator_name)
+
+    def load_signer(self) -> OperatorSigner:
+        certificate = read_certificate(self.credentials.certificate_path)
+        if is_read_only(certificate):
+            raise ConfigError(f"{self.name} is read-only, so it cannot sign")
+        return OperatorSigner(certificate, read_private_key(self.credentials.private_key_path))
 
     def load_dashboard_token(self) -> str:
         return _read_dashboard_token(self.bundle_directory)

@@ -26,12 +26,11 @@ from padsum.operations.certificates import (
     CertificateAuthority,
     encode_pem,
     encode_private_key,
-    read_certificate,
-    read_private_key,
 )
 from padsum.protocol.roster import Roster, SignedRoster, sign_roster
 from padsum.protocol.signing import Signer, generate_signing_key
 from padsum.storage import create_directory, write_durably
+from padsum.transport.pem import read_certificate, read_private_key
 
 AUTHORITY_DIRECTORY_NAME = "authority"
 FEDERATION_FILE_NAME = "federation.toml"

@@ -3,22 +3,20 @@
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
-from pathlib import Path
 
 from cryptography import x509
-from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from padsum.config.address import parse_ip_address
-from padsum.errors import ConfigError
+from padsum.protocol.operators import READ_ONLY_UNIT
+from padsum.transport.pem import PrivateKey
+from padsum.transport.pem import read_certificate as read_certificate
 
 AUTHORITY_LIFETIME = timedelta(days=20 * 365)
 # A certificate is valid from before it is issued, so that a site with a slow clock accepts it.
 BACKDATING = timedelta(days=1)
-
-PrivateKey = ec.EllipticCurvePrivateKey
 
 
 def generate_private_key() -> PrivateKey:
@@ -35,33 +33,9 @@ def encode_pem(document: x509.Certificate | x509.CertificateSigningRequest) -> b
     return document.public_bytes(serialization.Encoding.PEM)
 
 
-def read_private_key(path: Path) -> PrivateKey:
-    try:
-        private_key = serialization.load_pem_private_key(path.read_bytes(), password=None)
-    except OSError as error:
-        raise ConfigError(f"{path}: {error.strerror}") from None
-    except (ValueError, TypeError, UnsupportedAlgorithm) as error:
-        raise ConfigError(f"{path} is not an unencrypted PEM private key") from error
-    if not isinstance(private_key, PrivateKey):
-        raise ConfigError(f"{path} is not an ECDSA private key")
-    return private_key
-
-
-def read_certificate(path: Path) -> x509.Certificate:
-    try:
-        return x509.load_pem_x509_certificate(path.read_bytes())
-    except OSError as error:
-        raise ConfigError(f"{path}: {error.strerror}") from None
-    except ValueError as error:
-        raise ConfigError(f"{path} is not a PEM certificate") from error
-
-
-def get_common_name(document: x509.Certificate | x509.CertificateSigningRequest) -> str:
-    return ",".join(str(name.value) for name in document.subject.get_attributes_for_oid(NameOID.COMMON_NAME))
-
-
-def build_name(common_name: str) -> x509.Name:
-    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+def _build_name(common_name: str, *, is_read_only: bool = False) -> x509.Name:
+    units = [x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, READ_ONLY_UNIT)] if is_read_only else []
+    return x509.Name([*units, x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
 
 
 @dataclass(frozen=True)
@@ -72,14 +46,23 @@ class CertificateAuthority:
     @classmethod
     def create(cls, common_name: str) -> "CertificateAuthority":
         private_key = generate_private_key()
-        builder = _start_certificate(common_name, private_key.public_key(), AUTHORITY_LIFETIME, is_authority=True)
-        return cls(builder.issuer_name(build_name(common_name)).sign(private_key, hashes.SHA256()), private_key)
+        subject = _build_name(common_name)
+        builder = _start_certificate(subject, private_key.public_key(), AUTHORITY_LIFETIME, is_authority=True)
+        return cls(builder.issuer_name(subject).sign(private_key, hashes.SHA256()), private_key)
 
     def issue_certificate(
-        self, common_name: str, public_key: ec.EllipticCurvePublicKey, lifetime: timedelta, hosts: Iterable[str] = ()
+        self,
+        common_name: str,
+        public_key: ec.EllipticCurvePublicKey,
+        lifetime: timedelta,
+        hosts: Iterable[str] = (),
+        *,
+        is_read_only: bool = False,
     ) -> x509.Certificate:
         """Certify `public_key` as a TLS client and, only if `hosts` is not empty, as a server at those hosts."""
-        builder = _start_certificate(common_name, public_key, lifetime, is_authority=False)
+        builder = _start_certificate(
+            _build_name(common_name, is_read_only=is_read_only), public_key, lifetime, is_authority=False
+        )
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
         if alternative_names := [_build_alternative_name(host) for host in dict.fromkeys(hosts)]:
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
@@ -99,7 +82,7 @@ def _build_alternative_name(host: str) -> x509.GeneralName:
 
 
 def _start_certificate(
-    common_name: str, public_key: ec.EllipticCurvePublicKey, lifetime: timedelta, *, is_authority: bool
+    subject: x509.Name, public_key: ec.EllipticCurvePublicKey, lifetime: timedelta, *, is_authority: bool
 ) -> x509.CertificateBuilder:
     now = datetime.now(UTC)
     key_usage = x509.KeyUsage(
@@ -115,7 +98,7 @@ def _start_certificate(
     )
     return (
         x509.CertificateBuilder()
-        .subject_name(build_name(common_name))
+        .subject_name(subject)
         .public_key(public_key)
         .serial_number(x509.random_serial_number())
         .not_valid_before(now - BACKDATING)

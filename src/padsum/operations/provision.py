@@ -33,12 +33,13 @@ from padsum.config.nodes import (
 from padsum.config.ports import PortAllocator
 from padsum.errors import ConfigError
 from padsum.operations.authority import Authority, create_authority
-from padsum.operations.certificates import PrivateKey, encode_pem, encode_private_key, generate_private_key
+from padsum.operations.certificates import encode_pem, encode_private_key, generate_private_key
 from padsum.operations.enrolment import PublicKeys, read_request
 from padsum.operations.systemd import build_unit
 from padsum.protocol.roster import Member, Roster, SignedRoster
 from padsum.protocol.signing import Signer, generate_signing_key
 from padsum.storage import sync_directory
+from padsum.transport.pem import PrivateKey
 
 
 @dataclass(frozen=True)

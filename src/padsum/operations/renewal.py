@@ -10,8 +10,10 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from padsum.config.nodes import TLS_DIRECTORY_NAMES, CoordinatorConfig, NodeConfig, check_bundle_owner
 from padsum.errors import ConfigError
 from padsum.operations.authority import Authority
-from padsum.operations.certificates import encode_pem, get_common_name, read_certificate, read_private_key
+from padsum.operations.certificates import encode_pem
+from padsum.protocol.operators import get_common_name
 from padsum.storage import create_directory, write_durably
+from padsum.transport.pem import read_certificate, read_private_key
 from padsum.transport.tls import Credentials, parse_identity
 
 EXPIRY_WARNING_PERIOD = timedelta(days=30)

@@ -24,9 +24,10 @@ from padsum.config.ports import PortAllocator
 from padsum.config.toml import build_table, encode_table
 from padsum.errors import ConfigError
 from padsum.operations.authority import FEDERATION_FILE_NAME, Authority
-from padsum.operations.certificates import encode_pem, read_private_key
+from padsum.operations.certificates import encode_pem
 from padsum.operations.provision import list_hosts
 from padsum.storage import write_durably
+from padsum.transport.pem import read_private_key
 
 
 def move_coordinator(authority: Authority, coordinator_id: int, address: Address) -> CoordinatorSpec:

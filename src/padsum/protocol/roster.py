@@ -18,7 +18,10 @@ class Member(msgspec.Struct, frozen=True):
 
 
 class Roster(msgspec.Struct, frozen=True, dict=True):
-    """Hospital IDs are never reused: `next_hospital_id` exceeds every ID that any version has held."""
+    """Hospital IDs are never reused: `next_hospital_id` exceeds every ID that any version has held.
+
+    `revoked_keys` holds digests of TLS keys, and only grows. A field that is UNSET is not part of the signed bytes.
+    """
 
     federation_name: str
     version: int
@@ -26,6 +29,10 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
     coordinators: tuple[Member, ...]
     next_hospital_id: int
     format_version: int = ROSTER_FORMAT_VERSION
+    revoked_keys: tuple[bytes, ...] | msgspec.UnsetType = msgspec.UNSET
+
+    def is_revoked(self, key_digest: bytes) -> bool:
+        return self.revoked_keys is not msgspec.UNSET and key_digest in self.revoked_keys
 
     @cached_property
     def hospitals_by_id(self) -> dict[int, Member]:

@@ -10,7 +10,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from padsum.protocol.errors import ProtocolError
 
 # The purpose prefixes the signed bytes, so that a signature is valid for one kind of statement only.
-Purpose = Literal["roster", "entry", "manifest", "list"]
+Purpose = Literal["roster", "entry", "manifest", "list", "job"]
 
 # Applied to typed values, never to received bytes. The order of a mapping is part of its value.
 encode_canonically = msgspec.msgpack.Encoder().encode
@@ -20,7 +20,7 @@ def compute_digest(data: bytes) -> bytes:
     return hashlib.sha256(data).digest()
 
 
-def _build_signed_bytes(purpose: Purpose, statement: object) -> bytes:
+def build_signed_bytes(purpose: Purpose, statement: object) -> bytes:
     return b"padsum " + purpose.encode() + b"\0" + compute_digest(encode_canonically(statement))
 
 
@@ -31,7 +31,7 @@ class Signer:
 
     def sign(self, purpose: Purpose, statement: object) -> bytes:
         """Sign the canonical MessagePack encoding of `statement`."""
-        return self._private_key.sign(_build_signed_bytes(purpose, statement))
+        return self._private_key.sign(build_signed_bytes(purpose, statement))
 
 
 def generate_signing_key() -> bytes:
@@ -42,6 +42,6 @@ def verify_signature(
     public_key: bytes, purpose: Purpose, statement: object, signature: bytes, signer_name: str
 ) -> None:
     try:
-        Ed25519PublicKey.from_public_bytes(public_key).verify(signature, _build_signed_bytes(purpose, statement))
+        Ed25519PublicKey.from_public_bytes(public_key).verify(signature, build_signed_bytes(purpose, statement))
     except InvalidSignature:
         raise ProtocolError(f"the {purpose} signature of {signer_name} is invalid") from None

@@ -14,21 +14,35 @@ from padsum.transport.connection import Connection, ConnectionClosedError, conne
 from padsum.transport.tls import Address, Identity
 
 MAX_CONCURRENT_REQUESTS = 64
+# While a request arrives or runs, the server sends a frame this often, which shows the caller its progress.
+KEEPALIVE_INTERVAL_S = 15.0
+_KEEPALIVE_CALL_ID = 0
 
 Reply = TypeVar("Reply")
 
 
 class RemoteError(PadsumError):
-    """The peer refused the request; the message is the peer's."""
+    """The peer refused the request; the message is the peer's. A subclass reaches the caller as that subclass."""
+
+    def __init_subclass__(cls) -> None:
+        _ERROR_TYPES[cls.__name__] = cls
+
+
+_ERROR_TYPES: dict[str, type[RemoteError]] = {}
 
 
 class RpcUnavailableError(PadsumError):
     """The peer did not reply. It may or may not have executed the request."""
 
 
+class _Error(msgspec.Struct, array_like=True):
+    type_name: str
+    message: str
+
+
 class _Envelope(msgspec.Struct, array_like=True):
     call_id: int
-    error: str | None
+    error: _Error | None
     content: msgspec.Raw
 
 
@@ -52,18 +66,29 @@ class RpcClient:
 
     async def call(self, request: object, reply_type: type[Reply], timeout_s: float) -> Reply:
         """Return the reply. Raise RemoteError or RpcUnavailableError."""
+        return await self._call(request, reply_type, timeout_s, is_idle_timeout=False)
+
+    async def transfer(self, request: object, reply_type: type[Reply], idle_timeout_s: float) -> Reply:
+        """Like `call`, for large messages: time out only after `idle_timeout_s` without a byte from the peer."""
+        return await self._call(request, reply_type, idle_timeout_s, is_idle_timeout=True)
+
+    async def _call(self, request: object, reply_type: type[Reply], timeout_s: float, is_idle_timeout: bool) -> Reply:
         call_id, reply_count = next(self._call_ids), self._reply_count
         connection = None
         try:
-            async with asyncio.timeout(timeout_s):
+            async with asyncio.timeout(timeout_s) as timeout:
                 connection = await self._get_connection()
                 pending = self._pending
                 pending[call_id] = future = asyncio.get_running_loop().create_future()
                 try:
                     connection.send(msgspec.msgpack.encode((call_id, None, request)))
+                    if is_idle_timeout:
+                        timeout.reschedule(None)
+                        await _wait_while_receiving(future, connection, timeout_s)
                     envelope = await future
                 finally:
                     del pending[call_id]
+                    future.cancel()
         except TimeoutError:
             if connection is not None and reply_count == self._reply_count:
                 # A silent connection may be half open, and TCP's retransmission backoff would outlast a partition.
@@ -72,7 +97,7 @@ class RpcClient:
         except ConnectionClosedError as error:
             raise RpcUnavailableError(str(error) if connection is None else f"{self.peer}: {error}") from None
         if envelope.error is not None:
-            raise RemoteError(envelope.error)
+            raise _ERROR_TYPES.get(envelope.error.type_name, RemoteError)(envelope.error.message)
         try:
             return msgspec.msgpack.decode(envelope.content, type=reply_type)
         except _DECODE_ERRORS as error:
@@ -105,12 +130,23 @@ class RpcClient:
                 future.set_exception(ConnectionClosedError(connection.close_reason))
 
 
+async def _wait_while_receiving(
+    reply: asyncio.Future[_Envelope], connection: Connection, idle_timeout_s: float
+) -> None:
+    while not reply.done():
+        received_bytes = connection.received_bytes
+        await asyncio.wait([reply], timeout=idle_timeout_s)
+        if not reply.done() and connection.received_bytes == received_bytes:
+            raise TimeoutError
+
+
 async def serve_requests(
     connection: Connection, request_type: Any, handle_request: Callable[[Any], Awaitable[object]]
 ) -> None:
     """Answer calls until the connection ends. A PadsumError from `handle_request` becomes the caller's RemoteError."""
     decoder = msgspec.msgpack.Decoder(request_type)
     slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
+    running_calls: set[asyncio.Task[None]] = set()
 
     async def answer_call(envelope: _Envelope) -> None:
         try:
@@ -120,12 +156,23 @@ async def serve_requests(
                 raise PadsumError(f"malformed request: {error}") from None
             connection.send(msgspec.msgpack.encode((envelope.call_id, None, await handle_request(request))))
         except PadsumError as error:
-            connection.send(msgspec.msgpack.encode((envelope.call_id, str(error), None)))
+            connection.send(msgspec.msgpack.encode((envelope.call_id, _Error(type(error).__name__, str(error)), None)))
         finally:
             slots.release()
 
+    async def send_keepalives() -> None:
+        while True:
+            received_bytes = connection.received_bytes
+            await asyncio.sleep(KEEPALIVE_INTERVAL_S)
+            if running_calls or connection.received_bytes != received_bytes:
+                connection.send(msgspec.msgpack.encode((_KEEPALIVE_CALL_ID, None, None)))
+
     async with asyncio.TaskGroup() as calls:
+        keepalives = calls.create_task(send_keepalives())
         with contextlib.suppress(ConnectionClosedError, *_DECODE_ERRORS):
             while True:
                 await slots.acquire()
-                calls.create_task(answer_call(_envelope_decoder.decode(await connection.receive())))
+                call = calls.create_task(answer_call(_envelope_decoder.decode(await connection.receive())))
+                running_calls.add(call)
+                call.add_done_callback(running_calls.discard)
+        keepalives.cancel()

@@ -1,0 +1,90 @@
+"""Statements signed by an operator, with the ECDSA key of its TLS certificate.
+
+The certificate travels with the signature, so a verifier needs only its own copy of the authority's certificate.
+The signed bytes start with "padsum ", which no message that TLS signs does, so a handshake yields no such signature.
+"""
+
+import msgspec
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import NameOID
+
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.roster import Roster
+from padsum.protocol.signing import Purpose, build_signed_bytes, compute_digest
+
+OPERATOR_NAME_PREFIX = "operator-"
+# The organizational unit of a read-only operator. The certificate holds it: a coordinator can withhold a roster.
+READ_ONLY_UNIT = "read-only"
+_ALGORITHM = ec.ECDSA(hashes.SHA256())
+
+
+class OperatorSignature(msgspec.Struct, frozen=True):
+    """Both fields are DER."""
+
+    certificate: bytes
+    signature: bytes
+
+
+def get_common_name(certificate: x509.Certificate) -> str:
+    return ",".join(str(name.value) for name in certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME))
+
+
+def is_read_only(certificate: x509.Certificate) -> bool:
+    units = certificate.subject.get_attributes_for_oid(NameOID.ORGANIZATIONAL_UNIT_NAME)
+    return any(unit.value == READ_ONLY_UNIT for unit in units)
+
+
+def compute_key_digest(certificate: x509.Certificate) -> bytes:
+    """Return the digest of the certified key. A roster revokes that, and so every renewal of the certificate too."""
+    return compute_digest(
+        certificate.public_key().public_bytes(
+            serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo
+        )
+    )
+
+
+class OperatorSigner:
+    def __init__(self, certificate: x509.Certificate, private_key: ec.EllipticCurvePrivateKey) -> None:
+        self.name = get_common_name(certificate).removeprefix(OPERATOR_NAME_PREFIX)
+        self._certificate = certificate.public_bytes(serialization.Encoding.DER)
+        self._private_key = private_key
+
+    def sign(self, purpose: Purpose, statement: object) -> OperatorSignature:
+        """Sign the canonical MessagePack encoding of `statement`. ECDSA gives another signature each time."""
+        signature = self._private_key.sign(build_signed_bytes(purpose, statement), _ALGORITHM)
+        return OperatorSignature(self._certificate, signature)
+
+
+def verify_operator_signature(
+    signed: OperatorSignature,
+    purpose: Purpose,
+    statement: object,
+    authority_certificate: x509.Certificate,
+    roster: Roster,
+) -> str:
+    """Return the operator's name. Raise ProtocolError unless an operator with write access has signed `statement`.
+
+    The validity period is not checked: a job outlasts a certificate, and a renewal certifies the same key.
+    """
+    try:
+        certificate = x509.load_der_x509_certificate(signed.certificate)
+        certificate.verify_directly_issued_by(authority_certificate)
+    except (ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion):
+        raise ProtocolError(f"the {purpose} signature has no certificate of this federation's authority") from None
+    signer_name, public_key = get_common_name(certificate), certificate.public_key()
+    if not signer_name.startswith(OPERATOR_NAME_PREFIX) or not isinstance(public_key, ec.EllipticCurvePublicKey):
+        raise ProtocolError(f"the {purpose} is signed by {signer_name}, which is not an operator")
+    if is_read_only(certificate):
+        raise ProtocolError(f"the {purpose} is signed by {signer_name}, which is read-only")
+    if roster.is_revoked(compute_key_digest(certificate)):
+        raise ProtocolError(
+            f"the {purpose} is signed by {signer_name}, whose key is revoked in roster version={roster.version}"
+        )
+    try:
+        public_key.verify(signed.signature, build_signed_bytes(purpose, statement), _ALGORITHM)
+    except InvalidSignature:
+        raise ProtocolError(f"the {purpose} signature of {signer_name} is invalid") from None
+    return signer_name.removeprefix(OPERATOR_NAME_PREFIX)
