@@ -228,11 +228,31 @@ def test_command_reports_by_exit_code(history, tmp_path_factory):
     del history.events["key-server-0"]
     history.write()
     result = run_verify(history.directory)
-    assert result.returncode == 0 and "No violation. Not shown in full: P2." in result.stdout
-    assert run_verify(history.directory, "--require-complete").returncode == 1
+    assert result.returncode == 1 and "No violation. Not shown in full: P2." in result.stdout
     path = get_path(history, "hospital-4", "updates-*")
     path.write_bytes(path.read_bytes()[:-4] + b"\x01\x02\x03\x04")
     result = run_verify(history.directory, "--json")
     assert result.returncode == 1 and json.loads(result.stdout)["promises"]["P5"]["status"] == "violated"
     result = run_verify(tmp_path_factory.mktemp("empty"))
     assert result.returncode == 2 and "no audit log" in result.stderr
+
+
+def test_benchmark_with_an_empty_update_file_fails(history):
+    history.write()
+    assert verify_history(history.directory).get_failure_reason() is None
+    get_path(history, "hospital-4", "updates-*").write_bytes(b"")
+    assert verify_history(history.directory).get_failure_reason() == "the evidence for P5 is incomplete"
+
+
+def test_history_without_a_round_fails(history):
+    history.events = {name: node_events[:1] for name, node_events in history.events.items()}
+    write_audit_logs(history)
+    result = run_verify(history.directory)
+    assert result.returncode == 1 and "no closed round" in result.stderr
+
+
+def test_deployment_without_key_server_logs_fails_only_on_request(history):
+    del history.events["key-server-0"]
+    write_audit_logs(history)
+    assert run_verify(history.directory).returncode == 0
+    assert run_verify(history.directory, "--require-complete").returncode == 1

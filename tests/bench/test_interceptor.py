@@ -138,3 +138,10 @@ async def test_readiness_is_reported_once():
     for is_ready, expected_count in ((False, 0), (True, 1), (True, 1)):
         assert hospital.interceptor.filter_outgoing(messages.encode_message(messages.Status(0, b"", is_ready)))
         assert hospital.ready_count == expected_count
+
+
+async def test_dropout_applies_although_a_later_round_has_opened():
+    hospital = Hospital(phase="during_unmask", action="pause")
+    first_steps, second_steps = build_round(7), build_round(8)
+    hospital.run_steps(first_steps[:5] + second_steps[:5] + first_steps[5:] + second_steps[5:])
+    assert [dropout.round_id for dropout in hospital.dropouts] == [7, 8]

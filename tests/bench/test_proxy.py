@@ -19,9 +19,9 @@ class EchoCluster:
         self.received = bytearray()
         self.closed = asyncio.Event()
 
-    async def start(self, round_trip_s=0.0):
+    async def start(self, round_trip_s=0.0, name="server"):
         self.server = await asyncio.start_server(self._echo, *self.listen)
-        await self.network.add_proxy("server", self.advertised, self.listen, round_trip_s)
+        await self.network.add_proxy(name, self.advertised, self.listen, round_trip_s)
 
     async def _echo(self, reader, writer):
         while data := await reader.read(65536):
@@ -89,3 +89,15 @@ async def test_dead_server_closes_the_connection(cluster):
     reader, writer = await asyncio.open_connection(*cluster.advertised)
     assert await reader.read() == b""
     writer.close()
+
+
+@pytest.mark.parametrize("rates", [(200_000, None), (None, 200_000)])
+async def test_connections_share_the_bandwidth_of_their_line(cluster, rates):
+    await cluster.start(name="coordinator-0")
+    cluster.network.limit_bandwidth("client", *rates)
+    connections = [await asyncio.open_connection(*cluster.advertised) for _ in range(2)]
+    data, started_at = os.urandom(50_000), time.monotonic()
+    assert await asyncio.gather(*(exchange(*connection, data) for connection in connections)) == [data, data]
+    assert time.monotonic() - started_at >= 0.47
+    for _, writer in connections:
+        writer.close()

@@ -30,4 +30,4 @@ def verify_history(*directories: Path) -> Verification:
     # The replicas' files are read after the events, so that a running replica's files cover every event.
     SavedRoundChecker(history, facts, findings).check()
     check_privacy(facts, findings)
-    return findings.build_verification()
+    return findings.build_verification(history.is_recorded)

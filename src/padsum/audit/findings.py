@@ -37,6 +37,20 @@ class Verification(msgspec.Struct, frozen=True):
     promises: dict[str, PromiseResult]
     violations: list[str]
     gaps: list[str]
+    is_recorded: bool = False
+
+    def get_unshown_promises(self) -> list[str]:
+        return [promise for promise, result in self.promises.items() if result.status in ("incomplete", "not shown")]
+
+    def get_failure_reason(self, require_complete: bool = False) -> str | None:
+        """A recorded history must show every promise in full. A deployment's logs must show at least one round."""
+        if violation_count := sum(result.violation_count for result in self.promises.values()):
+            return f"violation_count={violation_count:,}"
+        if not self.promises["P6"].checked_count:
+            return "the history has no closed round"
+        if (self.is_recorded or require_complete) and (unshown_promises := self.get_unshown_promises()):
+            return f"the evidence for {', '.join(unshown_promises)} is incomplete"
+        return None
 
 
 class Findings:
@@ -74,7 +88,7 @@ class Findings:
     def set_checked(self, promise: str, count: int, unit: str) -> None:
         self._checked[promise] = count, unit
 
-    def build_verification(self) -> Verification:
+    def build_verification(self, is_recorded: bool) -> Verification:
         promises = {}
         for promise in PROMISES:
             checked_count, unit = self._checked[promise]
@@ -86,4 +100,4 @@ class Findings:
                 status = "incomplete"
             limits = tuple(self._limits[promise])
             promises[promise] = PromiseResult(status, checked_count, unit, violation_count, gap_count, limits)
-        return Verification(promises, self._violations, self._gaps)
+        return Verification(promises, self._violations, self._gaps, is_recorded)

@@ -186,8 +186,9 @@ class SavedRoundChecker:
         round_facts = self._facts.rounds[round_id]
         if round_facts.plan is None or round_facts.min_pad_size is None:
             return
-        value_range = int(aggregate.max(initial=0)) - int(aggregate.min(initial=0)) + 1
-        min_size = len(aggregate) * math.log2(value_range) / 8 / max(count_stripes(round_facts.plan), 1)
+        counts = np.unique(aggregate, return_counts=True)[1]
+        entropy_bits = float(counts @ np.log2(len(aggregate) / counts))
+        min_size = entropy_bits / 8 / max(count_stripes(round_facts.plan), 1)
         if round_facts.min_pad_size < min_size:
             message = f"a pad of {round_facts.min_pad_size} bytes, but its aggregate needs {math.ceil(min_size)}"
             self._findings.add_violation("P7", f"round_id={round_id} drew {message}")

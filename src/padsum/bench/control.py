@@ -27,6 +27,8 @@ class NodeControl(msgspec.Struct, frozen=True):
     training_s: float | None = None
     link_factors: tuple[tuple[Link, float], ...] = ()  # Several factors of one link multiply.
     corrupt_links: tuple[Link, ...] = ()
+    corrupt_upload_probability: float = 0.0
+    corrupt_response_probability: float = 0.0
 
 
 class Notice(msgspec.Struct, frozen=True):

@@ -16,6 +16,7 @@ from padsum.bench.control import CONTROL_SIGNAL, NodeControl, Notice, read_contr
 from padsum.bench.dropouts import RoundDropout
 from padsum.bench.layout import RunLayout
 from padsum.bench.recorder import Recorder
+from padsum.bench.seeding import Stream, create_generator
 from padsum.config.nodes import CoordinatorConfig, HospitalConfig, KeyServerConfig, NodeConfig, load_node_config
 from padsum.launcher.daemon import run_daemon
 
@@ -59,6 +60,7 @@ class BenchNode:
         send_notice(self._notice_path, Notice(self._config.name))
 
     async def _run_hospital(self, config: HospitalConfig) -> None:
+        from padsum.bench.corruption import Corruptor
         from padsum.bench.interceptor import Interceptor
         from padsum.hospital.daemon import run_hospital
         from padsum.transport.connection import connect
@@ -68,8 +70,12 @@ class BenchNode:
             send_notice(self._notice_path, Notice(config.name, dropout))
 
         dropped_round_id = self._recorder.read_dropped_round_id()
+        generator = create_generator(
+            self._scenario.seed, Stream.CORRUPTION, config.hospital_id, self._recorder.boot_index
+        )
+        corruptor = Corruptor(lambda: self._control, generator)
         interceptor = Interceptor(
-            self._scenario, config.hospital_id, connect, self._report_ready, report_dropout, dropped_round_id
+            self._scenario, config.hospital_id, connect, self._report_ready, report_dropout, dropped_round_id, corruptor
         )
         await run_hospital(
             config, observer=self._recorder, connect=interceptor.connect, contributor=self._create_contributor(config)

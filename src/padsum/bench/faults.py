@@ -135,6 +135,10 @@ class FaultInjector:
                     undo_stack.enter_context(node.hold_control(training_s=fault.training_s))
                 case "clock_skew":
                     undo_stack.enter_context(node.hold_control(clock_offset_s=fault.offset_s))
+                case "corrupt_upload":
+                    undo_stack.enter_context(node.hold_control(corrupt_upload_probability=fault.probability))
+                case "corrupt_response":
+                    undo_stack.enter_context(node.hold_control(corrupt_response_probability=fault.probability))
                 case "disk_full":
                     undo_stack.enter_context(node.hold_disk_full())
         if fault.action == "partition":
@@ -167,14 +171,14 @@ class FaultInjector:
     def _draw_links(self, fault: Fault, stream_indexes: tuple[int, int]) -> list[Link]:
         if fault.indexes is not None:
             return fault.get_links()
-        links = list(itertools.combinations(range(self._scenario.federation.hospitals), 2))
+        links = self._scenario.list_links()
         generator = create_generator(self._scenario.seed, Stream.FAULT_TARGETS, *stream_indexes)
         return [links[index] for index in sorted(generator.choice(len(links), fault.count or 1, replace=False))]
 
     def _list_hospital_links(self, names: list[str]) -> list[Link]:
         hospital_ids = range(self._scenario.federation.hospitals)
         target_ids = {hospital_id for hospital_id in hospital_ids if format_node_name("hospital", hospital_id) in names}
-        return [link for link in itertools.combinations(hospital_ids, 2) if not target_ids.isdisjoint(link)]
+        return [link for link in self._scenario.list_links() if not target_ids.isdisjoint(link)]
 
 
 async def _copy_data_directory(node: Node, copy: Path) -> None:

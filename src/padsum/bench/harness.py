@@ -64,8 +64,14 @@ class Harness:
     async def add_proxies(self, federation: Federation) -> None:
         """Put a proxy on every advertised address that differs from its listen address."""
         scenario = self._layout.read_scenario()
-        if not self._network.can_cut and any(fault.action == "partition" for fault in scenario.faults):
-            raise PadsumError('action="partition" needs a kernel with TCP socket diagnostics (CONFIG_INET_DIAG)')
+        rates = scenario.network.uplink_bytes_per_s, scenario.network.downlink_bytes_per_s
+        if not self._network.can_cut and (any(rates) or any(fault.action == "partition" for fault in scenario.faults)):
+            raise PadsumError(
+                'action="partition" and bandwidth limits need a kernel with TCP socket diagnostics (CONFIG_INET_DIAG)'
+            )
+        if any(rates):
+            for hospital_id in range(scenario.federation.hospitals):
+                self._network.limit_bandwidth(format_node_name("hospital", hospital_id), *rates)
         round_trip_s = scenario.network.round_trip_ms / 1000
         routes = [
             (format_node_name("key_server", node_id), spec.address, spec.listen_address, 0.0)

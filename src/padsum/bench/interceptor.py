@@ -1,15 +1,18 @@
-"""Applies a hospital's dropouts, as a wrapper around its connections to the coordinators."""
+"""Applies a hospital's dropouts and corruption, as a wrapper around its connections to the coordinators."""
 
 import asyncio
 import ssl
 from collections.abc import Callable
+from dataclasses import dataclass
 
 import msgspec
 
+from padsum.bench.corruption import Corruptor
 from padsum.bench.dropouts import RoundDropout, draw_dropouts
 from padsum.bench.scenario import Scenario
 from padsum.clock import get_monotonic_time
 from padsum.protocol import messages, round_messages
+from padsum.protocol.plan import RoundPlan
 from padsum.transport.connection import Channel, ConnectionClosedError, Connector
 from padsum.transport.tls import Address, Identity
 
@@ -17,16 +20,28 @@ from padsum.transport.tls import Address, Identity
 # arrived. A hospital that receives no manifests drops out this long, plus a round trip, after its upload.
 UPLOAD_DELIVERY_S = 0.25
 _PHASES_AFTER_CLOSE = ("during_unmask", "after_confirm")
+MAX_TRACKED_ROUND_COUNT = 16
 
 
-class _Members(msgspec.Struct):
-    contributor_ids: list[int]
-    holder_ids: list[int]
+@dataclass
+class _Round:
+    plan: RoundPlan
+    dropout: RoundDropout | None  # None once it has applied.
+    is_closed: bool = False
+    upload_timer: asyncio.TimerHandle | None = None
+
+    def clear_dropout(self) -> None:
+        if self.upload_timer is not None:
+            self.upload_timer.cancel()
+        self.dropout = self.upload_timer = None
 
 
-class _Plan(msgspec.Struct):
-    round_id: int
-    layout: _Members
+class _Body(msgspec.Struct):
+    round_id: int | None = None
+
+
+class _Entry(msgspec.Struct):
+    body: _Body
 
 
 class _Header(msgspec.Struct):
@@ -34,7 +49,8 @@ class _Header(msgspec.Struct):
 
     type_name: str = msgspec.field(name="type")
     round_id: int | None = None
-    plan: _Plan | None = None
+    plan: RoundPlan | None = None
+    entry: _Entry | None = None
     is_ready: bool = False
 
     def is_a(self, *message_types: type[round_messages.BaseMessage]) -> bool:
@@ -59,17 +75,16 @@ class Interceptor:
         on_ready: Callable[[], None],
         on_dropout: Callable[[RoundDropout], None],
         dropped_round_id: int | None = None,
+        corruptor: Corruptor | None = None,
     ) -> None:
         self._scenario = scenario
         self._hospital_id = hospital_id
         self._connect = connect
         self._on_ready: Callable[[], None] | None = on_ready
         self._on_dropout = on_dropout
-        self._dropped_round_id = dropped_round_id
-        self._round_id: int | None = None
-        self._pending: RoundDropout | None = None
-        self._is_contributor = self._is_holder = self._is_closed = False
-        self._upload_timer: asyncio.TimerHandle | None = None
+        self._corruptor = corruptor
+        self._dropped_round_ids = set() if dropped_round_id is None else {dropped_round_id}
+        self._rounds: dict[int, _Round] = {}
         self._refused_until = 0.0
         self.channels: set[InterceptedChannel] = set()
 
@@ -84,83 +99,91 @@ class Interceptor:
 
     def filter_incoming(self, frame: bytes) -> bool:
         """Return whether the hospital may receive `frame`."""
-        if not self._scenario.dropouts:
-            return True
         header = _decode_header(frame)
         round_id = header.round_id
         if header.plan is not None:
             round_id = header.plan.round_id
-            if round_id not in (self._round_id, self._dropped_round_id):
+            if round_id not in self._rounds and round_id not in self._dropped_round_ids:
                 self._start_round(header.plan)
-        if self._pending is not None and self._is_triggered_by_incoming(self._pending, header, frame):
-            self._apply_dropout()
-        # The end of a round is not participation in it, so Abandon passes, as does Publish, which has no round_id.
-        return round_id is None or round_id != self._dropped_round_id or header.is_a(round_messages.Abandon)
+        if header.is_a(messages.Publish) and header.entry is not None:
+            round_id = header.entry.body.round_id
+        if round_id in self._rounds and self._is_triggered_by_incoming(self._rounds[round_id], header, frame):
+            self._apply_dropout(self._rounds[round_id])
+        # The end of a round is not participation in it.
+        return round_id not in self._dropped_round_ids or header.is_a(round_messages.Abandon, messages.Publish)
 
-    def filter_outgoing(self, frame: bytes) -> bool:
-        """Return whether the hospital may send `frame`."""
+    def filter_outgoing(self, frame: bytes) -> bytes | None:
+        """Return what the hospital sends for `frame`, if anything."""
         header = _decode_header(frame)
         if header.is_ready and self._on_ready is not None:
             self._on_ready()
             self._on_ready = None
-        if header.round_id is None:
+        if header.round_id in self._dropped_round_ids:
+            return None
+        if header.round_id not in self._rounds:
+            return frame
+        round_ = self._rounds[header.round_id]
+        if not self._may_send(round_, header):
+            return None
+        if self._corruptor is not None and self._corruptor.is_active:
+            message = messages.decode_hospital_message(frame)
+            if isinstance(message, round_messages.Upload | round_messages.Response):
+                return messages.encode_message(self._corruptor.corrupt_message(message))
+        return frame
+
+    def _may_send(self, round_: _Round, header: _Header) -> bool:
+        """Apply the round's dropout if this message triggers it."""
+        if round_.dropout is None:
             return True
-        if self._pending is None or header.round_id != self._pending.round_id:
-            return header.round_id != self._dropped_round_id
-        phase = self._pending.phase
-        is_upload_decided = header.is_a(round_messages.Upload, round_messages.Decline) or not self._is_contributor
-        if self._upload_timer is not None:
+        phase = round_.dropout.phase
+        is_contributor = self._hospital_id in round_.plan.layout.contributor_ids
+        is_upload_decided = header.is_a(round_messages.Upload, round_messages.Decline) or not is_contributor
+        if round_.upload_timer is not None:
             return False
         if phase == "after_upload" and header.is_a(round_messages.Upload):
             delay_s = UPLOAD_DELIVERY_S + self._scenario.network.round_trip_ms / 1000
-            self._upload_timer = asyncio.get_running_loop().call_later(delay_s, self._apply_dropout)
+            round_.upload_timer = asyncio.get_running_loop().call_later(delay_s, self._apply_dropout, round_)
             return True
         if phase == "after_confirm" and header.is_a(round_messages.Confirm):
             return True
-        if self._is_closed or (is_upload_decided and phase not in _PHASES_AFTER_CLOSE):
-            self._apply_dropout()
+        if round_.is_closed or (is_upload_decided and phase not in _PHASES_AFTER_CLOSE):
+            self._apply_dropout(round_)
             return False
         return phase != "after_key_fetch"
 
-    def _start_round(self, plan: _Plan) -> None:
-        self._clear_pending()
-        layout = plan.layout
-        member_ids = {*layout.contributor_ids, *layout.holder_ids}
-        self._round_id = plan.round_id
-        self._pending = draw_dropouts(self._scenario, plan.round_id, member_ids).get(self._hospital_id)
-        self._is_contributor = self._hospital_id in layout.contributor_ids
-        self._is_holder = self._hospital_id in layout.holder_ids
-        self._is_closed = False
+    def _start_round(self, plan: RoundPlan) -> None:
+        dropout = draw_dropouts(self._scenario, plan.round_id, plan.layout.member_ids).get(self._hospital_id)
+        self._rounds[plan.round_id] = _Round(plan, dropout)
+        if len(self._rounds) > MAX_TRACKED_ROUND_COUNT:
+            oldest_round_id = min(self._rounds)
+            self._rounds.pop(oldest_round_id).clear_dropout()
+            self._dropped_round_ids.discard(oldest_round_id)
 
-    def _is_triggered_by_incoming(self, dropout: RoundDropout, header: _Header, frame: bytes) -> bool:
-        # A hospital that holds no pads owes no message after Close, and may hear nothing until Publish.
-        if dropout.phase == "before_key_fetch" or header.is_a(messages.Publish):
-            return True
-        if header.round_id != dropout.round_id:
+    def _is_triggered_by_incoming(self, round_: _Round, header: _Header, frame: bytes) -> bool:
+        if round_.dropout is None:
             return False
+        # A hospital that holds no pads owes no message after Close, and may hear nothing until Publish.
+        if round_.dropout.phase == "before_key_fetch" or header.is_a(messages.Publish):
+            return True
         if header.is_a(round_messages.Abandon):
-            self._clear_pending()
+            round_.clear_dropout()
         elif header.is_a(round_messages.Close):
-            self._is_closed = True
-            return dropout.phase not in _PHASES_AFTER_CLOSE or not self._is_holder
-        elif self._upload_timer is not None:
+            round_.is_closed = True
+            is_holder = self._hospital_id in round_.plan.layout.holder_ids
+            return round_.dropout.phase not in _PHASES_AFTER_CLOSE or not is_holder
+        elif round_.upload_timer is not None:
             message = messages.decode_coordinator_message(frame)
             return isinstance(message, round_messages.Manifests) and any(
                 signed.manifest.sender_id == self._hospital_id for signed in message.signed_manifests
             )
         return False
 
-    def _clear_pending(self) -> None:
-        if self._upload_timer is not None:
-            self._upload_timer.cancel()
-        self._pending = self._upload_timer = None
-
-    def _apply_dropout(self) -> None:
-        dropout = self._pending
+    def _apply_dropout(self, round_: _Round) -> None:
+        dropout = round_.dropout
         if dropout is None:
             return
-        self._clear_pending()
-        self._dropped_round_id = dropout.round_id
+        round_.clear_dropout()
+        self._dropped_round_ids.add(dropout.round_id)
         if dropout.action == "disconnect":
             self._refused_until = get_monotonic_time() + dropout.duration_s
             for channel in list(self.channels):
@@ -175,8 +198,8 @@ class InterceptedChannel:
         self._is_aborted = False
 
     def send(self, frame: bytes) -> None:
-        if not self._is_aborted and self._interceptor.filter_outgoing(frame):
-            self._channel.send(frame)
+        if not self._is_aborted and (filtered_frame := self._interceptor.filter_outgoing(frame)) is not None:
+            self._channel.send(filtered_frame)
 
     async def receive(self) -> bytes:
         while not self._is_aborted:

@@ -48,7 +48,7 @@ def provision_local_run(scenario: Scenario, layout: RunLayout, port_allocator: P
     coordinators, key_servers = [], []
     allocate = port_allocator.allocate_address
     for _ in range(scenario.federation.coordinators):
-        if scenario.network.round_trip_ms or not partition_targets.isdisjoint(("hospital", *COORDINATOR_TARGETS)):
+        if scenario.network.needs_proxy or not partition_targets.isdisjoint(("hospital", *COORDINATOR_TARGETS)):
             coordinator = CoordinatorSpec(
                 address=allocate(),
                 listen_address=allocate(),
@@ -71,9 +71,9 @@ def provision_remote_run(
     first_port: int,
 ) -> Federation:
     """Provision for separate machines. The servers of each role take the given hosts in turn."""
-    if scenario.network.round_trip_ms or any(fault.action == "partition" for fault in scenario.faults):
+    if scenario.network.needs_proxy or any(fault.action == "partition" for fault in scenario.faults):
         raise ConfigError(
-            'network.round_trip_ms and action="partition" need the proxies of a run on one machine; '
+            'the [network] keys and action="partition" need the proxies of a run on one machine; '
             "on separate machines, delay and cut the real network"
         )
     coordinators = []

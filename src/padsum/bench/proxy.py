@@ -1,4 +1,4 @@
-"""TCP proxies that add a round trip and cut partitions.
+"""TCP proxies that add a round trip, limit bandwidth and cut partitions.
 
 A proxy listens on a node's advertised address and forwards to its listen address. While a partition separates the two
 ends of a connection, nothing passes in either direction, a close included, and neither end is told. What was held
@@ -11,11 +11,28 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import cast
 
+from padsum.bench.layout import parse_role
 from padsum.bench.sockets import SocketAddress, find_socket_inode, list_socket_inodes
 
 # During a partition, new connections wait up to this long, so that one search of /proc identifies several.
 IDENTIFICATION_INTERVAL_S = 0.02
 MAX_QUEUED_BYTES = 8 << 20  # Per direction; stands in for the TCP window.
+SOCKET_BUFFER_BYTES = 1 << 16  # On a limited line, a sender that closes loses the queued data beyond this.
+PACING_INTERVAL_S = 0.02
+
+
+class Line:
+    """One direction of a hospital's access line. Its connections alternate, one segment each."""
+
+    def __init__(self, bytes_per_s: float) -> None:
+        self.segment_bytes = max(1, round(bytes_per_s * PACING_INTERVAL_S))
+        self._bytes_per_s = bytes_per_s
+        self._idle_at = 0.0
+
+    def reserve_time(self, byte_count: int, now: float) -> float:
+        """Return when the last byte has passed. A timer that is up to one interval late costs no bandwidth."""
+        self._idle_at = max(self._idle_at, now - PACING_INTERVAL_S) + byte_count / self._bytes_per_s
+        return self._idle_at
 
 
 class Stream(asyncio.Protocol):
@@ -25,7 +42,9 @@ class Stream(asyncio.Protocol):
         self.tunnel = tunnel
         self.transport: asyncio.Transport | None = None
         self.peer = self
-        self._queue: deque[tuple[float, bytes | None]] = deque()  # None is the end of the stream.
+        self.line: Line | None = None
+        self._is_head_reserved = False
+        self._queue: deque[tuple[float, memoryview | None]] = deque()  # None is the end of the stream.
         self._queued_bytes = 0
         self._timer: asyncio.TimerHandle | None = None
         self._is_writable = True
@@ -36,7 +55,7 @@ class Stream(asyncio.Protocol):
         self.tunnel.handle_connected(self)
 
     def data_received(self, data: bytes) -> None:
-        self.peer.enqueue(data)
+        self.peer.enqueue(memoryview(data))
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.peer.enqueue(None)
@@ -50,7 +69,9 @@ class Stream(asyncio.Protocol):
         self._is_writable = True
         self.flush()
 
-    def enqueue(self, data: bytes | None) -> None:
+    def enqueue(self, data: memoryview | None) -> None:
+        while data is None and self.line and len(self._queue) > 1 and self._queued_bytes > SOCKET_BUFFER_BYTES:
+            self._queued_bytes -= len(self._queue.pop()[1] or b"")
         delay_s = self.tunnel.one_way_delay_s
         self._queue.append((self.tunnel.loop.time() + delay_s if delay_s else 0.0, data))
         self._queued_bytes += len(data or b"")
@@ -69,6 +90,10 @@ class Stream(asyncio.Protocol):
                 self.transport.close()
                 self.tunnel.discard()
                 continue
+            if self.line is not None and not self._is_head_reserved and not self.transport.is_closing():
+                self._reserve_segment(self.line, data)
+                continue
+            self._is_head_reserved = False
             self._queued_bytes -= len(data)
             if not self.transport.is_closing():
                 self.transport.write(data)
@@ -83,6 +108,13 @@ class Stream(asyncio.Protocol):
         else:
             self.transport.pause_reading()
 
+    def _reserve_segment(self, line: Line, data: memoryview) -> None:
+        segment, remainder = data[: line.segment_bytes], data[line.segment_bytes :]
+        if remainder:
+            self._queue.appendleft((0.0, remainder))
+        self._queue.appendleft((line.reserve_time(len(segment), self.tunnel.loop.time()), segment))
+        self._is_head_reserved = True
+
     def _handle_timer(self) -> None:
         self._timer = None
         self.flush()
@@ -96,7 +128,7 @@ class Tunnel:
         self.node_name = node_name
         self.one_way_delay_s = delay_s
         self.client_inode: int | None = None  # Of the client's socket; None if it was closed at once.
-        self.client_name: str | None = None  # Looked up only once a partition makes it matter.
+        self.client_name: str | None = None  # Looked up only for a partition or a limited line.
         self.is_open = False
         self.client, self.server = Stream(self), Stream(self)
         self.client.peer, self.server.peer = self.server, self.client
@@ -143,12 +175,13 @@ class Network:
     """All proxies of a cluster and the partitions in force."""
 
     def __init__(self, list_pids: Callable[[Iterable[str]], Mapping[str, Iterable[int]]], can_cut: bool) -> None:
-        """`list_pids` returns the process IDs of the named nodes. Partitions need `can_cut`."""
+        """`list_pids` returns the process IDs of the named nodes. Partitions and limited lines need `can_cut`."""
         self.tunnels: set[Tunnel] = set()
         self.can_cut = can_cut
         self._list_pids = list_pids
         self._servers: list[asyncio.Server] = []
         self._partitions: list[frozenset[str]] = []
+        self._lines: dict[str, list[Line | None]] = {}
         self._new_tunnels: list[Tunnel] = []
         self._timer: asyncio.TimerHandle | None = None
 
@@ -160,9 +193,15 @@ class Network:
         )
         self._servers.append(server)
 
+    def limit_bandwidth(
+        self, node_name: str, uplink_bytes_per_s: float | None, downlink_bytes_per_s: float | None
+    ) -> None:
+        """Limit the sum of the node's connections to coordinators. None is unlimited."""
+        self._lines[node_name] = [Line(rate) if rate else None for rate in (uplink_bytes_per_s, downlink_bytes_per_s)]
+
     def register_tunnel(self, tunnel: Tunnel) -> None:
         self.tunnels.add(tunnel)
-        if not self._partitions:
+        if not self._partitions and not self._lines:
             tunnel.set_open(True)
             return
         self._new_tunnels.append(tunnel)
@@ -199,12 +238,14 @@ class Network:
     def _update_tunnels(self, tunnels: Iterable[Tunnel]) -> None:
         names_by_inode: dict[int | None, str] = {
             inode: name
-            for name, pids in self._list_pids(frozenset[str]().union(*self._partitions)).items()
+            for name, pids in self._list_pids(frozenset(self._lines).union(*self._partitions)).items()
             for pid in pids
             for inode in list_socket_inodes(pid)
         }
         for tunnel in tunnels:
             tunnel.client_name = tunnel.client_name or names_by_inode.get(tunnel.client_inode)
+            if tunnel.client_name in self._lines and parse_role(tunnel.node_name) == "coordinator":
+                tunnel.server.line, tunnel.client.line = self._lines[tunnel.client_name]
             tunnel.set_open(
                 all((tunnel.client_name in side) == (tunnel.node_name in side) for side in self._partitions)
             )

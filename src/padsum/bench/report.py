@@ -74,6 +74,7 @@ def build_report(layout: RunLayout, verification: Verification) -> Report:
         **_summarize_faults(layout, interval),
         **_summarize_resources(samples_by_harness),
         "test_auc": _compute_test_auc(layout),
+        "failure_reason": verification.get_failure_reason(),
         "violations": list(verification.violations),
         "evidence_gaps": list(verification.gaps),
         "promises": msgspec.to_builtins(verification.promises),

@@ -12,6 +12,7 @@ MAX_DURATION_S = 365 * 86400
 
 Seconds = Annotated[float, Meta(ge=0, le=MAX_DURATION_S)]
 PositiveSeconds = Annotated[float, Meta(gt=0, le=MAX_DURATION_S)]
+ByteRate = Annotated[float, Meta(gt=0, le=1e10)]
 Sigma = Annotated[float, Meta(ge=0, le=10)]
 Index = Annotated[int, Meta(ge=0)]
 Link = tuple[int, int]  # The lower hospital ID comes first.
@@ -28,6 +29,8 @@ FaultAction = Literal[
     "clock_skew",
     "link_rate",
     "corrupt_key",
+    "corrupt_upload",
+    "corrupt_response",
 ]
 DropoutPhase = Literal["before_key_fetch", "after_key_fetch", "after_upload", "during_unmask", "after_confirm"]
 DropoutAction = Literal["disconnect", "pause", "kill"]
@@ -47,6 +50,8 @@ _ACTION_RULES: dict[FaultAction, tuple[tuple[str, ...], str | None]] = {
     "clock_skew": (_DISK_TARGETS, "offset_s"),
     "link_rate": (("link", "hospital"), "factor"),
     "corrupt_key": (("link",), None),
+    "corrupt_upload": (("hospital",), "probability"),
+    "corrupt_response": (("hospital",), "probability"),
 }
 
 
@@ -64,14 +69,21 @@ class FederationSection(Section, frozen=True, kw_only=True):
 
 class NetworkSection(Section, frozen=True, kw_only=True):
     round_trip_ms: Annotated[float, Meta(ge=0, le=10_000)] = 0.0
+    uplink_bytes_per_s: ByteRate | None = None  # Of each hospital, to all coordinators together. None is unlimited.
+    downlink_bytes_per_s: ByteRate | None = None
+
+    @property
+    def needs_proxy(self) -> bool:
+        return self != NetworkSection()
 
 
 class KeySection(Section, frozen=True, kw_only=True):
-    rate_bytes_per_s: Annotated[float, Meta(gt=0, le=1e10)] = 10_000.0
+    rate_bytes_per_s: ByteRate = 10_000.0
     lifetime_s: PositiveSeconds = 900.0
     initial_age_s: Seconds = 0.0
     rate_sigma: Sigma = 0.0
     standard_only: bool = False
+    hub_count: Annotated[int, Meta(ge=1)] | None = None
 
 
 class TrainingSection(Section, frozen=True, kw_only=True):
@@ -94,12 +106,13 @@ class Fault(Section, frozen=True, kw_only=True):
     training_s: Seconds | None = None
     offset_s: Annotated[float, Meta(ge=-MAX_DURATION_S, le=MAX_DURATION_S)] | None = None
     factor: Annotated[float, Meta(ge=0, le=1e6)] | None = None
+    probability: Annotated[float, Meta(ge=0, le=1)] | None = None
 
     def __post_init__(self) -> None:
         valid_targets, required_key = _ACTION_RULES[self.action]
         if self.target not in valid_targets:
             raise ValueError(f"action={self.action!r} takes a target in {valid_targets}, not target={self.target!r}")
-        for key in ("age_s", "training_s", "offset_s", "factor"):
+        for key in ("age_s", "training_s", "offset_s", "factor", "probability"):
             if key == required_key and getattr(self, key) is None:
                 raise ValueError(f"action={self.action!r} requires the key {key}")
             if key != required_key and getattr(self, key) is not None:
@@ -172,20 +185,32 @@ class Scenario(Section, frozen=True, kw_only=True):
             id_count = self.federation.hospitals if fault.target == "link" else target_count
             if max([*fault.get_node_ids(), *(link[1] for link in fault.get_links())], default=0) >= id_count:
                 raise ValueError(f"fault[{fault_index}].indexes={list(fault.indexes or ())} must be below {id_count}")
+            if any(lower_id >= self.hub_count for lower_id, _ in fault.get_links()):
+                raise ValueError(
+                    f"fault[{fault_index}].indexes has a link without a hub; key.hub_count={self.hub_count}"
+                )
 
     @property
     def key_server_count(self) -> int:
         return self.federation.key_servers or choose_key_server_count(self.federation.hospitals)
 
-    def count_targets(self, target: Target) -> int:
+    @property
+    def hub_count(self) -> int:
+        return self.key.hub_count or self.federation.hospitals
+
+    def list_links(self) -> list[Link]:
         hospital_count = self.federation.hospitals
+        return [(hub_id, peer_id) for hub_id in range(self.hub_count) for peer_id in range(hub_id + 1, hospital_count)]
+
+    def count_targets(self, target: Target) -> int:
+        if target == "link":
+            return len(self.list_links())
         return {
-            "hospital": hospital_count,
+            "hospital": self.federation.hospitals,
             "coordinator": self.federation.coordinators,
             "leader": 1,
             "follower": self.federation.coordinators - 1,
             "key_server": self.key_server_count,
-            "link": hospital_count * (hospital_count - 1) // 2,
         }[target]
 
 

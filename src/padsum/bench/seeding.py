@@ -12,6 +12,7 @@ class Stream(IntEnum):
     FAULT_TARGETS = 4
     DROPOUT_RANKS = 5
     DROPOUTS = 6
+    CORRUPTION = 7
 
 
 def create_generator(seed: int, stream: Stream, *indexes: int) -> np.random.Generator:

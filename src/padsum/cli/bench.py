@@ -46,7 +46,7 @@ def run_scenario(
         bool, typer.Option("--discard-history", help="Delete the history and data directories if the check passes.")
     ] = False,
 ) -> None:
-    """Run a scenario on real processes, check its history and write DIR/report.json. Exits with 1 on a violation."""
+    """Run a scenario on real processes, check its history and write DIR/report.json. Exit 1 if the check fails."""
     from padsum.bench.layout import RunLayout
     from padsum.bench.runner import remove_history, run_benchmark
     from padsum.launcher.supervisor import interrupt_on_termination
@@ -130,7 +130,7 @@ def report_run(
         list[Path] | None, typer.Argument(help="The output of `pack`: parts, or directories above them.")
     ] = None,
 ) -> None:
-    """Merge the archives into DIR, check the history and write DIR/report.json. Exits with 1 on a violation."""
+    """Merge the archives into DIR, check the history and write DIR/report.json. Exit 1 if the check fails."""
     from padsum.bench.archive import merge_archives
     from padsum.bench.layout import RunLayout
     from padsum.bench.runner import write_report
@@ -167,5 +167,6 @@ def _show_report(report: dict[str, Any], directory: Path) -> None:
 
     typer.echo(format_report(report))
     typer.echo(f"Report: {RunLayout(directory).report_path}")
-    if report["violations"]:
+    if report["failure_reason"]:
+        typer.echo(f"The check failed: {report['failure_reason']}.", err=True)
         raise typer.Exit(1)

@@ -24,7 +24,7 @@ def verify_promises(
     ] = False,
     as_json: Annotated[bool, typer.Option("--json", help="Print the result as JSON.")] = False,
 ) -> None:
-    """Check a recorded history or audit logs against the promises P1 to P7. Exit 1 on a violation."""
+    """Check a recorded history or audit logs against the promises P1 to P7. Exit 1 if the check fails."""
     import msgspec
 
     from padsum.audit.checker import verify_history
@@ -34,8 +34,8 @@ def verify_promises(
         typer.echo(msgspec.json.format(msgspec.json.encode(verification)).decode())
     else:
         print_verification(verification)
-    is_complete = all(result.status == "held" for result in verification.promises.values())
-    if verification.violations or (require_complete and not is_complete):
+    if reason := verification.get_failure_reason(require_complete):
+        typer.echo(f"The check failed: {reason}.", err=True)
         raise typer.Exit(1)
 
 
@@ -56,6 +56,6 @@ def print_verification(verification: "Verification") -> None:
             typer.echo(f"\n{title}:\n" + "\n".join(f"  {message}" for message in messages))
     violation_count = sum(result.violation_count for result in results.values())
     summary = f"Violations: {violation_count:,}." if violation_count else "No violation."
-    if unshown := [promise for promise, result in results.items() if result.status in ("incomplete", "not shown")]:
+    if unshown := verification.get_unshown_promises():
         summary += f" Not shown in full: {', '.join(unshown)}."
     typer.echo(f"\n{summary}")
