@@ -14,7 +14,7 @@ from padsum.bench.layout import RunLayout, parse_role
 from padsum.bench.shims import get_true_wall_time
 from padsum.errors import ConfigError, PadsumError
 from padsum.launcher.cluster import LOG_DIRECTORY_NAME
-from padsum.replication.node import REPLICA_DIRECTORY_NAME
+from padsum.replication.store import REPLICA_DIRECTORY_NAME
 
 _PART_NAME_PATTERN = re.compile(r"(padsum-\d+-[a-z0-9-]+\.tar\.gz)\.\d{4}")
 

@@ -6,6 +6,7 @@ import msgspec
 
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
+from padsum.coordinator.replica import RoundReplica
 from padsum.learning.model import GlobalModel
 from padsum.learning.privacy.accounting import compute_spent_epsilon
 from padsum.learning.progress import JobProgress
@@ -14,7 +15,6 @@ from padsum.operations.certificates import read_certificate
 from padsum.protocol.leader.machine import Leader
 from padsum.protocol.roster import Member
 from padsum.replication.messages import ReplicationStatus
-from padsum.replication.replica import Replica
 from padsum.scheduling.decisions import LinkStatus
 
 
@@ -65,7 +65,7 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def build_status(
-    config: CoordinatorConfig, replica: Replica, leader: Leader | None, include_links: bool
+    config: CoordinatorConfig, replica: RoundReplica, leader: Leader | None, include_links: bool
 ) -> FederationStatus:
     state, replication = replica.state, replica.get_status()
     roster = (state.signed_roster or config.signed_roster).roster

@@ -9,11 +9,11 @@ import numpy as np
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.operator import OperatorService
+from padsum.coordinator.replica import RoundReplica
 from padsum.coordinator.requests import RoundInfo
 from padsum.coordinator.status import FederationStatus
 from padsum.coordinator.status_text import iterate_problems
 from padsum.errors import PadsumError
-from padsum.replication.replica import Replica
 from padsum.transport.rpc import RpcClient
 from padsum.transport.tls import Identity, create_client_context
 
@@ -42,7 +42,7 @@ class Snapshot(msgspec.Struct, frozen=True):
 
 
 class SnapshotSource:
-    def __init__(self, config: CoordinatorConfig, replica: Replica, operators: OperatorService) -> None:
+    def __init__(self, config: CoordinatorConfig, replica: RoundReplica, operators: OperatorService) -> None:
         context = create_client_context(config.credentials)
         self._peers = {
             peer.coordinator_id: RpcClient(peer.address, context, Identity("coordinator", str(peer.coordinator_id)))
