@@ -3,7 +3,8 @@ import sys
 import pytest
 
 from padsum.errors import ConfigError, PadsumError
-from padsum.replication.etcd.installation import EtcdNotFoundError, find_etcd, install_etcd
+from padsum.replication.etcd.installation import EtcdNotFoundError, find_etcd, install_etcd, provide_etcd
+from padsum.replication.etcd.versions import describe_version_problems, get_version_flags, read_etcd_version
 
 
 @pytest.fixture
@@ -21,6 +22,16 @@ def path_directory(tmp_path, monkeypatch):
 def write_script(path, body):
     path.write_text(f"#!/bin/sh\nPATH=/usr/bin:/bin\n{body}\n")
     path.chmod(0o700)
+
+
+def write_etcd(path, version):
+    write_script(path, f"echo etcd Version: {version}" if version else "exit 1")
+    return path
+
+
+def write_conda(path_directory, version):
+    package_path = write_etcd(path_directory / "conda-etcd", version)
+    write_script(path_directory / "conda", f'mkdir -p "$4/bin" && cp {package_path} "$4/bin/etcd"')
 
 
 def test_missing_etcd_and_package_manager_give_one_clear_message(path_directory):
@@ -42,5 +53,41 @@ def test_next_package_manager_is_tried_after_a_failure(path_directory):
     write_script(path_directory / "micromamba", "echo no network >&2; exit 1")
     with pytest.raises(PadsumError, match="micromamba: no network"):
         install_etcd()
-    write_script(path_directory / "conda", 'mkdir -p "$4/bin" && cp /bin/true "$4/bin/etcd"')
+    write_conda(path_directory, "3.5.1")
     assert install_etcd() == find_etcd()
+
+
+@pytest.mark.parametrize(
+    ("unstable_version", "expected_version"), [("3.5.30", "3.5.30"), ("3.9.0", "3.5.16"), (None, "3.5.16")]
+)
+def test_newest_supported_version_that_runs_is_installed(path_directory, unstable_version, expected_version):
+    write_conda(path_directory, "3.5.9")
+    for source, version in {"apt-get": "3.4.23", "stable": "3.5.16", "unstable": unstable_version}.items():
+        write_etcd(path_directory / f"{source}-etcd", version)
+    write_script(path_directory / "apt-get", "touch etcd-server.deb")
+    extraction = f'mkdir -p "$3/usr/bin" && cp {path_directory}/$(basename "$3")-etcd "$3/usr/bin/etcd"'
+    write_script(path_directory / "dpkg-deb", extraction)
+
+    assert read_etcd_version(install_etcd()) == expected_version
+
+
+@pytest.mark.parametrize(("offered_version", "expected_version"), [("3.6.8", "3.6.8"), ("3.4.16", "3.4.23")])
+def test_upgrade_replaces_an_unsupported_version_only_by_a_newer_one(path_directory, offered_version, expected_version):
+    old_path = write_etcd(path_directory / "etcd", "3.4.23")
+    write_conda(path_directory, offered_version)
+    assert provide_etcd(print) == old_path
+
+    assert provide_etcd(print, is_upgrade=True) == find_etcd()
+    assert read_etcd_version(find_etcd()) == expected_version
+
+
+@pytest.mark.parametrize(("version", "prefix"), [("3.5.30", "experimental-"), ("3.6.0", ""), ("3.7.5", "")])
+def test_flags_follow_the_version(version, prefix):
+    assert list(get_version_flags(version)) == [f"{prefix}peer-skip-client-san-verification"]
+
+
+def test_unsupported_and_mixed_versions_are_named():
+    assert describe_version_problems({"a": "3.5.16", "b": "3.5.30"}) == []
+    unsupported, mixed = describe_version_problems({"a": "3.4.23", "b": "3.7.5"})
+    assert "a has etcd 3.4.23, which is not supported" in unsupported
+    assert "a has 3.4.23, b has 3.7.5" in mixed

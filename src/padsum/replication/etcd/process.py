@@ -16,6 +16,7 @@ from padsum.config.nodes import CoordinatorConfig
 from padsum.replication.errors import EtcdError
 from padsum.replication.etcd.client import EtcdClient, EtcdStatus
 from padsum.replication.etcd.installation import find_etcd
+from padsum.replication.etcd.versions import get_version_flags, read_etcd_version
 from padsum.transport.tls import create_client_context
 
 # The election timeout is 7 round trips of 80 ms. An etcd election does not end the coordinator's term.
@@ -47,6 +48,7 @@ class EtcdProcess:
     def __init__(self, config: CoordinatorConfig) -> None:
         self._config = config
         self._binary = find_etcd(config.etcd.binary)
+        self.version = read_etcd_version(self._binary)
         self._directory = config.data_directory / "etcd"
         self._process: subprocess.Popen[bytes] | None = None
         self._client: EtcdClient | None = None
@@ -173,13 +175,11 @@ class EtcdProcess:
             "auto-compaction-retention": "30s",
             "snapshot-count": 2000,
             "max-wals": 2,
-            "max-snapshots": 2,
             "max-request-bytes": 8 * 2**20,
             "enable-grpc-gateway": "true",
             "logger": "zap",
             "log-level": "fatal",
-            # Behind a proxy or NAT, the source address of a peer differs from the addresses in its certificate.
-            "experimental-peer-skip-client-san-verification": "true",
+            **get_version_flags(self.version),
         }
         for prefix in ("", "peer-"):
             options |= {
