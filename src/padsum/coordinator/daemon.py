@@ -9,6 +9,7 @@ from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.hospitals import HospitalConnections
 from padsum.coordinator.models import ModelStore
 from padsum.coordinator.operator import OperatorService
+from padsum.coordinator.replica import RoundLeadership, RoundReplica
 from padsum.coordinator.requests import MAX_OPERATOR_FRAME_BYTES
 from padsum.coordinator.term import LeaderTerm
 from padsum.dashboard.server import serve_dashboard
@@ -20,8 +21,6 @@ from padsum.protocol.leader.machine import Leader
 from padsum.protocol.log import JobChanged, RosterChanged, RoundClosed
 from padsum.protocol.roster import Roster
 from padsum.replication.errors import LeadershipLostError, ReplicationError
-from padsum.replication.leadership import Leadership
-from padsum.replication.replica import Replica
 from padsum.storage import lock_directory
 from padsum.tasks import unwrap_task_errors
 from padsum.transport.connection import MAX_FRAME_BYTES, Connection, serve_connections
@@ -36,7 +35,7 @@ class Coordinator:
     def __init__(self, config: CoordinatorConfig, observer: Observer) -> None:
         self._config = config
         self._observer = observer
-        self._replica = Replica(config, observer)
+        self._replica = RoundReplica(config, observer)
         self._models = ModelStore(self._replica)
         self._hospitals = HospitalConnections(self._replica, self._get_roster, observer)
         self._operators = OperatorService(config, self._replica, self._models, lambda: self._hospitals.term)
@@ -89,7 +88,7 @@ class Coordinator:
                 logger.warning("cannot rebuild the current model yet: %s", error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def _lead(self, leadership: Leadership) -> None:
+    async def _lead(self, leadership: RoundLeadership) -> None:
         self._observer.record(LeadershipGained(leadership.term))
         while not leadership.is_lost:
             try:
@@ -107,7 +106,7 @@ class Coordinator:
             finally:
                 self._hospitals.set_term(None)
 
-    async def _create_leader(self, leadership: Leadership) -> Leader:
+    async def _create_leader(self, leadership: RoundLeadership) -> Leader:
         config, replica = self._config, self._replica
         if replica.state.signed_roster is None:
             await leadership.commit(RosterChanged(config.signed_roster))

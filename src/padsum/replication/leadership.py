@@ -61,7 +61,7 @@ class Leadership:
         self.inherited_index = inherited_index
         self.loss_reason: str | None = None
         # Once set, no further round is opened.
-        self.is_handing_over = False
+        self.is_handing_over = self.has_active_rounds = False
         self.confirmed_at = get_monotonic_time()
         self._node = node
         self._etcd_term = etcd_term
@@ -129,6 +129,16 @@ class Leadership:
         if task.cancelled() or (self.is_lost and task.exception()):
             raise LeadershipLostError(f"term={self.term} has ended: {self.loss_reason}")
         return task.result()
+
+    def get_storage_problem(self) -> str:
+        """Return why an entry with blobs would be refused now, or an empty string."""
+        try:
+            self._require_writable_majority(self.get_voter_ids(), needs_space=True)
+        except StorageUnavailableError as error:
+            return str(error)
+        except DiskWriteError as error:
+            self.resign(str(error))
+        return ""
 
     def get_voter_ids(self) -> frozenset[int]:
         """Return the replicas whose acknowledgements count for the next entry."""
