@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from padsum.config.keys import KeySupply
+from padsum.config.keys import KeySupply, compute_shard_boundaries
 from padsum.key_server.links import NO_POOL, LinkTable, Totals
 from tests.support.keys import ManualClock
 
@@ -80,3 +80,22 @@ def test_unknown_links_are_ignored_and_invalid_rates_refused():
     assert table.get_rates(table.find_pools(0, [1])).tolist() == [4]
     with pytest.raises(ValueError, match="at least 0"):
         table.set_rates({(0, 1): -1})
+
+
+def test_shards_hold_only_the_links_of_hubs_in_equal_parts():
+    boundaries = compute_shard_boundaries(1000, 8, hub_count=64)
+    shard_links = []
+    for first_id, end_id in zip(boundaries, [*boundaries[1:], None], strict=True):
+        links = LinkTable(KeySupply(hub_count=64), first_id, end_id)
+        links.set_hospitals(range(1000))
+        assert links.find_pools(64, [65, 999]).tolist() == [NO_POOL, NO_POOL]
+        shard_links.append(links.get_links())
+    expected_links = [(hub_id, peer_id) for hub_id in range(64) for peer_id in range(hub_id + 1, 1000)]
+    assert [link for links in shard_links for link in links] == expected_links
+    assert all(abs(len(links) - len(expected_links) / 8) < 1000 for links in shard_links)  # Within one hub.
+
+
+def test_every_shard_needs_a_hub():
+    assert compute_shard_boundaries(100, 3, hub_count=3) == [0, 1, 2]
+    with pytest.raises(ValueError, match="hub_count=3"):
+        compute_shard_boundaries(100, 4, hub_count=3)

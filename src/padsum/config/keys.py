@@ -10,6 +10,12 @@ from padsum.config.address import Address
 
 NodeId = Annotated[int, Meta(ge=0, le=65535)]
 Duration = Annotated[float, Meta(gt=0, le=365 * 86400)]
+HubCount = Annotated[int, Meta(ge=1, le=65535)]
+
+
+def has_link(hospital_id: int, peer_id: int, hub_count: int | None) -> bool:
+    """Return whether two hospitals share a key link. With `hub_count` None, every pair does."""
+    return hospital_id != peer_id and (hub_count is None or min(hospital_id, peer_id) < hub_count)
 
 
 class KeySupply(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -23,6 +29,8 @@ class KeySupply(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # Imitates a device without padsum's extensions: 1,024-bit keys, 128 keys per request, a pool per direction. It is
     # off because it is slower; turn it on to rehearse a deployment on such devices (journal/standard-only-devices.md).
     standard_only: bool = False
+    # Only the links with an end whose hospital ID is below `hub_count` exist. None: all links.
+    hub_count: HubCount | None = None
 
     @property
     def max_key_age_s(self) -> float:
@@ -76,6 +84,8 @@ class KeySettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     lifetime_s: Duration = 900.0
     max_key_age_s: Annotated[float, Meta(ge=0)] = 600.0
     devices: tuple[KeyDevice, ...] = ()
+    # As in KeySupply. It applies to the devices too.
+    hub_count: HubCount | None = None
 
     def __post_init__(self) -> None:
         first_ids = [shard.first_hospital_id for shard in self.shards]
@@ -106,21 +116,25 @@ class KeySettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
         )
 
 
-def compute_shard_boundaries(hospital_count: int, shard_count: int) -> list[int]:
+def compute_shard_boundaries(hospital_count: int, shard_count: int, hub_count: int | None = None) -> list[int]:
     """Return each shard's first hospital ID, so that the shards hold nearly equal link counts.
 
     The last shard has no upper end, so links of hospitals that join later need no new configuration.
     """
     if not 1 <= shard_count < hospital_count:
         raise ValueError(f"key_server_count={shard_count} must be from 1 to hospital_count - 1 = {hospital_count - 1}")
+    if hub_count is not None and shard_count > hub_count:
+        raise ValueError(f"key_server_count={shard_count} must not exceed key.hub_count={hub_count}")
+    # Every link has its lower hospital ID below `end_id`.
+    end_id = min(hub_count or hospital_count, hospital_count - 1)
 
     def count_links_below(hospital_id: int) -> int:
         return hospital_id * (2 * hospital_count - hospital_id - 1) // 2
 
-    link_count = count_links_below(hospital_count)
+    link_count = count_links_below(end_id)
     boundaries = [0]
     for shard_index in range(1, shard_count):
         expected_count = link_count * shard_index / shard_count
-        candidates = range(boundaries[-1] + 1, hospital_count - shard_count + shard_index)
+        candidates = range(boundaries[-1] + 1, end_id - shard_count + shard_index + 1)
         boundaries.append(min(candidates, key=lambda first_id: abs(count_links_below(first_id) - expected_count)))
     return boundaries

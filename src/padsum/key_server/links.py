@@ -18,6 +18,8 @@ Indexes = NDArray[np.intp]
 Floats = NDArray[np.float64]
 
 NO_POOL = -1
+# Above every hospital ID that a request can name.
+_ID_LIMIT = 1 << 20
 
 
 class Totals(NamedTuple):
@@ -53,10 +55,12 @@ class LinkTable:
         self.supply = supply
         self.clock = clock
         self._first_hospital_id = first_hospital_id
-        self._end_hospital_id = end_hospital_id
+        end_ids = [end_id for end_id in (end_hospital_id, supply.hub_count) if end_id is not None]
+        self._end_hospital_id = min(end_ids, default=_ID_LIMIT)
         self._pools_per_link = 2 if supply.standard_only else 1
-        # Row: sender ID. Column: recipient ID. The last row and column hold NO_POOL and stand for all higher IDs.
-        self._pool_indexes = np.full((1, 1), NO_POOL, np.intp)
+        # The sorted codes of the links, and the first pool of each. The last element is a sentinel for searches.
+        self._link_codes = np.array([_ID_LIMIT**2], np.intp)
+        self._first_pools = np.array([NO_POOL], np.intp)
         self._rates = np.zeros(0)
         self._start_times = np.zeros(0)
         self._start_positions = np.zeros(0)
@@ -69,28 +73,22 @@ class LinkTable:
 
     def set_hospitals(self, hospital_ids: Iterable[int]) -> None:
         """Start empty pools for new links, and stop the links of hospitals that are not in `hospital_ids`."""
-        member_ids = np.fromiter(hospital_ids, np.intp)
-        size = max(len(self._pool_indexes), int(member_ids.max(initial=0)) + 2)
-        pool_indexes = np.pad(self._pool_indexes, (0, size - len(self._pool_indexes)), constant_values=NO_POOL)
-        is_member = np.zeros(size, np.bool_)
-        is_member[member_ids] = True
-        is_link = np.triu(np.outer(is_member, is_member), 1)
-        is_link[: self._first_hospital_id] = False
-        if self._end_hospital_id is not None:
-            is_link[self._end_hospital_id :] = False
+        member_ids = np.unique(np.fromiter(hospital_ids, np.intp))
+        lower_ids = member_ids[(member_ids >= self._first_hospital_id) & (member_ids < self._end_hospital_id), None]
+        link_codes = np.append((lower_ids * _ID_LIMIT + member_ids)[lower_ids < member_ids], _ID_LIMIT**2)
 
-        is_removed = (pool_indexes != NO_POOL) & ~(is_link | is_link.T)
-        removed_pools = np.unique(pool_indexes[is_removed])
+        is_kept = np.isin(self._link_codes, link_codes)
+        removed_pools = (self._first_pools[~is_kept, None] + np.arange(self._pools_per_link)).ravel()
         self._change_rates(removed_pools, np.zeros(len(removed_pools)))
-        pool_indexes[is_removed] = NO_POOL
 
-        lower_ids, higher_ids = np.nonzero(is_link & (pool_indexes == NO_POOL))
-        new_pools = len(self._rates) + self._pools_per_link * np.arange(len(lower_ids))
-        pool_indexes[lower_ids, higher_ids] = new_pools
-        pool_indexes[higher_ids, lower_ids] = new_pools + self._pools_per_link - 1
-        self._pool_indexes = pool_indexes
+        is_new = ~np.isin(link_codes, self._link_codes)
+        new_count = int(is_new.sum())
+        first_pools = np.empty(len(link_codes), np.intp)
+        first_pools[~is_new] = self._first_pools[is_kept]
+        first_pools[is_new] = len(self._rates) + self._pools_per_link * np.arange(new_count)
+        self._link_codes, self._first_pools = link_codes, first_pools
 
-        zeros = np.zeros(self._pools_per_link * len(lower_ids))
+        zeros = np.zeros(self._pools_per_link * new_count)
         self._rates = np.append(self._rates, zeros + self.supply.rate_bytes_per_s / self._pools_per_link)
         self._start_times = np.append(self._start_times, zeros + self.clock())
         self._start_positions = np.append(self._start_positions, zeros)
@@ -101,14 +99,12 @@ class LinkTable:
 
     def get_links(self) -> list[Link]:
         """Return this shard's links as (lower ID, higher ID), in order."""
-        lower_ids, higher_ids = np.nonzero(np.triu(self._pool_indexes != NO_POOL))
+        lower_ids, higher_ids = np.divmod(self._link_codes[:-1], _ID_LIMIT)
         return list(zip(lower_ids.tolist(), higher_ids.tolist(), strict=True))
 
     def find_pools(self, sender_id: int, recipient_ids: Sequence[int]) -> Indexes:
         """Return the pool from `sender_id` to each recipient, or NO_POOL where this shard has no such link."""
-        row = self._pool_indexes[min(sender_id, len(self._pool_indexes) - 1)]
-        pools: Indexes = row.take(np.asarray(recipient_ids, np.intp), mode="clip")
-        return pools
+        return self._find_pools(sender_id, np.asarray(recipient_ids, np.intp))
 
     def set_rates(self, rates: Mapping[Link, float]) -> None:
         """Change the links' rates in bytes/s from now on. Key in stock keeps its age. Unknown links are ignored."""
@@ -181,8 +177,17 @@ class LinkTable:
 
     def _find_link_pools(self, links: Iterable[Link]) -> Indexes:
         """Return the pools of all links in one direction, followed by those in the other."""
-        ends = np.minimum(np.array(list(links), np.intp).reshape(-1, 2), len(self._pool_indexes) - 1)
-        return np.append(self._pool_indexes[ends[:, 0], ends[:, 1]], self._pool_indexes[ends[:, 1], ends[:, 0]])
+        ends = np.array(list(links), np.intp).reshape(-1, 2)
+        return np.append(self._find_pools(ends[:, 0], ends[:, 1]), self._find_pools(ends[:, 1], ends[:, 0]))
+
+    def _find_pools(self, sender_ids: Indexes | int, recipient_ids: Indexes) -> Indexes:
+        codes = np.minimum(sender_ids, recipient_ids) * _ID_LIMIT + np.maximum(sender_ids, recipient_ids)
+        indexes = self._link_codes.searchsorted(codes)
+        pools: Indexes = self._first_pools.take(indexes, mode="clip")
+        if self._pools_per_link == 2:
+            pools += sender_ids > recipient_ids
+        pools[self._link_codes.take(indexes, mode="clip") != codes] = NO_POOL
+        return pools
 
     def _change_rates(self, pools: Indexes, rates: Floats) -> None:
         now = self.clock()

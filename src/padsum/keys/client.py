@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.config.keys import KeyDevice, KeySettings
+from padsum.config.keys import KeyDevice, KeySettings, has_link
 from padsum.keys import batch, standard
 from padsum.keys.endpoint import Endpoint
 from padsum.keys.repeat_guard import RepeatGuard
@@ -50,7 +50,8 @@ class KeyClient:
         self._roster = roster
         self._sources_by_peer = {
             peer_id: self._sources_by_peer.get(peer_id) or self._find_or_create_source(peer_id)
-            for peer_id in sorted(roster.roster.hospital_ids - {self._hospital_id})
+            for peer_id in sorted(roster.roster.hospital_ids)
+            if has_link(self._hospital_id, peer_id, self._settings.hub_count)
         }
         self._push_roster()
 
