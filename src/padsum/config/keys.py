@@ -86,6 +86,9 @@ class KeySettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     devices: tuple[KeyDevice, ...] = ()
     # As in KeySupply. It applies to the devices too.
     hub_count: HubCount | None = None
+    # The load against which `padsum doctor` and the status judge the devices. It has no effect on rounds.
+    round_interval_s: Annotated[float, Meta(ge=0)] = 180.0
+    parameter_count: Annotated[int, Meta(ge=1)] = 150_000
 
     def __post_init__(self) -> None:
         first_ids = [shard.first_hospital_id for shard in self.shards]

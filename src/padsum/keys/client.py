@@ -2,7 +2,7 @@
 
 import asyncio
 import ssl
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -18,6 +18,7 @@ from padsum.keys.source import KeySource
 from padsum.keys.tls import create_device_context, get_device_credentials
 from padsum.keys.wire import HEALTH_PATH, ROSTER_PATH
 from padsum.masking.pad import Pad
+from padsum.protocol.key_messages import KeyForward, KeyReport
 from padsum.protocol.roster import SignedRoster
 from padsum.transport.tls import Credentials
 
@@ -54,6 +55,12 @@ class KeyClient:
             if has_link(self._hospital_id, peer_id, self._settings.hub_count)
         }
         self._push_roster()
+
+    async def run(self, send: Callable[[KeyReport], object], is_connected: Callable[[], bool]) -> None:
+        """Pass reports for the leader to `send` while `is_connected()`, until cancelled."""
+
+    def handle_forward(self, message: KeyForward) -> None:
+        """Take the leader's reply to the reports."""
 
     async def draw_pads(
         self, round_id: int, peer_ids: Iterable[int], size_bytes: int, min_lifetime_s: float, void_after_s: float
