@@ -1,5 +1,6 @@
 """The configuration of one node, and the layout of its bundle directory."""
 
+import logging
 import os
 from pathlib import Path
 from typing import Annotated, ClassVar, TypeVar
@@ -36,6 +37,8 @@ TLS_DIRECTORY_NAMES = (TLS_DIRECTORY_NAME, ETCD_TLS_DIRECTORY_NAME)
 # `padsum demo` and `padsum bench` keep their bundles in this subdirectory of their output.
 CLUSTER_DIRECTORY_NAME = "cluster"
 DEFAULT_MAX_STALENESS_S = 900.0
+
+logger = logging.getLogger(__name__)
 
 
 def get_credentials(tls_directory: Path) -> Credentials:
@@ -144,6 +147,10 @@ class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
     def etcd_credentials(self) -> Credentials:
         return get_credentials(self.bundle_directory / ETCD_TLS_DIRECTORY_NAME)
 
+    @property
+    def etcd_crl_path(self) -> Path:
+        return self.data_directory / "etcd.crl"
+
     def load_signer(self) -> Signer:
         return self._load_member_signer(self.roster.coordinators)
 
@@ -202,6 +209,20 @@ CONFIG_TYPES: dict[str, type[NodeConfig]] = {
 }
 
 
+def list_listen_addresses(config: NodeConfig) -> dict[str, Address]:
+    """Return the addresses that the node binds, by their key in node.toml."""
+    if isinstance(config, KeyServerConfig):
+        return {"listen_address": config.listen_address}
+    if isinstance(config, CoordinatorConfig):
+        return {
+            "listen_address": config.listen_address,
+            "dashboard_address": config.dashboard_address,
+            "etcd.peer_listen_address": config.etcd.peer_listen_address,
+            "etcd.client_listen_address": config.etcd.client_listen_address,
+        }
+    return {}
+
+
 def read_signer(path: Path) -> Signer:
     try:
         return Signer(bytes.fromhex(path.read_text()))
@@ -222,6 +243,19 @@ def read_roster(path: Path, authority_public_key: bytes | None = None) -> Signed
     except (msgspec.DecodeError, ProtocolError) as error:
         raise ConfigError(f"{path}: {error}") from None
     return signed_roster
+
+
+def read_latest_roster(config: NodeConfig) -> SignedRoster:
+    """Return the later of the bundle's roster and the one that the node has stored in its data directory."""
+    path = config.data_directory / ROSTER_FILE_NAME
+    if not path.exists():
+        return config.signed_roster
+    try:
+        stored = read_roster(path, config.authority_public_key)
+    except ConfigError as error:
+        logger.error("the stored roster is unusable, so another node must deliver it again: %s", error)
+        return config.signed_roster
+    return max(config.signed_roster, stored, key=lambda signed: signed.roster.version)
 
 
 def _read_dashboard_token(bundle_directory: Path) -> str:

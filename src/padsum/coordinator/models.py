@@ -3,12 +3,12 @@
 import asyncio
 from collections.abc import AsyncIterator
 
+from padsum.coordinator.replica import RoundReplica
 from padsum.errors import PadsumError
 from padsum.learning.model import load_model
 from padsum.protocol.history import ModelHistory, apply_step
 from padsum.protocol.log import Entry, JobChanged, LogState, ModelVersion, RoundOpened, RoundSaved
 from padsum.protocol.messages import Publish
-from padsum.replication.replica import Replica
 
 ENTRY_BATCH_COUNT = 256
 # Up to this many entries before the latest checkpoint are replayed, so that the recent steps stay known.
@@ -18,7 +18,7 @@ MAX_REPLAY_COUNT = 128
 class ModelStore:
     """Every replica keeps the current model, so that a new leader starts at once."""
 
-    def __init__(self, replica: Replica) -> None:
+    def __init__(self, replica: RoundReplica) -> None:
         self._replica = replica
         self._history: ModelHistory | None = None
         self._version = ModelVersion()

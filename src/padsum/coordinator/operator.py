@@ -1,11 +1,14 @@
 """Answers operators' requests."""
 
 import asyncio
+import logging
 from collections.abc import Callable
 
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator import requests
 from padsum.coordinator.models import ENTRY_BATCH_COUNT, ModelStore
+from padsum.coordinator.replica import RoundReplica
+from padsum.coordinator.rosters import LatestRoster
 from padsum.coordinator.status import FederationStatus, build_status
 from padsum.coordinator.term import LeaderTerm
 from padsum.errors import PadsumError
@@ -14,27 +17,49 @@ from padsum.masking.layout import choose_round_field
 from padsum.protocol.log import JobChanged, RosterChanged, RoundAbandoned, RoundSaved
 from padsum.protocol.roster import SignedRoster, verify_roster
 from padsum.replication.messages import MaintenanceRequest
-from padsum.replication.replica import Replica
 from padsum.transport.connection import Connection
 from padsum.transport.rpc import serve_requests
+
+ROSTER_INTERVAL_S = 1.0
+
+logger = logging.getLogger(__name__)
 
 OperatorRequest = requests.GetStatus | requests.LeaderRequest | MaintenanceRequest
 
 
 class OperatorService:
     def __init__(
-        self, config: CoordinatorConfig, replica: Replica, models: ModelStore, get_term: Callable[[], LeaderTerm | None]
+        self,
+        config: CoordinatorConfig,
+        replica: RoundReplica,
+        models: ModelStore,
+        get_term: Callable[[], LeaderTerm | None],
     ) -> None:
         self._config = config
         self._replica = replica
         self._models = models
         self._get_term = get_term
+        self.rosters = LatestRoster(config)
+
+    async def run(self) -> None:
+        """Keep the latest roster and the log equal, until cancelled."""
+        while True:
+            committed, latest = self._replica.state.signed_roster, self.rosters.signed_roster
+            try:
+                if committed is not None:
+                    self.rosters.offer_roster(committed)
+                    if committed.roster.version < latest.roster.version and (term := self._get_term()) is not None:
+                        await self._change_roster(term, latest)
+            except PadsumError as error:
+                logger.warning("cannot commit roster version=%d yet: %s", latest.roster.version, error)
+            await asyncio.sleep(ROSTER_INTERVAL_S)
 
     async def serve_operator(self, connection: Connection) -> None:
         await serve_requests(connection, OperatorRequest, self.handle_request)
 
     async def get_status(self, include_links: bool) -> FederationStatus:
-        term = self._get_term()
+        # A deposed leader must not present its outdated figures as the leader's.
+        term = self._get_term() if await self._replica.confirm_leadership() else None
         return build_status(self._config, self._replica, term.leader if term else None, include_links)
 
     async def handle_request(self, request: OperatorRequest) -> object:

@@ -6,14 +6,14 @@ from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Self
 
-from padsum.config.address import Address, is_loopback
+from padsum.config.address import is_loopback
 from padsum.config.federation import Federation
 from padsum.config.nodes import (
     CONFIG_FILE_NAME,
     CoordinatorConfig,
-    KeyServerConfig,
     NodeConfig,
     OperatorConfig,
+    list_listen_addresses,
     load_node_config,
     load_operator_config,
 )
@@ -45,20 +45,6 @@ def list_daemon_names(directory: Path) -> list[str]:
     matches = [_DAEMON_NAME_PATTERN.fullmatch(path.parent.name) for path in directory.glob(f"*/{CONFIG_FILE_NAME}")]
     nodes = sorted((DAEMON_ROLES.index(match[1]), int(match[2]), match[0]) for match in matches if match)
     return [name for _, _, name in nodes]
-
-
-def list_listen_addresses(config: NodeConfig) -> dict[str, Address]:
-    """Return the addresses that the node binds, by their key in node.toml."""
-    if isinstance(config, KeyServerConfig):
-        return {"listen_address": config.listen_address}
-    if isinstance(config, CoordinatorConfig):
-        return {
-            "listen_address": config.listen_address,
-            "dashboard_address": config.dashboard_address,
-            "etcd.peer_listen_address": config.etcd.peer_listen_address,
-            "etcd.client_listen_address": config.etcd.client_listen_address,
-        }
-    return {}
 
 
 def check_local_servers(directory: Path) -> None:

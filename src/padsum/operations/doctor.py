@@ -19,6 +19,7 @@ from padsum.config.nodes import (
     NodeConfig,
     OperatorConfig,
     check_secret_permissions,
+    list_listen_addresses,
     load_node_config,
 )
 from padsum.config.ports import can_listen
@@ -27,7 +28,6 @@ from padsum.errors import PadsumError
 from padsum.formatting import format_ids
 from padsum.hospital.state import read_latest_roster
 from padsum.keys.client import KeyClient
-from padsum.launcher.cluster import list_listen_addresses
 from padsum.learning.job import BUILTIN_TRAINER
 from padsum.operations.renewal import check_credentials, describe_expiry, format_time
 from padsum.protocol.errors import ProtocolError

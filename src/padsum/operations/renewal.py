@@ -1,6 +1,6 @@
 """Certificate renewal. A renewed certificate has the same key, so one file changes and no private key travels."""
 
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime
 from pathlib import Path
 
 from cryptography import x509
@@ -13,10 +13,11 @@ from padsum.operations.authority import Authority
 from padsum.operations.certificates import encode_pem
 from padsum.protocol.operators import get_common_name
 from padsum.storage import create_directory, write_durably
+from padsum.transport.pem import describe_expiry as describe_expiry
+from padsum.transport.pem import format_time as format_time
 from padsum.transport.pem import read_certificate, read_private_key
 from padsum.transport.tls import Credentials, parse_identity
 
-EXPIRY_WARNING_PERIOD = timedelta(days=30)
 RENEWED_DIRECTORY_NAME = "renewed"
 
 
@@ -102,21 +103,6 @@ def check_credentials(config: NodeConfig) -> datetime:
         check_certificate(certificate, credentials.certificate_path, credentials, config.name)
         expiry_times.append(certificate.not_valid_after_utc)
     return min(expiry_times)
-
-
-def describe_expiry(expires_at: datetime) -> str | None:
-    """Return a warning if `expires_at` is less than EXPIRY_WARNING_PERIOD away."""
-    remaining = expires_at - datetime.now(UTC)
-    if remaining >= EXPIRY_WARNING_PERIOD:
-        return None
-    return (
-        f"the certificate expires in {remaining / timedelta(days=1):.1f} days, at {format_time(expires_at)}: "
-        "run `padsum certificate renew`"
-    )
-
-
-def format_time(time: datetime) -> str:
-    return f"{time:%Y-%m-%d %H:%M} UTC"
 
 
 def _get_hosts(certificate: x509.Certificate) -> list[str]:

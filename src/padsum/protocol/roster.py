@@ -30,6 +30,8 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
     next_hospital_id: int
     format_version: int = ROSTER_FORMAT_VERSION
     revoked_keys: tuple[bytes, ...] | msgspec.UnsetType = msgspec.UNSET
+    # Hexadecimal. etcd refuses certificates by serial number only.
+    revoked_etcd_serials: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
 
     def is_revoked(self, key_digest: bytes) -> bool:
         return self.revoked_keys is not msgspec.UNSET and key_digest in self.revoked_keys

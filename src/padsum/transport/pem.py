@@ -1,13 +1,17 @@
-"""Reads certificates and private keys from PEM files."""
+"""Certificate and key files, their expiry, and revocation lists."""
 
+from collections.abc import Iterable
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from cryptography import x509
 from cryptography.exceptions import UnsupportedAlgorithm
-from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from padsum.errors import ConfigError
+
+EXPIRY_WARNING_PERIOD = timedelta(days=30)
 
 PrivateKey = ec.EllipticCurvePrivateKey
 
@@ -31,3 +35,30 @@ def read_certificate(path: Path) -> x509.Certificate:
         raise ConfigError(f"{path}: {error.strerror}") from None
     except ValueError as error:
         raise ConfigError(f"{path} is not a PEM certificate") from error
+
+
+def describe_expiry(expires_at: datetime) -> str | None:
+    """Return a warning if `expires_at` is less than EXPIRY_WARNING_PERIOD away."""
+    remaining = expires_at - datetime.now(UTC)
+    if remaining >= EXPIRY_WARNING_PERIOD:
+        return None
+    return (
+        f"the certificate expires in {remaining / timedelta(days=1):.1f} days, at {format_time(expires_at)}: "
+        "run `padsum certificate renew`"
+    )
+
+
+def format_time(time: datetime) -> str:
+    return f"{time:%Y-%m-%d %H:%M} UTC"
+
+
+def build_revocation_list(serial_numbers: Iterable[str]) -> bytes:
+    """Return a DER CRL of hexadecimal `serial_numbers` for etcd, which reads neither its issuer nor its signature."""
+    now = datetime.now(UTC)
+    builder = x509.CertificateRevocationListBuilder().issuer_name(x509.Name.from_rfc4514_string("CN=padsum"))
+    for serial_number in serial_numbers:
+        revoked = x509.RevokedCertificateBuilder().serial_number(int(serial_number, 16)).revocation_date(now)
+        builder = builder.add_revoked_certificate(revoked.build())
+    builder = builder.last_update(now).next_update(now + timedelta(days=20 * 365))
+    signed = builder.sign(ec.generate_private_key(ec.SECP256R1()), hashes.SHA256())
+    return signed.public_bytes(serialization.Encoding.DER)

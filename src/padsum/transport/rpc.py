@@ -31,6 +31,14 @@ class RemoteError(PadsumError):
 _ERROR_TYPES: dict[str, type[RemoteError]] = {}
 
 
+class NotLeaderError(RemoteError):
+    """The peer has not executed the request, because only the leader can."""
+
+
+class AccessDeniedError(RemoteError):
+    """The caller's certificate does not permit the request."""
+
+
 class RpcUnavailableError(PadsumError):
     """The peer did not reply. It may or may not have executed the request."""
 

@@ -9,6 +9,7 @@ from typing import Any, Literal, cast
 import msgspec
 
 from padsum.errors import ConfigError, PadsumError
+from padsum.transport.sessions import Session
 
 Role = Literal["hospital", "coordinator", "key-server", "operator"]
 
@@ -77,6 +78,7 @@ def load_credentials(context: ssl.SSLContext, credentials: Credentials) -> None:
 class _RenewingContext(ssl.SSLContext):
     """Reloads its credentials before a handshake if the certificate file has changed. Open connections go on."""
 
+    sslobject_class: type[ssl.SSLObject] = Session
     _credentials: Credentials
     _file_version: tuple[int, int] | None = None
 
@@ -86,7 +88,7 @@ class _RenewingContext(ssl.SSLContext):
         self._file_version = self._read_file_version()
         load_credentials(self, credentials)
 
-    def wrap_bio(self, *arguments: Any, **options: Any) -> ssl.SSLObject:
+    def wrap_bio(self, incoming: ssl.MemoryBIO, *arguments: Any, **options: Any) -> ssl.SSLObject:
         """asyncio and uvloop call this once per connection."""
         if self._read_file_version() != self._file_version:
             try:
@@ -96,7 +98,9 @@ class _RenewingContext(ssl.SSLContext):
                 logger.info("loaded the renewed certificate=%s", self._credentials.certificate_path)
             except ConfigError as error:
                 logger.warning("keeping the previous certificate: %s", error)
-        return super().wrap_bio(*arguments, **options)
+        session = cast(Session, super().wrap_bio(incoming, *arguments, **options))
+        session.incoming = incoming
+        return session
 
     def _read_file_version(self) -> tuple[int, int] | None:
         try:

@@ -1,0 +1,54 @@
+"""The TLS sessions of this process: which certificates its peers have presented, and which keys it refuses.
+
+The state is per process, as a node is, so that no connection of any library can miss a revocation.
+"""
+
+import ssl
+from collections.abc import Iterable
+from datetime import datetime
+from weakref import WeakSet
+
+from cryptography import x509
+from cryptography.exceptions import UnsupportedAlgorithm
+
+from padsum.protocol.operators import OPERATOR_NAME_PREFIX, compute_key_digest, get_common_name
+
+_revoked_keys: set[bytes] = set()
+_open_sessions: WeakSet["Session"] = WeakSet()
+_expiry_times: dict[str, datetime] = {}
+
+
+class Session(ssl.SSLObject):
+    """Fails the handshake with a revoked node. Operators are checked per request, so that they learn the reason."""
+
+    incoming: ssl.MemoryBIO
+    peer_key_digest: bytes
+
+    def do_handshake(self) -> None:
+        super().do_handshake()
+        if (encoded := self.getpeercert(binary_form=True)) is None:
+            return
+        try:
+            certificate = x509.load_der_x509_certificate(encoded)
+            peer_name, self.peer_key_digest = get_common_name(certificate), compute_key_digest(certificate)
+        except (ValueError, UnsupportedAlgorithm):
+            # OpenSSL has verified it, so it is a key device's certificate from another authority.
+            return
+        if not peer_name.startswith(OPERATOR_NAME_PREFIX):
+            if self.peer_key_digest in _revoked_keys:
+                raise ssl.SSLError(ssl.SSL_ERROR_SSL, f"the key of {peer_name} is revoked")
+            _open_sessions.add(self)
+        _expiry_times[peer_name] = certificate.not_valid_after_utc
+
+
+def revoke_keys(key_digests: Iterable[bytes]) -> None:
+    """Refuse these keys from now on. An open session with one of them fails when its next byte arrives."""
+    _revoked_keys.update(key_digests)
+    for session in list(_open_sessions):
+        if session.peer_key_digest in _revoked_keys:
+            session.incoming.write_eof()
+
+
+def get_peer_expiry_times() -> dict[str, datetime]:
+    """Return, by common name, when the certificate of each peer's latest handshake expires."""
+    return dict(_expiry_times)
