@@ -14,6 +14,7 @@ SIGNER = Signer(bytes(32))
 ROSTER = Roster("test", 1, (), (Member(0, "coordinator-0", SIGNER.public_key),), 0)
 HOSPITAL_IDS = tuple(range(10))
 JOB = log.JobChanged("running", b"first model", is_new_job=True)
+RESERVATION = log.RoundsReserved(1)
 ROSTER_CHANGE = log.RosterChanged(sign_roster(ROSTER, SIGNER))
 
 
@@ -24,6 +25,10 @@ def open_round(round_id):
 
 def close_round(round_id):
     return log.RoundClosed(round_id, b"", HOSPITAL_IDS, b"")
+
+
+def close_unlogged_round(round_id):
+    return replace(close_round(round_id), plan=open_round(round_id).plan)
 
 
 def save_round(round_id, participant_ids=HOSPITAL_IDS):
@@ -65,6 +70,15 @@ def test_only_a_saved_round_changes_the_version_but_every_closed_one_counts():
         ([open_round(1), close_round(1), save_round(1, HOSPITAL_IDS[1:])], "was not closed with these"),
         ([open_round(1), close_round(1), save_round(1), log.RoundAbandoned(1, "")], "round_id=1 is not active"),
         ([open_round(1), close_round(1), log.RoundAbandoned(1, ""), save_round(1)], "round_id=1 is not active"),
+        ([close_unlogged_round(1)], "reserved_round_id=0"),
+        ([RESERVATION, close_unlogged_round(4)], "reserved_round_id=3"),
+        ([RESERVATION, close_unlogged_round(1), log.RoundsReserved(4)], "below next_round_id=5"),
+        ([RESERVATION, log.RoundsReserved(4), close_unlogged_round(1)], "last_round_id=3"),
+        ([RESERVATION, close_unlogged_round(2), close_unlogged_round(1)], "last_round_id=2"),
+        ([RESERVATION, close_unlogged_round(1), close_unlogged_round(1)], "already closed"),
+        ([RESERVATION, close_unlogged_round(1), close_unlogged_round(2), save_round(2)], "not the first"),
+        ([RESERVATION, close_unlogged_round(1), log.RoundAbandoned(2, "")], "not the first"),
+        ([RESERVATION, close_unlogged_round(1), JOB], "round_id=1 is active"),
         ([ROSTER_CHANGE, ROSTER_CHANGE], "version=1 is not newer"),
         ([open_round(5), log.LogRecovered(4, is_forced=False)], "round_id_floor=4"),
         ([log.LogRecovered(100, is_forced=False), open_round(100)], "does not exceed last_round_id=100"),
@@ -75,6 +89,17 @@ def test_invalid_transition_is_refused(bodies, message):
     apply_bodies(*bodies[:-1])
     with pytest.raises(LogError, match=message):
         apply_bodies(*bodies)
+
+
+def test_overlapping_rounds_end_in_order_and_extend_the_reservation():
+    closed = RESERVATION, log.RoundAbandoned(1, "no uploads"), *map(close_unlogged_round, (2, 3, 4))
+    state = apply_bodies(*closed)
+    assert (state.active_round_ids, state.ended_round_id, state.next_round_id) == ((2, 3, 4), 1, 8)
+    state = apply_bodies(*closed, log.RoundsReserved(8), log.RoundAbandoned(2, "timeout"), save_round(3))
+    assert [entry.body.round_id for entry in state.closed_entries] == [4]
+    assert (state.version.round_id, state.abandoned_round_count, state.next_round_id) == (3, 2, 11)
+    state = apply_bodies(*closed, log.LogRecovered(100, is_forced=True))
+    assert (state.closed_entries, state.abandoned_round_count, state.next_round_id) == ((), 4, 101)
 
 
 def test_only_a_forced_recovery_abandons_the_closed_round_and_reissues_the_model():

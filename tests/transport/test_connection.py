@@ -4,15 +4,8 @@ from unittest.mock import Mock
 
 import pytest
 
-from padsum.transport.connection import (
-    HEADER,
-    MAX_QUEUED_FRAME_COUNT,
-    MAX_UNSENT_BYTES,
-    PROTOCOL_VERSION,
-    WRITE_CHUNK_BYTES,
-    Connection,
-    ConnectionClosedError,
-)
+from padsum.transport.connection import MAX_QUEUED_FRAME_COUNT, MAX_UNSENT_BYTES, Connection, ConnectionClosedError
+from padsum.transport.framing import CHUNK_BYTES, HEADER, PROTOCOL_VERSION, Framing
 
 FRAME_LIMIT_BYTES = 100
 
@@ -89,11 +82,14 @@ def test_certificate_without_an_identity_is_refused():
 @pytest.mark.parametrize("method_name", ["resume_writing", "close"])
 def test_large_frame_waits_for_the_transport_and_keeps_its_order(method_name):
     connection, transport = open_connection()
-    transport.write.side_effect = lambda _: connection.pause_writing()
-    frames = [bytes(range(251)) * (WRITE_CHUNK_BYTES // 100), b"", b"last"]
+    transport.writelines.side_effect = lambda _: connection.pause_writing()
+    frames = [bytes(range(251)) * (CHUNK_BYTES // 100), b"", b"last"]
     for frame in frames:
         connection.send(frame)
-    assert transport.write.call_count == 1
-    transport.write.side_effect = None
+    assert transport.writelines.call_count == 1
+    transport.writelines.side_effect = None
     getattr(connection, method_name)()
-    assert b"".join(call.args[0] for call in transport.write.call_args_list) == b"".join(map(encode_frame, frames))
+    receiver = Framing(lambda: 2**30)
+    for call in transport.writelines.call_args_list:
+        receiver.receive_data(b"".join(call.args[0]))
+    assert list(receiver.frames) == frames

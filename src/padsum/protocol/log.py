@@ -14,22 +14,34 @@ from padsum.protocol.signing import Signer, compute_digest, encode_canonically, 
 
 JobStatus = Literal["running", "paused", "stopped"]
 
+# A leader may open the round IDs up to this far beyond the last one in the log, without a commit.
+MAX_ACTIVE_ROUND_COUNT = 3
+
 
 class BaseBody(msgspec.Struct, frozen=True, tag=True):
     pass
 
 
+class RoundsReserved(BaseBody, frozen=True):
+    """Precedes a leader's first plan. `first_round_id` exceeds every ID that an earlier leader may have opened."""
+
+    first_round_id: int
+
+
 class RoundOpened(BaseBody, frozen=True):
+    """Only in logs of the first release, which committed each plan by itself."""
+
     plan: RoundPlan
 
 
 class RoundClosed(BaseBody, frozen=True):
-    """The blob `masked_sum_digest` is needed only until the round ends."""
+    """The blob `masked_sum_digest` is needed only until the round ends. `plan` is unset after a RoundOpened entry."""
 
     round_id: int
     plan_hash: bytes
     participant_ids: tuple[int, ...]
     masked_sum_digest: bytes
+    plan: RoundPlan | msgspec.UnsetType = msgspec.UNSET
 
 
 class RoundSaved(BaseBody, frozen=True):
@@ -46,6 +58,7 @@ class RoundSaved(BaseBody, frozen=True):
     has_checkpoint: bool
     used_key_bytes: int = 0
     drawn_key_bytes: int = 0
+    encoding: bytes | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def summary(self) -> RoundSummary:
@@ -53,6 +66,8 @@ class RoundSaved(BaseBody, frozen=True):
 
 
 class RoundAbandoned(BaseBody, frozen=True):
+    """This is the only entry of a round that was never closed."""
+
     round_id: int
     reason: str
     drawn_key_bytes: int = 0
@@ -73,9 +88,9 @@ class RosterChanged(BaseBody, frozen=True):
 class LogRecovered(BaseBody, frozen=True):
     """Follows a recovery that may have lost an open round, so later round IDs exceed `round_id_floor`.
 
-    `is_forced` marks an operator's decision to continue although saved rounds may be lost. It abandons the active round
+    `is_forced` marks an operator's decision to continue although saved rounds may be lost. It abandons all rounds
     and reissues the current model as version `round_id_floor`, so that hospitals never go back to a lower version.
-    It also makes every replica a voter again. Otherwise a closed round stays active.
+    It also makes every replica a voter again. Otherwise closed rounds stay active.
     """
 
     round_id_floor: int
@@ -99,7 +114,7 @@ class AggregatesPruned(BaseBody, frozen=True):
     checkpoint_round_id: int
 
 
-RoundBody = RoundOpened | RoundClosed | RoundSaved | RoundAbandoned
+RoundBody = RoundsReserved | RoundOpened | RoundClosed | RoundSaved | RoundAbandoned
 ReplicationBody = LogRecovered | TermStarted | VotersChanged | AggregatesPruned
 Body = RoundBody | JobChanged | RosterChanged | ReplicationBody
 
@@ -133,8 +148,9 @@ class ModelVersion(msgspec.Struct, frozen=True):
 
 
 class LogState(msgspec.Struct, frozen=True):
-    """The result of the entries up to `index`. `plan` is set while a round is active, and `closed_entry` after Close.
+    """The result of the entries up to `index`. Rounds are closed in the order of their IDs, and end in that order.
 
+    `plan` and `closed_entry` belong to the oldest active round, and `later_closed_entries` to the others.
     `checkpoint` is the latest version whose model is a blob; the current model follows from the aggregates since.
     """
 
@@ -164,6 +180,27 @@ class LogState(msgspec.Struct, frozen=True):
     # The blobs of the entries before `pruned_index`, and so the aggregates before `pruned_round_id`, are deleted.
     pruned_index: int = 0
     pruned_round_id: int = 0
+    later_closed_entries: tuple[Entry, ...] = ()
+    # The highest round ID that a leader may have opened.
+    reserved_round_id: int = 0
+
+    @property
+    def closed_entries(self) -> tuple[Entry, ...]:
+        """The RoundClosed entries of the active rounds, oldest first."""
+        return () if self.closed_entry is None else (self.closed_entry, *self.later_closed_entries)
+
+    @property
+    def active_plans(self) -> tuple[RoundPlan, ...]:
+        return () if self.plan is None else (self.plan, *map(_get_closed_plan, self.later_closed_entries))
+
+    @property
+    def active_round_ids(self) -> tuple[int, ...]:
+        return tuple(plan.round_id for plan in self.active_plans)
+
+    @property
+    def next_round_id(self) -> int:
+        """The lowest round ID that no leader can have opened."""
+        return max(self.last_round_id, self.reserved_round_id) + 1
 
     @property
     def ended_round_id(self) -> int:
@@ -205,20 +242,24 @@ def apply_entry(state: LogState, entry: Entry) -> LogState:
         raise LogError(f"entry index={entry.index} does not extend the log at index={state.index}")
     state = replace(state, index=entry.index, head_hash=entry.entry_hash)
     match body := entry.body:
+        case RoundsReserved(first_round_id):
+            if first_round_id < state.next_round_id:
+                raise LogError(f"first_round_id={first_round_id} is below next_round_id={state.next_round_id}")
+            return _set_last_round_id(state, first_round_id - 1)
         case RoundOpened(plan):
             _require_no_round(state, body)
             if plan.round_id <= state.last_round_id:
                 raise LogError(f"round_id={plan.round_id} does not exceed last_round_id={state.last_round_id}")
             return replace(state, last_round_id=plan.round_id, plan=plan)
         case RoundClosed():
-            _require_round(state, body.round_id)
-            if state.closed_entry is not None:
-                raise LogError(f"round_id={body.round_id} is already closed")
-            return replace(state, closed_entry=entry, job_closed_round_count=state.job_closed_round_count + 1)
+            return _apply_closed_round(state, entry, body)
         case RoundSaved():
             return _apply_saved_round(state, entry, body)
         case RoundAbandoned():
-            _require_round(state, body.round_id)
+            if state.plan is None:
+                state = _use_reserved_round_id(state, body.round_id)
+            else:
+                _require_round(state, body.round_id)
             return replace(_abandon_round(state), drawn_key_bytes=state.drawn_key_bytes + body.drawn_key_bytes)
         case JobChanged():
             _require_no_round(state, body)
@@ -259,11 +300,51 @@ def _require_no_round(state: LogState, body: Body) -> None:
 
 def _require_round(state: LogState, round_id: int) -> None:
     if state.plan is None or state.plan.round_id != round_id:
-        raise LogError(f"round_id={round_id} is not active")
+        raise LogError(f"round_id={round_id} is not active, or not the first of {list(state.active_round_ids)}")
+
+
+def _get_closed_plan(entry: Entry) -> RoundPlan:
+    body = entry.body
+    if not isinstance(body, RoundClosed) or body.plan is msgspec.UNSET or body.plan.round_id != body.round_id:
+        raise LogError(f"entry index={entry.index} is not a closed round with its plan")
+    return body.plan
+
+
+def _set_last_round_id(state: LogState, round_id: int) -> LogState:
+    return replace(state, last_round_id=round_id, reserved_round_id=round_id + MAX_ACTIVE_ROUND_COUNT)
+
+
+def _use_reserved_round_id(state: LogState, round_id: int) -> LogState:
+    if not state.last_round_id < round_id <= state.reserved_round_id:
+        raise LogError(
+            f"round_id={round_id} is not active, and not between last_round_id={state.last_round_id} "
+            f"and reserved_round_id={state.reserved_round_id}"
+        )
+    return _set_last_round_id(state, round_id)
+
+
+def _apply_closed_round(state: LogState, entry: Entry, body: RoundClosed) -> LogState:
+    if body.round_id in state.active_round_ids[: len(state.closed_entries)]:
+        raise LogError(f"round_id={body.round_id} is already closed")
+    state = replace(state, job_closed_round_count=state.job_closed_round_count + 1)
+    if body.plan is msgspec.UNSET or (state.plan is not None and state.closed_entry is None):
+        _require_round(state, body.round_id)
+        return replace(state, closed_entry=entry)
+    plan, state = _get_closed_plan(entry), _use_reserved_round_id(state, body.round_id)
+    if state.plan is None:
+        return replace(state, plan=plan, closed_entry=entry)
+    return replace(state, later_closed_entries=(*state.later_closed_entries, entry))
+
+
+def _end_round(state: LogState) -> LogState:
+    if not state.later_closed_entries:
+        return replace(state, plan=None, closed_entry=None)
+    entry, later_entries = state.later_closed_entries[0], state.later_closed_entries[1:]
+    return replace(state, plan=_get_closed_plan(entry), closed_entry=entry, later_closed_entries=later_entries)
 
 
 def _abandon_round(state: LogState) -> LogState:
-    return replace(state, plan=None, closed_entry=None, abandoned_round_count=state.abandoned_round_count + 1)
+    return replace(_end_round(state), abandoned_round_count=state.abandoned_round_count + 1)
 
 
 def _apply_saved_round(state: LogState, entry: Entry, body: RoundSaved) -> LogState:
@@ -273,9 +354,7 @@ def _apply_saved_round(state: LogState, entry: Entry, body: RoundSaved) -> LogSt
         raise LogError(f"round_id={body.round_id} was not closed with these participant_ids")
     version = ModelVersion(body.round_id, entry.index, body.model_digest)
     return replace(
-        state,
-        plan=None,
-        closed_entry=None,
+        _end_round(state),
         version=version,
         version_entry=entry,
         checkpoint=version if body.has_checkpoint else state.checkpoint,
@@ -293,7 +372,7 @@ def _apply_recovery(state: LogState, entry: Entry, body: LogRecovered) -> LogSta
     state = replace(state, last_round_id=body.round_id_floor, recovery_term=entry.term, witness_entry=entry)
     if not body.is_forced:
         return state
-    if state.plan is not None:
+    while state.plan is not None:
         state = _abandon_round(state)
     version = ModelVersion(body.round_id_floor, entry.index, state.version.digest)
     return replace(state, version=version, version_entry=entry, excluded_ids=(), forced_recovery_term=entry.term)

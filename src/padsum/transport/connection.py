@@ -1,23 +1,24 @@
-"""Length-prefixed frames over mutual TLS. Every frame header carries the protocol version."""
+"""Connections that carry frames over mutual TLS."""
 
 import asyncio
+import contextlib
 import logging
+import socket
 import ssl
-import struct
-from collections import deque
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, Protocol, cast
 
 from padsum.errors import PadsumError
+from padsum.transport.framing import CHUNK_BYTES, Framing, FramingError
+from padsum.transport.framing import HEADER as HEADER
+from padsum.transport.framing import PROTOCOL_VERSION as PROTOCOL_VERSION
 from padsum.transport.tls import Address, Identity, IdentityError, get_peer_identity
 
-PROTOCOL_VERSION = 1
-HEADER = struct.Struct(">HI")
-MAX_FRAME_BYTES = 256 * 2**20
+# A model of 32 million parameters with its optimizer state and best version takes 640 MB.
+MAX_FRAME_BYTES = 2**30
+# The limit on queued bytes, in addition to twice the largest frame so far.
+MAX_UNSENT_BYTES = 256 * 2**20
 MAX_QUEUED_FRAME_COUNT = 64
-MAX_UNSENT_BYTES = 2 * MAX_FRAME_BYTES
-# TLS encrypts a write at once, into a buffer that never shrinks. Chunks keep that buffer small and in the CPU cache.
-WRITE_CHUNK_BYTES = 2**17
 CONNECT_TIMEOUT_S = 10.0
 LISTEN_BACKLOG = 1024
 
@@ -51,53 +52,60 @@ class Connection(asyncio.Protocol):
         get_frame_limit: Callable[[Identity], int] = lambda _: MAX_FRAME_BYTES,
         on_open: Callable[["Connection"], None] = lambda _: None,
     ) -> None:
-        self._get_frame_limit = get_frame_limit
+        self.framing = Framing(lambda: get_frame_limit(self.peer))
+        self.close_reason: str | None = None
         self._on_open = on_open
         self._transport: asyncio.Transport
-        self._buffer = bytearray()
-        self._frames: deque[bytes] = deque()
         self._readable = asyncio.Event()
-        self._is_paused = False
-        self._unsent_chunks: deque[bytes | memoryview] = deque()
-        self._unsent_bytes = 0
+        self._is_reading_paused = False
         self._is_writing_paused = False
-        self.close_reason: str | None = None
-        # Includes the bytes of an incomplete frame.
-        self.received_bytes = 0
+        self._max_frame_bytes = 0
+        self._peer_certificate = b""
 
-    def send(self, frame: bytes) -> None:
-        """Queue `frame` without blocking. On a closed connection this does nothing; `receive` reports the closure."""
+    @property
+    def received_bytes(self) -> int:
+        """Includes the bytes of incomplete frames."""
+        return self.framing.received_bytes
+
+    def get_peer_certificate(self) -> bytes:
+        """Return the peer's certificate in DER, or b"" on a transport without TLS."""
+        return self._peer_certificate
+
+    def send(self, frame: bytes, is_urgent: bool = False) -> None:
+        """Queue `frame` without blocking. An urgent frame overtakes the others, even one that is sent in part.
+
+        On a closed connection this does nothing; `receive` reports the closure.
+        """
         if self.close_reason is not None or self._transport.is_closing():
             return
-        if self._unsent_bytes + self._transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
-            self.abort(f"more than {MAX_UNSENT_BYTES} bytes are unsent")
+        limit_bytes = MAX_UNSENT_BYTES + 2 * self._max_frame_bytes
+        if self.framing.unsent_bytes + self._transport.get_write_buffer_size() > limit_bytes:
+            self.abort(f"more than {limit_bytes} bytes are unsent")
             return
-        header = HEADER.pack(PROTOCOL_VERSION, len(frame))
-        if len(frame) <= WRITE_CHUNK_BYTES and not self._unsent_chunks:
-            self._transport.writelines((header, frame))
-            return
-        view = memoryview(frame)
-        self._unsent_chunks.append(header + view[:WRITE_CHUNK_BYTES])
-        starts = range(WRITE_CHUNK_BYTES, len(frame), WRITE_CHUNK_BYTES)
-        self._unsent_chunks.extend(view[start : start + WRITE_CHUNK_BYTES] for start in starts)
-        self._unsent_bytes += len(header) + len(frame)
-        self._write_chunks()
+        self._max_frame_bytes = max(self._max_frame_bytes, len(frame))
+        self.framing.queue_frame(frame, is_urgent)
+        self._write_records()
+
+    def resume_frame(self, previous: Framing) -> None:
+        """Let the peer continue the large frame that it was sending when its `previous` connection ended."""
+        self.framing.resume_frame(previous)
+        self._write_records()
 
     async def receive(self) -> bytes:
         """Return the next frame. Frames that arrived before a closure are still returned."""
-        while not self._frames:
+        while not self.framing.frames:
             if self.close_reason is not None:
                 raise ConnectionClosedError(self.close_reason)
-            if self._is_paused:
-                self._is_paused = False
+            if self._is_reading_paused:
+                self._is_reading_paused = False
                 self._transport.resume_reading()
             self._readable.clear()
             await self._readable.wait()
-        return self._frames.popleft()
+        return self.framing.frames.popleft()
 
     def close(self, reason: str = "closed locally") -> None:
         """End the connection after the queued frames are sent."""
-        self._write_chunks(ignores_pause=True)
+        self._write_records(ignores_pause=True)
         self._set_closed(reason)
         self._transport.close()
 
@@ -107,7 +115,13 @@ class Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._transport.set_write_buffer_limits(WRITE_CHUNK_BYTES)
+        self._transport.set_write_buffer_limits(CHUNK_BYTES)
+        # An urgent frame cannot overtake the bytes in the kernel's send buffer, which otherwise grows to megabytes.
+        if hasattr(tcp_socket := transport.get_extra_info("socket"), "setsockopt"):
+            with contextlib.suppress(OSError):
+                tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 2 * CHUNK_BYTES)
+        if isinstance(ssl_object := transport.get_extra_info("ssl_object"), ssl.SSLObject):
+            self._peer_certificate = ssl_object.getpeercert(True) or b""
         try:
             self.peer = get_peer_identity(transport.get_extra_info("peercert"))
         except IdentityError as error:
@@ -124,40 +138,27 @@ class Connection(asyncio.Protocol):
 
     def resume_writing(self) -> None:
         self._is_writing_paused = False
-        self._write_chunks()
+        self._write_records()
 
     def data_received(self, data: bytes) -> None:
         if self.close_reason is not None:
             return
-        self.received_bytes += len(data)
-        buffer = self._buffer
-        buffer += data
-        while len(buffer) >= HEADER.size:
-            version, frame_bytes = HEADER.unpack_from(buffer)
-            if version != PROTOCOL_VERSION:
-                self._refuse_frame(f"{self.peer} has protocol_version={version}; this node has {PROTOCOL_VERSION}")
-                return
-            if frame_bytes > (limit := self._get_frame_limit(self.peer)):
-                self._refuse_frame(f"{self.peer} sent frame_bytes={frame_bytes}, above the limit of {limit}")
-                return
-            end = HEADER.size + frame_bytes
-            if len(buffer) < end:
-                break
-            with memoryview(buffer) as view:
-                self._frames.append(bytes(view[HEADER.size : end]))
-            del buffer[:end]
+        try:
+            self.framing.receive_data(data)
+        except FramingError as error:
+            self._refuse_frame(f"{self.peer} {error}")
+            return
+        if self.framing.frames:
             self._readable.set()
-        if len(self._frames) > MAX_QUEUED_FRAME_COUNT and not self._is_paused:
-            self._is_paused = True
+        if len(self.framing.frames) > MAX_QUEUED_FRAME_COUNT and not self._is_reading_paused:
+            self._is_reading_paused = True
             self._transport.pause_reading()
 
-    def _write_chunks(self, *, ignores_pause: bool = False) -> None:
-        while (
-            self._unsent_chunks and (ignores_pause or not self._is_writing_paused) and not self._transport.is_closing()
-        ):
-            chunk = self._unsent_chunks.popleft()
-            self._unsent_bytes -= len(chunk)
-            self._transport.write(chunk)
+    def _write_records(self, *, ignores_pause: bool = False) -> None:
+        while (ignores_pause or not self._is_writing_paused) and not self._transport.is_closing():
+            if (record := self.framing.pop_record()) is None:
+                return
+            self._transport.writelines(record)
 
     def _refuse_frame(self, reason: str) -> None:
         logger.warning("closing a connection: %s", reason)
@@ -166,7 +167,7 @@ class Connection(asyncio.Protocol):
 
     def _set_closed(self, reason: str) -> None:
         self.close_reason = self.close_reason or reason
-        self._unsent_chunks.clear()
+        self.framing.discard_records()
         self._readable.set()
 
 
