@@ -281,17 +281,18 @@ def test_p6_short_list_of_a_round_that_was_closed_and_abandoned(history):
     assert_violation(history, "P6", "round_id=6 has a list of 9")
 
 
-@pytest.mark.parametrize("changes", [{"collusion_threshold": 1}, {"min_participants": 11}])
-def test_p7_threshold_falls(history, changes):
-    history.change_plans(3, **changes)
+def test_p7_threshold_falls(history):
+    history.change_plans(3, collusion_threshold=1)
     assert_violation(history, "P7", "in round_id=3, below the .* of its previous round")
 
 
 def test_p7_threshold_below_the_configuration(history):
     (history.directory / "hospital-4").mkdir()
-    config = "hospital_id = 4\npolicy = {collusion_threshold = 3, min_participants = 12}"
+    config = "hospital_id = 4\npolicy = {collusion_threshold = 3, min_participants = 13}"
     (history.directory / "hospital-4" / "node.toml").write_text(config)
     assert_violation(history, "P7", "hospital-4 accepted collusion_threshold=2 .* of its configuration")
+    violations = verify_history(history.directory).violations
+    assert any("hospital-4 accepted min_participants=12" in violation for violation in violations)
 
 
 def test_p7_more_skips_than_the_limit(tmp_path):

@@ -12,6 +12,8 @@ from padsum.audit.replicas import SavedRound
 
 # Counted from a pad's receipt, because a key request may return after its round has ended.
 MAX_PLANS_WHILE_HOLDING = 2
+# The same for a round that the hospital has not seen end, since up to three rounds overlap.
+MAX_PLANS_WHILE_ACTIVE = 4
 
 
 def scan_logs(history: History, ledger: KeyLedger, findings: Findings) -> Facts:
@@ -81,9 +83,10 @@ class _KeyServerScanner(_Scanner):
 class _CoordinatorScanner(_Scanner):
     def _initialize(self) -> None:
         self._acknowledgers: dict[bytes, int] = {}
+        self._saved_round_id = -1
 
     def restart(self, *, is_process_start: bool) -> None:
-        self._acknowledgers = {}
+        self._initialize()
 
     def handle_event(self, event: events.Event) -> None:
         rounds = self._facts.rounds
@@ -102,8 +105,11 @@ class _CoordinatorScanner(_Scanner):
             case events.RoundSaveCommitted():
                 save = SavedRound(event.round_id, event.participant_ids, event.aggregate_digest, event.model_digest)
                 rounds[event.round_id].add_save(save, self._name)
-                self._facts.acknowledgers_at_save[save] = self._acknowledgers.get(event.aggregate_digest, 0)
-                self._acknowledgers = {}
+                self._facts.acknowledgers_at_save[save] = self._acknowledgers.pop(event.aggregate_digest, 0)
+                if event.round_id <= self._saved_round_id:
+                    message = f"{self._name} saved round_id={event.round_id} after round_id={self._saved_round_id}"
+                    self._findings.add_violation("P4", message)
+                self._saved_round_id = event.round_id
             case events.RoundAbandonCommitted():
                 rounds[event.round_id].is_abandoned = True
             case events.ReplicaStateChanged():
@@ -119,7 +125,7 @@ class _HospitalScanner(_Scanner):
         self._is_whole_process = False
         self._accepted_round_ids: list[int] = []
         self._held_pads: dict[int, dict[bytes, float]] = {}  # Round ID -> key ID -> time of the request.
-        self._receipt_round_ids: dict[int, set[int]] = {}  # Plans accepted before a receipt -> the pads' round IDs.
+        self._receipt_plan_counts: dict[int, int] = {}  # Round ID -> plans accepted before its first held pad.
         self._update_rounds: dict[int, int] = {}
 
     def restart(self, *, is_process_start: bool) -> None:
@@ -128,14 +134,14 @@ class _HospitalScanner(_Scanner):
                 range(self._accepted_round_ids[0], self._accepted_round_ids[-1])
             )
         self._is_whole_process = is_process_start
-        self._accepted_round_ids, self._held_pads, self._receipt_round_ids, self._update_rounds = [], {}, {}, {}
+        self._accepted_round_ids, self._held_pads, self._receipt_plan_counts, self._update_rounds = [], {}, {}, {}
 
     def handle_event(self, event: events.Event) -> None:
         match event:
             case events.PadsReceived():
                 _build_peer_mask(event.peer_ids, event.key_ids)
                 self._held_pads.setdefault(event.round_id, {}).update(dict.fromkeys(event.key_ids, event.requested_at))
-                self._receipt_round_ids.setdefault(len(self._accepted_round_ids), set()).add(event.round_id)
+                self._receipt_plan_counts.setdefault(event.round_id, len(self._accepted_round_ids))
             case events.PadsUsed():
                 self._handle_use(event)
             case events.PadsDestroyed():
@@ -155,12 +161,14 @@ class _HospitalScanner(_Scanner):
         request_times = [pads.pop(key_id, math.inf) for key_id in key_ids]
         if not pads:
             self._held_pads.pop(round_id, None)
+            self._receipt_plan_counts.pop(round_id, None)
         return request_times
 
     def _handle_use(self, event: events.PadsUsed) -> None:
         peers = _build_peer_mask(event.peer_ids, event.key_ids)
         ages_s = [event.used_at - requested_at for requested_at in self._release_pads(event.round_id, event.key_ids)]
-        if -math.inf in ages_s and (self._is_whole_process or event.round_id in self._accepted_round_ids[-2:]):
+        recent_round_ids = self._accepted_round_ids[-MAX_PLANS_WHILE_ACTIVE:]
+        if -math.inf in ages_s and (self._is_whole_process or event.round_id in recent_round_ids):
             self._findings.add_violation(
                 "P2",
                 f"{self._name} used, in round_id={event.round_id}, {ages_s.count(-math.inf)} pads that it had already "
@@ -185,20 +193,25 @@ class _HospitalScanner(_Scanner):
             message = f"{self._name} accepted round_id={plan.round_id} after round_id={self._accepted_round_ids[-1]}"
             self._findings.add_violation("P1", message)
         self._accepted_round_ids.append(plan.round_id)
-        for round_id in self._receipt_round_ids.pop(len(self._accepted_round_ids) - MAX_PLANS_WHILE_HOLDING - 1, ()):
+        for round_id, plan_count in list(self._receipt_plan_counts.items()):
+            limit = MAX_PLANS_WHILE_HOLDING if round_id <= self._version_round_id else MAX_PLANS_WHILE_ACTIVE
+            if len(self._accepted_round_ids) - plan_count <= limit:
+                continue
+            del self._receipt_plan_counts[round_id]
             if pads := self._held_pads.get(round_id):
                 message = f"{self._name} still held {len(pads)} pads of round_id={round_id} in round_id={plan.round_id}"
                 self._findings.add_violation("P2", message)
         # A live deployment's configuration may be newer than its logs, so only a benchmark's is compared.
         configured = self._history.policies.get(self._node_id) if self._history.is_recorded else None
-        self._check_thresholds(plan, configured, "its configuration")
-        self._check_thresholds(plan, self._last_plan, "its previous round")
+        self._check_thresholds(plan, configured, "its configuration", "collusion_threshold", "min_participants")
+        # A plan may raise min_participants for its own round.
+        self._check_thresholds(plan, self._last_plan, "its previous round", "collusion_threshold")
         self._last_plan = plan
 
     def _check_thresholds(
-        self, plan: events.PlanAccepted, reference: Thresholds | events.PlanAccepted | None, source: str
+        self, plan: events.PlanAccepted, reference: Thresholds | events.PlanAccepted | None, source: str, *names: str
     ) -> None:
-        for name in ("collusion_threshold", "min_participants"):
+        for name in names:
             if reference is not None and getattr(plan, name) < getattr(reference, name):
                 self._findings.add_violation(
                     "P7",

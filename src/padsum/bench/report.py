@@ -104,6 +104,7 @@ def _summarize_rounds(audit_records: Iterable[events.AuditRecord], interval: Int
     participants_by_round: dict[int, tuple[int, ...]] = {}
     reasons_by_round: dict[int, str] = {}
     boundaries = [interval.start_time]
+    opened_round_ids: set[int] = set()
     leader_count = 0
     for record in audit_records:
         match record.event:
@@ -112,8 +113,13 @@ def _summarize_rounds(audit_records: Iterable[events.AuditRecord], interval: Int
                 boundaries.append(record.wall_time)
             case events.RoundAbandonCommitted() as abandoned:
                 reasons_by_round[abandoned.round_id] = abandoned.reason
+            case events.RoundOpenCommitted() as opened:
+                opened_round_ids.add(opened.round_id)
             case events.LeadershipGained():
                 leader_count += 1
+    for round_id in opened_round_ids - participants_by_round.keys():
+        if round_id < max(participants_by_round, default=0):
+            reasons_by_round.setdefault(round_id, "the leader changed while the round was open")
     gaps_s = np.diff([*boundaries, interval.end_time])
     counts = [len(participant_ids) for participant_ids in participants_by_round.values()]
     round_counts = Counter(member_id for member_ids in participants_by_round.values() for member_id in member_ids)

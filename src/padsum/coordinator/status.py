@@ -11,11 +11,11 @@ from padsum.learning.model import GlobalModel
 from padsum.learning.privacy.accounting import compute_spent_epsilon
 from padsum.learning.progress import JobProgress
 from padsum.masking.policy import Policy
-from padsum.operations.certificates import read_certificate
 from padsum.protocol.leader.machine import Leader
 from padsum.protocol.roster import Member
 from padsum.replication.messages import ReplicationStatus
 from padsum.scheduling.decisions import LinkStatus
+from padsum.transport.pem import read_certificate
 
 
 class HospitalStatus(msgspec.Struct, frozen=True):

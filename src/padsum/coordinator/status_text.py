@@ -5,8 +5,8 @@ from collections.abc import Iterator, Sequence
 
 from padsum.coordinator.status import FederationStatus, HospitalStatus
 from padsum.formatting import format_bytes, format_names, replace_control_characters
-from padsum.operations.renewal import describe_expiry
 from padsum.scheduling.decisions import LinkStatus
+from padsum.transport.pem import describe_expiry
 
 MAX_PROBLEM_LINE_COUNT = 20
 LABEL_WIDTH = 12
