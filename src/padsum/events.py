@@ -63,6 +63,7 @@ class PlanAccepted(BaseEvent, frozen=True):
     holder_ids: tuple[int, ...]
     spare_count: int
     skip_limit: int
+    prime: int = 0  # 0 in the logs of version 0.1.
 
 
 class PadsReceived(BaseEvent, frozen=True):
@@ -100,9 +101,12 @@ class UpdateMasked(BaseEvent, frozen=True):
 
 
 class ListConfirmed(BaseEvent, frozen=True):
+    """`groups` are the spanning groups that the holder checked. It may omit participants that skip no link."""
+
     round_id: int
     plan_hash: bytes
     participant_ids: tuple[int, ...]
+    groups: tuple[tuple[int, ...], ...] = ()
 
 
 class ResponseSent(BaseEvent, frozen=True):

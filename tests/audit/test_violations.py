@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from padsum import events
 from padsum.audit import checker, key_usage
+from padsum.audit.checker import verify_history
 from tests.audit.histories import (
     HOSPITAL_IDS,
     LIFETIME_S,
@@ -93,7 +94,7 @@ def test_p1_duplicate_holder(history):
 
 def test_p1_too_few_participants_skip_no_link(tmp_path):
     history = HistoryBuilder(tmp_path, "striped", skip_first_peer(range(2, 12)))
-    assert_violation(history, "P1", "2 participants that skip no link")
+    assert_violation(history, "P1", "2 disjoint spanning groups")
 
 
 def test_p1_graph_of_low_degree(tmp_path):

@@ -41,6 +41,7 @@ class RoundFacts:
     signer_sets: dict[int, int] = field(default_factory=dict)
     # Model digest -> the first hospital that showed it as this round's version.
     shown_digests: dict[bytes, int] = field(default_factory=dict)
+    spanning_groups: set[tuple[tuple[int, ...], ...]] = field(default_factory=set)
     maskers: int = 0
     confirmers: int = 0
     responders: int = 0

@@ -6,6 +6,7 @@ import numpy as np
 
 from padsum.audit.facts import Facts, RoundFacts, build_mask, list_ids
 from padsum.audit.findings import Findings
+from padsum.audit.spanning import is_spanning_group
 from padsum.events import PlanAccepted
 
 MIN_SUM_SIZE = 10
@@ -135,12 +136,27 @@ class _RoundChecker:
             return
         required_count = plan.collusion_threshold + 1
         if plan.scheme == "striped":
-            holders = build_mask(plan.holder_ids)
-            count = sum(not holders & ~mask_peers[sender_id] & ~(1 << sender_id) for sender_id in sender_ids)
-            if count < required_count:
-                self._report("P1", f"was unmasked with {count} participants that skip no link, below {required_count}")
+            for groups in self._round.spanning_groups or {()}:
+                if (count := self._count_spanning_groups(plan, sender_ids, groups)) < required_count:
+                    self._report("P1", f"was unmasked with {count} disjoint spanning groups, below {required_count}")
         elif not _is_connected({sender_id: mask_peers[sender_id] & listed for sender_id in sender_ids}, required_count):
             self._report("P1", f"was unmasked over a graph that is not {required_count}-connected")
+
+    def _count_spanning_groups(
+        self, plan: PlanAccepted, sender_ids: list[int], groups: tuple[tuple[int, ...], ...]
+    ) -> int:
+        """Skips come from the pads that each sender used. A sender without a skip is a group by itself."""
+        holders = build_mask(plan.holder_ids)
+        skips = {
+            sender_id: holders & ~self._round.mask_peers[sender_id] & ~(1 << sender_id) for sender_id in sender_ids
+        }
+        unused_ids, count = set(sender_ids), 0
+        for group in groups:
+            if group and plan.prime and unused_ids.issuperset(group):
+                unused_ids.difference_update(group)
+                points = (list(map(plan.holder_ids.index, list_ids(skips[sender_id]))) for sender_id in group)
+                count += is_spanning_group(points, plan.skip_limit, plan.prime)
+        return count + sum(not skips[sender_id] for sender_id in unused_ids)
 
 
 def _is_connected(recipients: dict[int, int], connectivity: int) -> bool:

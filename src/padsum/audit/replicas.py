@@ -17,7 +17,7 @@ from padsum.errors import ConfigError
 LOG_FORMAT_VERSION = 1
 FRAME_HEADER = struct.Struct(">II")  # payload size, CRC-32
 AGGREGATE_HEADER = struct.Struct("<4sBBxx")  # magic, format version, bytes per value
-AGGREGATE_PREFIX = (b"PSAG", 1)
+COMPRESSED_VALUES_OFFSET = 62  # In format version 2, the length, the bound and the checksums come first.
 
 
 class SavedRound(NamedTuple):
@@ -124,6 +124,15 @@ def parse_aggregate(data: bytes) -> NDArray[np.signedinteger[Any]] | None:
     if len(data) < AGGREGATE_HEADER.size:
         return None
     magic, version, width = AGGREGATE_HEADER.unpack_from(data)
-    if (magic, version) != AGGREGATE_PREFIX or width not in (1, 2, 4, 8) or (len(data) - AGGREGATE_HEADER.size) % width:
+    if magic != b"PSAG" or version not in (1, 2) or not 1 <= width <= 8:
         return None
-    return np.frombuffer(data, f"<i{width}", offset=AGGREGATE_HEADER.size)
+    try:
+        if version == 1:
+            return np.frombuffer(data, f"<i{width}", offset=AGGREGATE_HEADER.size)
+        planes = np.frombuffer(zlib.decompress(data[COMPRESSED_VALUES_OFFSET:]), np.uint8).reshape(width, -1)
+    except (TypeError, ValueError, zlib.error):
+        return None
+    zigzag_codes = np.zeros(planes.shape[1], np.int64)
+    for index, plane in enumerate(planes):
+        zigzag_codes |= plane.astype(np.int64) << 8 * index
+    return (zigzag_codes >> 1) ^ -(zigzag_codes & 1)

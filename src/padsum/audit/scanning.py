@@ -234,6 +234,7 @@ class _HospitalScanner(_Scanner):
         facts.add_list(event.participant_ids, self._name)
         facts.plan_hashes.setdefault(event.plan_hash, self._name)
         if isinstance(event, events.ListConfirmed):
+            facts.spanning_groups.add(event.groups)
             facts.confirmers |= self._node_bit
         else:
             facts.responders |= self._node_bit
