@@ -2,8 +2,9 @@ PYTHON ?= python3
 BIN := .venv/bin
 # Arguments for `padsum demo` and for pytest, such as: make test ARGS="tests/masking -x"
 ARGS ?=
+PIP_INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check --constraint requirements.lock
 
-.PHONY: install install-dev demo test lint format clean
+.PHONY: install install-dev demo test lint format lock clean
 
 install: .venv/installed
 	@$(BIN)/padsum install-etcd
@@ -26,6 +27,11 @@ format: install-dev
 	$(BIN)/ruff check --fix .
 	$(BIN)/ruff format .
 
+# Keeps the pinned versions that still fit pyproject.toml. ARGS=--upgrade takes the newest.
+lock: install-dev
+	$(BIN)/uv pip compile --quiet --universal --python-version 3.11 --all-extras --no-annotate --no-header \
+		pyproject.toml --output-file requirements.lock $(ARGS)
+
 clean:
 	rm -rf .venv .mypy_cache .ruff_cache .pytest_cache .hypothesis .import_linter_cache build dist
 
@@ -33,10 +39,10 @@ $(BIN)/pip:
 	@$(PYTHON) -c 'import sys; sys.version_info >= (3, 11) or sys.exit("padsum needs Python 3.11 or later: make PYTHON=python3.11")'
 	$(PYTHON) -m venv .venv
 
-.venv/installed: pyproject.toml | $(BIN)/pip
-	$(BIN)/pip install --quiet --disable-pip-version-check --editable .
+.venv/installed: pyproject.toml requirements.lock | $(BIN)/pip
+	$(PIP_INSTALL) --editable .
 	@touch $@
 
 .venv/installed-dev: .venv/installed
-	$(BIN)/pip install --quiet --disable-pip-version-check --editable '.[dev]'
+	$(PIP_INSTALL) --editable '.[dev]'
 	@touch $@

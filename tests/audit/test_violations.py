@@ -92,6 +92,30 @@ def test_p1_duplicate_holder(history):
     assert_violation(history, "P1", "names a holder twice")
 
 
+@pytest.mark.parametrize(
+    ("groups", "expected_count"),
+    [
+        (((3, 4), (5, 6), (7, 8)), None),
+        (((3, 4), (5, 6), (7, 9)), 2),  # Hospitals 7 and 9 skip the same holder.
+        (((3, 4), (5, 6), (6, 7)), 2),
+        (((3, 4), (5, 6), (7, 12)), 2),  # Hospital 12 is not listed.
+    ],
+)
+def test_p1_spanning_groups(tmp_path, groups, expected_count):
+    def list_recipients(sender_id):
+        return [peer_id for peer_id in HOSPITAL_IDS if peer_id not in (sender_id, (sender_id + 1) % 2)]
+
+    history = HistoryBuilder(tmp_path, "striped", list_recipients)
+    changes = {events.PlanAccepted: {"skip_limit": 2, "prime": 89}, events.ListConfirmed: {"groups": groups}}
+    for log in history.events.values():
+        log[:] = [replace(event, **changes.get(type(event), {})) for event in log]
+    if expected_count is None:
+        history.write()
+        assert verify_history(history.directory).violations == []
+    else:
+        assert_violation(history, "P1", f"{expected_count} disjoint spanning groups")
+
+
 def test_p1_too_few_participants_skip_no_link(tmp_path):
     history = HistoryBuilder(tmp_path, "striped", skip_first_peer(range(2, 12)))
     assert_violation(history, "P1", "2 disjoint spanning groups")

@@ -34,7 +34,8 @@ def build_federation(scenario: Scenario, job: Table, source: object) -> Federati
         "rounds": {"interval_s": scenario.federation.round_interval_s} | scenario.rounds,
         # The harness fills the pools itself, when the measured interval starts.
         "key": {"rate_bytes_per_s": key.rate_bytes_per_s, "lifetime_s": key.lifetime_s}
-        | {"standard_only": key.standard_only},
+        | {"standard_only": key.standard_only}
+        | build_table({"hub_count": key.hub_count}),
         "job": merge_tables(job, scenario.job),
         "learning": scenario.learning,
     }
