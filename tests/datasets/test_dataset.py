@@ -3,7 +3,7 @@ import pytest
 
 from padsum.datasets.dataset import DataError, Dataset, Examples, load_dataset
 from padsum.datasets.partition import partition_dataset
-from padsum.datasets.writer import save_dataset, write_dataset
+from padsum.datasets.writer import save_dataset
 
 
 def create_dataset(train_count):
@@ -25,24 +25,14 @@ def test_saving_replaces_the_previous_data_set(tmp_path):
         np.testing.assert_array_equal(actual.splits[name].labels, examples.labels)
 
 
-def test_failed_write_keeps_the_previous_data_set(tmp_path):
-    dataset = create_dataset(5)
-    save_dataset(tmp_path, dataset)
-    expected_paths = set(tmp_path.iterdir())
-    with pytest.raises(ValueError, match="feature_count=3"):
-        write_dataset(tmp_path, "other", 3, dataset.label_names, {"train": [], "validation": [dataset.train]})
-    assert set(tmp_path.iterdir()) == expected_paths
-    assert len(load_dataset(tmp_path).train) == 5
-
-
 def test_unknown_version_and_truncated_array_are_refused(tmp_path):
     save_dataset(tmp_path, create_dataset(5))
     (path,) = tmp_path.glob("train-features-*")
     path.write_bytes(path.read_bytes()[:-4])
     with pytest.raises(DataError, match=path.name):
         load_dataset(tmp_path)
-    (tmp_path / "dataset.json").write_text('{"format_version": 2}')
-    with pytest.raises(DataError, match="format_version=2"):
+    (tmp_path / "dataset.json").write_text('{"format_version": 3}')
+    with pytest.raises(DataError, match="format_version=3"):
         load_dataset(tmp_path)
 
 

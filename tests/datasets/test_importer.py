@@ -1,3 +1,5 @@
+from functools import partial
+
 import numpy as np
 import pytest
 
@@ -11,7 +13,8 @@ from padsum.datasets.synthetic import draw_examples, write_synthetic_archive, wr
 from padsum.errors import ConfigError
 from tests.support.images import draw_image, encode_dicom, encode_image, write_images
 
-TRAIN_ONLY = SourceOptions(validation_fraction=0, test_fraction=0)
+create_options = partial(SourceOptions, one_image_per_patient=True)
+TRAIN_ONLY = create_options(validation_fraction=0, test_fraction=0)
 
 
 @pytest.fixture
@@ -56,9 +59,9 @@ def test_every_unusable_input_is_named_and_blocks_the_import_by_default(source, 
         "unlabelled.png: no row in labels.csv",
         "damaged.png: not a DICOM, PNG or JPEG file",
     ]
-    assert check_source(source).problems == expected_problems
+    assert check_source(source, TRAIN_ONLY).problems == expected_problems
     with pytest.raises(DataError, match=r"(?s)absent\.png.*--skip-invalid"):
-        import_dataset(source, output)
+        import_dataset(source, output, options=TRAIN_ONLY)
     with pytest.raises(DataError, match="not an imported data set"):
         load_dataset(output)
     report = import_dataset(source, output, options=TRAIN_ONLY, skip_invalid=True)
@@ -77,7 +80,7 @@ def test_images_of_a_patient_share_a_split(source, origin):
         rows.append(f"{name},{index % 2},{third_cells.get(origin, '')}")
     (source / "labels.csv").write_text("\n".join(rows))
     pattern = r"t(\d+)" if origin in ("pattern", "placeholder") else None
-    report = check_source(source, SourceOptions(patient_pattern=pattern, validation_fraction=0.3, test_fraction=0.3))
+    report = check_source(source, create_options(patient_pattern=pattern, validation_fraction=0.3, test_fraction=0.3))
     assert report.split_indices[::2].tolist() == report.split_indices[1::2].tolist()
     assert set(report.split_indices) == {0, 1, 2}
 
@@ -89,7 +92,7 @@ def test_images_of_a_patient_share_a_split(source, origin):
 def test_one_patient_id_for_all_images_is_reported(tmp_path, patient_id, split_count, note):
     embeddings = np.arange(320).reshape(40, 8) ** 2
     np.savez(tmp_path / "data.npz", embeddings=embeddings, labels=[0, 1] * 20, patient_ids=[patient_id] * 40)
-    report = check_source(tmp_path / "data.npz", SourceOptions(validation_fraction=0.3, test_fraction=0.3))
+    report = check_source(tmp_path / "data.npz", create_options(validation_fraction=0.3, test_fraction=0.3))
     assert len(set(report.split_indices)) == split_count
     assert report.notes[0].startswith(note)
 
@@ -136,7 +139,7 @@ def test_medmnist_archive_keeps_its_splits_and_class_indices_become_labels(tmp_p
     for index, name in enumerate(("train", "val", "test")):
         arrays |= {f"{name}_images": images[2 * index : 2 * index + 2], f"{name}_labels": np.uint8([[index], [0]])}
     np.savez_compressed(tmp_path / "organs.npz", **arrays)
-    dataset = import_dataset(tmp_path / "organs.npz", output).dataset
+    dataset = import_dataset(tmp_path / "organs.npz", output, options=create_options()).dataset
     assert dataset.label_names == ("label_0", "label_1", "label_2")
     assert [examples.labels[0].tolist() for examples in dataset.splits.values()] == np.eye(3).tolist()
 
@@ -151,28 +154,28 @@ def test_medmnist_archive_keeps_its_splits_and_class_indices_become_labels(tmp_p
 )
 def test_label_option_selects_or_renames_the_labels_of_an_archive(tmp_path, label_names, expected_labels):
     np.savez(tmp_path / "data.npz", embeddings=np.eye(2, 8), labels=np.eye(2), label_names=["Edema", "Mass"])
-    report = check_source(tmp_path / "data.npz", SourceOptions(label_names=label_names))
+    report = check_source(tmp_path / "data.npz", create_options(label_names=label_names))
     assert list(zip(report.label_names, report.labels.T.tolist(), strict=True)) == expected_labels
 
 
 def test_label_option_selects_among_the_implied_names_of_chestmnist(tmp_path):
     np.savez(tmp_path / "chestmnist.npz", embeddings=np.eye(2, 8), labels=np.eye(2, 14))
-    report = check_source(tmp_path / "chestmnist.npz", SourceOptions(label_names=("cardiomegaly", "atelectasis")))
+    report = check_source(tmp_path / "chestmnist.npz", create_options(label_names=("cardiomegaly", "atelectasis")))
     assert report.labels.tolist() == [[0, 1], [1, 0]]
 
 
 def test_two_stored_class_names_give_one_label_per_class(tmp_path):
     path = tmp_path / "data.npz"
     np.savez(path, embeddings=np.eye(2, 8), labels=[0, 1], label_names=["normal", "pneumonia"])
-    assert check_source(path, SourceOptions(label_names=("normal",))).labels.tolist() == [[1], [0]]
-    assert check_source(path, SourceOptions(label_names=("pneumonia",))).labels.tolist() == [[0], [1]]
-    assert check_source(path).label_names == ("normal", "pneumonia")
+    assert check_source(path, create_options(label_names=("normal",))).labels.tolist() == [[1], [0]]
+    assert check_source(path, create_options(label_names=("pneumonia",))).labels.tolist() == [[0], [1]]
+    assert check_source(path, TRAIN_ONLY).label_names == ("normal", "pneumonia")
 
 
 def test_label_option_cannot_give_a_stored_name_to_another_column(tmp_path):
     np.savez(tmp_path / "data.npz", embeddings=np.eye(2, 8), labels=np.eye(2), label_names=["edema", "mass"])
     with pytest.raises(DataError, match="no label 'oedema'; its labels are edema, mass"):
-        check_source(tmp_path / "data.npz", SourceOptions(label_names=("mass", "oedema")))
+        check_source(tmp_path / "data.npz", create_options(label_names=("mass", "oedema")))
 
 
 def test_import_keeps_a_foreign_file_with_the_name_of_the_manifest(source):
@@ -220,10 +223,10 @@ def test_archive_column_with_minus_one_for_its_negatives_is_ambiguous_beside_oth
     np.savez(path, embeddings=np.eye(2, 8), labels=[[1, -1, 1], [0, -1, -1]])
     with pytest.raises(DataError, match="-1 but no 0 in column 2"):
         check_source(path)
-    assert check_source(path, SourceOptions(uncertain="negative")).labels.tolist() == [[1, 0, 1], [0, 0, 0]]
+    assert check_source(path, create_options(uncertain="negative")).labels.tolist() == [[1, 0, 1], [0, 0, 0]]
 
 
 def test_archive_refuses_an_option_that_it_would_ignore(tmp_path):
     np.savez(tmp_path / "data.npz", embeddings=np.eye(2, 8), labels=[0, 1])
     with pytest.raises(DataError, match="--patient-pattern applies to a directory"):
-        check_source(tmp_path / "data.npz", SourceOptions(patient_pattern=r"\d+"))
+        check_source(tmp_path / "data.npz", create_options(patient_pattern=r"\d+"))

@@ -7,7 +7,7 @@ import typer
 
 from padsum.cli.arguments import WorkersOption
 from padsum.cli.progress import show_progress
-from padsum.errors import PadsumError
+from padsum.errors import ConfigError, PadsumError
 
 if TYPE_CHECKING:
     from padsum.datasets.importer import SourceReport
@@ -36,6 +36,9 @@ BlankOption = Annotated[
     Literal["missing", "negative"] | None,
     typer.Option(help="The meaning of an empty cell. Default: negative for CheXpert, otherwise missing."),
 ]
+OneImagePerPatientOption = Annotated[
+    bool, typer.Option("--one-image-per-patient", help="Declare that images without an ID are of different patients.")
+]
 ValidationFractionOption = Annotated[float, typer.Option(help="The share of patients for validation.")]
 TestFractionOption = Annotated[float, typer.Option(help="The share of patients for the test split.")]
 
@@ -56,6 +59,7 @@ def import_data(
     blank: BlankOption = None,
     validation_fraction: ValidationFractionOption = 0.1,
     test_fraction: TestFractionOption = 0.1,
+    one_image_per_patient: OneImagePerPatientOption = False,
     skip_invalid: Annotated[
         bool, typer.Option("--skip-invalid", help="Import the rest when some images or rows cannot be used.")
     ] = False,
@@ -68,7 +72,7 @@ def import_data(
 
     options = SourceOptions(
         *(labels_path, tuple(label_names or ()), file_column, patient_column, patient_pattern),
-        *(uncertain, blank, validation_fraction, test_fraction),
+        *(uncertain, blank, validation_fraction, test_fraction, one_image_per_patient),
     )
     with show_progress("Embedding") as report_progress:
         report = import_dataset(
@@ -100,6 +104,7 @@ def check_data(
     blank: BlankOption = None,
     validation_fraction: ValidationFractionOption = 0.1,
     test_fraction: TestFractionOption = 0.1,
+    one_image_per_patient: OneImagePerPatientOption = False,
     worker_count: WorkersOption = None,
 ) -> None:
     """Decode every image, count the labels and name every problem. Exits with 1 if there is one."""
@@ -115,7 +120,7 @@ def check_data(
         return
     options = SourceOptions(
         *(labels_path, tuple(label_names or ()), file_column, patient_column, patient_pattern),
-        *(uncertain, blank, validation_fraction, test_fraction),
+        *(uncertain, blank, validation_fraction, test_fraction, one_image_per_patient),
     )
     with show_progress("Checking") as report_progress:
         report = check_source(source, options, worker_count=worker_count, report_progress=report_progress)
@@ -132,20 +137,45 @@ def check_data(
 def split_data(
     dataset_directory: Annotated[Path, typer.Argument(help="An imported data set.")],
     output_directory: Annotated[Path, typer.Option("--output", help="Receives hospital-0, hospital-1 and so on.")],
-    hospital_count: Annotated[int, typer.Option("--hospitals", min=1)] = 40,
+    hospital_count: Annotated[int, typer.Option("--hospitals", min=1, max=100_000)] = 40,
     concentration: Annotated[float, typer.Option(help="Of the Dirichlet shares; lower is more uneven.")] = 0.5,
     seed: Annotated[int, typer.Option(min=0)] = 0,
 ) -> None:
-    """Divide a data set unevenly over simulated hospitals."""
-    from padsum.datasets.dataset import load_dataset
-    from padsum.datasets.partition import partition_dataset
-    from padsum.datasets.writer import save_dataset
+    """Divide a data set's patients unevenly over simulated hospitals."""
+    from padsum.datasets.dataset import is_dataset, load_dataset
+    from padsum.datasets.partition import write_partition
 
-    parts = partition_dataset(load_dataset(dataset_directory), hospital_count, seed, concentration)
-    for hospital_id, part in enumerate(parts):
-        save_dataset(output_directory / f"hospital-{hospital_id}", part)
-    sizes = [len(part.train) for part in parts]
+    dataset = load_dataset(dataset_directory)
+    *directories, next_directory = (output_directory / f"hospital-{index}" for index in range(hospital_count + 1))
+    if dataset_directory.resolve() in map(Path.resolve, directories):
+        raise ConfigError(f"--output={output_directory} would replace {dataset_directory} with one of its own parts")
+    sizes = write_partition(dataset, directories, seed, concentration)
     print(f"Wrote {hospital_count} data sets of {min(sizes)} to {max(sizes)} train examples to {output_directory}.")
+    if not dataset.has_patients:
+        print("note: The parts have no patient index, so jobs with privacy refuse them; see `padsum data upgrade`.")
+    if is_dataset(next_directory):
+        print(f"note: {next_directory} is from an earlier split, and may share patients with the new parts.")
+
+
+@app.command("upgrade")
+def upgrade_data(
+    dataset_directory: Annotated[Path, typer.Argument(help="An imported data set of format 1.")],
+    one_image_per_patient: OneImagePerPatientOption = False,
+) -> None:
+    """Add a patient index to a data set of format 1, without its source. Otherwise, run its import again."""
+    from padsum.datasets.dataset import assume_one_image_per_patient, check_patients, load_dataset, read_manifest
+    from padsum.datasets.writer import save_dataset
+    from padsum.storage import lock_directory
+
+    if read_manifest(dataset_directory).has_patients:
+        print(f"{dataset_directory} already has a patient index.")
+        return
+    with lock_directory(dataset_directory):
+        dataset = load_dataset(dataset_directory)
+        if not one_image_per_patient:
+            check_patients(dataset, dataset_directory)
+        save_dataset(dataset_directory, assume_one_image_per_patient(dataset))
+    print(f"Each example of {dataset_directory} now counts as one patient.")
 
 
 @app.command("synthesize")

@@ -12,8 +12,9 @@ from typing import IO, Any, Final
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.datasets.dataset import MISSING_LABEL, DataError
+from padsum.datasets.dataset import MAX_FEATURE_COUNT, MAX_LABEL_COUNT, MISSING_LABEL, DataError
 from padsum.datasets.images import MAX_PIXEL_COUNT
+from padsum.datasets.policy import LabelPolicy
 from padsum.datasets.source import (
     LABEL_VALUES,
     NIH_LABEL_NAMES,
@@ -23,7 +24,6 @@ from padsum.datasets.source import (
     SourceOptions,
     normalize_name,
 )
-from padsum.learning.job import MAX_FEATURE_COUNT, MAX_LABEL_COUNT
 
 MIN_EMBEDDING_LENGTH: Final = 8  # Standardizing a row removes two degrees of freedom.
 _MAX_LOADED_BYTES: Final = 2**31  # For arrays that are read whole; images and embeddings are streamed.
@@ -104,7 +104,8 @@ def open_archive_source(path: Path, options: SourceOptions) -> Source:
 
     split_indices = np.repeat([_PREFIXES[prefix] for prefix in prefixes], counts).astype(np.int8)
     embedding_length = None if kind == "images" else shapes[0][1]
-    return Source(names, labels, split_indices, patient_ids, iterate_items, get_item_name, embedding_length)
+    policy = LabelPolicy(options.uncertain or "missing", options.blank or "missing")
+    return Source(names, labels, split_indices, patient_ids, iterate_items, get_item_name, policy, embedding_length)
 
 
 @contextmanager

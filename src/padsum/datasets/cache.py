@@ -46,11 +46,12 @@ class EmbeddingCache:
         return bytes(rows[0][0]) if rows else None
 
     def read_features(self, digests: Sequence[bytes]) -> NDArray[np.float32]:
+        """Return the concatenated features of `digests`."""
         keys = [self._key_prefix + digest for digest in digests]
         with self._run_transaction() as connection:
             query = f"SELECT key, features FROM embeddings WHERE key IN ({','.join('?' * len(keys))})"
             features_by_key = dict(connection.execute(query, keys))
-        return np.frombuffer(b"".join(features_by_key[key] for key in keys), "<f4").reshape(len(keys), -1)
+        return np.frombuffer(b"".join(features_by_key[key] for key in keys), "<f4")
 
     def add_features(self, rows: Iterable[tuple[bytes, bytes, bytes | None]]) -> None:
         """Commit rows of (content digest, patient digest, little-endian float32 features)."""

@@ -1,7 +1,7 @@
 """The embedded data set and its stored format: `dataset.json` and one `.npy` file per split and array."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Annotated, Any, Final
 
@@ -9,12 +9,16 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from padsum.datasets.policy import LabelPolicy, Selection
 from padsum.errors import PadsumError, check_format_version
 
-FORMAT_VERSION: Final = 1
+FORMAT_VERSION: Final = 2
 MANIFEST_NAME: Final = "dataset.json"
 MISSING_LABEL: Final = -1
 SPLIT_NAMES: Final = ("train", "validation", "test")
+ARRAY_NAMES: Final = ("features", "labels", "patient_indices", "images")
+MAX_FEATURE_COUNT: Final = 16_384
+MAX_LABEL_COUNT: Final = 256
 
 
 class DataError(PadsumError):
@@ -27,16 +31,24 @@ class Examples:
 
     Each feature row has mean 0 and variance 1. A label is 1, 0 or MISSING_LABEL. The arrays of a stored
     data set are read-only memory maps: index a batch of rows instead of copying them whole.
+
+    `patient_indices` (example_count,) is equal for the rows of one patient, or None if the patients are unknown. In a
+    stored data set it never decreases, so a patient's rows are adjacent. `images` (example_count, size, size) holds
+    gray values from 0 to 255, or is None unless the import kept them.
     """
 
     features: NDArray[np.float32]
     labels: NDArray[np.int8]
+    patient_indices: NDArray[np.int32] | None = None
+    images: NDArray[np.uint8] | None = None
 
     def __len__(self) -> int:
         return len(self.labels)
 
     def select_rows(self, indices: NDArray[np.intp] | slice) -> "Examples":
-        return Examples(self.features[indices], self.labels[indices])
+        patient_indices = None if self.patient_indices is None else self.patient_indices[indices]
+        images = None if self.images is None else self.images[indices]
+        return Examples(self.features[indices], self.labels[indices], patient_indices, images)
 
 
 @dataclass(frozen=True)
@@ -48,6 +60,16 @@ class Dataset:
     train: Examples
     validation: Examples
     test: Examples
+    label_policy: LabelPolicy | None = None
+    selection: Selection = field(default_factory=Selection)
+
+    @property
+    def has_patients(self) -> bool:
+        return all(examples.patient_indices is not None for examples in self.splits.values() if len(examples))
+
+    @property
+    def image_size(self) -> int | None:
+        return None if self.train.images is None else int(self.train.images.shape[1])
 
     @property
     def feature_count(self) -> int:
@@ -70,6 +92,43 @@ class DatasetManifest(_Versioned, frozen=True):
     feature_count: int
     label_names: tuple[str, ...]
     example_counts: dict[str, int]
+    # The defaults describe a data set of format 1.
+    has_patients: bool = False
+    image_size: int | None = None
+    label_policy: LabelPolicy | None = None
+    selection: Selection = msgspec.field(default_factory=Selection)
+
+    def get_array_layouts(self) -> dict[str, tuple[str, tuple[int, ...]]]:
+        """Return the dtype and the row shape of each stored field of `Examples`."""
+        layouts: dict[str, tuple[str, tuple[int, ...]]] = {
+            "features": ("<f4", (self.feature_count,)),
+            "labels": ("|i1", (len(self.label_names),)),
+        }
+        if self.has_patients:
+            layouts["patient_indices"] = ("<i4", ())
+        if self.image_size is not None:
+            layouts["images"] = ("|u1", (self.image_size, self.image_size))
+        return layouts
+
+
+def check_patients(dataset: Dataset, source: object = "the data set") -> None:
+    """Raise DataError if the patients of `dataset` are unknown. `source` names it in the message."""
+    if not dataset.has_patients:
+        raise DataError(
+            f"{source} has no patient index; run its `padsum data import` again, "
+            "or `padsum data upgrade DATASET --one-image-per-patient` if no patient has two images"
+        )
+
+
+def assume_one_image_per_patient(dataset: Dataset) -> Dataset:
+    """Return `dataset` with a different patient in each row, unless its patients are known."""
+    if dataset.has_patients:
+        return dataset
+    splits, start = [], 0
+    for examples in dataset.splits.values():
+        splits.append(replace(examples, patient_indices=np.arange(start, start + len(examples), dtype=np.int32)))
+        start += len(examples)
+    return replace(dataset, train=splits[0], validation=splits[1], test=splits[2])
 
 
 def get_job_fields(dataset: Dataset | DatasetManifest) -> dict[str, Any]:
@@ -92,7 +151,8 @@ def read_manifest(directory: Path) -> DatasetManifest:
     try:
         content = path.read_bytes()
         version = msgspec.json.decode(content, type=_Versioned).format_version
-        check_format_version(path, version, FORMAT_VERSION, DataError)
+        if version != 1:
+            check_format_version(path, version, FORMAT_VERSION, DataError)
         return msgspec.json.decode(content, type=DatasetManifest)
     except (OSError, msgspec.DecodeError) as error:
         raise DataError(f"cannot read {path}: {error}") from error
@@ -102,22 +162,22 @@ def load_dataset(directory: Path) -> Dataset:
     """Map the data set in `directory` into memory. No features are read until they are indexed."""
     manifest = read_manifest(directory)
 
-    def map_array(split_name: str, array_name: str, dtype: type, column_count: int) -> NDArray[Any]:
+    def map_array(split_name: str, array_name: str, dtype: str, row_shape: tuple[int, ...]) -> NDArray[Any]:
         path = get_array_path(directory, manifest.revision, split_name, array_name)
         try:
             array: NDArray[Any] = np.lib.format.open_memmap(path.absolute(), mode="r")
         except (OSError, ValueError) as error:
             raise DataError(f"cannot read {path}: {error}; import the data again") from error
-        expected_shape = (manifest.example_counts.get(split_name), column_count)
+        expected_shape = (manifest.example_counts.get(split_name), *row_shape)
         if array.shape != expected_shape or array.dtype != dtype:
             raise DataError(f"{path} holds {array.dtype} {array.shape}; expected {np.dtype(dtype)} {expected_shape}")
         return array
 
-    splits = (
-        Examples(
-            map_array(name, "features", np.float32, manifest.feature_count),
-            map_array(name, "labels", np.int8, len(manifest.label_names)),
-        )
-        for name in SPLIT_NAMES
+    layouts = manifest.get_array_layouts()
+    train, validation, test = (
+        Examples(**{name: map_array(split_name, name, *layout) for name, layout in layouts.items()})
+        for split_name in SPLIT_NAMES
     )
-    return Dataset(manifest.backbone, manifest.label_names, *splits)
+    return Dataset(
+        manifest.backbone, manifest.label_names, train, validation, test, manifest.label_policy, manifest.selection
+    )

@@ -13,6 +13,7 @@ from padsum.datasets.dataset import DataError
 from padsum.datasets.images import IMAGE_SUFFIXES, find_images
 from padsum.datasets.label_table import open_label_table
 from padsum.datasets.labels import PATIENT_COLUMNS, SPLIT_COLUMNS, is_chexpert_layout, read_labels
+from padsum.datasets.policy import LabelPolicy
 from padsum.datasets.source import SPLIT_INDICES, UNASSIGNED_SPLIT, Source, SourceOptions
 from padsum.datasets.splits import is_unknown_patient
 
@@ -109,6 +110,9 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
         patient_ids=[patient_ids[index] for index in usable_indices],
         iterate_items=lambda: (directory / path for path in usable_paths),
         get_item_name=usable_paths.__getitem__,
+        label_policy=LabelPolicy(
+            options.uncertain or "missing", options.blank or ("negative" if is_chexpert_layout(table) else "missing")
+        ),
         problems=problems,
         notes=labels.notes,
     )

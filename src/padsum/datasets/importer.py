@@ -1,6 +1,6 @@
 """Import and check of a source: a directory of images with a label file, or an `.npz` archive."""
 
-from collections.abc import Callable, Generator, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable
 from contextlib import closing
 from dataclasses import dataclass
 from itertools import chain
@@ -19,8 +19,8 @@ from padsum.datasets.dataset import SPLIT_NAMES, DataError, Dataset, Examples, l
 from padsum.datasets.directory_source import open_directory_source
 from padsum.datasets.embedding import EmbeddingTarget, ReadItem, ReadResult, choose_worker_count, read_items
 from padsum.datasets.source import Source, SourceOptions
-from padsum.datasets.splits import DIGEST_SIZE, assign_splits, find_split_conflicts, hash_patient_id
-from padsum.datasets.writer import write_dataset
+from padsum.datasets.splits import DIGEST_SIZE, assign_splits, find_split_conflicts, hash_patient_id, number_patients
+from padsum.datasets.writer import DatasetStream, check_replaceable, iterate_row_batches, write_datasets
 from padsum.errors import ConfigError
 from padsum.storage import lock_directory, write_durably
 
@@ -32,7 +32,6 @@ PROBLEMS_NAME: Final = "problems.txt"
 EMBEDDINGS_PREFIX: Final = "embeddings:"
 _MAX_PROBLEMS_IN_MESSAGE: Final = 10
 _MAX_PLAUSIBLE_PATIENT_IMAGES: Final = 20
-_WRITE_BATCH_SIZE: Final = 512
 _COMMIT_ITEM_COUNT: Final = 2048
 _COMMIT_INTERVAL_S: Final = 2.0
 
@@ -44,6 +43,7 @@ class SourceReport:
     label_names: tuple[str, ...]
     labels: NDArray[np.int8]
     split_indices: NDArray[np.int8]
+    patient_indices: NDArray[np.int32]
     digests: NDArray[np.uint8]
     embedded_count: int
     problems: list[str]
@@ -88,6 +88,7 @@ def import_dataset(
     options = options or SourceOptions()
     source = _open_source(source_path, options)
     backbone, identity, feature_count = _select_backbone(source, backbone_name)
+    check_replaceable(output_directory)
     cache_path = output_directory / CACHE_NAME
     target = EmbeddingTarget(backbone_name if backbone else None, identity, cache_path)
     worker_count = worker_count or (choose_worker_count(len(source.labels)) if backbone else 1)
@@ -101,16 +102,18 @@ def import_dataset(
         if not len(report.labels):
             raise DataError(f"{source_path} has no usable example")
 
-        def iterate_batches(split_index: int) -> Iterator[Examples]:
-            indices = np.flatnonzero(report.split_indices == split_index)
-            for start in range(0, len(indices), _WRITE_BATCH_SIZE):
-                batch = indices[start : start + _WRITE_BATCH_SIZE]
-                yield Examples(
-                    cache.read_features([row.tobytes() for row in report.digests[batch]]), report.labels[batch]
-                )
+        def read_examples(rows: NDArray[np.intp]) -> Examples:
+            features = cache.read_features([digest.tobytes() for digest in report.digests[rows]])
+            return Examples(features.reshape(-1, feature_count), report.labels[rows], report.patient_indices[rows])
 
-        batches_by_split = {name: iterate_batches(index) for index, name in enumerate(SPLIT_NAMES)}
-        write_dataset(output_directory, identity, feature_count, source.label_names, batches_by_split)
+        order = np.argsort(report.patient_indices, kind="stable")
+        batches_by_split = {
+            name: map(read_examples, iterate_row_batches(order[report.split_indices[order] == index]))
+            for index, name in enumerate(SPLIT_NAMES)
+        }
+        no_examples = read_examples(order[:0])
+        template = Dataset(identity, source.label_names, no_examples, no_examples, no_examples, source.label_policy)
+        write_datasets([DatasetStream(output_directory, template, batches_by_split)])
         return ImportReport(load_dataset(output_directory), report)
 
 
@@ -173,6 +176,10 @@ def _build_report(
     problems, notes = list(source.problems), list(source.notes)
     embedded_count = 0
     for index, result in enumerate(results):
+        if isinstance(result, ReadItem) and not (
+            options.one_image_per_patient or result.patient_digest or hash_patient_id(source.patient_ids[index])
+        ):
+            result = "no patient ID (see --patient-column, --patient-pattern and --one-image-per-patient)"
         if isinstance(result, str):
             is_usable[index] = False
             problems.append(f"{source.get_item_name(index)}: {result}")
@@ -213,7 +220,14 @@ def _build_report(
     digest_rows = np.frombuffer(digests, np.uint8).reshape(-1, DIGEST_SIZE)
     labels = source.labels[indices[is_kept]]
     return SourceReport(
-        source.label_names, labels, splits[is_kept], digest_rows[is_kept], embedded_count, problems, notes
+        source.label_names,
+        labels,
+        splits[is_kept],
+        number_patients(group_keys[is_kept], splits[is_kept]),
+        digest_rows[is_kept],
+        embedded_count,
+        problems,
+        notes,
     )
 
 

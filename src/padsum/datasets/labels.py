@@ -8,10 +8,9 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.datasets.dataset import MISSING_LABEL, DataError
+from padsum.datasets.dataset import MAX_LABEL_COUNT, MISSING_LABEL, DataError
 from padsum.datasets.label_table import FILE_COLUMNS, LabelTable
 from padsum.datasets.source import LABEL_VALUES, NIH_LABEL_NAMES, SourceOptions, normalize_name
-from padsum.learning.job import MAX_LABEL_COUNT
 
 PATIENT_COLUMNS: Final = ("patient_id", "patient", "subject_id", "mrn")
 SPLIT_COLUMNS: Final = ("split",)

@@ -1,51 +1,89 @@
 """An uneven partition of one data set over simulated hospitals."""
 
 from dataclasses import replace
+from pathlib import Path
 from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
 from padsum.datasets.dataset import DataError, Dataset, Examples
+from padsum.datasets.writer import stream_rows, write_datasets
 from padsum.errors import ConfigError
+from padsum.storage import lock_directory
 
 DEFAULT_CONCENTRATION: Final = 0.5
-_MIN_TRAIN_EXAMPLES: Final = 8
+_MIN_TRAIN_PATIENTS: Final = 8
 
 
 def partition_dataset(
     dataset: Dataset, hospital_count: int, seed: int = 0, concentration: float = DEFAULT_CONCENTRATION
 ) -> list[Dataset]:
-    """Give each train and validation example to one hospital. The test split stays central, so the parts have none.
+    """Return one data set in memory per hospital, as `assign_rows` divides them."""
+    return [
+        replace(
+            dataset,
+            train=dataset.train.select_rows(rows["train"]),
+            validation=dataset.validation.select_rows(rows["validation"]),
+            test=dataset.test.select_rows(rows["test"]),
+        )
+        for rows in assign_rows(dataset, hospital_count, seed, concentration)
+    ]
+
+
+def write_partition(dataset: Dataset, directories: list[Path], seed: int, concentration: float) -> list[int]:
+    """Stream one part into each of `directories`, and return the parts' train example counts."""
+    parts = assign_rows(dataset, len(directories), seed, concentration)
+    with lock_directory(directories[0]):
+        write_datasets([stream_rows(path, dataset, rows) for path, rows in zip(directories, parts, strict=True)])
+    return [len(rows["train"]) for rows in parts]
+
+
+def assign_rows(
+    dataset: Dataset, hospital_count: int, seed: int, concentration: float
+) -> list[dict[str, NDArray[np.intp]]]:
+    """Give each train and validation patient to one hospital. The test split stays central, so the parts have none.
 
     Each class is divided in Dirichlet(`concentration`) shares: a lower value makes sizes and prevalences more uneven.
-    An example's class is its rarest positive label. Every hospital gets 8 train examples if there are enough.
+    A patient's class is their rarest positive label. Every hospital gets 8 train patients if there are enough.
+    If the patients are unknown, rows are divided instead, and the patients of the parts are unknown too.
     """
     if hospital_count < 1 or not 0 < concentration < np.inf:
         raise ConfigError(f"hospital_count={hospital_count} and concentration={concentration} must be positive")
-    if len(dataset.train) < hospital_count:
-        raise DataError(f"{len(dataset.train)} train examples are too few for hospital_count={hospital_count}")
+    patient_count = _number_patients(dataset.train)[0]
+    if patient_count < hospital_count:
+        raise DataError(f"{patient_count} train patients are too few for hospital_count={hospital_count}")
     generator = np.random.default_rng(seed)
     positive_counts = (dataset.train.labels == 1).sum(axis=0)
     shares = generator.dirichlet(np.full(hospital_count, concentration), size=len(dataset.label_names) + 1)
 
-    def divide_examples(examples: Examples, min_count: int) -> list[Examples]:
-        classes = _choose_classes(examples.labels, positive_counts)
-        owners = np.empty(len(examples), int)
+    def divide_rows(examples: Examples, min_count: int) -> list[NDArray[np.intp]]:
+        count, patient_numbers = _number_patients(examples)
+        labels = np.zeros((count, len(dataset.label_names)), np.int8)
+        np.maximum.at(labels, patient_numbers, examples.labels)
+        classes = _choose_classes(labels, positive_counts)
+        owners = np.empty(count, int)
         for class_index, class_shares in enumerate(shares):
             is_member = classes == class_index
             owners[is_member] = generator.choice(hospital_count, np.count_nonzero(is_member), p=class_shares)
         while (counts := np.bincount(owners, minlength=hospital_count)).min() < min_count:
             owners[generator.choice(np.flatnonzero(owners == counts.argmax()))] = counts.argmin()
-        return [examples.select_rows(np.flatnonzero(owners == index)) for index in range(hospital_count)]
+        row_owners = owners[patient_numbers]
+        return [np.flatnonzero(row_owners == index) for index in range(hospital_count)]
 
-    train_parts = divide_examples(dataset.train, min(_MIN_TRAIN_EXAMPLES, len(dataset.train) // hospital_count))
-    validation_parts = divide_examples(dataset.validation, 0)
-    no_examples = dataset.test.select_rows(slice(0))
+    train_parts = divide_rows(dataset.train, min(_MIN_TRAIN_PATIENTS, patient_count // hospital_count))
     return [
-        replace(dataset, train=train, validation=validation, test=no_examples)
-        for train, validation in zip(train_parts, validation_parts, strict=True)
+        {"train": train_rows, "validation": validation_rows, "test": np.empty(0, np.intp)}
+        for train_rows, validation_rows in zip(train_parts, divide_rows(dataset.validation, 0), strict=True)
     ]
+
+
+def _number_patients(examples: Examples) -> tuple[int, NDArray[np.intp]]:
+    """Return the patient count, and each row's patient as a number below that count."""
+    if examples.patient_indices is None:
+        return len(examples), np.arange(len(examples))
+    distinct_indices, patient_numbers = np.unique(examples.patient_indices, return_inverse=True)
+    return len(distinct_indices), patient_numbers
 
 
 def _choose_classes(labels: NDArray[np.int8], positive_counts: NDArray[np.int64]) -> NDArray[np.intp]:

@@ -2,20 +2,30 @@
 
 from collections.abc import Callable
 from pathlib import Path
+from typing import Final
 
-from padsum.datasets.dataset import Dataset, is_dataset, load_dataset
+from padsum.datasets.dataset import Dataset, assume_one_image_per_patient, is_dataset, load_dataset
 from padsum.datasets.importer import import_dataset
+from padsum.datasets.source import SourceOptions
 from padsum.datasets.synthetic import write_synthetic_archive
+
+PATIENT_ASSUMPTION: Final = "Images without a patient ID count as different patients (--one-image-per-patient)."
 
 
 def prepare_dataset(
     source_path: Path | None, output_directory: Path, backbone_name: str, report_progress: Callable[[int, int], None]
 ) -> Dataset:
-    """Embed `source_path`, or synthetic images if it is None. An imported data set is used as it is."""
+    """Embed `source_path`, or synthetic images if it is None. An imported data set is not embedded again.
+
+    A caller that passes `source_path` must show PATIENT_ASSUMPTION.
+    """
     if source_path is not None and is_dataset(source_path):
-        return load_dataset(source_path)
+        return assume_one_image_per_patient(load_dataset(source_path))
     if source_path is not None:
-        return import_dataset(source_path, output_directory, backbone_name, report_progress=report_progress).dataset
+        options = SourceOptions(one_image_per_patient=True)
+        return import_dataset(
+            source_path, output_directory, backbone_name, options, report_progress=report_progress
+        ).dataset
     output_directory.mkdir(parents=True, exist_ok=True)
     archive_path = output_directory / "synthetic.npz"
     try:

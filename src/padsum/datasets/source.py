@@ -5,15 +5,15 @@ import unicodedata
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, Final, Literal, TypeAlias
+from typing import Any, Final, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
 from padsum.datasets.dataset import MISSING_LABEL
+from padsum.datasets.policy import LabelMeaning, LabelPolicy
 from padsum.errors import ConfigError
 
-LabelMeaning: TypeAlias = Literal["missing", "negative", "positive"]
 SourceItem: TypeAlias = Path | NDArray[Any]
 
 LABEL_VALUES: Final = {"missing": MISSING_LABEL, "negative": 0, "positive": 1}
@@ -54,6 +54,7 @@ class SourceOptions:
     blank: LabelMeaning | None = None
     validation_fraction: float = 0.1
     test_fraction: float = 0.1
+    one_image_per_patient: bool = False
 
     def __post_init__(self) -> None:
         fractions = (self.validation_fraction, self.test_fraction)
@@ -85,6 +86,7 @@ class Source:
     patient_ids: list[str]
     iterate_items: Callable[[], Iterator[SourceItem]]
     get_item_name: Callable[[int], str]
+    label_policy: LabelPolicy
     embedding_length: int | None = None
     problems: list[str] = field(default_factory=list)
     notes: list[str] = field(default_factory=list)

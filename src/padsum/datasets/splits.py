@@ -50,6 +50,17 @@ def assign_splits(
     return splits
 
 
+def number_patients(group_keys: NDArray[np.uint64], splits: NDArray[np.int8]) -> NDArray[np.int32]:
+    """Number the keys by split and then by first occurrence, so that no number reveals anything about an ID."""
+    patient_indices = np.empty(len(splits), np.int32)
+    patient_count = 0
+    for split in (_TRAIN, _VALIDATION, _TEST):
+        _, first_rows, group_indices = np.unique(group_keys[splits == split], return_index=True, return_inverse=True)
+        patient_indices[splits == split] = patient_count + first_rows.argsort().argsort()[group_indices]
+        patient_count += len(first_rows)
+    return patient_indices
+
+
 def find_split_conflicts(keys: NDArray[np.uint64], splits: NDArray[np.int8]) -> NDArray[np.intp]:
     """Return the indices of the examples whose key also occurs in a later split."""
     _, group_indices = np.unique(keys, return_inverse=True)

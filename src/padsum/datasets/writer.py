@@ -1,14 +1,19 @@
-"""Streaming, atomic writing of a data set."""
+"""Streaming, atomic writing of data sets."""
 
 import os
 import secrets
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import ExitStack
+from dataclasses import dataclass
 from pathlib import Path
+from typing import Final
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from padsum.datasets.dataset import (
+    ARRAY_NAMES,
     FORMAT_VERSION,
     MANIFEST_NAME,
     SPLIT_NAMES,
@@ -20,41 +25,57 @@ from padsum.datasets.dataset import (
     is_dataset,
     read_manifest,
 )
-from padsum.storage import create_directory, write_durably
+from padsum.storage import create_directory, sync_directory, write_durably
+
+_BATCH_SIZE: Final = 512
+_REVISION_BYTES: Final = 8
 
 
-def write_dataset(
-    directory: Path,
-    backbone: str,
-    feature_count: int,
-    label_names: tuple[str, ...],
-    batches_by_split: Mapping[str, Iterable[Examples]],
-) -> None:
-    """Write one batch at a time. A data set already in `directory` stays valid until the new one is complete."""
-    _check_replaceable(directory)
-    create_directory(directory)
-    revision = secrets.token_hex(8)
+@dataclass(frozen=True)
+class DatasetStream:
+    """A data set that is produced in batches. `template` gives its metadata and row shapes; its rows are not used."""
+
+    directory: Path
+    template: Dataset
+    batches_by_split: Mapping[str, Iterable[Examples]]
+
+
+def write_datasets(streams: Sequence[DatasetStream]) -> None:
+    """Write one batch at a time. No existing data set is replaced until all new ones are complete and on disk."""
+    for stream in streams:
+        check_replaceable(stream.directory)
+    revision = secrets.token_hex(_REVISION_BYTES)
     try:
-        example_counts = {
-            name: _write_split(directory, revision, name, feature_count, len(label_names), batches_by_split[name])
-            for name in SPLIT_NAMES
-        }
-    except BaseException:
-        for path in _find_arrays(directory, revision):
-            path.unlink()
-        raise
-    manifest = DatasetManifest(FORMAT_VERSION, revision, backbone, feature_count, label_names, example_counts)
-    write_durably(directory / MANIFEST_NAME, msgspec.json.format(msgspec.json.encode(manifest)) + b"\n")
-    for path in _find_arrays(directory, "[0-9a-f]" * len(revision)) - _find_arrays(directory, revision):
-        path.unlink()
+        for stream in streams:
+            create_directory(stream.directory)
+            _remove_unused_files(stream.directory)  # Those of a killed process may be what fills the disk.
+            _write_revision(stream, revision)
+        for stream in streams:
+            os.replace(_get_staged_manifest_path(stream.directory, revision), stream.directory / MANIFEST_NAME)
+    finally:
+        for stream in streams:
+            if stream.directory.is_dir():
+                _remove_unused_files(stream.directory)
 
 
 def save_dataset(directory: Path, dataset: Dataset) -> None:
-    batches_by_split = {name: [examples] for name, examples in dataset.splits.items()}
-    write_dataset(directory, dataset.backbone, dataset.feature_count, dataset.label_names, batches_by_split)
+    rows_by_split = {name: np.arange(len(examples)) for name, examples in dataset.splits.items()}
+    write_datasets([stream_rows(directory, dataset, rows_by_split)])
 
 
-def _check_replaceable(directory: Path) -> None:
+def stream_rows(directory: Path, dataset: Dataset, rows_by_split: Mapping[str, NDArray[np.intp]]) -> DatasetStream:
+    batches_by_split = {
+        name: map(examples.select_rows, iterate_row_batches(rows_by_split[name]))
+        for name, examples in dataset.splits.items()
+    }
+    return DatasetStream(directory, dataset, batches_by_split)
+
+
+def iterate_row_batches(rows: NDArray[np.intp]) -> Iterator[NDArray[np.intp]]:
+    return (rows[start : start + _BATCH_SIZE] for start in range(0, len(rows), _BATCH_SIZE))
+
+
+def check_replaceable(directory: Path) -> None:
     """Other tools also name a file MANIFEST_NAME, and theirs may be irreplaceable."""
     if is_dataset(directory):
         try:
@@ -63,43 +84,70 @@ def _check_replaceable(directory: Path) -> None:
             raise DataError(f"{error}; delete that file or choose another output directory") from error
 
 
-def _find_arrays(directory: Path, revision_pattern: str) -> set[Path]:
-    return {
-        path
-        for split_name in SPLIT_NAMES
-        for array_name in ("features", "labels")
-        for path in directory.glob(get_array_path(directory, revision_pattern, split_name, array_name).name)
-    }
+def _get_staged_manifest_path(directory: Path, revision: str) -> Path:
+    return directory / f".dataset-{revision}.json"
 
 
-def _write_split(
-    directory: Path, revision: str, split_name: str, feature_count: int, label_count: int, batches: Iterable[Examples]
-) -> int:
-    with (
-        get_array_path(directory, revision, split_name, "features").open("wb") as feature_file,
-        get_array_path(directory, revision, split_name, "labels").open("wb") as label_file,
-    ):
+def _remove_unused_files(directory: Path) -> None:
+    """Delete the files of every revision but the manifest's, once that manifest is durable."""
+
+    def find_files(revision: str) -> set[Path]:
+        patterns = [get_array_path(directory, revision, split, name) for split in SPLIT_NAMES for name in ARRAY_NAMES]
+        patterns.append(_get_staged_manifest_path(directory, revision))
+        return {path for pattern in patterns for path in directory.glob(pattern.name)}
+
+    sync_directory(directory)
+    used_paths = find_files(read_manifest(directory).revision) if is_dataset(directory) else set()
+    for path in find_files("[0-9a-f]" * 2 * _REVISION_BYTES) - used_paths:
+        path.unlink()
+
+
+def _write_revision(stream: DatasetStream, revision: str) -> None:
+    template = stream.template
+    manifest = DatasetManifest(
+        format_version=FORMAT_VERSION,
+        revision=revision,
+        backbone=template.backbone,
+        feature_count=template.feature_count,
+        label_names=template.label_names,
+        example_counts={},
+        has_patients=template.has_patients,
+        image_size=template.image_size,
+        label_policy=template.label_policy,
+        selection=template.selection,
+    )
+    for name in SPLIT_NAMES:
+        manifest.example_counts[name] = _write_split(stream.directory, manifest, name, stream.batches_by_split[name])
+    content = msgspec.json.format(msgspec.json.encode(manifest)) + b"\n"
+    write_durably(_get_staged_manifest_path(stream.directory, revision), content)
+
+
+def _write_split(directory: Path, manifest: DatasetManifest, split_name: str, batches: Iterable[Examples]) -> int:
+    layouts = manifest.get_array_layouts()
+    with ExitStack() as stack:
+        files = {
+            name: stack.enter_context(get_array_path(directory, manifest.revision, split_name, name).open("wb"))
+            for name in layouts
+        }
 
         def write_headers(row_count: int) -> None:
             # NumPy pads a header so that its size does not depend on the length of the first axis.
-            for file, dtype, column_count in ((feature_file, "<f4", feature_count), (label_file, "|i1", label_count)):
-                file.seek(0)
-                header = {"descr": dtype, "fortran_order": False, "shape": (row_count, column_count)}
-                np.lib.format.write_array_header_1_0(file, header)
+            for name, (dtype, row_shape) in layouts.items():
+                files[name].seek(0)
+                header = {"descr": dtype, "fortran_order": False, "shape": (row_count, *row_shape)}
+                np.lib.format.write_array_header_1_0(files[name], header)
 
         write_headers(0)
         row_count = 0
         for batch in batches:
-            if batch.features.shape != (len(batch), feature_count) or batch.labels.shape[1:] != (label_count,):
-                raise ValueError(
-                    f"features {batch.features.shape} and labels {batch.labels.shape} do not match "
-                    f"feature_count={feature_count} and label_count={label_count}"
-                )
-            feature_file.write(batch.features.astype("<f4", copy=False).tobytes())
-            label_file.write(batch.labels.astype(np.int8, copy=False).tobytes())
+            for name, (dtype, row_shape) in layouts.items():
+                array = getattr(batch, name)
+                if np.shape(array) != (len(batch), *row_shape):
+                    raise ValueError(f"{name} has shape {np.shape(array)}; expected {(len(batch), *row_shape)}")
+                files[name].write(array.astype(dtype, copy=False).tobytes())
             row_count += len(batch)
         write_headers(row_count)
-        for file in (feature_file, label_file):
+        for file in files.values():
             file.flush()
             os.fsync(file.fileno())
     return row_count
