@@ -151,10 +151,14 @@ def _read_scenario(
 ) -> "Scenario":
     from padsum.bench.scenario import read_scenario
     from padsum.config.toml import build_table, merge_tables, parse_overrides
+    from padsum.datasets.preparation import PATIENT_ASSUMPTION
 
     rounds = {"scheme": scheme, "graph_degree": graph_degree}
     options = build_table({"seed": seed, "duration_s": duration_s, "rounds": rounds})
-    return read_scenario(path, merge_tables(parse_overrides(assignments or ()), options))
+    scenario = read_scenario(path, merge_tables(parse_overrides(assignments or ()), options))
+    if scenario.training.data is not None:
+        _show_progress(PATIENT_ASSUMPTION)
+    return scenario
 
 
 def _show_progress(text: str) -> None:
