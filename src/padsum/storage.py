@@ -9,6 +9,7 @@ from pathlib import Path
 
 from padsum.errors import PadsumError
 
+TEMPORARY_PREFIX = ".padsum-"
 TEMPORARY_SUFFIX = ".tmp"
 
 
@@ -31,7 +32,7 @@ def create_directory(directory: Path) -> None:
 
 def write_durably(path: Path, data: bytes) -> None:
     """Replace `path` atomically with an owner-only file. After a crash it holds the old or the new content."""
-    descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=".", suffix=TEMPORARY_SUFFIX)
+    descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=TEMPORARY_PREFIX, suffix=TEMPORARY_SUFFIX)
     try:
         with open(descriptor, "wb") as file:
             file.write(data)
@@ -58,6 +59,30 @@ def append_durably(path: Path, offset: int, data: bytes) -> None:
         file.write(data)
         file.flush()
         os.fsync(file.fileno())
+
+
+def merge_directory(source: Path, target: Path) -> None:
+    """Durably move the files of `source` into `target`. A directory that `target` lacks moves in one rename."""
+    if not target.is_dir():
+        create_directory(target.parent)
+        source.rename(target)
+        sync_directory(target.parent)
+        return
+    for path in sorted(source.iterdir()):
+        if path.is_dir() and (target / path.name).is_dir():
+            merge_directory(path, target / path.name)
+        else:
+            path.replace(target / path.name)
+    sync_directory(target)
+    source.rmdir()
+
+
+def is_unused_directory(directory: Path) -> bool:
+    """Return whether `directory` is absent, or empty but for lost+found and the remains of an interrupted write."""
+    ignored_patterns = ("lost+found", f"{TEMPORARY_PREFIX}*{TEMPORARY_SUFFIX}")
+    return not directory.exists() or (
+        directory.is_dir() and all(any(map(path.match, ignored_patterns)) for path in directory.iterdir())
+    )
 
 
 def remove_temporary_files(directory: Path) -> None:

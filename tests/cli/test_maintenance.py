@@ -3,6 +3,8 @@
 import contextlib
 import shutil
 
+import pytest
+
 from padsum.config.ports import PortAllocator
 from padsum.operations.client import CoordinatorsUnavailableError
 from tests.support.cluster import run_padsum
@@ -29,6 +31,24 @@ def test_rolling_restart_keeps_saved_rounds(cluster):
     assert len(incarnations) == 6
     assert cluster.call_operator(lambda client: client.get_model(before.version_round_id)) == model
     assert "Nothing was changed" in run_padsum("recover", cluster.directory, "--yes").stdout
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [("interval_s", "intervall_s"), ('\nlisten_address = "127.0.0.1:', '\nlisten_address = "127.0.0.1:9" # ')],
+)
+def test_restart_keeps_a_coordinator_whose_configuration_has_a_typo(cluster, old, new):
+    before = wait_until_healthy(cluster).replication.replicas
+    contents = {path: path.read_text() for path in cluster.directory.glob("coordinator-*/node.toml")}
+    try:
+        for path, content in contents.items():
+            path.write_text(content.replace(old, new))
+        assert "keeps running" in run_padsum("restart", cluster.directory, expected_exit_code=1).stderr
+    finally:
+        for path, content in contents.items():
+            path.write_text(content)
+    after = wait_until_healthy(cluster).replication.replicas
+    assert [replica.incarnation for replica in after] == [replica.incarnation for replica in before]
 
 
 def test_restore_of_old_backup_needs_explicit_recovery(cluster, tmp_path):

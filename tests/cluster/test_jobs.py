@@ -58,3 +58,21 @@ def test_job_from_start_to_export(idle_cluster, tmp_path):
     tensors = safetensors.numpy.load_file(output_path)
     assert len(tensors["participant_ids"]) >= 11
     assert tensors["aggregate"].any()
+
+    run_padsum("job", "start", directory, "--data", data_directory, "--set", "rounds=5000", "--set", "name=third")
+    check_earlier_job(directory, history, output_path)
+    run_padsum("backup", directory, tmp_path / "backup", "--retention-days", 0)
+    jobs = json.loads(run_padsum("job", "list", directory, "--json").stdout)
+    assert [(job["name"], job["status"]) for job in jobs[1:]] == [("second", "finished"), ("third", "running")]
+    export_first_round = ("--round", jobs[1]["first_round_id"], "-o", output_path, "--overwrite")
+    assert "pruned" in run_padsum("export", directory, *export_first_round, expected_exit_code=1).stderr
+    cluster.close()
+    run_padsum("export", tmp_path / "backup", *export_first_round)
+    assert load_weights(output_path).round_count == 1
+    check_earlier_job(tmp_path / "backup", history, output_path)
+
+
+def check_earlier_job(directory, expected_history, output_path):
+    assert json.loads(run_padsum("history", directory, "--job", "second", "--json").stdout) == expected_history
+    run_padsum("export", directory, "--job", 2, "--best", "-o", output_path, "--overwrite")
+    assert load_weights(output_path).round_count == expected_history["best"]["round_count"]

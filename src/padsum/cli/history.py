@@ -5,13 +5,13 @@ from typing import Annotated
 
 import typer
 
-from padsum.cli.arguments import OperatorArgument
-from padsum.cli.operator import call_coordinators, fetch_progress
+from padsum.cli.operator import JobOption, ResultsArgument, read_results
 from padsum.errors import ConfigError
 
 
 def show_history(
-    directory: OperatorArgument,
+    directory: ResultsArgument,
+    job_reference: JobOption = None,
     plot_path: Annotated[Path | None, typer.Option("--plot", metavar="FILE.svg", help="Write the curve.")] = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print every label of every evaluation as JSON.")] = False,
 ) -> None:
@@ -19,14 +19,16 @@ def show_history(
     import msgspec
 
     from padsum.learning.curve import draw_curve, format_history
+    from padsum.operations.results import fetch_progress
+    from padsum.storage import write_durably
 
     if plot_path is not None and plot_path.suffix.lower() != ".svg":
         raise ConfigError(f"--plot={plot_path} does not end in .svg")
-    progress = call_coordinators(directory, fetch_progress)
+    progress = read_results(directory, lambda source: fetch_progress(source, job_reference))
     if as_json:
         fields = {"labels": progress.job.labels, "evaluations": progress.evaluations, "best": progress.best_evaluation}
         typer.echo(msgspec.json.encode(fields))
     else:
         typer.echo(format_history(progress))
     if plot_path is not None:
-        plot_path.write_bytes(draw_curve(progress))
+        write_durably(plot_path.absolute(), draw_curve(progress))

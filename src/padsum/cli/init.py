@@ -44,4 +44,4 @@ def locate_etcd() -> None:
     """Find etcd, or install it from conda-forge or Debian without root access, and print its path."""
     from padsum.replication.etcd.installation import provide_etcd
 
-    print(f"etcd: {provide_etcd(print)}")
+    print(f"etcd: {provide_etcd(print, is_upgrade=True)}")

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from padsum.cli.arguments import OperatorArgument
-from padsum.cli.operator import call_coordinators, fetch_progress
+from padsum.cli.operator import ResultsArgument, call_coordinators, read_results
 from padsum.errors import ConfigError
 
 if TYPE_CHECKING:
@@ -16,7 +16,7 @@ if TYPE_CHECKING:
     from padsum.learning.trainer import FloatArray
     from padsum.operations.client import OperatorClient
 
-app = typer.Typer(help="Start, change, pause, resume or stop the training job. One job runs at a time.")
+app = typer.Typer(help="Start, change, pause, resume, stop or list training jobs. One job runs at a time.")
 
 JobFileArgument = Annotated[
     Path | None, typer.Argument(metavar="[JOB.toml]", help="Job keys, at the top level or in a [job] table.")
@@ -57,8 +57,8 @@ def update_job(
         raise ConfigError("nothing to change; pass JOB.toml or --set KEY=VALUE")
 
     async def send_update(client: "OperatorClient") -> "JobProgress":
-        await client.update_job(build_job(job_path, assignments, base_job=(await fetch_progress(client)).job))
-        return await fetch_progress(client)
+        await client.update_job(build_job(job_path, assignments, base_job=(await client.get_progress()).job))
+        return await client.get_progress()
 
     progress = call_coordinators(directory, send_update)
     typer.echo(f"Updated job {progress.job.name!r} at round {progress.round_count} of {progress.job.rounds}.")
@@ -84,6 +84,36 @@ def stop_job(directory: OperatorArgument) -> None:
     """End the job permanently. Its model can still be exported."""
     call_coordinators(directory, lambda client: client.set_job_status("stopped"))
     typer.echo("The job is stopped.")
+
+
+@app.command("list")
+def list_jobs(
+    directory: ResultsArgument, as_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False
+) -> None:
+    """Show every job of the federation, the oldest first."""
+    import time
+
+    import msgspec
+
+    from padsum.operations.results import describe_job
+
+    jobs = [describe_job(job) for job in read_results(directory, lambda source: source.list_jobs())]
+    if as_json:
+        typer.echo(msgspec.json.encode(jobs))
+        return
+    row_format = "{:>3}  {:<16}  {:<8}  {:>13}  {:>15}  {}"
+    typer.echo(row_format.format("Job", "Started (UTC)", "Status", "Rounds", "Round IDs", "Name"))
+    for job in jobs:
+        typer.echo(
+            row_format.format(
+                job["number"],
+                time.strftime("%Y-%m-%d %H:%M", time.gmtime(job["start_wall_time"])),
+                job["status"],
+                f"{job['round_count']}/{job['planned_round_count'] or '?'}",
+                f"{job['first_round_id']}..{job['last_round_id']}" if job["round_count"] else "none",
+                "(pruned)" if job["name"] is None else repr(job["name"]),
+            )
+        )
 
 
 def build_job(

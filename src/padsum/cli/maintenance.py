@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from padsum.cli.arguments import FederationArgument, OperatorArgument
-from padsum.cli.operator import call_replicas
+from padsum.cli.operator import call_coordinators
 
 YesOption = Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")]
 
@@ -14,15 +14,27 @@ YesOption = Annotated[bool, typer.Option("--yes", help="Do not ask for confirmat
 def back_up_log(
     directory: OperatorArgument,
     output_directory: Annotated[Path, typer.Argument(metavar="BACKUP", help="A new directory, or an earlier backup.")],
+    retention_days: Annotated[
+        float | None,
+        typer.Option(help="Then prune older rounds, if this backup holds them. Default: retention_days in node.toml."),
+    ] = None,
 ) -> None:
     """Copy the round log, aggregates and checkpoints from the running coordinators, and verify the copy."""
     import asyncio
 
-    from padsum.config.nodes import load_operator_config
-    from padsum.operations.backup import create_backup
+    from padsum.config.nodes import MAX_RETENTION_DAYS, load_operator_config
+    from padsum.errors import check_range
+    from padsum.operations.backup import apply_retention, create_backup
 
-    manifest = asyncio.run(create_backup(load_operator_config(directory), output_directory))
+    check_range("--retention-days", retention_days or 0, 0, MAX_RETENTION_DAYS)
+    config = load_operator_config(directory)
+    manifest = asyncio.run(create_backup(config, output_directory))
     print(f"{output_directory} holds {manifest.saved_round_count} saved rounds, up to round {manifest.round_id}.")
+    if manifest.missing_round_count:
+        print(f"It lacks the aggregates of {manifest.missing_round_count} of them, which the coordinators have pruned.")
+    if (retention_days := config.retention_days if retention_days is None else retention_days) is not None:
+        oldest_round_id = asyncio.run(apply_retention(config, output_directory, retention_days))
+        print(f"The coordinators keep the aggregates from round {oldest_round_id or 1} on.")
 
 
 def restore_log(
@@ -33,7 +45,7 @@ def restore_log(
     import asyncio
 
     from padsum.config.nodes import load_coordinator_config
-    from padsum.operations.backup import restore_backup
+    from padsum.operations.restore import restore_backup
 
     config = load_coordinator_config(bundle_directory)
     manifest = asyncio.run(restore_backup(config, backup_directory))
@@ -47,13 +59,13 @@ def prune_aggregates(
     yes: YesOption = False,
 ) -> None:
     """Delete old aggregates and checkpoints at all coordinators, up to the latest checkpoint that permits it."""
-    from padsum.replication.messages import PruneAggregates
+    from padsum.operations import maintenance
 
     if not yes:
         typer.confirm(
             f"Aggregates and models before round {before_round} will exist only in backups. Prune?", abort=True
         )
-    oldest_round_id = call_replicas(directory, lambda client: client.call_leader(PruneAggregates(before_round), int))
+    oldest_round_id = call_coordinators(directory, lambda client: maintenance.prune_aggregates(client, before_round))
     if oldest_round_id:
         print(f"The coordinators keep the aggregates from round {oldest_round_id} on, which has a checkpoint.")
     else:
@@ -62,7 +74,9 @@ def prune_aggregates(
 
 def restart_coordinators(directory: OperatorArgument) -> None:
     """Restart the coordinators one at a time, with their installed program and configuration, while rounds go on."""
-    call_replicas(directory, lambda client: client.restart_coordinators(typer.echo))
+    from padsum.operations import maintenance
+
+    call_coordinators(directory, lambda client: maintenance.restart_coordinators(client, typer.echo))
 
 
 def move_coordinator(
@@ -92,13 +106,16 @@ def move_coordinator(
 
 def recover_log(directory: OperatorArgument, yes: YesOption = False) -> None:
     """Continue from the newest log that a reachable coordinator holds, although saved rounds may be missing from it."""
-    from padsum.operations.maintenance import describe_problem
+    from padsum.operations.client import describe_problem
+    from padsum.operations.maintenance import force_recovery
 
-    if (problem := describe_problem(call_replicas(directory, lambda client: client.get_statuses()))) is None:
+    if (
+        problem := describe_problem(call_coordinators(directory, lambda client: client.get_replica_statuses()))
+    ) is None:
         print("The coordinators have a leader and a complete log. Nothing was changed.")
         return
     print(f"Rounds have stopped: {problem}.")
     if not yes:
         typer.confirm("Rounds that only the missing disks hold will be lost. Continue?", abort=True)
-    call_replicas(directory, lambda client: client.force_recovery())
+    call_coordinators(directory, force_recovery)
     print("The coordinators have a leader again.")

@@ -20,7 +20,13 @@ LogLevelOption = Annotated[
 ]
 
 
-def start_coordinator(bundle_directory: BundleArgument, log_level: LogLevelOption = LogLevel.INFO) -> None:
+def start_coordinator(
+    bundle_directory: BundleArgument,
+    log_level: LogLevelOption = LogLevel.INFO,
+    is_check: Annotated[
+        bool, typer.Option("--check", help="Only test whether it would start and reach its peers.")
+    ] = False,
+) -> None:
     """Run one coordinator replica and its etcd member."""
     import os
     import sys
@@ -33,6 +39,11 @@ def start_coordinator(bundle_directory: BundleArgument, log_level: LogLevelOptio
 
     config = load_coordinator_config(bundle_directory)
     find_etcd(config.etcd.binary)
+    if is_check:
+        from padsum.operations.doctor import require_startable
+
+        require_startable(bundle_directory)
+        return
     try:
         run_node(config, lambda: run_coordinator(config), log_level)
     except RestartRequestedError:

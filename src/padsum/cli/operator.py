@@ -1,57 +1,49 @@
-"""Blocking calls to the coordinators, for the commands of an operator."""
+"""Arguments and blocking calls that the commands of an operator share."""
 
 from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager
 from pathlib import Path
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING, Annotated, TypeVar
 
-from padsum.errors import PadsumError
+import typer
 
 if TYPE_CHECKING:
-    from padsum.config.nodes import OperatorConfig
-    from padsum.learning.progress import JobProgress
     from padsum.operations.client import OperatorClient
-    from padsum.operations.maintenance import MaintenanceClient
+    from padsum.operations.results import ResultSource
 
 Client = TypeVar("Client")
 Result = TypeVar("Result")
 
+ResultsArgument = Annotated[
+    Path, typer.Argument(metavar="DIR", help="An operator's bundle, a backup, or the output of init, demo or bench.")
+]
+JobOption = Annotated[
+    str | None, typer.Option("--job", help="A number, ID or name from `padsum job list`. Default: the latest job.")
+]
+
 
 def call_coordinators(directory: Path, call: Callable[["OperatorClient"], Awaitable[Result]]) -> Result:
     """Run `call` with the operator client of `directory`."""
+    from padsum.config.nodes import load_operator_config
     from padsum.operations.client import OperatorClient
 
-    return _run_with_client(OperatorClient, directory, call)
+    return _run_with_client(OperatorClient(load_operator_config(directory)), call)
 
 
-def call_replicas(directory: Path, call: Callable[["MaintenanceClient"], Awaitable[Result]]) -> Result:
-    """Run `call` with the maintenance client of `directory`, which addresses each replica."""
-    from padsum.operations.maintenance import MaintenanceClient
+def read_results(directory: Path, call: Callable[["ResultSource"], Awaitable[Result]]) -> Result:
+    """Run `call` with the backup in `directory`, or else with its operator client."""
+    from padsum.operations.results import open_results
 
-    return _run_with_client(MaintenanceClient, directory, call)
+    return _run_with_client(open_results(directory), call)
 
 
 def _run_with_client(
-    create_client: Callable[["OperatorConfig"], AbstractAsyncContextManager[Client]],
-    directory: Path,
-    call: Callable[[Client], Awaitable[Result]],
+    context: AbstractAsyncContextManager[Client], call: Callable[[Client], Awaitable[Result]]
 ) -> Result:
     import asyncio
 
-    from padsum.config.nodes import load_operator_config
-
     async def run_call() -> Result:
-        async with create_client(load_operator_config(directory)) as client:
+        async with context as client:
             return await call(client)
 
     return asyncio.run(run_call())
-
-
-async def fetch_progress(client: "OperatorClient") -> "JobProgress":
-    from padsum.coordinator.requests import GetStatus
-    from padsum.coordinator.status import FederationStatus
-
-    status = await client.call_leader(GetStatus(), FederationStatus)
-    if status.job is None:
-        raise PadsumError(f"the job is not available: {status.waiting_for}")
-    return status.job

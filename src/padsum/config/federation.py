@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from padsum.config.address import LOOPBACK_HOST, Address, get_listen_address, is_loopback
 from padsum.config.keys import Duration, KeyDevice, KeySettings, KeyShard, KeySupply, compute_shard_boundaries
-from padsum.config.nodes import DEFAULT_MAX_STALENESS_S
+from padsum.config.nodes import DEFAULT_MAX_STALENESS_S, RetentionDays
 from padsum.config.ports import PortAllocator
 from padsum.config.toml import convert_table, merge_tables, read_table
 from padsum.errors import ConfigError
@@ -77,6 +77,7 @@ class Federation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     key_server_count: Annotated[int, Meta(ge=0, le=MAX_HOSPITAL_COUNT)] | None = None
     operators: Annotated[tuple[Label, ...], Meta(min_length=1)] = ("admin",)
     certificate_lifetime_days: Annotated[float, Meta(gt=0, le=3650)] = 365.0
+    retention_days: RetentionDays | None = None
     max_staleness_s: Duration = DEFAULT_MAX_STALENESS_S
     policy: PolicySpec = PolicySpec()
     rounds: RoundSettings = RoundSettings()

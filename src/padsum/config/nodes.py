@@ -37,6 +37,9 @@ TLS_DIRECTORY_NAMES = (TLS_DIRECTORY_NAME, ETCD_TLS_DIRECTORY_NAME)
 # `padsum demo` and `padsum bench` keep their bundles in this subdirectory of their output.
 CLUSTER_DIRECTORY_NAME = "cluster"
 DEFAULT_MAX_STALENESS_S = 900.0
+MAX_RETENTION_DAYS = 36_500
+
+RetentionDays = Annotated[float, Meta(ge=0, le=MAX_RETENTION_DAYS)]
 
 logger = logging.getLogger(__name__)
 
@@ -184,6 +187,7 @@ class OperatorConfig(NodeConfig, frozen=True, kw_only=True):
     role = "operator"
 
     operator_name: str
+    retention_days: RetentionDays | None = None
     coordinator_addresses: Annotated[dict[NodeId, Address], Meta(min_length=1)]
     dashboard_addresses: dict[NodeId, Address] = {}
     key_shards: tuple[KeyShard, ...] = ()

@@ -1,12 +1,17 @@
 """Answers operators' requests."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Callable
 
+from cryptography import x509
+
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator import requests
-from padsum.coordinator.models import ENTRY_BATCH_COUNT, ModelStore
+from padsum.coordinator.archive import Archive
+from padsum.coordinator.models import ModelStore
+from padsum.coordinator.preflight import check_restart
 from padsum.coordinator.replica import RoundReplica
 from padsum.coordinator.rosters import LatestRoster
 from padsum.coordinator.status import FederationStatus, build_status
@@ -14,17 +19,37 @@ from padsum.coordinator.term import LeaderTerm
 from padsum.errors import PadsumError
 from padsum.learning.model import GlobalModel, load_model
 from padsum.masking.layout import choose_round_field
-from padsum.protocol.log import JobChanged, RosterChanged, RoundAbandoned, RoundSaved
+from padsum.protocol.log import JobChanged, RosterChanged
+from padsum.protocol.operators import compute_key_digest, is_read_only
 from padsum.protocol.roster import SignedRoster, verify_roster
-from padsum.replication.messages import MaintenanceRequest
+from padsum.replication import messages
+from padsum.replication.errors import LeadershipLostError
 from padsum.transport.connection import Connection
-from padsum.transport.rpc import serve_requests
+from padsum.transport.rpc import AccessDeniedError, NotLeaderError, serve_requests
+from padsum.transport.sessions import get_peer_expiry_times
 
 ROSTER_INTERVAL_S = 1.0
+JOB_INDEX_INTERVAL_S = 30.0
 
 logger = logging.getLogger(__name__)
 
-OperatorRequest = requests.GetStatus | requests.LeaderRequest | MaintenanceRequest
+OperatorRequest = (
+    requests.GetStatus
+    | requests.GetPeerExpiryTimes
+    | requests.OfferRoster
+    | requests.LeaderRequest
+    | messages.MaintenanceRequest
+)
+# What a read-only operator may send. It suffices for a backup.
+ReadRequest = (
+    requests.GetStatus
+    | requests.GetPeerExpiryTimes
+    | requests.ArchiveRequest
+    | messages.GetReplicationStatus
+    | messages.GetLogPosition
+    | messages.FetchRecords
+    | messages.FetchBlob
+)
 
 
 class OperatorService:
@@ -37,12 +62,27 @@ class OperatorService:
     ) -> None:
         self._config = config
         self._replica = replica
-        self._models = models
+        self.archive = Archive(replica, config.data_directory)
         self._get_term = get_term
         self.rosters = LatestRoster(config)
 
     async def run(self) -> None:
-        """Keep the latest roster and the log equal, until cancelled."""
+        """Maintain the roster and the job index until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._synchronize_roster())
+            tasks.create_task(self._maintain_job_index())
+
+    async def _maintain_job_index(self) -> None:
+        while True:
+            await self._replica.wait_for_entry(1)
+            try:
+                await self.archive.job_index.save_file()
+            except (OSError, PadsumError) as error:
+                logger.warning("cannot update the job index: %s", error)
+            await asyncio.sleep(JOB_INDEX_INTERVAL_S)
+
+    async def _synchronize_roster(self) -> None:
+        """Adopt a newer roster from the log, and as the leader commit one that the log lacks."""
         while True:
             committed, latest = self._replica.state.signed_roster, self.rosters.signed_roster
             try:
@@ -55,64 +95,79 @@ class OperatorService:
             await asyncio.sleep(ROSTER_INTERVAL_S)
 
     async def serve_operator(self, connection: Connection) -> None:
-        await serve_requests(connection, OperatorRequest, self.handle_request)
+        certificate = x509.load_der_x509_certificate(connection.get_peer_certificate())
+        key_digest = compute_key_digest(certificate)
+
+        async def handle_authorized(request: OperatorRequest) -> object:
+            if (roster := self.rosters.signed_roster.roster).is_revoked(key_digest):
+                raise AccessDeniedError(f"the key of {connection.peer} is revoked in roster version={roster.version}")
+            if is_read_only(certificate) and not isinstance(request, ReadRequest):
+                raise AccessDeniedError(f"{connection.peer} is read-only, so {type(request).__name__} is refused")
+            return await self.handle_request(request)
+
+        await serve_requests(connection, OperatorRequest, handle_authorized)
 
     async def get_status(self, include_links: bool) -> FederationStatus:
         # A deposed leader must not present its outdated figures as the leader's.
         term = self._get_term() if await self._replica.confirm_leadership() else None
         return build_status(self._config, self._replica, term.leader if term else None, include_links)
 
+    async def read_rounds(self, count: int) -> list[requests.RoundInfo]:
+        return await self.archive.get_rounds(count)
+
     async def handle_request(self, request: OperatorRequest) -> object:
-        if isinstance(request, requests.GetStatus):
-            return await self.get_status(request.include_links)
-        if not isinstance(request, requests.LeaderRequest):
+        if isinstance(request, requests.LeaderRequest):
+            return await self._handle_leader_request(await self._confirm_term(), request)
+        match request:
+            case requests.GetStatus(include_links):
+                return await self.get_status(include_links)
+            case requests.GetPeerExpiryTimes():
+                return get_peer_expiry_times()
+            case requests.OfferRoster(signed_roster):
+                self.rosters.offer_roster(signed_roster)
+                return None
+            case messages.RestartCoordinator():
+                await check_restart(self._config)
+            case messages.PruneAggregates():
+                # The names of earlier jobs are in models that the prune deletes.
+                with contextlib.suppress(OSError, PadsumError):
+                    await self.archive.job_index.save_file(min_entry_count=1)
+        try:
             return await self._replica.handle_operator_request(request)
-        term = self._get_term()
-        if term is None:
-            raise PadsumError(f"{self._config.name} {requests.NOT_LEADER}")
-        # A deposed leader must not answer from its outdated log.
-        await term.confirm()
+        except LeadershipLostError as error:
+            # Every maintenance request is idempotent, so the next leader may get it again.
+            raise NotLeaderError(str(error)) from None
+
+    async def _confirm_term(self) -> LeaderTerm:
+        """A deposed leader must not answer from its outdated log."""
+        if (term := self._get_term()) is not None:
+            with contextlib.suppress(LeadershipLostError):
+                await term.confirm()
+                return term
+        raise NotLeaderError(f"{self._config.name} is not the leader")
+
+    async def _handle_leader_request(self, term: LeaderTerm, request: requests.LeaderRequest) -> object:
         match request:
             case requests.GetRounds(count, before_index):
-                return await self.read_rounds(count, before_index)
-            case requests.GetModel(None):
+                return await self.archive.get_rounds(count, before_index)
+            case requests.ListJobs():
+                return await self.archive.list_jobs()
+            case requests.GetModel(None, None):
                 return requests.StoredModel(term.leader.state.version.round_id, _require_model(term).serialize())
-            case requests.GetModel(int(round_id)):
-                entry = await self._models.find_saved_round(round_id)
-                return requests.StoredModel(round_id, await self._models.rebuild_model(entry))
+            case requests.GetModel(round_id, job_number):
+                return await self.archive.get_model(round_id, job_number)
+            case requests.GetProgress(None):
+                return _require_model(term).progress
+            case requests.GetProgress(job_number):
+                return await self.archive.get_progress(job_number)
             case requests.GetAggregate(round_id):
-                return await self._read_aggregate(round_id)
+                return await self.archive.get_aggregate(round_id)
             case requests.ChangeRoster(signed_roster):
                 await self._change_roster(term, signed_roster)
             case requests.StartJob() | requests.UpdateJob() | requests.SetJobStatus():
                 async with term.hold_rounds():
                     await self._change_job(term, request)
         return None
-
-    async def read_rounds(self, count: int, before_index: int | None = None) -> list[requests.RoundInfo]:
-        rounds: list[requests.RoundInfo] = []
-        end_index = self._replica.state.index + 1
-        end_index = min(before_index or end_index, end_index)
-        while end_index > 1 and len(rounds) < count:
-            first_index = max(end_index - min(ENTRY_BATCH_COUNT, 4 * count), 1)
-            for entry in reversed(await self._replica.read_entries(first_index, end_index - first_index)):
-                if isinstance(body := entry.body, RoundSaved | RoundAbandoned):
-                    participant_ids, reason = (
-                        (body.participant_ids, None) if isinstance(body, RoundSaved) else ((), body.reason)
-                    )
-                    rounds.append(
-                        requests.RoundInfo(
-                            body.round_id, entry.index, entry.wall_time, participant_ids, body.drawn_key_bytes, reason
-                        )
-                    )
-            end_index = first_index
-        return rounds[:count]
-
-    async def _read_aggregate(self, round_id: int) -> requests.StoredAggregate:
-        entry = await self._models.find_saved_round(round_id)
-        if entry.index < self._replica.state.pruned_index or not isinstance(entry.body, RoundSaved):
-            raise PadsumError(f"the aggregate of round_id={round_id} has been pruned")
-        return requests.StoredAggregate(entry.body, await self._replica.read_blob(entry.body.aggregate_digest))
 
     async def _change_roster(self, term: LeaderTerm, signed_roster: SignedRoster) -> None:
         roster = verify_roster(signed_roster, self._config.authority_public_key)
@@ -129,14 +184,14 @@ class OperatorService:
         status = term.leader.state.job_status
         if isinstance(request, requests.StartJob):
             if status in ("running", "paused") and not (current := _require_model(term)).is_finished:
-                raise PadsumError(f"job {current.job.name!r} is {status}; stop it first")
+                raise requests.JobStateError(f"job {current.job.name!r} is {status}; stop it first")
             model = load_model(request.model)
             choose_round_field(model.task, len(term.leader.sessions.member_ids))
             await term.commit_change(JobChanged("running", model.digest, is_new_job=True), model)
             return
         model = _require_model(term)
         if status is None or (status == "stopped" and request != requests.SetJobStatus("stopped")):
-            raise PadsumError(f"job {model.job.name!r} is stopped; start a new one")
+            raise requests.JobStateError(f"job {model.job.name!r} is stopped; start a new one")
         if isinstance(request, requests.UpdateJob):
             model = await asyncio.to_thread(model.update_job, request.job)
         else:
@@ -147,5 +202,5 @@ class OperatorService:
 def _require_model(term: LeaderTerm) -> GlobalModel:
     model = term.leader.history.model if term.leader.history is not None else None
     if not isinstance(model, GlobalModel):
-        raise PadsumError("no job has been started")
+        raise requests.NoJobError
     return model

@@ -1,16 +1,29 @@
 """Operators' requests to a coordinator, and their replies. The replication layer adds its maintenance requests."""
 
-from typing import Annotated, Literal
+from typing import Annotated
 
 import msgspec
 
 from padsum.learning.job import JobSpec
-from padsum.protocol.log import RoundSaved
+from padsum.protocol.log import JobStatus, RoundSaved
 from padsum.protocol.roster import SignedRoster
+from padsum.transport.rpc import RemoteError
 
 MAX_OPERATOR_FRAME_BYTES = 64 * 2**20
 MAX_ROUND_COUNT = 1000
-NOT_LEADER = "is not the leader"
+
+
+class NoJobError(RemoteError):
+    def __init__(self, message: str = "no job has been started") -> None:
+        super().__init__(message)
+
+
+class JobStateError(RemoteError):
+    """The job's status does not permit the request."""
+
+
+class PrunedError(RemoteError):
+    """Only a backup can hold the requested model or aggregate."""
 
 
 class BaseRequest(msgspec.Struct, frozen=True, tag=True):
@@ -31,9 +44,24 @@ class GetRounds(BaseRequest, frozen=True):
 
 
 class GetModel(BaseRequest, frozen=True):
-    """Replies with a StoredModel: the current one, or the one after a saved round."""
+    """Replies with a StoredModel: the one after a saved round, the last one of a job, or the current one."""
 
     round_id: int | None = None
+    job_number: int | None = None
+
+
+class GetProgress(BaseRequest, frozen=True):
+    """Replies with the JobProgress of a job, by default of the latest one."""
+
+    job_number: int | None = None
+
+
+class ListJobs(BaseRequest, frozen=True):
+    """Replies with a JobInfo for every job, the oldest first."""
+
+
+class GetPeerExpiryTimes(BaseRequest, frozen=True):
+    """Any coordinator replies with the expiry time of the certificate that each member has last presented to it."""
 
 
 class GetAggregate(BaseRequest, frozen=True):
@@ -53,14 +81,23 @@ class UpdateJob(BaseRequest, frozen=True):
 
 
 class SetJobStatus(BaseRequest, frozen=True):
-    status: Literal["running", "paused", "stopped"]
+    status: JobStatus
 
 
-class ChangeRoster(BaseRequest, frozen=True):
+class OfferRoster(BaseRequest, frozen=True):
+    """Any coordinator applies its revocations at once, and commits it when it leads."""
+
     signed_roster: SignedRoster
 
 
-LeaderRequest = GetRounds | GetModel | GetAggregate | StartJob | UpdateJob | SetJobStatus | ChangeRoster
+class ChangeRoster(BaseRequest, frozen=True):
+    """The leader replies once the roster is committed."""
+
+    signed_roster: SignedRoster
+
+
+ArchiveRequest = GetRounds | GetModel | GetProgress | GetAggregate | ListJobs
+LeaderRequest = ArchiveRequest | StartJob | UpdateJob | SetJobStatus | ChangeRoster
 
 
 class RoundInfo(msgspec.Struct, frozen=True):
@@ -72,6 +109,31 @@ class RoundInfo(msgspec.Struct, frozen=True):
     participant_ids: tuple[int, ...]
     drawn_key_bytes: int
     abandon_reason: str | None
+
+
+class JobInfo(msgspec.Struct, frozen=True):
+    """`number` counts from 1. `name`, `job_id` and `planned_round_count` are None if pruned before they were indexed.
+
+    The entry `settings_index` is the job's last change, with the model `settings_digest`; `version_index` is that of
+    its last model.
+    """
+
+    number: int
+    start_wall_time: float
+    name: str | None = None
+    job_id: str | None = None
+    status: JobStatus = "running"
+    round_count: int = 0
+    planned_round_count: int | None = None
+    first_round_id: int | None = None
+    last_round_id: int | None = None
+    settings_index: int = 0
+    settings_digest: bytes = b""
+    version_index: int = 0
+
+    @property
+    def is_finished(self) -> bool:
+        return self.planned_round_count is not None and self.round_count >= self.planned_round_count
 
 
 class StoredModel(msgspec.Struct, frozen=True):

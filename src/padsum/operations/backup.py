@@ -1,99 +1,117 @@
-"""Backup and restore. A backup has the layout of a replica's directory, and a manifest that names its last entry."""
+"""Copies the log and its blobs from the running coordinators, and applies the retention setting."""
 
-import shutil
+import time
 from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
-import msgspec
+from msgspec.structs import replace
 
-from padsum.config.nodes import CoordinatorConfig, NodeConfig, OperatorConfig, check_bundle_owner
-from padsum.errors import PadsumError, check_format_version
-from padsum.operations.maintenance import MaintenanceClient
+from padsum.config.nodes import OperatorConfig
+from padsum.coordinator.job_index import JobIndex
+from padsum.coordinator.log_reader import bisect_saved_rounds
+from padsum.coordinator.round_log import RoundStore
+from padsum.operations.backup_files import (
+    FORMAT_VERSION,
+    BackupError,
+    BackupLog,
+    BackupManifest,
+    find_damage,
+    read_manifest,
+    require_no_damage,
+    write_manifest,
+)
+from padsum.operations.client import REQUEST_TIMEOUT_S, OperatorClient
+from padsum.operations.maintenance import prune_aggregates
+from padsum.protocol.log import RoundSaved, get_blob_digests
 from padsum.replication import segments
-from padsum.replication.errors import DamagedLogError, FormatVersionError
+from padsum.replication.errors import DamagedLogError
 from padsum.replication.messages import GetLogPosition, LogPosition
-from padsum.replication.node import REPLICA_DIRECTORY_NAME
-from padsum.replication.scrubber import list_segments, verify_segment
-from padsum.replication.segments import FORMAT_VERSION, Versioned
-from padsum.replication.store import ReplicaStore
+from padsum.replication.scrubber import list_segments
 from padsum.replication.transfer import Source, copy_log, fetch_blob, fetch_records
-from padsum.storage import create_directory, lock_directory, sync_directory, write_durably
+from padsum.storage import is_unused_directory, lock_directory
+from padsum.transport.rpc import RpcClient
 
-MANIFEST_FILE_NAME = "backup.json"
+SECONDS_PER_DAY = 86_400
+
+Reply = TypeVar("Reply")
 
 
-class BackupError(PadsumError):
-    pass
+class RemoteReplica:
+    def __init__(self, client: RpcClient) -> None:
+        self._client = client
 
-
-class BackupManifest(Versioned, frozen=True, kw_only=True):
-    """`index` is 0 until the first backup into the directory is complete."""
-
-    federation_name: str
-    authority_public_key: bytes
-    index: int = 0
-    entry_hash: bytes = b""
-    round_id: int = 0
-    saved_round_count: int = 0
+    async def call(self, request: object, reply_type: type[Reply]) -> Reply:
+        return await self._client.transfer(request, reply_type, REQUEST_TIMEOUT_S)
 
 
 async def create_backup(config: OperatorConfig, output_directory: Path) -> BackupManifest:
-    """Copy the log and its blobs from the running coordinators. An earlier backup is extended and repaired."""
-    if any(output_directory.glob("*")):
+    """Create a backup, or extend and repair an earlier one. The manifest changes last, once every file is verified."""
+    if not is_unused_directory(output_directory):
         # `lock_directory` deletes temporary files, so a directory that is no backup is refused before that.
-        _read_manifest(output_directory, config)
-    async with MaintenanceClient(config) as client:
+        read_manifest(output_directory, config)
+    async with OperatorClient(config) as client:
         position = await client.call_leader(GetLogPosition(), LogPosition)
         with lock_directory(output_directory):
-            if not any(output_directory.iterdir()):
-                _write_manifest(output_directory, _build_manifest(config))
-            manifest = _read_manifest(output_directory, config)
-            async with ReplicaStore(output_directory) as store:
+            if is_unused_directory(output_directory):
+                name, public_key = config.roster.federation_name, config.authority_public_key
+                write_manifest(
+                    output_directory,
+                    BackupManifest(FORMAT_VERSION, federation_name=name, authority_public_key=public_key),
+                )
+            manifest = read_manifest(output_directory, config)
+            async with RoundStore(output_directory) as store:
                 await _extend_backup(client, store, manifest, position)
-                state = store.head_state
-            manifest = msgspec.structs.replace(
-                manifest,
-                index=state.index,
-                entry_hash=state.head_hash,
-                round_id=state.version.round_id,
-                saved_round_count=state.saved_round_count,
-            )
-            _write_manifest(output_directory, manifest)
+                manifest = replace(
+                    manifest,
+                    index=store.head_state.index,
+                    entry_hash=store.head_state.head_hash,
+                    round_id=store.head_state.version.round_id,
+                    saved_round_count=store.head_state.saved_round_count,
+                    missing_round_count=await _count_missing_rounds(store),
+                )
+            write_manifest(output_directory, manifest)
+            await JobIndex(BackupLog(output_directory), output_directory).save_file(min_entry_count=1)
     return manifest
 
 
-async def restore_backup(config: CoordinatorConfig, backup_directory: Path) -> BackupManifest:
-    """Give a stopped coordinator the content of a verified backup. Existing data is never overwritten."""
-    check_bundle_owner(config)
-    manifest = _read_manifest(backup_directory, config)
-    replica_directory = config.data_directory / REPLICA_DIRECTORY_NAME
-    with lock_directory(backup_directory), lock_directory(config.data_directory):
-        if any(path.is_file() for path in replica_directory.glob("log/*")):
-            raise BackupError(
-                f"{replica_directory} holds a log, which may be newer than the backup: move it away first"
-            )
-        async with ReplicaStore(backup_directory) as store:
-            if manifest.index == 0 or not await store.contains(manifest.index, manifest.entry_hash):
-                raise BackupError(f"{backup_directory} is incomplete: its log does not reach index={manifest.index}")
-            await _find_damage(store)
-            _require_no_damage(store)
-        staging_directory = config.data_directory / "restore"
-        shutil.rmtree(staging_directory, ignore_errors=True)
-        for path in backup_directory.glob("*/**/*"):
-            if path.is_file():
-                copy_path = staging_directory / path.relative_to(backup_directory)
-                create_directory(copy_path.parent)
-                write_durably(copy_path, path.read_bytes())
-        shutil.rmtree(replica_directory, ignore_errors=True)
-        staging_directory.rename(replica_directory)
-        sync_directory(config.data_directory)
-    return manifest
+async def apply_retention(config: OperatorConfig, backup_directory: Path, retention_days: float) -> int:
+    """Prune the rounds older than `retention_days` that the backup holds. Call it right after `create_backup`.
+
+    Return the ID of the oldest round that the coordinators keep, or 0 if they keep all.
+    """
+    backup, oldest_wall_time = BackupLog(backup_directory, config), time.time() - retention_days * SECONDS_PER_DAY
+    oldest = await bisect_saved_rounds(backup, lambda entry, _: entry.wall_time >= oldest_wall_time)
+    async with OperatorClient(config) as client:
+        await _require_same_log(client, backup_directory, backup.state)
+        return await prune_aggregates(client, backup.state.round_id if oldest is None else oldest[1].round_id)
+
+
+async def _require_same_log(client: OperatorClient, directory: Path, manifest: BackupManifest) -> None:
+    if manifest.index and (
+        manifest.index > (await client.call_leader(GetLogPosition(), LogPosition)).index
+        or await client.call_leader(GetLogPosition(manifest.index), LogPosition)
+        != LogPosition(manifest.index, manifest.entry_hash)
+    ):
+        raise BackupError(
+            f"{directory} holds entries that the coordinators lack, up to round {manifest.round_id}: "
+            "keep it, and choose another directory"
+        )
+
+
+async def _count_missing_rounds(store: RoundStore) -> int:
+    """Verify the blobs that the coordinators have pruned, which `find_damage` omits and nothing can repair."""
+    missing_count = 0
+    async for entry in store.iterate_entries(1, store.pruned_index):
+        if isinstance(entry.body, RoundSaved):
+            missing_count += any(store.blobs.verify(entry, digest) is None for digest in get_blob_digests(entry.body))
+    return missing_count
 
 
 async def _extend_backup(
-    client: MaintenanceClient, store: ReplicaStore, manifest: BackupManifest, position: LogPosition
+    client: OperatorClient, store: RoundStore, manifest: BackupManifest, position: LogPosition
 ) -> None:
-    statuses = await client.get_statuses()
+    statuses = await client.get_replica_statuses()
     # An up-to-date follower comes first, to keep the load off the leader's event loop.
     source_ids = sorted(
         statuses,
@@ -102,33 +120,25 @@ async def _extend_backup(
             statuses[replica_id].leader_id == replica_id,
         ),
     )
-    sources = [client.replicas[replica_id] for replica_id in source_ids]
+    sources = [RemoteReplica(client.coordinators[replica_id]) for replica_id in source_ids]
 
     async def find_blob(digest: bytes) -> bytes | None:
         return await fetch_blob(sources, digest)
 
-    if manifest.index and (
-        manifest.index > position.index
-        or await client.call_leader(GetLogPosition(manifest.index), LogPosition)
-        != LogPosition(manifest.index, manifest.entry_hash)
-    ):
-        raise BackupError(
-            f"{store.directory} holds entries that the coordinators lack, up to round {manifest.round_id}: "
-            "keep it, and choose another directory"
-        )
+    await _require_same_log(client, store.directory, manifest)
     await store.probe_disk()
     await copy_log(store, sources[0], position.index, position.entry_hash, find_blob)
-    await _find_damage(store)
+    await find_damage(store)
     if store.damaged_segments:
         await _repair_segments(store, sources[0])
-        await _find_damage(store)
+        await find_damage(store)
     for digest, entry in list(store.damaged_blobs.items()):
         if (data := await find_blob(digest)) is not None:
             await store.write_blob(entry, digest, data)
-    _require_no_damage(store)
+    require_no_damage(store, store.directory)
 
 
-async def _repair_segments(store: ReplicaStore, source: Source) -> None:
+async def _repair_segments(store: RoundStore, source: Source) -> None:
     """Rewrite the unreadable segments, the oldest first, because each header is the state after the previous one."""
     end_index = store.head_state.index + 1
     for first_index in reversed(list_segments(store)):
@@ -139,42 +149,3 @@ async def _repair_segments(store: ReplicaStore, source: Source) -> None:
             records = await fetch_records(source, first_index, entry_count)
             await store.run_write(partial(store.segments.rewrite_segment, records))
     store.damaged_segments.clear()
-
-
-async def _find_damage(store: ReplicaStore) -> None:
-    store.commit(store.head_state.index)
-    for first_index in list_segments(store):
-        async for _ in verify_segment(store, first_index):
-            pass
-
-
-def _require_no_damage(store: ReplicaStore) -> None:
-    paths = [*map(store.segments.get_path, store.damaged_segments), *map(store.blobs.get_path, store.damaged_blobs)]
-    if paths:
-        raise BackupError(f"{len(paths)} files of the backup are missing or corrupt, such as {min(paths)}")
-
-
-def _build_manifest(config: NodeConfig) -> BackupManifest:
-    return BackupManifest(
-        FORMAT_VERSION, federation_name=config.roster.federation_name, authority_public_key=config.authority_public_key
-    )
-
-
-def _write_manifest(directory: Path, manifest: BackupManifest) -> None:
-    write_durably(directory / MANIFEST_FILE_NAME, msgspec.json.format(msgspec.json.encode(manifest)) + b"\n")
-
-
-def _read_manifest(directory: Path, config: NodeConfig) -> BackupManifest:
-    path = directory / MANIFEST_FILE_NAME
-    try:
-        content = path.read_bytes()
-        version = msgspec.json.decode(content, type=Versioned).format_version
-        check_format_version(path, version, FORMAT_VERSION, FormatVersionError)
-        manifest = msgspec.json.decode(content, type=BackupManifest)
-    except (FileNotFoundError, NotADirectoryError):
-        raise BackupError(f"{directory} is not a backup: it has no {MANIFEST_FILE_NAME}") from None
-    except msgspec.DecodeError as error:
-        raise BackupError(f"{path}: {error}") from None
-    if manifest.authority_public_key != config.authority_public_key:
-        raise BackupError(f"{directory} is a backup of another federation, named {manifest.federation_name!r}")
-    return manifest

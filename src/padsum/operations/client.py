@@ -1,6 +1,7 @@
 """An operator's client of the coordinators."""
 
 import asyncio
+from collections.abc import Callable
 from typing import Self, TypeVar
 
 from padsum.clock import get_monotonic_time
@@ -9,9 +10,11 @@ from padsum.coordinator import requests
 from padsum.coordinator.status import FederationStatus
 from padsum.errors import PadsumError
 from padsum.learning.job import JobSpec
+from padsum.learning.progress import JobProgress
 from padsum.protocol.log import JobStatus
 from padsum.protocol.roster import SignedRoster
-from padsum.transport.rpc import RemoteError, RpcClient, RpcUnavailableError
+from padsum.replication.messages import GetReplicationStatus, ReplicationStatus
+from padsum.transport.rpc import AccessDeniedError, NotLeaderError, RpcClient, RpcUnavailableError
 from padsum.transport.tls import Identity, create_client_context
 
 STATUS_TIMEOUT_S = 3.0
@@ -21,10 +24,24 @@ LEADER_RETRY_S = 0.25
 REQUEST_TIMEOUT_S = 120.0
 
 Reply = TypeVar("Reply")
+ReplicaStatuses = dict[int, ReplicationStatus]
 
 
 class CoordinatorsUnavailableError(PadsumError):
     """No coordinator answers, or none leads."""
+
+
+def find_leader_status(statuses: ReplicaStatuses) -> ReplicationStatus | None:
+    leaders = [status for status in statuses.values() if status.leader_id == status.coordinator_id]
+    return max(leaders, key=lambda status: status.term, default=None)
+
+
+def describe_problem(statuses: ReplicaStatuses) -> str | None:
+    """Return what keeps the coordinators from committing."""
+    if (leader := find_leader_status(statuses)) is not None:
+        return leader.waiting_for
+    reasons = [status.waiting_for for status in statuses.values() if status.waiting_for]
+    return max(reasons, key=len, default="the coordinators are electing a leader")
 
 
 class OperatorClient:
@@ -49,55 +66,82 @@ class OperatorClient:
 
     async def get_status(self, *, include_links: bool = False) -> FederationStatus:
         """Return the leader's status, or else that of the most advanced coordinator that answers."""
-        request = requests.GetStatus(include_links)
-        calls = [
-            asyncio.create_task(client.call(request, FederationStatus, STATUS_TIMEOUT_S))
-            for client in self.coordinators.values()
-        ]
-        statuses, errors = [], []
+        statuses = await self.call_all(
+            requests.GetStatus(include_links),
+            FederationStatus,
+            lambda status: status.is_leader and not status.replication.waiting_for,
+        )
+        return max(statuses.values(), key=lambda status: (status.is_leader, status.replication.commit_index))
+
+    async def get_replica_statuses(self) -> ReplicaStatuses:
+        return await self.call_all(GetReplicationStatus(), ReplicationStatus)
+
+    async def call_all(
+        self, request: object, reply_type: type[Reply], is_sufficient: Callable[[Reply], bool] = lambda _: False
+    ) -> dict[int, Reply]:
+        """Return the replies by coordinator ID, or at once and alone one that `is_sufficient`. Raise if none comes."""
+
+        async def call_coordinator(coordinator_id: int) -> tuple[int, Reply]:
+            return coordinator_id, await self.coordinators[coordinator_id].call(request, reply_type, STATUS_TIMEOUT_S)
+
+        calls = [asyncio.create_task(call_coordinator(coordinator_id)) for coordinator_id in self.coordinators]
+        replies, errors = {}, []
         try:
             for call in asyncio.as_completed(calls):
                 try:
-                    statuses.append(await call)
+                    coordinator_id, reply = await call
                 except PadsumError as error:
-                    errors.append(str(error))
-                else:
-                    if statuses[-1].is_leader and not statuses[-1].replication.waiting_for:
-                        return statuses[-1]
+                    errors.append(error)
+                    continue
+                if is_sufficient(reply):
+                    return {coordinator_id: reply}
+                replies[coordinator_id] = reply
         finally:
             for task in calls:
                 task.cancel()
             await asyncio.gather(*calls, return_exceptions=True)
-        if not statuses:
-            raise CoordinatorsUnavailableError("no coordinator answers: " + "; ".join(errors))
-        return max(statuses, key=lambda status: (status.is_leader, status.replication.commit_index))
+        if not replies:
+            unavailable = CoordinatorsUnavailableError(f"no coordinator answers: {'; '.join(sorted(map(str, errors)))}")
+            raise next((error for error in errors if isinstance(error, AccessDeniedError)), unavailable)
+        return replies
 
-    async def call_leader(
-        self, request: object, reply_type: type[Reply], timeout_s: float = REQUEST_TIMEOUT_S
-    ) -> Reply:
-        """Wait for a leader and call it. A request that may have been executed is not repeated."""
+    async def call_leader(self, request: object, reply_type: type[Reply]) -> Reply:
+        """Wait for a leader and call it. A request that may have been executed is repeated only if it is idempotent."""
         deadline = get_monotonic_time() + LEADER_TIMEOUT_S
         while True:
-            status = await self.get_status()
-            if status.is_leader:
-                try:
-                    return await self.coordinators[status.replication.coordinator_id].call(
-                        request, reply_type, timeout_s
-                    )
-                except RemoteError as error:
-                    if not str(error).endswith(requests.NOT_LEADER):
-                        raise
-                except RpcUnavailableError as error:
+            statuses = await self.call_all(
+                GetReplicationStatus(),
+                ReplicationStatus,
+                lambda status: status.leader_id == status.coordinator_id and not status.waiting_for,
+            )
+            problem = describe_problem(statuses)
+            try:
+                if (leader := find_leader_status(statuses)) is not None:
+                    client = self.coordinators[leader.coordinator_id]
+                    # Their size grows with the model.
+                    is_large = isinstance(request, requests.ArchiveRequest | requests.StartJob)
+                    return await (client.transfer if is_large else client.call)(request, reply_type, REQUEST_TIMEOUT_S)
+            except NotLeaderError as error:
+                problem = problem or str(error)
+            except RpcUnavailableError as error:
+                if isinstance(request, requests.StartJob | requests.UpdateJob | requests.SetJobStatus):
                     raise RpcUnavailableError(f"{error}; check with `padsum status` whether it took effect") from None
+                problem = str(error)
             if get_monotonic_time() > deadline:
-                raise CoordinatorsUnavailableError(f"no coordinator leads: {status.waiting_for}")
+                raise CoordinatorsUnavailableError(f"no coordinator leads: {problem}")
             await asyncio.sleep(LEADER_RETRY_S)
+
+    async def list_jobs(self) -> list[requests.JobInfo]:
+        return await self.call_leader(requests.ListJobs(), list[requests.JobInfo])
 
     async def get_rounds(self, count: int, before_index: int | None = None) -> list[requests.RoundInfo]:
         return await self.call_leader(requests.GetRounds(count, before_index), list[requests.RoundInfo])
 
-    async def get_model(self, round_id: int | None = None) -> requests.StoredModel:
-        return await self.call_leader(requests.GetModel(round_id), requests.StoredModel)
+    async def get_model(self, round_id: int | None = None, job_number: int | None = None) -> requests.StoredModel:
+        return await self.call_leader(requests.GetModel(round_id, job_number), requests.StoredModel)
+
+    async def get_progress(self, job_number: int | None = None) -> JobProgress:
+        return await self.call_leader(requests.GetProgress(job_number), JobProgress)
 
     async def get_aggregate(self, round_id: int) -> requests.StoredAggregate:
         return await self.call_leader(requests.GetAggregate(round_id), requests.StoredAggregate)

@@ -21,18 +21,19 @@ from padsum.config.nodes import (
     check_secret_permissions,
     list_listen_addresses,
     load_node_config,
+    read_latest_roster,
 )
 from padsum.config.ports import can_listen
 from padsum.datasets.dataset import load_dataset
-from padsum.errors import PadsumError
+from padsum.errors import ConfigError, PadsumError
 from padsum.formatting import format_ids
-from padsum.hospital.state import read_latest_roster
 from padsum.keys.client import KeyClient
 from padsum.learning.job import BUILTIN_TRAINER
 from padsum.operations.renewal import check_credentials, describe_expiry, format_time
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.messages import Refusal, decode_coordinator_message
 from padsum.replication.etcd.installation import find_etcd
+from padsum.replication.etcd.versions import describe_version_problems, read_etcd_version
 from padsum.scheduling.settings import RoundSettings
 from padsum.storage import write_durably
 from padsum.transport.connection import ConnectionClosedError, connect
@@ -89,6 +90,13 @@ def check_bundle(bundle_directory: Path, *, is_offline: bool = False) -> list[Fi
     return findings
 
 
+def require_startable(bundle_directory: Path) -> None:
+    """Raise ConfigError unless a coordinator passes every check and reaches all of its peers."""
+    for finding in check_bundle(bundle_directory):
+        if finding.severity == "failure" or (finding.check, finding.severity) == ("coordinators", "warning"):
+            raise ConfigError(f"{finding.check}: {finding.detail}")
+
+
 def _check_certificates(config: NodeConfig) -> Outcome:
     expires_at = check_credentials(config)
     warning = describe_expiry(expires_at)
@@ -119,6 +127,9 @@ def _check_disk(config: NodeConfig) -> Outcome:
 
 def _check_ports(config: NodeConfig) -> Outcome:
     addresses = list_listen_addresses(config)
+    for key, address in addresses.items():
+        if not can_listen(Address(address.host, 0)):
+            return "failure", f'{key} = "{address}" is not an address of this machine'
     if unavailable := [f'{key} = "{address}"' for key, address in addresses.items() if not can_listen(address)]:
         return "warning", f"cannot bind {', '.join(unavailable)}; this is normal only while {config.name} runs"
     return "ok", f"{', '.join(map(str, addresses.values()))} free"
@@ -126,9 +137,9 @@ def _check_ports(config: NodeConfig) -> Outcome:
 
 def _check_etcd(config: CoordinatorConfig) -> Outcome:
     path = find_etcd(config.etcd.binary)
-    output = subprocess.run([path, "--version"], capture_output=True, text=True, check=True, timeout=30).stdout
-    first_line = output.partition("\n")[0]
-    return "ok" if first_line.startswith("etcd Version") else "failure", f"{path}: {first_line}"
+    version = read_etcd_version(path)
+    problems = describe_version_problems({config.name: version})
+    return "warning" if problems else "ok", "; ".join([f"{path}: version {version}", *problems])
 
 
 def _check_data(config: HospitalConfig) -> Outcome:

@@ -200,6 +200,7 @@ def _write_operator_bundle(authority: Authority, signed_roster: SignedRoster, op
     config = OperatorConfig(
         **_build_common_fields(authority, signed_roster, f"operator-{operator_name}"),
         operator_name=operator_name,
+        retention_days=federation.retention_days,
         coordinator_addresses=_get_coordinator_addresses(federation),
         dashboard_addresses=dict(
             enumerate(require_address(spec.dashboard_address) for spec in federation.coordinators)

@@ -89,7 +89,9 @@ class Training:
                 if is_done(status):
                     return status
                 reason = describe_wait(status)
-                if status.saved_round_count > saved_round_count:
+                if status.job_status == "stopped" and status.is_leader:
+                    raise PadsumError(f"an operator has stopped the job after {status.saved_round_count} rounds")
+                if status.saved_round_count > saved_round_count or status.job_status == "paused":
                     saved_round_count, progress_time = status.saved_round_count, time.monotonic()
             if time.monotonic() - progress_time > self._stall_timeout_s:
                 raise PadsumError(

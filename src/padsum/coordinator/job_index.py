@@ -1,0 +1,101 @@
+"""Where each job lies in the round log. The file is a cache: a missing or outdated one is rebuilt from the log."""
+
+import asyncio
+import contextlib
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from padsum.coordinator.log_reader import LogReader, iterate_entries
+from padsum.coordinator.requests import JobInfo
+from padsum.errors import PadsumError
+from padsum.learning.model import load_model
+from padsum.protocol.log import Entry, JobChanged, RoundSaved
+from padsum.storage import write_durably
+
+FORMAT_VERSION = 1
+FILE_NAME = "jobs.json"
+# A restart reads at most this many entries again.
+SAVE_INTERVAL_ENTRY_COUNT = 512
+
+
+class _IndexFile(msgspec.Struct, frozen=True):
+    """`jobs` describes the log up to the entry with `index` and `entry_hash`."""
+
+    format_version: int = FORMAT_VERSION
+    index: int = 0
+    entry_hash: bytes = b""
+    jobs: tuple[JobInfo, ...] = ()
+
+
+class JobIndex:
+    def __init__(self, log: LogReader, directory: Path) -> None:
+        self._log = log
+        self._path = directory / FILE_NAME
+        self._content = self._saved_content = _read_file(self._path)
+        self._lock = asyncio.Lock()
+
+    async def list_jobs(self) -> tuple[JobInfo, ...]:
+        """Read the entries since the previous call, and return all jobs, the oldest first."""
+        async with self._lock:
+            content = self._content
+            last_entries = await self._log.read_entries(content.index, 1) if content.index else []
+            if [entry.entry_hash for entry in last_entries] != [content.entry_hash]:
+                content = _IndexFile()
+            jobs, entry = list(content.jobs), None
+            async for entry in iterate_entries(self._log, content.index + 1, self._log.state.index):
+                _apply_entry(jobs, entry)
+            if entry is not None:
+                content = replace(content, index=entry.index, entry_hash=entry.entry_hash)
+            self._content = replace(content, jobs=tuple([await self._read_settings(job) for job in jobs]))
+            return self._content.jobs
+
+    async def save_file(self, min_entry_count: int = SAVE_INTERVAL_ENTRY_COUNT) -> None:
+        """Update the file if it is at least `min_entry_count` entries behind the log."""
+        if abs(self._log.state.index - self._saved_content.index) >= min_entry_count:
+            await self.list_jobs()
+            self._saved_content = self._content
+            await asyncio.to_thread(write_durably, self._path, msgspec.json.encode(self._content))
+
+    async def _read_settings(self, job: JobInfo) -> JobInfo:
+        if job.name is None and job.settings_index >= self._log.state.pruned_index:
+            with contextlib.suppress(PadsumError):
+                data = await self._log.read_blob(job.settings_digest)
+                progress = (await asyncio.to_thread(load_model, data)).progress
+                return replace(
+                    job, name=progress.job.name, job_id=progress.job_id, planned_round_count=progress.job.rounds
+                )
+        return job
+
+
+def _apply_entry(jobs: list[JobInfo], entry: Entry) -> None:
+    body = entry.body
+    if isinstance(body, JobChanged):
+        job = JobInfo(len(jobs) + 1, entry.wall_time) if body.is_new_job or not jobs else jobs.pop()
+        jobs.append(
+            replace(
+                job,
+                name=None,
+                status=body.status,
+                settings_index=entry.index,
+                settings_digest=body.model_digest,
+                version_index=entry.index,
+            )
+        )
+    elif isinstance(body, RoundSaved) and jobs:
+        job = jobs[-1]
+        jobs[-1] = replace(
+            job,
+            round_count=job.round_count + 1,
+            first_round_id=job.first_round_id or body.round_id,
+            last_round_id=body.round_id,
+            version_index=entry.index,
+        )
+
+
+def _read_file(path: Path) -> _IndexFile:
+    with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
+        if (content := msgspec.json.decode(path.read_bytes(), type=_IndexFile)).format_version == FORMAT_VERSION:
+            return content
+    return _IndexFile()

@@ -1,0 +1,41 @@
+"""Tests whether this coordinator would start again, before it obeys a request to restart."""
+
+import asyncio
+import contextlib
+import subprocess
+import sys
+
+from padsum.config.nodes import CoordinatorConfig, load_coordinator_config
+from padsum.errors import ConfigError, PadsumError
+
+CHECK_TIMEOUT_S = 90.0
+
+
+async def check_restart(config: CoordinatorConfig) -> None:
+    """Raise PadsumError unless the installed program, in a new process, accepts the bundle as it is on disk now."""
+    if problem := await asyncio.to_thread(lambda: _find_moved_port(config) or _run_installed_check(config)):
+        raise PadsumError(f"{config.name} keeps running, because it would not come back from a restart: {problem}")
+
+
+def _find_moved_port(running: CoordinatorConfig) -> str | None:
+    # The installed program may be newer than this one, so it judges a file that this one cannot read.
+    with contextlib.suppress(ConfigError):
+        edited = load_coordinator_config(running.bundle_directory)
+        for key, old, new in (
+            ("listen_address", running.listen_address, edited.listen_address),
+            ("etcd.peer_listen_address", running.etcd.peer_listen_address, edited.etcd.peer_listen_address),
+        ):
+            if old.port != new.port and edited.peers == running.peers:
+                return f'{key} has changed from "{old}" to "{new}", but the addresses in peers have not'
+    return None
+
+
+def _run_installed_check(config: CoordinatorConfig) -> str | None:
+    command = [sys.executable, "-P", "-m", "padsum", "coordinator", str(config.bundle_directory), "--check"]
+    try:
+        result = subprocess.run(command, capture_output=True, text=True, timeout=CHECK_TIMEOUT_S)
+    except (OSError, subprocess.TimeoutExpired) as error:
+        return str(error)
+    if result.returncode == 0:
+        return None
+    return (result.stderr.splitlines() or [f"exit code {result.returncode}"])[-1].removeprefix("error: ")

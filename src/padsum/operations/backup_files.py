@@ -1,0 +1,111 @@
+"""A backup on disk: the layout of a replica's directory, and a manifest that names its last verified entry.
+
+Entries after that one are left by a run that failed. Every reader ignores them.
+"""
+
+import asyncio
+from pathlib import Path
+
+import msgspec
+
+from padsum.config.nodes import NodeConfig
+from padsum.coordinator.round_log import RoundStore
+from padsum.errors import PadsumError, check_format_version
+from padsum.protocol.log import Entry
+from padsum.replication.errors import DamagedLogError, FormatVersionError
+from padsum.replication.scrubber import list_segments, verify_segment
+from padsum.replication.segments import Versioned
+from padsum.storage import write_durably
+
+FORMAT_VERSION = 1
+MANIFEST_FILE_NAME = "backup.json"
+
+
+class BackupError(PadsumError):
+    pass
+
+
+class BackupManifest(Versioned, frozen=True, kw_only=True):
+    """`index` is 0 until the first backup into the directory is complete.
+
+    `missing_round_count` counts the saved rounds of which neither the backup nor the coordinators hold intact files.
+    """
+
+    federation_name: str
+    authority_public_key: bytes
+    index: int = 0
+    entry_hash: bytes = b""
+    round_id: int = 0
+    saved_round_count: int = 0
+    missing_round_count: int = 0
+
+    @property
+    def pruned_index(self) -> int:
+        """A backup deletes nothing."""
+        return 0
+
+
+class BackupLog:
+    """A LogReader. It writes nothing and takes no lock, so it works on read-only media and during a backup."""
+
+    def __init__(self, directory: Path, config: NodeConfig | None = None) -> None:
+        self.directory = directory
+        self.state = read_manifest(directory, config)
+        store = RoundStore(directory)
+        self.segments, self._blobs = store.segments, store.blobs
+
+    async def check_last_entry(self) -> None:
+        try:
+            entries = await self.read_entries(self.state.index, 1) if self.state.index else []
+        except BackupError:
+            entries = []
+        if [entry.entry_hash for entry in entries] != [self.state.entry_hash]:
+            raise BackupError(f"{self.directory} is incomplete: its log does not reach index={self.state.index}")
+
+    async def read_entries(self, first_index: int, count: int) -> list[Entry]:
+        count = min(count, self.state.index + 1 - first_index)
+        try:
+            return [record.entry for record in await asyncio.to_thread(self.segments.read_records, first_index, count)]
+        except DamagedLogError as error:
+            raise BackupError(f"{self.segments.get_path(error.first_index)} is missing or corrupt") from None
+
+    async def read_blob(self, digest: bytes) -> bytes:
+        if (data := await asyncio.to_thread(self._blobs.read, digest)) is None:
+            raise BackupError(f"{self._blobs.get_path(digest)} is corrupt, or was pruned before the backup was made")
+        return data
+
+
+async def find_damage(store: RoundStore) -> None:
+    """Verify the log and every blob that a replica needs, and record the damage in `store`."""
+    store.commit(store.head_state.index)
+    for first_index in list_segments(store):
+        async for _ in verify_segment(store, first_index):
+            pass
+
+
+def require_no_damage(store: RoundStore, backup_directory: Path) -> None:
+    paths = [*map(store.segments.get_path, store.damaged_segments), *map(store.blobs.get_path, store.damaged_blobs)]
+    if paths:
+        example_path = backup_directory / min(paths).relative_to(store.directory)
+        raise BackupError(f"{len(paths)} files of the backup are missing or corrupt, such as {example_path}")
+
+
+def write_manifest(directory: Path, manifest: BackupManifest) -> None:
+    write_durably(directory / MANIFEST_FILE_NAME, msgspec.json.format(msgspec.json.encode(manifest)) + b"\n")
+
+
+def read_manifest(directory: Path, config: NodeConfig | None) -> BackupManifest:
+    """With `config`, refuse the backup of another federation."""
+    path = directory / MANIFEST_FILE_NAME
+    try:
+        content = path.read_bytes()
+        version = msgspec.json.decode(content, type=Versioned).format_version
+        check_format_version(path, version, FORMAT_VERSION, FormatVersionError)
+        manifest = msgspec.json.decode(content, type=BackupManifest)
+    except (FileNotFoundError, NotADirectoryError):
+        raise BackupError(f"{directory} is not a backup: it has no {MANIFEST_FILE_NAME}") from None
+    except msgspec.DecodeError as error:
+        raise BackupError(f"{path}: {error}") from None
+    if config is not None and manifest.authority_public_key != config.authority_public_key:
+        raise BackupError(f"{directory} is a backup of another federation, named {manifest.federation_name!r}")
+    return manifest

@@ -1,0 +1,55 @@
+"""Copies a backup to a stopped coordinator. No file that the coordinator holds is deleted."""
+
+import contextlib
+import shutil
+from pathlib import Path
+
+from padsum.config.nodes import CoordinatorConfig, check_bundle_owner
+from padsum.coordinator.round_log import RoundStore
+from padsum.operations.backup_files import BackupError, BackupLog, BackupManifest, find_damage, require_no_damage
+from padsum.replication import segments
+from padsum.replication.store import REPLICA_DIRECTORY_NAME
+from padsum.storage import lock_directory, merge_directory
+
+
+async def restore_backup(config: CoordinatorConfig, backup_directory: Path) -> BackupManifest:
+    """Aggregates that the coordinators had pruned stay in the backup alone, which may exceed their disks."""
+    check_bundle_owner(config)
+    backup = BackupLog(backup_directory, config)
+    await backup.check_last_entry()
+    replica_directory = config.data_directory / REPLICA_DIRECTORY_NAME
+    staging_directory = config.data_directory / "restore"
+    with lock_directory(config.data_directory):
+        if any(replica_directory.glob("log/*")):
+            raise BackupError(
+                f"{replica_directory / 'log'} holds a log, which may be newer than the backup: move it away first"
+            )
+        shutil.rmtree(staging_directory, ignore_errors=True)
+        try:
+            await _copy_verified(backup, staging_directory)
+            # The log comes last and in one rename, so that no replica ever starts from a part of the backup.
+            with contextlib.suppress(FileNotFoundError):
+                (replica_directory / "log").rmdir()
+            for path in sorted(staging_directory.glob("*/"), key=lambda path: path.name == "log"):
+                merge_directory(path, replica_directory / path.name)
+        finally:
+            shutil.rmtree(staging_directory, ignore_errors=True)
+    return backup.state
+
+
+async def _copy_verified(backup: BackupLog, staging_directory: Path) -> None:
+    store = RoundStore(staging_directory)
+    for first_index in range(1, backup.state.index + 1, segments.SEGMENT_ENTRY_COUNT):
+        last_index = min(first_index + segments.SEGMENT_ENTRY_COUNT - 1, backup.state.index)
+        (last_entry,) = await backup.read_entries(last_index, 1)
+        data = backup.segments.get_path(first_index).read_bytes()
+        store.segments.replace_segment(first_index, last_index, last_entry.entry_hash, data)
+    async with store:
+        store.commit(store.head_state.index)
+        async for entry in store.iterate_entries(1, backup.state.index + 1):
+            for digest in store.get_needed_digests(entry):
+                # `find_damage` counts the blobs that are missing.
+                with contextlib.suppress(BackupError):
+                    await store.write_blob(entry, digest, await backup.read_blob(digest))
+        await find_damage(store)
+        require_no_damage(store, backup.directory)
