@@ -67,13 +67,17 @@ class PlanAccepted(BaseEvent, frozen=True):
 
 
 class PadsReceived(BaseEvent, frozen=True):
-    """`requested_at` precedes the request to the key server, so lifetimes count from it."""
+    """`requested_at` precedes the request to the key server, so lifetimes count from it.
+
+    Buffered key was requested earlier: `pad_requested_at` then has, per pad, the request time of its oldest key.
+    """
 
     round_id: int
     operation: Literal["enc_keys", "dec_keys"]
     peer_ids: tuple[int, ...]
     key_ids: tuple[bytes, ...]
     requested_at: float
+    pad_requested_at: tuple[float, ...] = ()
 
 
 class PadsUsed(BaseEvent, frozen=True):

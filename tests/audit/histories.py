@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from padsum import events
 from padsum.audit.checker import verify_history
 from padsum.bench.recorder import Recorder
-from padsum.protocol.aggregate import encode_aggregate
 from padsum.protocol.log import Entry, LogState, RoundSaved
 from padsum.replication.blobs import BlobFiles
 from padsum.replication.recovery import Ballot
@@ -87,7 +86,7 @@ class HistoryBuilder:
 
     def _add_save(self, round_id, participant_ids):
         total = sum(self.updates[hospital_id][round_id].astype(np.int32) for hospital_id in participant_ids)
-        blob, model_digest = encode_aggregate(total), b"model%d" % round_id
+        blob, model_digest = b"PSAG\x01\x04\0\0" + total.astype("<i4").tobytes(), b"model%d" % round_id
         digest = hashlib.sha256(blob).digest()
         for coordinator_id in COORDINATOR_IDS:
             self.blobs[coordinator_id][round_id] = (digest, blob)

@@ -328,3 +328,26 @@ def test_p7_more_skips_than_the_limit(tmp_path):
 def test_p7_pad_too_short_for_the_update(history):
     history.change_event("key-server-0", events.KeysDelivered, ROUND_2, size_bytes=4)
     assert_violation(history, "P7", "round_id=2 drew a pad of 4 bytes")
+
+
+def test_p2_destroyed_key_returns_in_a_later_round(history):
+    log = history.events["hospital-0"]
+    key_ids = (create_key_id(1, 12, 0),)
+    log += [
+        events.PadsReceived(6, "dec_keys", (12,), key_ids, 6.0),
+        events.PadsUsed(6, "response", (12,), key_ids, 6.0),
+    ]
+    assert_violation(history, "P2", "was used twice: .*destruction")
+
+
+def test_p2_buffered_key_expires_from_its_own_request(history):
+    index, receipt = history.find_event("hospital-0", events.PadsReceived, round_id=2, operation="enc_keys")
+    request_times = (receipt.requested_at - 60,) * len(receipt.key_ids)
+    history.events["hospital-0"][index] = replace(receipt, pad_requested_at=request_times)
+    assert_violation(history, "P2", "was used after expiry")
+
+
+def test_p4_rounds_are_saved_out_of_order(history):
+    log = history.events["coordinator-0"]
+    log.append(log.pop(history.find_event("coordinator-0", events.RoundSaveCommitted, round_id=4)[0]))
+    assert_violation(history, "P4", "saved round_id=4 after round_id=5")

@@ -23,7 +23,7 @@ MAX_PARTITION_COUNT = 256
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 # `seconds` is the remaining lifetime in a delivery, and the time since the request in a use. Each of the two is a
-# duration on one node's clock, so the nodes' clocks need not agree.
+# duration on one node's clock, so the nodes' clocks need not agree. It is NaN for a key that was destroyed.
 ROW_DTYPE = np.dtype(
     [
         ("key", "<u8", 2),
@@ -132,6 +132,7 @@ class KeyLedger:
                 f"with remaining_lifetime_s={delivery['seconds']:.3f}"
             ),
         )
+        is_use &= ~np.isnan(rows["seconds"])
         self._use_count += int(is_use.sum())
         is_use[1:] &= ~(pairs.is_same_key & (follows_delivery | is_repeated))
         undelivered = rows[is_use]
@@ -187,5 +188,5 @@ def _sort_rows(rows: Rows) -> Rows:
 
 def _describe_row(row: np.void) -> str:
     round_id = "unknown" if row["round_id"] == UNKNOWN_ROUND_ID else row["round_id"]
-    action = Step(row["step"]).name.lower().replace("_", " ")
+    action = "destruction" if np.isnan(row["seconds"]) else Step(row["step"]).name.lower().replace("_", " ")
     return f"{action} on the link {row['sender']}->{row['recipient']} in round_id={round_id}"

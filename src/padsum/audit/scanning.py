@@ -2,6 +2,8 @@
 
 import math
 from collections.abc import Sequence
+from itertools import repeat
+from typing import NamedTuple
 
 from padsum import events
 from padsum.audit.facts import Facts, MalformedEventError, build_mask
@@ -40,6 +42,12 @@ def _build_peer_mask(peer_ids: Sequence[int], key_ids: Sequence[bytes]) -> int:
     if len(peer_ids) != len(key_ids) or any(not size or size % KEY_ID_SIZE for size in set(map(len, key_ids))):
         raise MalformedEventError(f"key_ids is not one multiple of {KEY_ID_SIZE} bytes per peer")
     return build_mask(peer_ids)
+
+
+class _HeldPad(NamedTuple):
+    requested_at: float
+    peer_id: int
+    use_step: Step
 
 
 class _Scanner:
@@ -124,7 +132,7 @@ class _HospitalScanner(_Scanner):
         # These belong to one process, or to the part of its log since events went missing.
         self._is_whole_process = False
         self._accepted_round_ids: list[int] = []
-        self._held_pads: dict[int, dict[bytes, float]] = {}  # Round ID -> key ID -> time of the request.
+        self._held_pads: dict[int, dict[bytes, _HeldPad]] = {}  # By round ID and key ID.
         self._receipt_plan_counts: dict[int, int] = {}  # Round ID -> plans accepted before its first held pad.
         self._update_rounds: dict[int, int] = {}
 
@@ -139,13 +147,11 @@ class _HospitalScanner(_Scanner):
     def handle_event(self, event: events.Event) -> None:
         match event:
             case events.PadsReceived():
-                _build_peer_mask(event.peer_ids, event.key_ids)
-                self._held_pads.setdefault(event.round_id, {}).update(dict.fromkeys(event.key_ids, event.requested_at))
-                self._receipt_plan_counts.setdefault(event.round_id, len(self._accepted_round_ids))
+                self._handle_receipt(event)
             case events.PadsUsed():
                 self._handle_use(event)
             case events.PadsDestroyed():
-                self._release_pads(event.round_id, event.key_ids)
+                self._handle_destruction(event)
             case events.PlanAccepted():
                 self._handle_plan(event)
             case events.UpdateMasked():
@@ -155,18 +161,34 @@ class _HospitalScanner(_Scanner):
             case events.VersionShown() | events.VersionAdopted():
                 self._handle_version(event)
 
-    def _release_pads(self, round_id: int, key_ids: Sequence[bytes]) -> list[float]:
-        """Return the time at which each pad was requested, or infinity if the process does not hold it."""
+    def _handle_receipt(self, event: events.PadsReceived) -> None:
+        _build_peer_mask(event.peer_ids, event.key_ids)
+        if len(event.pad_requested_at) not in (0, len(event.key_ids)):
+            raise MalformedEventError("pad_requested_at does not have one value per peer")
+        step = Step.MASK if event.operation == "enc_keys" else Step.RESPONSE
+        pads = map(_HeldPad, event.pad_requested_at or repeat(event.requested_at), event.peer_ids, repeat(step))
+        self._held_pads.setdefault(event.round_id, {}).update(zip(event.key_ids, pads, strict=True))
+        self._receipt_plan_counts.setdefault(event.round_id, len(self._accepted_round_ids))
+
+    def _handle_destruction(self, event: events.PadsDestroyed) -> None:
+        """Destruction takes the place of a key's one use, so the ledger reports a key that returns to a buffer."""
+        for key_id, pad in zip(event.key_ids, self._release_pads(event.round_id, event.key_ids), strict=True):
+            if pad is not None:
+                self._ledger.add_rows(pad.use_step, self._node_id, event.round_id, [pad.peer_id], [key_id], [math.nan])
+
+    def _release_pads(self, round_id: int, key_ids: Sequence[bytes]) -> list[_HeldPad | None]:
+        """Return None for a pad that the process does not hold."""
         pads = self._held_pads.get(round_id, {})
-        request_times = [pads.pop(key_id, math.inf) for key_id in key_ids]
+        released_pads = [pads.pop(key_id, None) for key_id in key_ids]
         if not pads:
             self._held_pads.pop(round_id, None)
             self._receipt_plan_counts.pop(round_id, None)
-        return request_times
+        return released_pads
 
     def _handle_use(self, event: events.PadsUsed) -> None:
         peers = _build_peer_mask(event.peer_ids, event.key_ids)
-        ages_s = [event.used_at - requested_at for requested_at in self._release_pads(event.round_id, event.key_ids)]
+        pads = self._release_pads(event.round_id, event.key_ids)
+        ages_s = [event.used_at - pad.requested_at if pad else -math.inf for pad in pads]
         recent_round_ids = self._accepted_round_ids[-MAX_PLANS_WHILE_ACTIVE:]
         if -math.inf in ages_s and (self._is_whole_process or event.round_id in recent_round_ids):
             self._findings.add_violation(

@@ -192,7 +192,7 @@ class Scenario(Section, frozen=True, kw_only=True):
 
     @property
     def key_server_count(self) -> int:
-        return self.federation.key_servers or choose_key_server_count(self.federation.hospitals)
+        return self.federation.key_servers or min(choose_key_server_count(self.federation.hospitals), self.hub_count)
 
     @property
     def hub_count(self) -> int:
