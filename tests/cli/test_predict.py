@@ -13,7 +13,7 @@ from padsum.learning.head import BuiltinHead
 from padsum.learning.job import JobSpec
 from padsum.learning.weights import Weights, load_weights, serialize_weights
 from tests.support.cluster import run_padsum
-from tests.support.images import write_onnx_backbone
+from tests.support.images import draw_image, encode_dicom, write_onnx_backbone
 
 
 @pytest.fixture
@@ -41,6 +41,15 @@ def test_scores_equal_those_on_imported_features_and_an_unreadable_image_is_name
     assert [row["file"] for row in rows[-2:]] == ["images/synthetic-000038.png", "./=1+1.png"]
     np.testing.assert_allclose([float(row["pneumonia"]) for row in rows], expected_scores, atol=1e-5)
     assert "images/damaged.png: not a DICOM, PNG or JPEG file" in result.stderr
+
+
+def test_other_modality_is_refused_by_name(dataset):
+    write_model()
+    Path("slice.dcm").write_bytes(encode_dicom(draw_image(), Modality="CT"))
+    result = run_padsum("predict", "model.safetensors", "slice.dcm", expected_exit_code=1)
+    assert "slice.dcm: Modality='CT' is not a radiograph" in result.stderr
+    assert "slice.dcm" not in result.stdout
+    assert "slice.dcm,0." in run_padsum("predict", "model.safetensors", "slice.dcm", "--modality", "ct").stdout
 
 
 def test_data_set_gives_the_auc_of_each_split(dataset):

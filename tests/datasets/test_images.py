@@ -9,7 +9,8 @@ from pydicom.dataset import Dataset
 from pydicom.pixels import get_decoder
 from pydicom.uid import JPEGLSLossless, RLELossless
 
-from padsum.datasets.images import ImageError, decode_image, find_images
+from padsum.datasets.images import decode_image, find_images
+from padsum.datasets.pixels import ImageError
 from tests.support.images import draw_image, encode_dicom, encode_image
 
 PIXELS = draw_image()

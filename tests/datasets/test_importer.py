@@ -193,7 +193,7 @@ def test_precomputed_embeddings_need_a_name_and_keep_their_rows(tmp_path, output
     path = tmp_path / "embeddings.npz"
     np.savez(path, embeddings=embeddings, labels=[1, 0, np.nan, 1], label_names=["Edema"])
     with pytest.raises(ConfigError, match="embeddings:NAME"):
-        import_dataset(path, output)
+        import_dataset(path, output, options=TRAIN_ONLY)
     report = import_dataset(path, output, "embeddings:encoder", TRAIN_ONLY, skip_invalid=True)
     assert report.source.problems == ["embeddings[3]: the embedding has non-finite values"]
     assert (report.dataset.backbone, report.dataset.label_names) == ("embeddings:encoder", ("edema",))

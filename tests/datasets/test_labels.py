@@ -117,3 +117,86 @@ def test_label_option_selects_orders_and_names(parse_labels):
 def test_wrong_or_ambiguous_file_is_refused_with_its_cause(parse_labels, content, message):
     with pytest.raises(DataError, match=message):
         parse_labels(content)
+
+
+PADCHEST = (
+    ",ImageID,ImageDir,PatientID,Projection,Pediatric,Checked,Labels\n"
+    "0,0.png,0,7,PA,No,1,['normal']\n"
+    "1,1.png,1,8,PA,No,0,\"['pleural effusion', ' cardiomegaly']\"\n"
+    "2,2.png,0,9,L,No,1,[]\n"
+    "3,3.png,0,9,PA,No,1,nan\n"
+)
+
+
+def test_list_cells_are_preferred_to_other_columns(parse_labels):
+    assert parse_labels(PADCHEST) == {"cardiomegaly": [0, 1, 0, -1], "pleural_effusion": [0, 1, 0, -1]}
+
+
+@pytest.mark.parametrize(
+    ("content", "label_names", "message"),
+    [
+        (PADCHEST, ("effusion",), "'effusion' never occurs in .* cardiomegaly, pleural_effusion"),
+        ("file,label,effusion\na,1,0\n", ("efusion",), "'efusion' never occurs"),
+        ("Image Index,Finding Labels\na,Mass\n", ("masses",), "'masses' never occurs"),
+        ("file,finding\na,Mass\nb,Nodule/Mass\n", ("mass",), "nodule_mass, which may or may not mean 'mass'"),
+        ("file,finding\na,pneumonia\nb,pnuemonia\n", ("pneumonia",), "pnuemonia, which may"),
+        ("file,diagnosis,smoker\na,Edema,1\n", (), "ambiguous: names of findings are in diagnosis.* in smoker"),
+        ("file,findings,label\na,clear lungs,normal\n", (), "ambiguous: names of findings are in findings, label"),
+        ("file,finding,value\na,edema,0\nb,edema,1\n", ("edema",), "give each finding its own column"),
+        ("file,finding,seen\na,edema,0\na,mass,1\n", ("edema",), "give each finding its own column"),
+        ('file,labels\na,"[0, 1]"\n', (), "line 2: column 'labels' has the value '0', which is not the name"),
+        ("file,class\na,2\nb,3\n", (), "'2', which is not the name"),
+        ("file,finding\na,edema (-)\n", (), "whose sign is ambiguous"),
+    ],
+)
+def test_table_with_a_plausible_wrong_reading_is_refused(parse_labels, content, label_names, message):
+    with pytest.raises(DataError, match=message):
+        parse_labels(content, label_names=label_names)
+
+
+def test_options_resolve_an_ambiguous_table(parse_labels):
+    content = "file,diagnosis,smoker\na,Edema,1\nb,edema?,0\n"
+    assert parse_labels(content, findings_column="Diagnosis") == {"edema": [1, -1]}
+    assert parse_labels(content, label_names=("smoker",)) == {"smoker": [1, 0]}
+
+
+@pytest.mark.parametrize("content", ["file,finding\na,edema\n", "file,edema\na,1\n"])
+@pytest.mark.parametrize(("absent", "expected"), [("negative", 0), ("missing", -1)])
+def test_absent_label_has_the_declared_value(parse_labels, content, absent, expected):
+    assert parse_labels(content, label_names=("edema", "mass"), absent=absent) == {"edema": [1], "mass": [expected]}
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "file,findings\na,Nodule|Tube\nb,Lung Mass\nc,No Finding\nd,Nodule?\n",
+        "file,nodule,LungMass,tube\na,1,-1,1\nb,0,1,0\nc,0,0,0\nd,-1,0,0\n",
+    ],
+)
+def test_label_map_gives_the_same_labels_for_different_tables(parse_labels, tmp_path, content):
+    (tmp_path / "map.csv").write_text("Source;Label\nnodule;Lesion\nlung mass;lesion\ntube;\ngranuloma;lesion\n")
+    assert parse_labels(content, label_map_path=tmp_path / "map.csv") == {"lesion": [1, 1, 0, -1]}
+
+
+def test_label_map_assigns_columns_to_readers(parse_labels, tmp_path):
+    (tmp_path / "map.csv").write_text("source,label,reader\nm1,mass,1\nm2,mass,2\nm3,mass,3\n")
+    content = "file,m1,m2,m3\na,1,0,0\nb,1,1,0\nc,1,,0\n"
+    assert parse_labels(content, label_map_path=tmp_path / "map.csv", vote="majority") == {"mass": [0, 1, -1]}
+    with pytest.raises(DataError, match="several readers for label 'mass'; pass --vote"):
+        parse_labels(content, label_map_path=tmp_path / "map.csv")
+
+
+@pytest.mark.parametrize(
+    ("map_content", "message"),
+    [
+        ("nodule,lesion\n", "no header row with the columns source and label"),
+        ("source,label\n", "no rows"),
+        ("source,label\nnodule,lesion\nnodule,\n", "line 3: contradicts"),
+        ("source,label\nnodule,lesion|opacity\n", "line 2: a cell holds several names"),
+        ("source,label\nnodule,lesion\ngranulom,lesion\n", "granuloma, which may or may not mean 'granulom'"),
+    ],
+)
+def test_wrong_label_map_is_refused_with_its_cause(parse_labels, tmp_path, map_content, message):
+    (tmp_path / "map.csv").write_text(map_content)
+    with pytest.raises(DataError, match=message):
+        parse_labels("file,finding\na,nodule\nb,granuloma\n", label_map_path=tmp_path / "map.csv")

@@ -1,5 +1,6 @@
 """`padsum data`: import, check, split and draw data sets."""
 
+import dataclasses
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
 
@@ -10,7 +11,8 @@ from padsum.cli.progress import show_progress
 from padsum.errors import ConfigError, PadsumError
 
 if TYPE_CHECKING:
-    from padsum.datasets.importer import SourceReport
+    from padsum.datasets.report import SourceReport
+    from padsum.datasets.source import SourceOptions
 
 app = typer.Typer(help="Import and check images and labels.")
 
@@ -36,6 +38,28 @@ BlankOption = Annotated[
     Literal["missing", "negative"] | None,
     typer.Option(help="The meaning of an empty cell. Default: negative for CheXpert, otherwise missing."),
 ]
+LabelMapOption = Annotated[
+    Path | None, typer.Option("--label-map", help="A CSV file with the columns source and label that translates names.")
+]
+AbsentOption = Annotated[
+    Literal["missing", "negative"] | None, typer.Option(help="The value of a label that never occurs in the table.")
+]
+FindingsColumnOption = Annotated[str | None, typer.Option(help="The column that names the findings that are present.")]
+VoteOption = Annotated[
+    Literal["none", "majority", "any", "all", "unanimous"], typer.Option(help="How to combine the readers of an image.")
+]
+ReaderColumnOption = Annotated[str | None, typer.Option(help="The column of readers, if it has an unusual name.")]
+ViewOption = Annotated[
+    list[str] | None, typer.Option("--view", help="Use only frontal, pa, ap or lateral images. Repeatable.")
+]
+ViewColumnOption = Annotated[str | None, typer.Option(help="The column of views, if it has an unusual name.")]
+ModalityOption = Annotated[
+    list[str] | None,
+    typer.Option("--modality", help="Use only this modality, such as DX. Repeatable. Default: refuse non-radiographs."),
+]
+MetadataOption = Annotated[
+    list[Path] | None, typer.Option("--metadata", help="Another CSV file with patients, views or splits. Repeatable.")
+]
 OneImagePerPatientOption = Annotated[
     bool, typer.Option("--one-image-per-patient", help="Declare that images without an ID are of different patients.")
 ]
@@ -45,6 +69,7 @@ TestFractionOption = Annotated[float, typer.Option(help="The share of patients f
 
 @app.command("import")
 def import_data(
+    context: typer.Context,
     source: SourceArgument,
     output_directory: Annotated[Path, typer.Option("--output", help="The data set directory, for learning.data.")],
     backbone: Annotated[
@@ -57,23 +82,34 @@ def import_data(
     patient_pattern: PatientPatternOption = None,
     uncertain: UncertainOption = None,
     blank: BlankOption = None,
+    label_map_path: LabelMapOption = None,
+    absent: AbsentOption = None,
+    findings_column: FindingsColumnOption = None,
+    vote: VoteOption = "none",
+    reader_column: ReaderColumnOption = None,
+    views: ViewOption = None,
+    view_column: ViewColumnOption = None,
+    modalities: ModalityOption = None,
+    metadata_paths: MetadataOption = None,
     validation_fraction: ValidationFractionOption = 0.1,
     test_fraction: TestFractionOption = 0.1,
     one_image_per_patient: OneImagePerPatientOption = False,
     skip_invalid: Annotated[
         bool, typer.Option("--skip-invalid", help="Import the rest when some images or rows cannot be used.")
     ] = False,
+    # Lets models on pixels train. Off because it stores size^2 bytes per image, and decodes cached images again;
+    # turn it on for such a model (journal/data-import.md).
+    keep_images: Annotated[
+        bool, typer.Option("--keep-images", help="Store resized images, for models on pixels.")
+    ] = False,
+    image_size: Annotated[int | None, typer.Option(help="The side of a kept image. Default: the backbone's.")] = None,
     worker_count: WorkersOption = None,
 ) -> None:
     """Embed labelled images into a data set. Run it again to resume, or after adding images."""
     from padsum.datasets.importer import PROBLEMS_NAME, import_dataset
-    from padsum.datasets.source import SourceOptions
     from padsum.datasets.summary import describe_dataset
 
-    options = SourceOptions(
-        *(labels_path, tuple(label_names or ()), file_column, patient_column, patient_pattern),
-        *(uncertain, blank, validation_fraction, test_fraction, one_image_per_patient),
-    )
+    options = _build_options(context)
     with show_progress("Embedding") as report_progress:
         report = import_dataset(
             source,
@@ -81,6 +117,8 @@ def import_data(
             backbone,
             options,
             skip_invalid=skip_invalid,
+            keep_images=keep_images,
+            image_size=image_size,
             worker_count=worker_count,
             report_progress=report_progress,
         )
@@ -94,6 +132,7 @@ def import_data(
 
 @app.command("check")
 def check_data(
+    context: typer.Context,
     source: Annotated[Path, typer.Argument(help="Anything that `import` takes, or an imported data set.")],
     labels_path: LabelsOption = None,
     label_names: LabelOption = None,
@@ -102,6 +141,15 @@ def check_data(
     patient_pattern: PatientPatternOption = None,
     uncertain: UncertainOption = None,
     blank: BlankOption = None,
+    label_map_path: LabelMapOption = None,
+    absent: AbsentOption = None,
+    findings_column: FindingsColumnOption = None,
+    vote: VoteOption = "none",
+    reader_column: ReaderColumnOption = None,
+    views: ViewOption = None,
+    view_column: ViewColumnOption = None,
+    modalities: ModalityOption = None,
+    metadata_paths: MetadataOption = None,
     validation_fraction: ValidationFractionOption = 0.1,
     test_fraction: TestFractionOption = 0.1,
     one_image_per_patient: OneImagePerPatientOption = False,
@@ -110,7 +158,6 @@ def check_data(
     """Decode every image, count the labels and name every problem. Exits with 1 if there is one."""
     from padsum.datasets.dataset import is_dataset, load_dataset
     from padsum.datasets.importer import check_source
-    from padsum.datasets.source import SourceOptions
     from padsum.datasets.summary import check_dataset, describe_dataset, describe_labels
 
     if is_dataset(source) and labels_path is None:
@@ -118,10 +165,7 @@ def check_data(
         check_dataset(dataset)
         print(describe_dataset(dataset))
         return
-    options = SourceOptions(
-        *(labels_path, tuple(label_names or ()), file_column, patient_column, patient_pattern),
-        *(uncertain, blank, validation_fraction, test_fraction, one_image_per_patient),
-    )
+    options = _build_options(context)
     with show_progress("Checking") as report_progress:
         report = check_source(source, options, worker_count=worker_count, report_progress=report_progress)
     print(describe_labels(report.label_names, [report.labels[report.split_indices == index] for index in range(3)]))
@@ -191,6 +235,17 @@ def synthesize_data(
     with show_progress("Drawing") as report_progress:
         write_synthetic_directory(output_directory, image_count, label_count, seed, report_progress)
     print(f"Wrote {image_count} synthetic images and labels.csv to {output_directory}.")
+
+
+def _build_options(context: typer.Context) -> "SourceOptions":
+    """Each field of SourceOptions is a parameter of the command."""
+    from padsum.datasets.source import SourceOptions
+
+    values = {field.name: context.params[field.name] for field in dataclasses.fields(SourceOptions)}
+    # `context.params` holds paths as strings.
+    values |= {name: values[name] and Path(values[name]) for name in ("labels_path", "label_map_path")}
+    values["metadata_paths"] = tuple(map(Path, values["metadata_paths"] or ()))
+    return SourceOptions(**{name: value for name, value in values.items() if value is not None})
 
 
 def _print_findings(report: "SourceReport") -> None:

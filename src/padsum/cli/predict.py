@@ -24,6 +24,9 @@ def predict_images(
         str | None, typer.Option(help="Where the model's backbone is; needed only for onnx:FILE[@SIZE].")
     ] = None,
     trainer: Annotated[str | None, typer.Option(help="The import path of the model's plug-in, if it has one.")] = None,
+    modalities: Annotated[
+        list[str] | None, typer.Option("--modality", help="Accept this DICOM modality besides radiographs. Repeatable.")
+    ] = None,
     worker_count: WorkersOption = None,
 ) -> None:
     """Print each image's probability per label as CSV. For an imported data set, print the AUC per label."""
@@ -38,7 +41,7 @@ def predict_images(
         if len(paths) == 1 and is_dataset(paths[0]):
             _print_auc(weights.job, predict, paths[0])
         else:
-            _print_probabilities(weights.job, predict, _find_files(paths), backbone, worker_count)
+            _print_probabilities(weights.job, predict, _find_files(paths), backbone, modalities or [], worker_count)
 
 
 def _find_files(paths: list[Path]) -> list[str]:
@@ -56,7 +59,12 @@ def _find_files(paths: list[Path]) -> list[str]:
 
 
 def _print_probabilities(
-    job: "JobSpec", predict: "Predictor", file_paths: list[str], backbone_name: str | None, worker_count: int | None
+    job: "JobSpec",
+    predict: "Predictor",
+    file_paths: list[str],
+    backbone_name: str | None,
+    modalities: list[str],
+    worker_count: int | None,
 ) -> None:
     from contextlib import closing
 
@@ -64,6 +72,7 @@ def _print_probabilities(
 
     from padsum.datasets.backbones.loading import load_backbone
     from padsum.datasets.embedding import EmbeddingTarget, choose_worker_count, read_items
+    from padsum.datasets.filters import describe_modality_problem, normalize_modality
     from padsum.datasets.importer import EMBEDDINGS_PREFIX
 
     if job.backbone.startswith(EMBEDDINGS_PREFIX):
@@ -79,6 +88,7 @@ def _print_probabilities(
     writer.writerow(["file", *(_escape_formula(label, "'") for label in job.labels)])
     target = EmbeddingTarget(backbone_name, backbone.identity)
     batches = read_items(map(Path, file_paths), target, backbone, worker_count or choose_worker_count(len(file_paths)))
+    modalities = list(map(normalize_modality, modalities))
     completed_count = failure_count = 0
     with closing(batches), show_progress("Classifying", enabled=not sys.stdout.isatty()) as report_progress:
         for batch in batches:
@@ -87,6 +97,8 @@ def _print_probabilities(
                 file_paths[completed_count : completed_count + len(batch)], batch, strict=True
             ):
                 name = file_path.encode(errors="backslashreplace").decode()
+                if not isinstance(result, str):
+                    result = describe_modality_problem(result.attributes.modality, modalities) or result
                 if isinstance(result, str):
                     print(f"problem: {name}: {result}", file=sys.stderr)
                     failure_count += 1

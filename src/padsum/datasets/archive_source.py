@@ -13,8 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.datasets.dataset import MAX_FEATURE_COUNT, MAX_LABEL_COUNT, MISSING_LABEL, DataError
-from padsum.datasets.images import MAX_PIXEL_COUNT
-from padsum.datasets.policy import LabelPolicy
+from padsum.datasets.names import normalize_name
+from padsum.datasets.pixels import MAX_PIXEL_COUNT
 from padsum.datasets.source import (
     LABEL_VALUES,
     NIH_LABEL_NAMES,
@@ -22,7 +22,6 @@ from padsum.datasets.source import (
     UNASSIGNED_SPLIT,
     Source,
     SourceOptions,
-    normalize_name,
 )
 
 MIN_EMBEDDING_LENGTH: Final = 8  # Standardizing a row removes two degrees of freedom.
@@ -58,6 +57,13 @@ def open_archive_source(path: Path, options: SourceOptions) -> Source:
         ("--file-column", options.file_column),
         ("--patient-column", options.patient_column),
         ("--patient-pattern", options.patient_pattern),
+        ("--label-map", options.label_map_path),
+        ("--metadata", options.metadata_paths),
+        ("--findings-column", options.findings_column),
+        ("--reader-column", options.reader_column),
+        ("--view-column", options.view_column),
+        ("--view", options.views),
+        ("--modality", options.modalities),
     ):
         if value:
             raise DataError(f"{option} applies to a directory of images; {path} holds its own labels and patient_ids")
@@ -104,7 +110,7 @@ def open_archive_source(path: Path, options: SourceOptions) -> Source:
 
     split_indices = np.repeat([_PREFIXES[prefix] for prefix in prefixes], counts).astype(np.int8)
     embedding_length = None if kind == "images" else shapes[0][1]
-    policy = LabelPolicy(options.uncertain or "missing", options.blank or "missing")
+    policy = options.create_policy("missing")
     return Source(names, labels, split_indices, patient_ids, iterate_items, get_item_name, policy, embedding_length)
 
 

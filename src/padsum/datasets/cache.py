@@ -5,7 +5,7 @@ import sqlite3
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,7 +13,15 @@ from numpy.typing import NDArray
 from padsum.datasets.dataset import DataError
 from padsum.datasets.images import PREPROCESSING_VERSION
 
-CACHE_FORMAT_VERSION: Final = 1
+CACHE_FORMAT_VERSION: Final = 2
+
+
+class ItemAttributes(NamedTuple):
+    """What a file says about itself. An empty value means unknown."""
+
+    patient_digest: bytes
+    modality: str
+    view: str
 
 
 class EmbeddingCache:
@@ -27,23 +35,28 @@ class EmbeddingCache:
         self._connection = sqlite3.connect(path, timeout=60)
         with self._run_transaction() as connection:
             (version,) = connection.execute("PRAGMA user_version").fetchone()
-            if version == 0:
+            if version < CACHE_FORMAT_VERSION:  # Format 1 holds features of PREPROCESSING_VERSION 1 only.
                 connection.executescript(f"""
                     PRAGMA page_size = 16384;
                     PRAGMA journal_mode = WAL;
-                    CREATE TABLE IF NOT EXISTS embeddings (key BLOB PRIMARY KEY, patient_digest BLOB, features BLOB);
+                    BEGIN;
+                    DROP TABLE IF EXISTS embeddings;
+                    CREATE TABLE embeddings (
+                        key BLOB PRIMARY KEY, patient_digest BLOB, modality TEXT, view TEXT, features BLOB
+                    );
                     PRAGMA user_version = {CACHE_FORMAT_VERSION};
+                    COMMIT;
                 """)
             elif version != CACHE_FORMAT_VERSION:
                 raise DataError(f"{path} has format version {version}; expected {CACHE_FORMAT_VERSION}. Delete it")
             connection.execute("PRAGMA synchronous = NORMAL")
 
-    def find_patient_digest(self, digest: bytes) -> bytes | None:
-        """Return None if `digest` is not cached, and an empty value if its file names no patient."""
+    def find_attributes(self, digest: bytes) -> ItemAttributes | None:
+        """Return None if `digest` is not cached."""
         with self._run_transaction() as connection:
-            query = "SELECT patient_digest FROM embeddings WHERE key = ?"
+            query = "SELECT patient_digest, modality, view FROM embeddings WHERE key = ?"
             rows = connection.execute(query, (self._key_prefix + digest,)).fetchall()
-        return bytes(rows[0][0]) if rows else None
+        return ItemAttributes(*rows[0]) if rows else None
 
     def read_features(self, digests: Sequence[bytes]) -> NDArray[np.float32]:
         """Return the concatenated features of `digests`."""
@@ -53,12 +66,12 @@ class EmbeddingCache:
             features_by_key = dict(connection.execute(query, keys))
         return np.frombuffer(b"".join(features_by_key[key] for key in keys), "<f4")
 
-    def add_features(self, rows: Iterable[tuple[bytes, bytes, bytes | None]]) -> None:
-        """Commit rows of (content digest, patient digest, little-endian float32 features)."""
+    def add_features(self, rows: Iterable[tuple[bytes, ItemAttributes, bytes]]) -> None:
+        """Commit rows of (content digest, attributes, little-endian float32 features)."""
         with self._run_transaction() as connection:
             connection.executemany(
-                "INSERT OR IGNORE INTO embeddings VALUES (?, ?, ?)",
-                ((self._key_prefix + digest, patient_digest, features) for digest, patient_digest, features in rows),
+                "INSERT OR IGNORE INTO embeddings VALUES (?, ?, ?, ?, ?)",
+                ((self._key_prefix + digest, *attributes, features) for digest, attributes, features in rows),
             )
 
     def close(self) -> None:

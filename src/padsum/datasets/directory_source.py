@@ -1,130 +1,213 @@
-"""A directory of image files with a label file."""
+"""A directory of image files with a label file, and optional tables of metadata."""
 
-import os
 import re
-import unicodedata
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from padsum.datasets.dataset import DataError
-from padsum.datasets.images import IMAGE_SUFFIXES, find_images
-from padsum.datasets.label_table import open_label_table
-from padsum.datasets.labels import PATIENT_COLUMNS, SPLIT_COLUMNS, is_chexpert_layout, read_labels
-from padsum.datasets.policy import LabelPolicy
+from padsum.datasets.dataset import SPLIT_NAMES, DataError
+from padsum.datasets.filters import describe_exclusion, normalize_modality, normalize_view
+from padsum.datasets.image_index import AMBIGUOUS, ImageIndex, StudyIndex
+from padsum.datasets.images import find_images, is_dicom_file
+from padsum.datasets.label_layouts import Labels, is_chexpert_layout
+from padsum.datasets.label_table import LabelTable, open_label_table
+from padsum.datasets.labels import (
+    MODALITY_COLUMNS,
+    PATIENT_COLUMNS,
+    READER_COLUMNS,
+    SPLIT_COLUMNS,
+    VIEW_COLUMNS,
+    read_labels,
+)
 from padsum.datasets.source import SPLIT_INDICES, UNASSIGNED_SPLIT, Source, SourceOptions
-from padsum.datasets.splits import is_unknown_patient
+from padsum.datasets.splits import is_unknown_patient, normalize_id
+from padsum.datasets.voting import apply_vote, merge_findings
 
 _CHEXPERT_PATIENT_PATTERN: Final = r"(?i)patient\d+"
-_AMBIGUOUS: Final = -1
+_ROUNDED_ID_PATTERN: Final = re.compile(r"\d[.,]\d+[eE]\+\d+")
 
 
-class ImageIndex:
-    """Finds the image that a label row names, in constant time.
+class _Attributes(NamedTuple):
+    """What tables say about an image, normalized. An empty value means unknown."""
 
-    A name may lack leading directories or the suffix, have more leading directories, or differ in case and slashes.
-    """
+    patient_id: str = ""
+    split: str = ""
+    view: str = ""
+    modality: str = ""
 
-    def __init__(self, relative_paths: Sequence[str]) -> None:
-        self._relative_paths = relative_paths
-        self._by_exact_path = {path: index for index, path in enumerate(relative_paths)}
-        self._by_partial_path: dict[str, int] | None = None
 
-    def find_image(self, name: str) -> int | None:
-        """Return an index into `relative_paths`, _AMBIGUOUS, or None."""
-        if (index := self._by_exact_path.get(name)) is not None:
-            return index
-        by_partial_path = self._get_partial_paths()
-        parts = _split_path(name)
-        for start in range(len(parts)):
-            index = by_partial_path.get("/".join(parts[start:]))
-            # Leading directories of the name may be dropped only when they lie above the image directory.
-            if index is not None and (
-                start == 0 or (index != _AMBIGUOUS and self._relative_paths[index].count("/") == len(parts) - start - 1)
-            ):
-                return index
-        return None
+class _Row(NamedTuple):
+    """`problem` says why `image_indices` is empty, unless the filters exclude the row."""
 
-    def _get_partial_paths(self) -> dict[str, int]:
-        if self._by_partial_path is None:
-            self._by_partial_path = {}
-            for index, path in enumerate(self._relative_paths):
-                parts = _split_path(path)
-                for start in range(len(parts)):
-                    key = "/".join(parts[start:])
-                    for variant in {key, os.path.splitext(key)[0] if key.endswith(IMAGE_SUFFIXES) else key}:
-                        self._by_partial_path[variant] = _AMBIGUOUS if variant in self._by_partial_path else index
-        return self._by_partial_path
+    line_number: int
+    image_indices: list[int]
+    attributes: _Attributes
+    reader: str
+    problem: str | None
 
 
 def open_directory_source(directory: Path, options: SourceOptions) -> Source:
-    table = open_label_table(options.labels_path or _find_label_file(directory), options.file_column)
+    table = open_label_table(options.labels_path or _find_label_file(directory, options), options.file_column)
     labels = read_labels(table, options)
-    relative_paths = find_images(directory)
-    if not relative_paths:
+    paths = find_images(directory)
+    if not paths:
         raise DataError(f"{directory} contains no DICOM, PNG or JPEG files")
-    image_index = ImageIndex(relative_paths)
-    patient_column = options.patient_column
-    patient_index = table.get_column_index(patient_column) if patient_column else table.find_column(PATIENT_COLUMNS)
-    patient_pattern = options.patient_pattern or (_CHEXPERT_PATIENT_PATTERN if is_chexpert_layout(table) else None)
-    split_index = table.find_column(SPLIT_COLUMNS)
+    attributes = [_Attributes()] * len(paths)
+    is_usable = np.ones(len(paths), bool)
+    problems: list[str] = []
 
-    row_indices = np.full(len(relative_paths), -1)
-    line_numbers = np.zeros(len(relative_paths), int)
-    split_indices = np.full(len(relative_paths), UNASSIGNED_SPLIT, np.int8)
-    patient_ids = [""] * len(relative_paths)
-    is_usable = np.zeros(len(relative_paths), bool)
-    problems = []
-    for row_index, (line_number, cells) in enumerate(table.iterate_rows()):
-        name = cells[table.file_index]
-        location = f"{table.path.name} line {line_number}"
-        index = image_index.find_image(name)
-        if index is None or index == _AMBIGUOUS:
-            problems.append(f"{location}: {'no image' if index is None else 'more than one image'} matches {name!r}")
-            continue
-        patient_id = "" if patient_index is None else cells[patient_index]
-        if patient_pattern and is_unknown_patient(patient_id) and (match := re.search(patient_pattern, name)):
-            patient_id = match[match.lastindex or 0]
-        split_name = "" if split_index is None else cells[split_index].casefold()
-        if split_name and split_name not in SPLIT_INDICES:
-            raise table.create_error(line_number, f"split={split_name!r} must be train, validation, test or empty")
-        split = SPLIT_INDICES.get(split_name, UNASSIGNED_SPLIT)
-        if row_indices[index] < 0:
-            row_indices[index], line_numbers[index], is_usable[index] = row_index, line_number, True
-            patient_ids[index], split_indices[index] = patient_id, split
-        elif (patient_ids[index], split_indices[index]) != (patient_id, split) or not np.array_equal(
-            labels.values[row_index], labels.values[row_indices[index]]
-        ):
+    def add_attributes(index: int, row: _Row, table: LabelTable) -> None:
+        pairs = list(zip(attributes[index], row.attributes, strict=True))
+        attributes[index] = _Attributes(*(old or new for old, new in pairs))
+        for name, (old, new) in zip(_Attributes._fields, pairs, strict=True):
+            if old and new and old != new:
+                is_usable[index] = False
+                problems.append(f"{table.path.name} line {row.line_number}: gives {paths[index]} a second {name}")
+
+    # Per image and reader: the first line number, and the indices of the rows that together are the reading.
+    readings: list[dict[str, tuple[int, list[int]]]] = [{} for _ in paths]
+    for row_index, row in enumerate(_iterate_rows(table, paths, options)):
+        if row.problem:
+            problems.append(f"{table.path.name} line {row.line_number}: {row.problem}")
+        # Without a reader, each complete row is a vote.
+        reader = row.reader or (f"#{row_index}" if options.vote != "none" and labels.is_normal is None else "")
+        for index in row.image_indices:
+            add_attributes(index, row, table)
+            first_line, row_indices = readings[index].setdefault(reader, (row.line_number, []))
+            if row_indices and not reader and options.vote not in ("none", "any"):
+                message = f"repeats {paths[index]} without a reader; pass --reader-column, or omit --vote"
+                raise table.create_error(row.line_number, message)
+            if row_indices and _is_contradiction(labels, row_indices[0], row_index):
+                is_usable[index] = False
+                location = f"{table.path.name} line {row.line_number}"
+                problems.append(f"{location}: contradicts line {first_line} for {paths[index]}")
+            row_indices.append(row_index)
+    metadata_tables = [open_label_table(path, options.file_column, is_metadata=True) for path in options.metadata_paths]
+    _check_columns_exist([table, *metadata_tables], options)
+    for metadata_table in metadata_tables:
+        for row in _iterate_rows(metadata_table, paths, options):
+            for index in row.image_indices:
+                add_attributes(index, row, metadata_table)
+
+    exclusion_counts: Counter[str] = Counter()
+    values = np.empty((len(paths), len(labels.names)), np.int8)
+    for index, path in enumerate(paths):
+        if exclusion := describe_exclusion(attributes[index].view, attributes[index].modality, options):
+            exclusion_counts[exclusion] += 1
             is_usable[index] = False
-            problems.append(f"{location}: contradicts line {line_numbers[index]} for {relative_paths[index]}")
-    problems += [f"{relative_paths[index]}: no row in {table.path.name}" for index in np.flatnonzero(row_indices < 0)]
-
-    usable_indices = np.flatnonzero(is_usable)
-    usable_paths = [relative_paths[index] for index in usable_indices]
+        elif not readings[index]:
+            problems.append(f"{path}: no row in {table.path.name}")
+            is_usable[index] = False
+        elif is_usable[index]:
+            values[index] = _combine_readings(table, labels, list(readings[index].values()))
+    usable_paths = [paths[index] for index in np.flatnonzero(is_usable)]
+    usable_attributes = [attributes[index] for index in np.flatnonzero(is_usable)]
     return Source(
         label_names=labels.names,
-        labels=labels.values[row_indices[usable_indices]],
-        split_indices=split_indices[usable_indices],
-        patient_ids=[patient_ids[index] for index in usable_indices],
+        labels=values[is_usable],
+        split_indices=np.array(
+            [SPLIT_INDICES.get(item.split, UNASSIGNED_SPLIT) for item in usable_attributes], np.int8
+        ),
+        patient_ids=[item.patient_id for item in usable_attributes],
         iterate_items=lambda: (directory / path for path in usable_paths),
         get_item_name=usable_paths.__getitem__,
-        label_policy=LabelPolicy(
-            options.uncertain or "missing", options.blank or ("negative" if is_chexpert_layout(table) else "missing")
-        ),
+        label_policy=labels.policy,
+        views=[item.view for item in usable_attributes],
+        modalities=[item.modality for item in usable_attributes],
+        has_dicom_file=lambda: any(is_dicom_file(directory / path) for path in usable_paths),
+        exclusion_counts=exclusion_counts,
         problems=problems,
         notes=labels.notes,
     )
 
 
-def _split_path(path: str) -> list[str]:
-    parts = unicodedata.normalize("NFC", path).casefold().replace("\\", "/").split("/")
-    return [part for part in parts if part not in ("", ".")]
+def _iterate_rows(table: LabelTable, paths: list[str], options: SourceOptions) -> Iterator[_Row]:
+    def find_columns(option: str | None, default_names: tuple[str, ...]) -> list[int]:
+        indices = (table.find_column([name]) for name in ([option] if option else default_names))
+        return [index for index in indices if index is not None]
+
+    def get_cell(cells: list[str], indices: list[int]) -> str:
+        return cells[indices[0]] if indices else ""
+
+    patient_indices = find_columns(options.patient_column, PATIENT_COLUMNS)
+    reader_indices = find_columns(options.reader_column, READER_COLUMNS)
+    view_indices = find_columns(options.view_column, VIEW_COLUMNS) if options.views else []
+    split_indices, modality_indices = find_columns(None, SPLIT_COLUMNS), find_columns(None, MODALITY_COLUMNS)
+    patient_pattern = options.patient_pattern or (_CHEXPERT_PATIENT_PATTERN if is_chexpert_layout(table) else None)
+    if table.has_row_per_study:
+        study_index = StudyIndex(paths)
+        patient_ids = {normalize_id(get_cell(cells, patient_indices)) for _, cells in table.iterate_rows()}
+    else:
+        image_index = ImageIndex(paths)
+
+    for line_number, cells in table.iterate_rows():
+        name, patient_id = cells[table.key_index], get_cell(cells, patient_indices)
+        problem = None
+        if table.has_row_per_study:
+            directories = study_index.find_directories(normalize_id(name), normalize_id(patient_id), patient_ids)
+            if image_indices := directories[0] if len(directories) == 1 else []:
+                name = paths[image_indices[0]]
+            else:
+                problem = f"{'more than one' if directories else 'no'} directory matches the study {name!r}"
+        else:
+            index = image_index.find_image(name)
+            if not (image_indices := [] if index is None or index == AMBIGUOUS else [index]):
+                problem = f"{'no image' if index is None else 'more than one image'} matches {name!r}"
+        if _ROUNDED_ID_PATTERN.fullmatch(patient_id):
+            raise table.create_error(
+                line_number, f"a spreadsheet rounded the patient ID {patient_id!r}; save it as text"
+            )
+        if patient_pattern and is_unknown_patient(patient_id) and (match := re.search(patient_pattern, name)):
+            patient_id = match[match.lastindex or 0]
+        split = get_cell(cells, split_indices).casefold()
+        if split and split not in SPLIT_INDICES:
+            raise table.create_error(line_number, f"split={split!r} must be train, validation, test or empty")
+        attributes = _Attributes(
+            "" if is_unknown_patient(patient_id) else normalize_id(patient_id),
+            split and SPLIT_NAMES[SPLIT_INDICES[split]],
+            next(filter(None, (normalize_view(cells[index]) for index in view_indices)), ""),
+            normalize_modality(get_cell(cells, modality_indices)),
+        )
+        if problem and describe_exclusion(attributes.view, attributes.modality, options):
+            problem = None
+        yield _Row(line_number, image_indices, attributes, get_cell(cells, reader_indices).casefold(), problem)
 
 
-def _find_label_file(directory: Path) -> Path:
-    paths = sorted(path for path in directory.glob("[!.]*") if path.suffix.lower() in (".csv", ".tsv"))
+def _check_columns_exist(tables: list[LabelTable], options: SourceOptions) -> None:
+    """Raise DataError for a column that an option names and that no table has."""
+    for name in (options.patient_column, options.reader_column, options.view_column):
+        if name and all(table.find_column([name]) is None for table in tables[1:]):
+            tables[0].get_column_index(name)
+
+
+def _is_contradiction(labels: Labels, first_index: int, second_index: int) -> bool:
+    if labels.is_normal is None:
+        return not np.array_equal(labels.values[first_index], labels.values[second_index])
+    return bool(labels.is_normal[first_index] != labels.is_normal[second_index])
+
+
+def _combine_readings(table: LabelTable, labels: Labels, readings: list[tuple[int, list[int]]]) -> NDArray[np.int8]:
+    """Disagreement is an error instead of a problem, because skipping such images would drop mostly abnormal ones."""
+    values: list[NDArray[np.int8]] = [
+        labels.values[rows[0]] if len(rows) == 1 else merge_findings(labels.values[rows]) for _, rows in readings
+    ]
+    for (line_number, _), reading in zip(readings[1:], values[1:], strict=True):
+        if reading.tobytes() == values[0].tobytes():
+            continue
+        if labels.policy.vote == "none":
+            message = f"its reader disagrees with line {readings[0][0]}; pass --vote majority, any, all or unanimous"
+            raise table.create_error(line_number, message)
+        return apply_vote(np.stack(values), labels.policy.vote)
+    return values[0]
+
+
+def _find_label_file(directory: Path, options: SourceOptions) -> Path:
+    other_paths = {path.resolve() for path in (options.label_map_path, *options.metadata_paths) if path}
+    paths = sorted(path for path in directory.glob("[!.]*.[cCtT][sS][vV]") if path.resolve() not in other_paths)
     if len(paths) != 1:
         found = ", ".join(path.name for path in paths) or "no CSV file"
         raise DataError(f"{directory} contains {found}; name one label file with --labels")

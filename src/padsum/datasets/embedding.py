@@ -22,9 +22,10 @@ from numpy.typing import NDArray
 
 from padsum.datasets.backbones.backbone import Backbone, BackboneError, embed_images, standardize_rows
 from padsum.datasets.backbones.loading import load_backbone
-from padsum.datasets.cache import EmbeddingCache
+from padsum.datasets.cache import EmbeddingCache, ItemAttributes
 from padsum.datasets.dataset import DataError
-from padsum.datasets.images import DecodedImage, ImageError, decode_image, prepare_pixels, read_image_file
+from padsum.datasets.images import DecodedImage, decode_image, read_image_file
+from padsum.datasets.pixels import ImageError, prepare_pixels, quantize_pixels
 from padsum.datasets.source import SourceItem
 from padsum.datasets.splits import DIGEST_SIZE, hash_patient_id
 
@@ -35,11 +36,12 @@ _CHECK_IMAGE_SIZE: Final = 96
 
 
 class ReadItem(NamedTuple):
-    """`features` is None if they are cached already or were not requested."""
+    """`features` is None if they are cached already or were not requested, and `image` if it was not requested."""
 
     digest: bytes
-    patient_digest: bytes
-    features: bytes | None
+    attributes: ItemAttributes
+    features: bytes | None = None
+    image: bytes | None = None
 
 
 # A string is the reason why the item is unusable.
@@ -48,11 +50,12 @@ ReadResult: TypeAlias = ReadItem | str
 
 @dataclass(frozen=True)
 class EmbeddingTarget:
-    """`backbone_name` is None for precomputed embeddings."""
+    """`backbone_name` is None for precomputed embeddings. `kept_image_size` requests resized images too."""
 
     backbone_name: str | None
     backbone_identity: str
     cache_path: Path | None = None
+    kept_image_size: int | None = None
 
 
 class _BatchReader:
@@ -95,12 +98,19 @@ class _BatchReader:
             read_image_file(item) if isinstance(item, Path) else f"{item.dtype}{item.shape}".encode() + item.tobytes()
         )
         digest = hashlib.sha256(content).digest()[:DIGEST_SIZE]
-        if self._cache and (patient_digest := self._cache.find_patient_digest(digest)) is not None:
-            return ReadItem(digest, patient_digest, None), None
+        kept_size = self._target.kept_image_size if self._target else None
+
+        @cache
+        def decode_item(image_size: int) -> DecodedImage:
+            return decode_image(content, image_size) if is_file else _convert_array(np.asarray(item), image_size)
+
+        image = quantize_pixels(decode_item(kept_size).pixels).tobytes() if kept_size else None
+        if self._cache and (attributes := self._cache.find_attributes(digest)):
+            return ReadItem(digest, attributes, image=image), None
         backbone = self._get_backbone()
-        image_size = backbone.image_size if backbone else _CHECK_IMAGE_SIZE
-        decoded = decode_image(content, image_size) if is_file else _convert_array(np.asarray(item), image_size)
-        return ReadItem(digest, hash_patient_id(decoded.patient_id), None), decoded.pixels
+        pixels, metadata = decode_item(backbone.image_size if backbone else _CHECK_IMAGE_SIZE)
+        attributes = ItemAttributes(hash_patient_id(metadata.patient_id), metadata.modality, metadata.view)
+        return ReadItem(digest, attributes, image=image), pixels
 
     def _get_backbone(self) -> Backbone | None:
         """Load on first use, so that a worker that finds everything cached loads no model."""

@@ -3,13 +3,13 @@
 import csv
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import islice
 from pathlib import Path
 from typing import Final
 
 from padsum.datasets.dataset import DataError
-from padsum.datasets.source import normalize_name
+from padsum.datasets.names import get_name_key, normalize_name
 
 # In order of preference, without underscores.
 FILE_COLUMNS: Final = (
@@ -25,6 +25,7 @@ FILE_COLUMNS: Final = (
     "imageid",
     "dicomid",
 )
+STUDY_COLUMNS: Final = ("studyid", "study", "studyinstanceuid", "accessionnumber")
 SEPARATORS: Final = ",;\t|"
 _MAX_TITLE_ROWS: Final = 50
 _MAX_COLUMN_COUNT: Final = 16_384  # A full Excel row.
@@ -32,13 +33,17 @@ _MAX_COLUMN_COUNT: Final = 16_384  # A full Excel row.
 
 @dataclass(frozen=True)
 class LabelTable:
-    """`columns` holds the normalized header. Rows are read again on each iteration, so memory stays flat."""
+    """`columns` holds the normalized header. Rows are read again on each iteration, so memory stays flat.
+
+    The column at `key_index` says what a row is about: a file, a study, or a source of a label map.
+    """
 
     path: Path
     separator: str
     header_line_number: int
     columns: tuple[str, ...]
-    file_index: int
+    key_index: int
+    has_row_per_study: bool = False
 
     def iterate_rows(self) -> Iterator[tuple[int, list[str]]]:
         """Yield the line number and the cells of each data row, padded to the header's length."""
@@ -48,7 +53,7 @@ class LabelTable:
             if any(cells[len(self.columns) :]):
                 raise self.create_error(line_number, f"has {len(cells)} cells, but the header has {len(self.columns)}")
             cells += [""] * (len(self.columns) - len(cells))
-            is_repeated_header = normalize_name(cells[self.file_index]) == self.columns[self.file_index]
+            is_repeated_header = normalize_name(cells[self.key_index]) == self.columns[self.key_index]
             if not is_repeated_header:
                 yield line_number, cells
 
@@ -61,27 +66,41 @@ class LabelTable:
             raise DataError(f"{self.path} has no column {name!r}; its columns are {', '.join(self.columns)}")
         return index
 
+    def rename_column(self, name: str, new_name: str) -> "LabelTable":
+        return replace(self, columns=tuple(new_name if column == name else column for column in self.columns))
+
     def create_error(self, line_number: int, message: str) -> DataError:
         return DataError(f"{self.path} line {line_number}: {message}")
 
 
-def open_label_table(path: Path, file_column: str | None) -> LabelTable:
-    """Find the header: the first row that has a file name column and another column, under any separator."""
-    file_columns = [file_column] if file_column else FILE_COLUMNS
+def open_label_table(path: Path, file_column: str | None, is_metadata: bool = False) -> LabelTable:
+    """Open a table with rows per file or, failing that, per study. A metadata table need not have `file_column`."""
+    if file_column and (table := find_table(path, [file_column])):
+        return table
+    if not file_column or is_metadata:
+        if table := find_table(path, FILE_COLUMNS):
+            return table
+        if table := find_table(path, STUDY_COLUMNS):
+            return replace(table, has_row_per_study=True)
+    expected = repr(file_column) if file_column else "filename, file, path, image, Image Index or study_id"
+    raise DataError(
+        f"{path} has no header row with a label column and a column named {expected}; "
+        "name the column of file names with --file-column"
+    )
+
+
+def find_table(path: Path, key_columns: Sequence[str]) -> LabelTable | None:
+    """Find the header: the first row that has one of `key_columns` and another column, under any separator."""
     tables = []
     for separator in SEPARATORS:
         for line_number, cells in islice(iterate_csv_rows(path, separator), _MAX_TITLE_ROWS):
             columns = tuple(map(normalize_name, cells))
-            file_index = _find_column(columns, file_columns)
-            if file_index is not None and sum(map(bool, columns)) > 1:
-                tables.append(LabelTable(path, separator, line_number, columns, file_index))
+            key_index = _find_column(columns, key_columns)
+            if key_index is not None and sum(map(bool, columns)) > 1:
+                tables.append(LabelTable(path, separator, line_number, columns, key_index))
                 break
     if not tables:
-        expected = repr(file_column) if file_column else "filename, file, path, image or Image Index"
-        raise DataError(
-            f"{path} has no header row with a label column and a column named {expected}; "
-            "name the column of file names with --file-column"
-        )
+        return None
     table = min(tables, key=lambda table: table.header_line_number)
     if (column_count := len(table.columns)) > _MAX_COLUMN_COUNT:
         message = f"has {column_count} columns; the limit is {_MAX_COLUMN_COUNT}"
@@ -94,7 +113,7 @@ def open_label_table(path: Path, file_column: str | None) -> LabelTable:
 def _find_column(columns: Sequence[str], names: Sequence[str]) -> int | None:
     keys = [column.replace("_", "") for column in columns]
     for name in names:
-        if (key := normalize_name(name).replace("_", "")) in keys:
+        if (key := get_name_key(name)) in keys:
             return keys.index(key)
     return None
 

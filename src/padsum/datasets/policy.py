@@ -31,16 +31,16 @@ def describe_policy_difference(policy: LabelPolicy | None, job_policy: LabelPoli
     """Return why a data set with `policy` does not match `job_policy`, or None if it does."""
     job_values = msgspec.structs.asdict(job_policy)
     if policy is None:
-        return f"the data set records no label policy; import it again with {_format_options(job_values)}"
+        return f"the data set records no label policy; import it again with {format_options(job_values)}"
     values = msgspec.structs.asdict(policy)
     if policy.vote == "none":  # All readings of an image are equal, so every rule gives the same labels.
         del values["vote"]
     values = {name: value for name, value in values.items() if value != job_values[name]}
     if not values:
         return None
-    job_options = _format_options({name: job_values[name] for name in values})
-    return f"the data set's label policy is {_format_options(values)}, but job.label_policy needs {job_options}"
+    job_options = format_options({name: job_values[name] for name in values})
+    return f"the data set's label policy is {format_options(values)}, but job.label_policy needs {job_options}"
 
 
-def _format_options(values: dict[str, str]) -> str:
+def format_options(values: dict[str, str]) -> str:
     return " ".join(f"--{name} {value}" for name, value in values.items())

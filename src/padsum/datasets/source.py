@@ -1,7 +1,7 @@
 """What an import reads, in one form for every kind of input."""
 
 import re
-import unicodedata
+from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -11,12 +11,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.datasets.dataset import MISSING_LABEL
-from padsum.datasets.policy import LabelMeaning, LabelPolicy
+from padsum.datasets.names import get_name_key, normalize_name
+from padsum.datasets.policy import LabelMeaning, LabelPolicy, VoteRule
 from padsum.errors import ConfigError
 
 SourceItem: TypeAlias = Path | NDArray[Any]
 
 LABEL_VALUES: Final = {"missing": MISSING_LABEL, "negative": 0, "positive": 1}
+VIEW_NAMES: Final = ("frontal", "pa", "ap", "lateral")
 UNASSIGNED_SPLIT: Final = -1
 SPLIT_INDICES: Final = {
     **dict.fromkeys(("train", "training"), 0),
@@ -55,6 +57,15 @@ class SourceOptions:
     validation_fraction: float = 0.1
     test_fraction: float = 0.1
     one_image_per_patient: bool = False
+    label_map_path: Path | None = None
+    metadata_paths: tuple[Path, ...] = ()
+    findings_column: str | None = None
+    reader_column: str | None = None
+    view_column: str | None = None
+    absent: LabelMeaning | None = None
+    vote: VoteRule = "none"
+    views: tuple[str, ...] = ()
+    modalities: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
         fractions = (self.validation_fraction, self.test_fraction)
@@ -67,17 +78,27 @@ class SourceOptions:
         if "" in names or len(set(names)) != len(names):
             raise ConfigError(f"label names {list(self.label_names)} must be distinct and not empty")
         object.__setattr__(self, "label_names", names)
+        object.__setattr__(self, "views", tuple(sorted(set(map(normalize_name, self.views)))))
+        if not set(self.views) <= set(VIEW_NAMES):
+            raise ConfigError(f"views={list(self.views)} must be among {', '.join(VIEW_NAMES)}")
+        if any(re.search("[,; ]", name) or not name for name in self.modalities):
+            raise ConfigError(f"modalities={list(self.modalities)} must be single codes, such as DX; repeat --modality")
+        object.__setattr__(self, "modalities", tuple(sorted({get_name_key(name).upper() for name in self.modalities})))
         try:
             re.compile(self.patient_pattern or "")
         except re.error as error:
             raise ConfigError(f"patient_pattern={self.patient_pattern!r} is invalid: {error}") from error
+
+    def create_policy(self, default_blank: LabelMeaning) -> LabelPolicy:
+        return LabelPolicy(self.uncertain or "missing", self.blank or default_blank, self.vote)
 
 
 @dataclass(frozen=True)
 class Source:
     """Labelled examples whose items (image files, pixel arrays or embeddings) are read on demand, in order.
 
-    `problems` names every input that is not among the examples. An empty patient ID means unknown.
+    `exclusion_counts` counts the inputs that the filters leave out, and `problems` names all others that are not among
+    the examples. An empty patient ID, view or modality means unknown; `views` and `modalities` may be empty lists.
     """
 
     label_names: tuple[str, ...]
@@ -88,10 +109,9 @@ class Source:
     get_item_name: Callable[[int], str]
     label_policy: LabelPolicy
     embedding_length: int | None = None
+    views: list[str] = field(default_factory=list)
+    modalities: list[str] = field(default_factory=list)
+    has_dicom_file: Callable[[], bool] = lambda: False
+    exclusion_counts: Counter[str] = field(default_factory=Counter)
     problems: list[str] = field(default_factory=list)
     notes: list[str] = field(default_factory=list)
-
-
-def normalize_name(name: str) -> str:
-    """Return the form in which names are compared and stored: "Lung Opacity" becomes "lung_opacity"."""
-    return re.sub(r"[\W_]+", "_", unicodedata.normalize("NFKC", name).casefold()).strip("_")

@@ -12,6 +12,7 @@ from padsum.datasets.source import UNASSIGNED_SPLIT
 DIGEST_SIZE: Final = 16
 # What anonymizers and exports write for every patient. As an ID it would put all images into one split.
 _PLACEHOLDER_IDS: Final = {"", "-", "anon", "anonymous", "anonymized", "n/a", "na", "nan", "none", "null", "unknown"}
+_NUMERIC_ID_PATTERN: Final = re.compile(r"(\d+)([.,]0{1,2})?")
 _TRAIN, _VALIDATION, _TEST = range(3)
 
 
@@ -19,14 +20,17 @@ def is_unknown_patient(patient_id: str) -> bool:
     return patient_id.strip().casefold() in _PLACEHOLDER_IDS
 
 
+def normalize_id(text: str) -> str:
+    """Undo what spreadsheets do to an ID: 007, 7 and 7.0 are equal."""
+    text = text.strip().casefold()
+    return (match[1].lstrip("0") or "0") if (match := _NUMERIC_ID_PATTERN.fullmatch(text)) else text
+
+
 def hash_patient_id(patient_id: str) -> bytes:
-    """Return a digest that survives what spreadsheets do to an ID (007, 7 and 7.0 are equal); empty if unknown."""
+    """Return a digest of the normalized ID, or an empty value if the patient is unknown."""
     if is_unknown_patient(patient_id):
         return b""
-    canonical_id = patient_id.strip().casefold()
-    if match := re.fullmatch(r"(\d+)([.,]0{1,2})?", canonical_id):
-        canonical_id = match[1].lstrip("0") or "0"
-    return hashlib.sha256(canonical_id.encode()).digest()[:DIGEST_SIZE]
+    return hashlib.sha256(normalize_id(patient_id).encode()).digest()[:DIGEST_SIZE]
 
 
 def assign_splits(

@@ -1,13 +1,15 @@
 """Text summaries and the integrity check of a data set."""
 
 import json
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Final
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from padsum.datasets.dataset import MISSING_LABEL, SPLIT_NAMES, DataError, Dataset
+from padsum.datasets.policy import format_options
 
 _CHECK_BATCH_SIZE: Final = 1024
 
@@ -21,8 +23,24 @@ def describe_dataset(dataset: Dataset) -> str:
             f"labels = {json.dumps(dataset.label_names, ensure_ascii=False)}",
             "",
             describe_labels(dataset.label_names, [examples.labels for examples in dataset.splits.values()]),
+            *_describe_properties(dataset),
         ]
     )
+
+
+def _describe_properties(dataset: Dataset) -> Iterator[str]:
+    counts = [
+        f"{len(np.unique(examples.patient_indices))} {name}"
+        for name, examples in dataset.splits.items()
+        if examples.patient_indices is not None
+    ]
+    yield f"Patients: {', '.join(counts) or 'unknown; import the data again, or see `padsum data upgrade`'}."
+    if dataset.label_policy:
+        yield f"Label policy: {format_options(msgspec.structs.asdict(dataset.label_policy))}"
+    if selected_names := dataset.selection.views + dataset.selection.modalities:
+        yield f"Selected views and modalities: {', '.join(selected_names)}."
+    if dataset.image_size:
+        yield f"Images are kept at {dataset.image_size} x {dataset.image_size} pixels."
 
 
 def describe_labels(label_names: Sequence[str], labels_by_split: Sequence[NDArray[np.int8]]) -> str:
@@ -41,6 +59,9 @@ def describe_labels(label_names: Sequence[str], labels_by_split: Sequence[NDArra
 
 def check_dataset(dataset: Dataset) -> None:
     """Read every row, and raise DataError at the first that an import cannot have written."""
+    patient_arrays = [split.patient_indices for split in dataset.splits.values() if split.patient_indices is not None]
+    if patient_arrays and (np.diff(np.concatenate(patient_arrays)) < 0).any():
+        raise DataError("the patient index is damaged; import the data again")
     for name, examples in dataset.splits.items():
         for start in range(0, len(examples), _CHECK_BATCH_SIZE):
             batch = examples.select_rows(slice(start, start + _CHECK_BATCH_SIZE))

@@ -1,0 +1,79 @@
+"""Matching of the rows of a table to image files."""
+
+import os
+import re
+import unicodedata
+from collections import defaultdict
+from collections.abc import Collection, Sequence
+from typing import Final
+
+from padsum.datasets.images import IMAGE_SUFFIXES
+from padsum.datasets.splits import normalize_id
+
+AMBIGUOUS: Final = -1
+
+
+class ImageIndex:
+    """Finds the image that a label row names, in constant time.
+
+    A name may lack leading directories or the suffix, have more leading directories, or differ in case and slashes.
+    """
+
+    def __init__(self, relative_paths: Sequence[str]) -> None:
+        self._relative_paths = relative_paths
+        self._by_exact_path = {path: index for index, path in enumerate(relative_paths)}
+        self._by_partial_path: dict[str, int] | None = None
+
+    def find_image(self, name: str) -> int | None:
+        """Return an index into `relative_paths`, AMBIGUOUS, or None."""
+        if (index := self._by_exact_path.get(name)) is not None:
+            return index
+        by_partial_path = self._get_partial_paths()
+        parts = _split_path(name)
+        for start in range(len(parts)):
+            index = by_partial_path.get("/".join(parts[start:]))
+            # Leading directories of the name may be dropped only when they lie above the image directory.
+            if index is not None and (
+                start == 0 or (index != AMBIGUOUS and self._relative_paths[index].count("/") == len(parts) - start - 1)
+            ):
+                return index
+        return None
+
+    def _get_partial_paths(self) -> dict[str, int]:
+        if self._by_partial_path is None:
+            self._by_partial_path = {}
+            for index, path in enumerate(self._relative_paths):
+                parts = _split_path(path)
+                for start in range(len(parts)):
+                    key = "/".join(parts[start:])
+                    for variant in {key, os.path.splitext(key)[0] if key.endswith(IMAGE_SUFFIXES) else key}:
+                        self._by_partial_path[variant] = AMBIGUOUS if variant in self._by_partial_path else index
+        return self._by_partial_path
+
+
+class StudyIndex:
+    """Finds the directories of a study: those named ID, sID (as in MIMIC-CXR) or studyID."""
+
+    def __init__(self, relative_paths: Sequence[str]) -> None:
+        # The outer key is the ID and whether the directory's name has a prefix.
+        self._directories: dict[tuple[str, bool], dict[str, list[int]]] = defaultdict(lambda: defaultdict(list))
+        for index, path in enumerate(relative_paths):
+            parts = _split_path(path)[:-1]
+            for depth, name in enumerate(parts):
+                directory = "/".join(parts[: depth + 1])
+                self._directories[normalize_id(name), False][directory].append(index)
+                if match := re.fullmatch(r"s(?:tudy)?[-_ ]?(\d.*)", name):
+                    self._directories[normalize_id(match[1]), True][directory].append(index)
+
+    def find_directories(self, study_id: str, patient_id: str, patient_ids: Collection[str]) -> list[list[int]]:
+        """Return the image indices below each directory of the study. All IDs are normalized."""
+        directories = self._directories.get((study_id, True))
+        # Without a prefix, a directory of this name may be another patient's.
+        if not directories and (study_id == patient_id or study_id not in patient_ids):
+            directories = self._directories.get((study_id, False))
+        return list(directories.values()) if directories else []
+
+
+def _split_path(path: str) -> list[str]:
+    parts = unicodedata.normalize("NFC", path).casefold().replace("\\", "/").split("/")
+    return [part for part in parts if part not in ("", ".")]

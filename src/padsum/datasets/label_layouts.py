@@ -1,0 +1,249 @@
+"""Labels from the two layouts of a table: one column per label, or one column that names findings."""
+
+import difflib
+import re
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Sequence
+from dataclasses import dataclass
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from padsum.datasets.dataset import MAX_LABEL_COUNT, MISSING_LABEL, DataError
+from padsum.datasets.label_cells import (
+    BLANK,
+    NEGATIVE,
+    POSITIVE,
+    UNCERTAIN,
+    is_list_literal,
+    parse_code,
+    split_findings,
+)
+from padsum.datasets.label_map import LabelMap
+from padsum.datasets.label_table import LabelTable
+from padsum.datasets.names import get_name_key, normalize_name
+from padsum.datasets.policy import LabelPolicy
+from padsum.datasets.source import LABEL_VALUES, NIH_LABEL_NAMES, SourceOptions
+from padsum.datasets.voting import apply_vote, merge_findings
+from padsum.formatting import format_names
+
+_NO_FINDING_NAMES: Final = frozenset({"no_finding", "no_findings", "nofinding", "normal", "none"})
+_NEGATION_PREFIXES: Final = ("no_", "non_", "not_")
+_MIN_MISSPELLING_SIMILARITY: Final = 0.87  # "pneumonia" scores 0.89 with "pnuemonia" and 0.80 with "pneumonitis".
+_MAX_FINDING_COUNT: Final = 10_000
+_MAX_NAMES_IN_MESSAGE: Final = 30
+
+
+@dataclass(frozen=True)
+class Labels:
+    """One row of `values` for each data row of the table.
+
+    `is_normal` marks the rows that state "no finding". It is None unless the table has one finding per row, in which
+    case the rows of one image and reader complement each other.
+    """
+
+    names: tuple[str, ...]
+    values: NDArray[np.int8]
+    policy: LabelPolicy
+    notes: list[str]
+    is_normal: NDArray[np.bool_] | None = None
+
+
+def is_chexpert_layout(table: LabelTable) -> bool:
+    return {"path", "frontal_lateral"} <= set(table.columns)
+
+
+def is_nih_layout(table: LabelTable) -> bool:
+    return {"image_index", "finding_labels"} <= set(table.columns)
+
+
+def group_sources(sources: Iterable[str], label_map: LabelMap) -> dict[str, list[str]]:
+    """Return the findings or columns of each label, by the key of the label's name."""
+    sources_by_key = defaultdict(list)
+    for source in sources:
+        for label in label_map.get_labels(source):
+            sources_by_key[get_name_key(label)].append(source)
+    return sources_by_key
+
+
+def read_label_columns(table: LabelTable, columns: list[str], label_map: LabelMap, options: SourceOptions) -> Labels:
+    """Read those of `columns` that `options` select, or all."""
+    # In CheXpert and MIMIC-CXR, an empty cell is a finding that the report does not mention.
+    is_report_labeler = is_chexpert_layout(table) or {"subject_id", "study_id", "no_finding"} <= set(table.columns)
+    policy = options.create_policy("negative" if is_report_labeler else "missing")
+    notes: list[str] = []
+    sources_by_name = _select_sources(table, options.label_names, columns, label_map, options, notes)
+    used_columns = sorted({column for sources in sources_by_name.values() for column in sources})
+    indices = [table.columns.index(column) for column in used_columns]
+    content, row_count = bytearray(), 0
+    for line_number, cells in table.iterate_rows():
+        row_count += 1
+        for index in indices:
+            if (code := parse_code(cells[index])) is None:
+                raise table.create_error(
+                    line_number,
+                    f"column {table.columns[index]!r} has the value {cells[index]!r}; a label is 1, 0, -1 (uncertain) "
+                    "or empty. If this column is not a label, list the label columns with --label",
+                )
+            content.append(code % 256)
+    codes = np.frombuffer(content, np.int8).reshape(row_count, len(indices))
+    if not is_report_labeler:
+        _check_negatives_are_explicit(table, used_columns, codes, options)
+    _apply_policy(codes, policy, notes)
+    values = np.full((row_count, len(sources_by_name)), LABEL_VALUES[options.absent or "missing"], np.int8)
+    for label_index, (name, sources) in enumerate(sources_by_name.items()):
+        indices_by_reader = defaultdict(list)
+        for source in sources:
+            indices_by_reader[label_map.get_reader(source)].append(used_columns.index(source))
+        if len(indices_by_reader) > 1 and policy.vote == "none":
+            raise DataError(f"{options.label_map_path} names several readers for label {name!r}; pass --vote")
+        if readings := [merge_findings(codes.T[code_indices]) for code_indices in indices_by_reader.values()]:
+            values[:, label_index] = apply_vote(np.stack(readings), policy.vote)
+    return Labels(tuple(sources_by_name), values, policy, notes)
+
+
+def read_finding_lists(table: LabelTable, column_index: int, label_map: LabelMap, options: SourceOptions) -> Labels:
+    is_nih = is_nih_layout(table)
+    nih_names = {*NIH_LABEL_NAMES, *_NO_FINDING_NAMES, *options.label_names, *label_map.labels_by_source}
+    indices_by_cell: dict[str, int] = {}
+    parsed_cells: list[tuple[dict[str, int], int]] = []
+    cell_indices = []
+    for line_number, cells in table.iterate_rows():
+        if (cell := cells[column_index]) not in indices_by_cell:
+            indices_by_cell[cell] = len(parsed_cells)
+            try:
+                parsed_cells.append(_parse_findings(cell))
+            except ValueError as error:
+                raise table.create_error(line_number, f"column {table.columns[column_index]!r} {error}") from None
+            if is_nih and (unknown := parsed_cells[-1][0].keys() - nih_names):
+                raise table.create_error(line_number, f"{min(unknown)!r} is not one of the 14 NIH findings")
+        cell_indices.append(indices_by_cell[cell])
+
+    findings = {name for codes, _ in parsed_cells for name in codes} | set(NIH_LABEL_NAMES if is_nih else ())
+    if len(findings) > _MAX_FINDING_COUNT:
+        raise DataError(f"{table.path} names {len(findings)} findings; the limit is {_MAX_FINDING_COUNT}")
+    selected_names = options.label_names or (NIH_LABEL_NAMES if is_nih and not label_map.labels_by_source else ())
+    findings -= {name for name in _NO_FINDING_NAMES if name not in selected_names and not label_map.find_source(name)}
+    notes: list[str] = []
+    sources_by_name = _select_sources(table, selected_names, sorted(findings), label_map, options, notes)
+    _check_unused_findings(table, findings, sources_by_name, label_map, notes)
+
+    label_indices_by_finding = defaultdict(list)
+    for label_index, sources in enumerate(sources_by_name.values()):
+        for source in sources:
+            label_indices_by_finding[source].append(label_index)
+    cell_values = np.empty((len(parsed_cells), len(sources_by_name)), np.int8)
+    for row, (codes, unlisted_code) in zip(cell_values, parsed_cells, strict=True):
+        row[:] = unlisted_code
+        for finding in sorted(codes, key=codes.__getitem__, reverse=True):  # POSITIVE overwrites UNCERTAIN.
+            row[label_indices_by_finding[finding]] = codes[finding]
+    if options.absent == "missing":
+        cell_values[:, [not sources for sources in sources_by_name.values()]] = MISSING_LABEL
+    values, policy = cell_values[cell_indices], options.create_policy("missing")
+    _apply_policy(values, policy, notes)
+    has_lists = is_nih or any(is_list_literal(cell) or len(split_findings(cell)) > 1 for cell in indices_by_cell)
+    is_normal = np.array([codes.keys() == _NO_FINDING_NAMES for codes, _ in parsed_cells], bool)[cell_indices]
+    return Labels(tuple(sources_by_name), values, policy, notes, None if has_lists else is_normal)
+
+
+def _parse_findings(cell: str) -> tuple[dict[str, int], int]:
+    """Return the code of each listed finding, and the code of all others."""
+    if (code := parse_code(cell)) not in (None, POSITIVE, NEGATIVE, UNCERTAIN):
+        return {}, code
+    codes = {}
+    for text in split_findings(cell):
+        if parse_code(text) is not None or not re.search(r"[^\W\d_]", text):
+            raise ValueError(f"has the value {text!r}, which is not the name of a finding")
+        if re.search(r"^[-!~#]|-\)?$", text):
+            raise ValueError(f"has the value {text!r}, whose sign is ambiguous; list only findings that are present")
+        codes[normalize_name(text)] = UNCERTAIN if "?" in text else POSITIVE
+    if not codes and not is_list_literal(cell):
+        return {}, BLANK
+    findings = {name: code for name, code in codes.items() if name not in _NO_FINDING_NAMES}
+    return findings or dict.fromkeys(_NO_FINDING_NAMES, POSITIVE), NEGATIVE
+
+
+def _select_sources(
+    table: LabelTable,
+    selected_names: Sequence[str],
+    sources: list[str],
+    label_map: LabelMap,
+    options: SourceOptions,
+    notes: list[str],
+) -> dict[str, list[str]]:
+    """Return the findings or columns of each label. Without `selected_names`, all labels are returned, sorted."""
+    all_names = sorted(label_map.list_labels().union(*map(label_map.get_labels, sources)))
+    names = selected_names or sorted({get_name_key(name): name for name in reversed(all_names)}.values())
+    if not 1 <= len(names) <= MAX_LABEL_COUNT:
+        raise DataError(
+            f"{table.path} has {len(names)} labels; expected 1 to {MAX_LABEL_COUNT}. A label is a column of 1 and 0, "
+            "or a name in a column of findings (--findings-column); --label selects among them"
+        )
+    sources_by_key = group_sources(sources, label_map)
+    sources_by_name = {name: sources_by_key[get_name_key(name)] for name in names}
+    if options.absent is None and (absent_names := [name for name in names if not sources_by_name[name]]):
+        raise DataError(
+            f"label {absent_names[0]!r} never occurs in {table.path}, which has {_format_list(sources)}. Translate "
+            "names with --label-map, or pass --absent negative (no case here) or --absent missing (not assessed)"
+        )
+    if unused_sources := label_map.labels_by_source.keys() - map(label_map.find_source, sources):
+        _check_spelling(
+            table,
+            sorted(unused_sources),
+            [name for name in sources if not label_map.find_source(name) and name not in label_map.list_labels()],
+        )
+        notes.append(f"These sources of --label-map never occur: {_format_list(unused_sources)}.")
+    return sources_by_name
+
+
+def _check_unused_findings(
+    table: LabelTable, findings: set[str], sources_by_name: dict[str, list[str]], label_map: LabelMap, notes: list[str]
+) -> None:
+    """A variant of a label's name would silently make its images negative for that label."""
+    used_names = set(sources_by_name).union(*sources_by_name.values())
+    undecided = {name for name in findings if not label_map.find_source(name)}
+    if unused := undecided - used_names:
+        _check_spelling(table, sorted(used_names - _NO_FINDING_NAMES), sorted(unused))
+        notes.append(f"These findings are not among the labels: {_format_list(unused)}.")
+
+
+def _check_spelling(table: LabelTable, names: list[str], other_names: list[str]) -> None:
+    candidates = [name for name in other_names if not name.startswith(_NEGATION_PREFIXES)]
+    for name in names:
+        matches = {other for other in candidates if f"_{name}_" in f"_{other}_"}
+        if matches := matches.union(difflib.get_close_matches(name, candidates, cutoff=_MIN_MISSPELLING_SIMILARITY)):
+            raise DataError(
+                f"{table.path} has {_format_list(matches)}, which may or may not mean {name!r}. In the file of "
+                "--label-map, give each its label, or an empty label to ignore it"
+            )
+
+
+def _check_negatives_are_explicit(
+    table: LabelTable, columns: list[str], codes: NDArray[np.int8], options: SourceOptions
+) -> None:
+    """Some files write a negative as -1 or as an empty cell. Reading those as missing would drop every negative."""
+    for name, column in zip(columns, codes.T, strict=True):
+        if (column == NEGATIVE).any() or not (column == POSITIVE).any():
+            continue
+        for code, description, option, meaning in (
+            (UNCERTAIN, "-1", "--uncertain", options.uncertain),
+            (BLANK, "empty cells", "--blank", options.blank),
+        ):
+            if meaning is None and (column == code).any():
+                raise DataError(
+                    f"{table.path}: column {name!r} has 1 and {description} but no 0, which is ambiguous; "
+                    f"pass {option} negative or {option} missing"
+                )
+
+
+def _apply_policy(codes: NDArray[np.int8], policy: LabelPolicy, notes: list[str]) -> None:
+    """Turn `codes` into label values, in place."""
+    for code, option, meaning in ((UNCERTAIN, "uncertain", policy.uncertain), (BLANK, "blank", policy.blank)):
+        if count := np.count_nonzero(codes == code):
+            codes[codes == code] = LABEL_VALUES[meaning]
+            notes.append(f"{count} {option} labels count as {meaning} (--{option}).")
+
+
+def _format_list(names: Collection[str]) -> str:
+    return format_names(sorted(names), len(names), _MAX_NAMES_IN_MESSAGE) or "none"

@@ -1,0 +1,59 @@
+"""The file of `--label-map`, which translates a site's findings or columns into the labels of a study."""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Final
+
+from padsum.datasets.dataset import DataError
+from padsum.datasets.label_table import find_table
+from padsum.datasets.names import get_name_key, normalize_name
+
+_SOURCE_COLUMNS: Final = ("source", "finding", "column", "from")
+_LABEL_COLUMNS: Final = ("label", "target", "to")
+
+
+@dataclass(frozen=True)
+class LabelMap:
+    """A source may have several labels, or none. A name that is no source is its own label."""
+
+    labels_by_source: dict[str, tuple[str, ...]] = field(default_factory=dict)
+    readers_by_source: dict[str, str] = field(default_factory=dict)
+    sources_by_key: dict[str, str] = field(default_factory=dict)
+
+    def find_source(self, name: str) -> str | None:
+        return self.sources_by_key.get(get_name_key(name))
+
+    def get_labels(self, name: str) -> tuple[str, ...]:
+        return self.labels_by_source[source] if (source := self.find_source(name)) else (name,)
+
+    def get_reader(self, name: str) -> str:
+        return self.readers_by_source[source] if (source := self.find_source(name)) else ""
+
+    def list_labels(self) -> set[str]:
+        return {label for labels in self.labels_by_source.values() for label in labels}
+
+
+def read_label_map(path: Path | None) -> LabelMap:
+    label_map = LabelMap()
+    if path is None:
+        return label_map
+    table = find_table(path, _SOURCE_COLUMNS)
+    if table is None or (label_index := table.find_column(_LABEL_COLUMNS)) is None:
+        raise DataError(f"{path} has no header row with the columns source and label")
+    reader_index = table.find_column(["reader"])
+    for line_number, cells in table.iterate_rows():
+        name, label = normalize_name(cells[table.key_index]), normalize_name(cells[label_index])
+        reader = "" if reader_index is None else normalize_name(cells[reader_index])
+        if not name:
+            raise table.create_error(line_number, "the source is empty")
+        if set("|;,") & set(cells[label_index]) or set("|;") & set(cells[table.key_index]):
+            raise table.create_error(line_number, "a cell holds several names; use one row per source and label")
+        source = label_map.sources_by_key.setdefault(get_name_key(name), name)
+        labels = label_map.labels_by_source.setdefault(source, (label,) if label else ())
+        if bool(labels) != bool(label) or label_map.readers_by_source.setdefault(source, reader) != reader:
+            raise table.create_error(line_number, f"contradicts an earlier row for source {name!r}")
+        if label and label not in labels:
+            label_map.labels_by_source[source] += (label,)
+    if not label_map.labels_by_source:
+        raise DataError(f"{path} has no rows below its header")
+    return label_map

@@ -1,0 +1,117 @@
+"""The usable examples of a source, with their patients and splits, once every item has been read."""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from typing import Final, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from padsum.datasets.dataset import SPLIT_NAMES
+from padsum.datasets.embedding import ReadResult
+from padsum.datasets.filters import describe_exclusion, describe_filter_problem, normalize_view
+from padsum.datasets.source import Source, SourceOptions
+from padsum.datasets.splits import DIGEST_SIZE, assign_splits, find_split_conflicts, hash_patient_id, number_patients
+
+# Arguments: the number of items read so far, and their total.
+ProgressCallback: TypeAlias = Callable[[int, int], None]
+
+PATIENT_ADVICE: Final = (
+    "give IDs with --patient-column, --patient-pattern or patient_ids in an .npz file, "
+    "or pass --one-image-per-patient if no patient has two images"
+)
+_MAX_PLAUSIBLE_PATIENT_IMAGES: Final = 20
+
+
+@dataclass(frozen=True)
+class SourceReport:
+    """Each array has one row per usable example. `problems` names every input that is neither usable nor filtered."""
+
+    label_names: tuple[str, ...]
+    labels: NDArray[np.int8]
+    split_indices: NDArray[np.int8]
+    patient_indices: NDArray[np.int32]
+    item_indices: NDArray[np.intp]
+    digests: NDArray[np.uint8]
+    embedded_count: int
+    problems: list[str]
+    notes: list[str]
+
+
+def build_report(
+    source: Source, options: SourceOptions, results: Iterable[ReadResult], report_progress: ProgressCallback | None
+) -> SourceReport:
+    item_count = len(source.labels)
+    digests = bytearray()
+    patient_digests: list[tuple[bytes, bytes]] = []  # From the tables, and from the file.
+    is_usable = np.zeros(item_count, bool)
+    problems, notes, exclusion_counts = list(source.problems), list(source.notes), source.exclusion_counts.copy()
+    embedded_count = 0
+    for index, result in enumerate(results):
+        if report_progress:
+            report_progress(index + 1, item_count)
+        if isinstance(result, str):
+            problems.append(f"{source.get_item_name(index)}: {result}")
+            continue
+        view = (source.views and source.views[index]) or normalize_view(result.attributes.view)
+        modality = result.attributes.modality or (source.modalities[index] if source.modalities else "")
+        item_patients = (hash_patient_id(source.patient_ids[index]), result.attributes.patient_digest)
+        if exclusion := describe_exclusion(view, modality, options):
+            exclusion_counts[exclusion] += 1
+        elif problem := describe_filter_problem(view, modality, options):
+            problems.append(f"{source.get_item_name(index)}: {problem}")
+        elif not any(item_patients) and not options.one_image_per_patient:
+            problems.append(f"{source.get_item_name(index)}: no patient ID; {PATIENT_ADVICE}")
+        else:
+            is_usable[index] = True
+            digests += result.digest
+            patient_digests.append(item_patients)
+            embedded_count += result.features is not None
+    notes += [f"{count} images with {reason} are left out." for reason, count in sorted(exclusion_counts.items())]
+
+    indices = np.flatnonzero(is_usable)
+    content_keys = _convert_to_keys(digests)
+    has_patient = np.array([any(pair) for pair in patient_digests], bool)
+    # Without a patient ID, the content decides, which keeps identical images in one split.
+    group_keys = np.where(has_patient, _choose_patient_keys(patient_digests), content_keys)
+    splits = assign_splits(
+        group_keys, source.split_indices[indices], options.validation_fraction, options.test_fraction
+    )
+    is_kept = np.ones(len(indices), bool)
+    for row in find_split_conflicts(group_keys, splits):
+        if has_patient[row]:
+            is_kept[row] = False
+            name, split_name = source.get_item_name(indices[row]), SPLIT_NAMES[splits[row]]
+            problems.append(f"{name}: is in split {split_name}, but its patient also has images in a later split")
+    if duplicate_count := len(find_split_conflicts(content_keys[is_kept], splits[is_kept])):
+        notes.append(f"{duplicate_count} examples have an identical copy in another split, which inflates the AUC.")
+    if anonymous_count := np.count_nonzero(~has_patient):
+        notes.append(f"{anonymous_count} examples have no patient ID; with --one-image-per-patient, each is a patient.")
+    largest_count = np.unique(group_keys, return_counts=True)[1].max(initial=0)
+    if largest_count > max(len(indices) / 2, _MAX_PLAUSIBLE_PATIENT_IMAGES):
+        notes.append(
+            f"{largest_count} examples have the same patient ID, so they share one split and one patient's weight. "
+            "If that ID is a placeholder, add a patient_id column or pass --patient-pattern."
+        )
+    return SourceReport(
+        label_names=source.label_names,
+        labels=source.labels[indices[is_kept]],
+        split_indices=splits[is_kept],
+        patient_indices=number_patients(group_keys[is_kept], splits[is_kept]),
+        item_indices=indices[is_kept],
+        digests=np.frombuffer(digests, np.uint8).reshape(-1, DIGEST_SIZE)[is_kept],
+        embedded_count=embedded_count,
+        problems=problems,
+        notes=notes,
+    )
+
+
+def _choose_patient_keys(patient_digests: list[tuple[bytes, bytes]]) -> NDArray[np.uint64]:
+    """Prefer the tables' ID. An image without one takes that of another image with its DICOM ID, if there is one."""
+    table_digests = {in_file: in_table for in_table, in_file in patient_digests if in_table and in_file}
+    chosen = (in_table or table_digests.get(in_file, in_file) for in_table, in_file in patient_digests)
+    return _convert_to_keys(bytearray().join(digest.ljust(DIGEST_SIZE) for digest in chosen))
+
+
+def _convert_to_keys(digests: bytearray) -> NDArray[np.uint64]:
+    return np.frombuffer(digests, "<u8")[:: DIGEST_SIZE // 8]
