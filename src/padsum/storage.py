@@ -1,7 +1,9 @@
 """Crash-safe file operations. Every write to a data directory goes through this module."""
 
+import errno
 import fcntl
 import os
+import shutil
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -63,18 +65,26 @@ def append_durably(path: Path, offset: int, data: bytes) -> None:
 
 def merge_directory(source: Path, target: Path) -> None:
     """Durably move the files of `source` into `target`. A directory that `target` lacks moves in one rename."""
-    if not target.is_dir():
-        create_directory(target.parent)
-        source.rename(target)
-        sync_directory(target.parent)
-        return
-    for path in sorted(source.iterdir()):
-        if path.is_dir() and (target / path.name).is_dir():
-            merge_directory(path, target / path.name)
-        else:
-            path.replace(target / path.name)
-    sync_directory(target)
-    source.rmdir()
+    try:
+        if not target.is_dir():
+            create_directory(target.parent)
+            source.rename(target)
+            sync_directory(target.parent)
+            return
+        for path in sorted(source.iterdir()):
+            if path.is_dir() and (target / path.name).is_dir():
+                merge_directory(path, target / path.name)
+            else:
+                path.replace(target / path.name)
+        sync_directory(target)
+    except OSError as error:
+        if error.errno != errno.EXDEV:
+            raise
+        # `target` is on another file system, such as an authority directory on a removable disk.
+        for path in filter(Path.is_file, source.rglob("*")):
+            create_directory((copy_path := target / path.relative_to(source)).parent)
+            write_durably(copy_path, path.read_bytes())
+    shutil.rmtree(source)
 
 
 def is_unused_directory(directory: Path) -> bool:
@@ -93,15 +103,22 @@ def remove_temporary_files(directory: Path) -> None:
 
 @contextmanager
 def lock_directory(directory: Path) -> Iterator[None]:
-    """Create `directory` and hold an exclusive lock on it. The lock needs no disk space and ends with the process."""
+    """Create and lock `directory`, and delete the temporary files in it."""
     create_directory(directory)
+    with hold_lock(directory):
+        remove_temporary_files(directory)
+        yield
+
+
+@contextmanager
+def hold_lock(directory: Path) -> Iterator[None]:
+    """Hold an exclusive lock on `directory`. The lock needs no disk space and ends with the process."""
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     try:
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
-            raise PadsumError(f"data_directory={directory} is in use by another process") from None
-        remove_temporary_files(directory)
+            raise PadsumError(f"directory={directory} is in use by another process") from None
         yield
     finally:
         os.close(descriptor)

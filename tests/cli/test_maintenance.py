@@ -53,6 +53,9 @@ def test_restart_keeps_a_coordinator_whose_configuration_has_a_typo(cluster, old
 
 def test_restore_of_old_backup_needs_explicit_recovery(cluster, tmp_path):
     run_padsum("backup", cluster.directory, tmp_path / "backup")
+    shutil.copytree(cluster.directory / "operator-admin", tmp_path / "operator")
+    run_padsum("member", "add", cluster.directory)
+    run_padsum("member", "remove", cluster.directory, 12)
     lost_round_id = cluster.wait_for_rounds(2).version_round_id
     assert (
         "in use"
@@ -73,9 +76,13 @@ def test_restore_of_old_backup_needs_explicit_recovery(cluster, tmp_path):
     wait_until(is_loss_noticed, "the loss is noticed")
     assert cluster.get_status().version_round_id < lost_round_id
 
-    run_padsum("recover", cluster.directory, "--yes")
+    # This operator's roster is as old as the backup's, so only the hospitals can supply the latest one.
+    run_padsum("recover", tmp_path / "operator", "--yes")
 
-    assert cluster.wait_for_rounds(2).version_round_id > lost_round_id
+    status = cluster.wait_for_rounds(2)
+    assert status.version_round_id > lost_round_id
+    assert status.roster_version == 3
+    run_padsum("member", "remove", cluster.directory, 12)
 
 
 def test_coordinator_is_replaced_at_new_address(cluster):

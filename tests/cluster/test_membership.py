@@ -45,6 +45,7 @@ def test_hospital_enrols_by_request_and_contributes(cluster, tmp_path):
     fingerprint = run_padsum("certificate", "request", tmp_path).stdout.split("fingerprint is ")[1][:32]
     output = run_padsum("member", "add", cluster.directory, "--name", "East", "--request", tmp_path / "request.pem")
     assert fingerprint in output.stdout
+    run_padsum("join", tmp_path, cluster.directory / "hospital-12")
     shutil.copytree(tmp_path, cluster.directory / "hospital-12", dirs_exist_ok=True)
     cluster.start(["hospital-12"])
     status = cluster.wait_for_inclusion(12)
@@ -90,3 +91,19 @@ def test_servers_present_renewed_certificates(cluster):
         expected_number = read_certificate(server.certificate_path).serial_number
         assert read_served_serial_number(address, client) == expected_number != previous_number
     cluster.wait_for_rounds(2)
+
+
+def test_certificate_list_shows_a_renewal_until_the_site_has_installed_it(cluster, tmp_path):
+    def describe_hospital():
+        lines = run_padsum("certificate", "list", tmp_path).stdout.splitlines()
+        return next(line for line in lines if line.startswith("hospital-1 "))
+
+    for name in ("authority", "operator-admin"):
+        shutil.copytree(cluster.directory / name, tmp_path / name)
+    federation_path = tmp_path / "authority" / "federation.toml"
+    federation_path.write_text(federation_path.read_text().replace("days = 365", "days = 400"))
+    cluster.wait_for_inclusion(1)
+    run_padsum("certificate", "renew", tmp_path, "hospital-1")
+    assert "is not installed" in describe_hospital()
+    run_padsum("certificate", "install", cluster.directory / "hospital-1", tmp_path / "renewed" / "hospital-1.pem")
+    assert "renewal" not in describe_hospital()

@@ -15,19 +15,24 @@ from padsum.config.nodes import (
     load_node_config,
     save_node_config,
 )
-from padsum.errors import ConfigError, PadsumError
+from padsum.errors import ConfigError
 from padsum.operations.authority import load_authority
 from padsum.operations.certificates import encode_pem
 from padsum.operations.enrolment import create_request
-from padsum.operations.membership import add_hospital, remove_hospital
+from padsum.operations.membership import add_hospital, remove_member
 from padsum.operations.provision import provision_federation
-from padsum.transport.pem import read_certificate, read_private_key
+from padsum.transport.pem import describe_expiry, read_certificate, read_private_key
 
 
 @pytest.fixture
 def directory(tmp_path):
     provision_federation(Federation(hospital_count=12, key_server_count=2), tmp_path / "federation")
     return tmp_path / "federation"
+
+
+def renew_certificate(directory, node_name):
+    renewal.renew_certificates(authority := load_authority(directory), [node_name])
+    return renewal.get_renewed_path(authority, node_name)
 
 
 def list_private_keys(directory):
@@ -40,7 +45,7 @@ def test_every_bundle_loads_after_a_move_and_is_owner_only(directory, tmp_path):
     assert len(configs) == 12 + 3 + 2 + 1
     for config in configs:
         assert config.data_directory == moved / config.name / "data"
-        assert renewal.describe_expiry(renewal.check_credentials(config)) is None
+        assert describe_expiry(renewal.check_credentials(config)) is None
     assert [path for path in [moved, *moved.rglob("*")] if path.stat().st_mode & 0o077] == []
 
 
@@ -106,8 +111,8 @@ def test_enrolled_hospital_keeps_its_private_keys_at_the_site(tmp_path):
     config = load_hospital_config(site)
     renewal.check_credentials(config)
     assert config.load_signer().public_key == config.roster.hospitals_by_id[0].public_key
-    with pytest.raises(PadsumError, match="never overwritten"):
-        create_request(site)
+    assert create_request(site) != site / "request.pem"
+    renewal.check_credentials(config)
 
 
 def test_one_request_cannot_enrol_two_hospitals(directory, tmp_path):
@@ -120,20 +125,21 @@ def test_one_request_cannot_enrol_two_hospitals(directory, tmp_path):
 
 def test_hospital_ids_are_not_reused_and_removed_hospitals_are_not_renewed(directory):
     authority = load_authority(directory)
-    remove_hospital(authority, "Hospital-11")
+    remove_member(authority, "Hospital-11")
     config = add_hospital(authority, HospitalSpec(name="North"))
     assert (config.hospital_id, config.roster.version) == (12, 3)
     assert load_hospital_config(directory / "hospital-12") == config
     assert {"hospital-11", "hospital-12"} & set(renewal.list_member_names(authority)) == {"hospital-12"}
-    with pytest.raises(ConfigError, match="hospital='11' is not in roster version=3"):
-        remove_hospital(authority, "11")
+    remove_member(authority, "11")
+    with pytest.raises(ConfigError, match="member='13' is not in roster version=3"):
+        remove_member(authority, "13")
 
 
 def test_renewal_replaces_both_certificates_of_a_coordinator(directory):
     config = load_coordinator_config(directory / "coordinator-0")
     paths = [credentials.certificate_path for credentials in renewal.list_credentials(config)]
     previous = [read_certificate(path) for path in paths]
-    renewal.install_certificates(config, renewal.renew_certificates(load_authority(directory), config.name))
+    renewal.install_certificates(config, renew_certificate(directory, config.name))
     for old, new in zip(previous, map(read_certificate, paths), strict=True):
         assert new.serial_number != old.serial_number
         assert (new.subject, new.issuer, list(new.extensions)) == (old.subject, old.issuer, list(old.extensions))
@@ -144,21 +150,9 @@ def test_certificate_of_another_node_or_federation_is_not_installed(directory, t
     config = load_hospital_config(directory / "hospital-0")
     previous = config.credentials.certificate_path.read_bytes()
     with pytest.raises(ConfigError, match="certifies 'hospital-1'"):
-        renewal.install_certificates(config, renewal.renew_certificates(load_authority(directory), "hospital-1"))
+        renewal.install_certificates(config, renew_certificate(directory, "hospital-1"))
     with pytest.raises(ConfigError, match="this federation's authority"):
-        renewal.install_certificates(
-            config, renewal.renew_certificates(load_authority(tmp_path / "other"), config.name)
-        )
-    assert config.credentials.certificate_path.read_bytes() == previous
-
-
-def test_certificate_is_not_installed_by_another_user_than_the_owner(directory, monkeypatch):
-    config = load_hospital_config(directory / "hospital-0")
-    renewed_path = renewal.renew_certificates(load_authority(directory), config.name)
-    previous = config.credentials.certificate_path.read_bytes()
-    monkeypatch.setattr("os.geteuid", lambda: directory.stat().st_uid + 1)
-    with pytest.raises(ConfigError, match="run this command as the owner"):
-        renewal.install_certificates(config, renewed_path)
+        renewal.install_certificates(config, renew_certificate(tmp_path / "other", config.name))
     assert config.credentials.certificate_path.read_bytes() == previous
 
 
@@ -172,7 +166,7 @@ def test_expiry_is_announced_ahead_and_then_refused(directory):
         config.credentials.certificate_path.write_bytes(encode_pem(certificate))
 
     write_certificate(timedelta(days=10))
-    assert "expires in 10.0 days" in renewal.describe_expiry(renewal.check_credentials(config))
+    assert "expires in 10.0 days" in describe_expiry(renewal.check_credentials(config))
     write_certificate(timedelta(hours=-1))
     with pytest.raises(ConfigError, match="is valid only from"):
         renewal.check_credentials(config)

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import inspect
 import itertools
 import os
 import shutil
@@ -62,12 +63,16 @@ def read_tree(directory):
     return {path.relative_to(directory): path.is_file() and path.read_bytes() for path in directory.rglob("*")}
 
 
-async def iterate_interruptions(directory, run_command):
+async def iterate_interruptions(directory, run_command, write_stride=1):
     """Yield with `directory` in each distinct state that a crash of `run_command`, or a full disk, can leave."""
     initial_directory = shutil.copytree(directory, directory.with_name("initial-state"))
     state_directories = {}
 
-    def save_state(_=None):
+    async def run_until_done():
+        if inspect.isawaitable(result := run_command()):
+            await result
+
+    def save_state():
         names = (
             (path.name if path.suffix != ".tmp" else "", len(path.parts), data)
             for path, data in read_tree(directory).items()
@@ -75,8 +80,9 @@ async def iterate_interruptions(directory, run_command):
         if (key := frozenset(names)) not in state_directories:
             state_directories[key] = shutil.copytree(directory, directory.with_name(f"state-{len(state_directories)}"))
 
-    with observe_writes(directory, save_state):
-        await run_command()
+    write_counter = itertools.count()
+    with observe_writes(directory, lambda _: next(write_counter) % write_stride or save_state()):
+        await run_until_done()
     assert len(state_directories) > 1, "the command wrote nothing"
 
     def fill_disk(event):
@@ -84,12 +90,12 @@ async def iterate_interruptions(directory, run_command):
         if event in ("open", "os.mkdir", "fsync") and (remaining_count := remaining_count - 1) < 0:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
-    for write_count in itertools.count():
+    for write_count in itertools.count(step=write_stride):
         shutil.rmtree(directory)
         shutil.copytree(initial_directory, directory)
         remaining_count = write_count
         with observe_writes(directory, fill_disk), contextlib.suppress(OSError, PadsumError):
-            await run_command()
+            await run_until_done()
         if remaining_count >= 0:
             break
         save_state()

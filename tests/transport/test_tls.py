@@ -7,7 +7,7 @@ from padsum.config.federation import Federation
 from padsum.config.nodes import load_coordinator_config, load_hospital_config
 from padsum.operations.authority import load_authority
 from padsum.operations.provision import provision_federation
-from padsum.operations.renewal import install_certificates, renew_certificates
+from padsum.operations.renewal import install_local_renewals, renew_certificates
 from padsum.transport.pem import read_certificate
 from padsum.transport.tls import create_client_context, create_server_context
 
@@ -36,7 +36,8 @@ def test_both_ends_present_a_renewed_certificate_and_survive_a_broken_one(tmp_pa
 
     previous = run_loop(exchange_serial_numbers())
     for config in configs:
-        install_certificates(config, renew_certificates(load_authority(tmp_path), config.name))
+        renew_certificates(authority := load_authority(tmp_path), [config.name])
+        install_local_renewals(authority, [config.name])
     expected = [read_certificate(config.credentials.certificate_path).serial_number for config in configs]
     assert run_loop(exchange_serial_numbers()) == expected != previous
     for config in configs:

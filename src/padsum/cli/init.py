@@ -18,8 +18,10 @@ def provision_bundles(
     """
     from padsum.config.address import is_loopback
     from padsum.config.federation import load_federation, require_address
+    from padsum.config.nodes import load_operator_config
     from padsum.operations.authority import AUTHORITY_DIRECTORY_NAME
     from padsum.operations.enrolment import read_request
+    from padsum.operations.joining import get_authority_fingerprint
     from padsum.operations.provision import provision_federation
 
     federation = provision_federation(load_federation(federation_path), output_directory)
@@ -33,10 +35,11 @@ def provision_bundles(
     for hospital_id, spec in enumerate(federation.hospitals):
         if spec.request is not None:
             print(f"hospital-{hospital_id} is enrolled with fingerprint {read_request(spec.request).fingerprint}.")
+    print(f"The authority's fingerprint is {get_authority_fingerprint(load_operator_config(output_directory))}.")
     if is_loopback(require_address(federation.coordinators[0].address)):
         print(f"Start it on this machine with: padsum up {output_directory}")
     else:
-        print("Copy each bundle to its site, and run `padsum doctor BUNDLE` there.")
+        print("Send each bundle to its site, for `padsum join` or, without a request, `padsum install-service`.")
         print(f"Keep {output_directory / AUTHORITY_DIRECTORY_NAME} away from the coordinators: it can add hospitals.")
 
 

@@ -106,6 +106,7 @@ def move_coordinator(
 
 def recover_log(directory: OperatorArgument, yes: YesOption = False) -> None:
     """Continue from the newest log that a reachable coordinator holds, although saved rounds may be missing from it."""
+    from padsum.config.nodes import load_operator_config
     from padsum.operations.client import describe_problem
     from padsum.operations.maintenance import force_recovery
 
@@ -117,5 +118,7 @@ def recover_log(directory: OperatorArgument, yes: YesOption = False) -> None:
     print(f"Rounds have stopped: {problem}.")
     if not yes:
         typer.confirm("Rounds that only the missing disks hold will be lost. Continue?", abort=True)
+    # The remaining log may lack a removal or a revocation.
+    call_coordinators(directory, lambda client: client.offer_roster(load_operator_config(directory).signed_roster))
     call_coordinators(directory, force_recovery)
     print("The coordinators have a leader again.")

@@ -1,14 +1,23 @@
 """`padsum member`."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from padsum.cli.arguments import FederationArgument
 
-app = typer.Typer(help="Add and remove hospitals without a stop.")
+if TYPE_CHECKING:
+    from padsum.config.nodes import NodeConfig
 
+app = typer.Typer(help="Add and remove members and replace their keys, without a stop.")
+
+RequestOption = Annotated[
+    Path | None, typer.Option("--request", help="From `padsum certificate request`. Default: generate the keys here.")
+]
+MemberArgument = Annotated[
+    str, typer.Argument(help="A hospital's ID or name, or hospital-N, coordinator-N, key-server-N or operator-NAME.")
+]
 OfflineOption = Annotated[
     bool, typer.Option("--offline", help="Only sign the roster; send it later with `padsum member publish`.")
 ]
@@ -18,10 +27,7 @@ OfflineOption = Annotated[
 def add_member(
     directory: FederationArgument,
     name: Annotated[str | None, typer.Option(help="The site's name. Default: hospital-ID.")] = None,
-    request_path: Annotated[
-        Path | None,
-        typer.Option("--request", help="From `padsum certificate request`. Default: generate the keys here."),
-    ] = None,
+    request_path: RequestOption = None,
     data_path: Annotated[Path | None, typer.Option("--data", help="learning.data, as the site sees it.")] = None,
     assignments: Annotated[
         list[str] | None,
@@ -32,7 +38,6 @@ def add_member(
     """Sign a roster with one more hospital, write its bundle, and send the roster to the cluster."""
     from padsum.config.federation import HospitalSpec
     from padsum.config.toml import build_table, convert_table, merge_tables, parse_overrides
-    from padsum.operations.enrolment import read_request
     from padsum.operations.membership import add_hospital
     from padsum.operations.rosters import open_authority
 
@@ -43,28 +48,68 @@ def add_member(
     spec = convert_table(merge_tables(table, parse_overrides(assignments or ())), HospitalSpec, "member add")
     config = add_hospital(authority, spec)
     print(f"Added {config.name} in roster version {config.roster.version}. Its bundle is {directory / config.name}.")
-    if spec.request is not None:
-        print(f"Its fingerprint is {read_request(spec.request).fingerprint}.")
+    _print_fingerprints(config, spec.request)
     if not offline:
         publish_members(directory)
 
 
-@app.command("remove")
-def remove_member(
+@app.command("add-operator")
+def add_operator(
     directory: FederationArgument,
-    hospital: Annotated[str, typer.Argument(help="An ID, hospital-ID, or the site's name.")],
-    offline: OfflineOption = False,
+    name: Annotated[str, typer.Argument(help="The operator's name.")],
+    read_only: Annotated[bool, typer.Option("--read-only", help="Permit only status, results and backups.")] = False,
+    request_path: RequestOption = None,
 ) -> None:
-    """Sign a roster without a hospital and send it to the cluster, which locks the hospital out."""
-    from padsum.operations.membership import remove_hospital
-    from padsum.operations.rosters import open_authority
+    """Write the bundle of a new operator."""
+    from padsum.config.federation import OperatorSpec
+    from padsum.config.toml import convert_table
+    from padsum.operations import membership
+    from padsum.operations.authority import load_authority
+
+    spec = convert_table({"name": name, "read_only": read_only, "request": request_path}, OperatorSpec, "the operator")
+    config = membership.add_operator(load_authority(directory), spec)
+    print(f"Added {config.name}. Its bundle is {directory / config.name}.")
+    _print_fingerprints(config, request_path)
+
+
+@app.command("remove")
+def remove_member(directory: FederationArgument, member: MemberArgument, offline: OfflineOption = False) -> None:
+    """Remove a hospital, or revoke a coordinator, key server or operator, and send the roster to the cluster."""
+    from padsum.operations import membership
+    from padsum.operations.rosters import fetch_cluster_status, open_authority
 
     authority = open_authority(directory, is_offline=offline)
-    member = remove_hospital(authority, hospital)
+    try:
+        removed_name = str(membership.remove_member(authority, member))
+    except membership.UnknownMemberError:
+        # The cluster may not have received an earlier removal, or may have lost it in a restore.
+        status, removed_name = None if offline else fetch_cluster_status(directory), member
+        hospitals = status.hospitals if status else ()
+        if not any(membership.names_hospital(member, item.hospital_id, item.name) for item in hospitals):
+            raise
     roster, min_participants = authority.read_roster().roster, authority.federation.get_policy().min_participants
-    print(f"Removed hospital-{member.member_id} in roster version {roster.version}.")
+    print(f"Removed {removed_name} in roster version {roster.version}.")
     if len(roster.hospitals) < min_participants:
         print(f"No round can run: {len(roster.hospitals)} hospitals are below min_participants={min_participants}.")
+    if not offline:
+        publish_members(directory)
+
+
+@app.command("replace-key")
+def replace_key(
+    directory: FederationArgument,
+    member: MemberArgument,
+    request_path: RequestOption = None,
+    offline: OfflineOption = False,
+) -> None:
+    """Revoke a member's keys, write its bundle with new ones, and send the roster to the cluster."""
+    from padsum.operations import membership
+    from padsum.operations.rosters import open_authority
+
+    config = membership.replace_key(open_authority(directory, is_offline=offline), member, request_path)
+    print(f"Replaced the key of {config.name} in roster version {config.roster.version}.")
+    print(f"Its bundle is {directory / config.name}. A daemon must restart with it.")
+    _print_fingerprints(config, request_path)
     if not offline:
         publish_members(directory)
 
@@ -86,3 +131,12 @@ def list_members(directory: FederationArgument) -> None:
     print(f"Roster version {roster.version} of {roster.federation_name}: {len(roster.hospitals)} hospitals")
     for member in roster.hospitals:
         print(f"{member.member_id:>5}  {member.name}")
+
+
+def _print_fingerprints(config: "NodeConfig", request_path: Path | None) -> None:
+    from padsum.operations.enrolment import read_request
+    from padsum.operations.joining import get_authority_fingerprint
+
+    if request_path is not None:
+        print(f"Its fingerprint is {read_request(request_path).fingerprint}.")
+        print(f"At the site, run: padsum join BUNDLE {config.name} --fingerprint {get_authority_fingerprint(config)}")

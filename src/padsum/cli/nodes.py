@@ -34,9 +34,11 @@ def start_coordinator(
     from padsum.config.nodes import load_coordinator_config
     from padsum.coordinator.daemon import run_coordinator
     from padsum.launcher.daemon import run_node
+    from padsum.operations.transaction import complete_transaction
     from padsum.replication.errors import RestartRequestedError
     from padsum.replication.etcd.installation import find_etcd
 
+    complete_transaction(bundle_directory)
     config = load_coordinator_config(bundle_directory)
     find_etcd(config.etcd.binary)
     if is_check:
@@ -54,11 +56,19 @@ def start_coordinator(
 def start_hospital(bundle_directory: BundleArgument, log_level: LogLevelOption = LogLevel.INFO) -> None:
     """Run one hospital: train, mask and upload. It only dials out."""
     from padsum.config.nodes import load_hospital_config
+    from padsum.datasets.dataset import DataError
+    from padsum.errors import ConfigError
     from padsum.hospital.daemon import run_hospital
     from padsum.launcher.daemon import run_node
+    from padsum.operations.transaction import complete_transaction
 
+    complete_transaction(bundle_directory)
     config = load_hospital_config(bundle_directory)
-    run_node(config, lambda: run_hospital(config), log_level)
+    try:
+        run_node(config, lambda: run_hospital(config), log_level)
+    except DataError as error:
+        # Exit code 2 keeps a supervisor from restarting the daemon for ever.
+        raise ConfigError(f"learning.data: {error}") from None
 
 
 def start_key_server(bundle_directory: BundleArgument, log_level: LogLevelOption = LogLevel.INFO) -> None:
@@ -66,6 +76,8 @@ def start_key_server(bundle_directory: BundleArgument, log_level: LogLevelOption
     from padsum.config.nodes import load_key_server_config
     from padsum.key_server.daemon import run_key_server
     from padsum.launcher.daemon import run_node
+    from padsum.operations.transaction import complete_transaction
 
+    complete_transaction(bundle_directory)
     config = load_key_server_config(bundle_directory)
     run_node(config, lambda: run_key_server(config), log_level)

@@ -15,7 +15,9 @@ def start_federation(directory: FederationArgument) -> None:
     from padsum.dashboard.server import get_dashboard_url
     from padsum.launcher.cluster import LOG_DIRECTORY_NAME, LocalCluster, check_local_servers
     from padsum.launcher.supervisor import Supervisor, interrupt_on_termination
+    from padsum.operations.transaction import complete_transaction
 
+    complete_transaction(directory)
     directory = find_federation_directory(directory)
     check_local_servers(directory)
     interrupt_on_termination()

@@ -6,12 +6,10 @@ from pathlib import Path
 from typing import Annotated, Any
 
 from msgspec import Meta, Struct, field
-from msgspec.structs import replace
 
-from padsum.config.address import LOOPBACK_HOST, Address, get_listen_address, is_loopback
+from padsum.config.address import Address, is_loopback
 from padsum.config.keys import Duration, KeyDevice, KeySettings, KeyShard, KeySupply, compute_shard_boundaries
 from padsum.config.nodes import DEFAULT_MAX_STALENESS_S, RetentionDays
-from padsum.config.ports import PortAllocator
 from padsum.config.toml import convert_table, merge_tables, read_table
 from padsum.errors import ConfigError
 from padsum.learning.job import JobSpec
@@ -51,11 +49,19 @@ class CoordinatorSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     etcd_client_address: Address | None = None
     dashboard_address: Address | None = None
     etcd_binary: Path | None = None
+    request: Path | None = None
 
 
 class KeyServerSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     address: Address | None = None
     listen_address: Address | None = None
+    request: Path | None = None
+
+
+class OperatorSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    name: Label
+    read_only: bool = False
+    request: Path | None = None
 
 
 class HospitalSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -76,6 +82,7 @@ class Federation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     coordinator_count: int | None = None
     key_server_count: Annotated[int, Meta(ge=0, le=MAX_HOSPITAL_COUNT)] | None = None
     operators: Annotated[tuple[Label, ...], Meta(min_length=1)] = ("admin",)
+    read_only_operators: tuple[Label, ...] = ()
     certificate_lifetime_days: Annotated[float, Meta(gt=0, le=3650)] = 365.0
     retention_days: RetentionDays | None = None
     max_staleness_s: Duration = DEFAULT_MAX_STALENESS_S
@@ -102,11 +109,11 @@ class Federation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             raise ValueError(f"set hospital_count, or add from 1 to {MAX_HOSPITAL_COUNT} [[hospital]] tables")
         if self.get_coordinator_count() not in COORDINATOR_COUNTS:
             raise ValueError(f"coordinator_count = {self.get_coordinator_count()}: expected 3 or 5")
-        _reject_duplicates("operators", list(self.operators))
+        _reject_duplicates("operators", [*self.operators, *self.read_only_operators])
         _reject_duplicates("hospital.name", [spec.name for spec in self.hospitals if spec.name])
         self.get_policy()
         if self.get_key_server_count():
-            compute_shard_boundaries(self.get_hospital_count(), self.get_key_server_count())
+            compute_shard_boundaries(self.get_hospital_count(), self.get_key_server_count(), self.key.hub_count)
             if self.key.lifetime_s <= self.rounds.stock_lifetime_s:
                 raise ValueError(
                     f"key.lifetime_s = {self.key.lifetime_s} must exceed {self.rounds.stock_lifetime_s:g}, "
@@ -124,7 +131,8 @@ class Federation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     def get_key_server_count(self) -> int:
         if self.key_server_count is not None:
             return self.key_server_count
-        return len(self.key_servers) or choose_key_server_count(self.get_hospital_count())
+        default_count = choose_key_server_count(self.get_hospital_count())
+        return len(self.key_servers) or min(default_count, self.key.hub_count or default_count)
 
     def get_policy(self) -> Policy:
         return create_policy(self.get_hospital_count(), self.policy.collusion_threshold, self.policy.min_participants)
@@ -133,7 +141,7 @@ class Federation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         """Needs a resolved federation."""
         if not self.key_servers:
             return ()
-        boundaries = compute_shard_boundaries(self.get_hospital_count(), len(self.key_servers))
+        boundaries = compute_shard_boundaries(self.get_hospital_count(), len(self.key_servers), self.key.hub_count)
         return tuple(
             KeyShard(key_server_id=index, first_hospital_id=boundaries[index], address=require_address(spec.address))
             for index, spec in enumerate(self.key_servers)
@@ -148,6 +156,9 @@ class Federation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
                 lifetime_s=self.key.lifetime_s,
                 max_key_age_s=self.key.max_key_age_s,
                 devices=hospital.key_devices,
+                hub_count=self.key.hub_count,
+                round_interval_s=self.rounds.interval_s,
+                parameter_count=(self.job or JobSpec()).parameter_count,
             )
         except ValueError as error:
             raise ConfigError(f"hospital[{hospital_id}].key_device: {error}") from None
@@ -180,56 +191,9 @@ def load_federation(path: Path) -> Federation:
     return parse_federation(read_table(path), path, path.parent)
 
 
-def resolve_federation(federation: Federation, port_allocator: PortAllocator) -> Federation:
-    """Return `federation` with every node listed, and with every address and policy value set."""
-    coordinators = [*federation.coordinators, *[CoordinatorSpec()] * federation.get_coordinator_count()]
-    key_servers = [*federation.key_servers, *[KeyServerSpec()] * federation.get_key_server_count()]
-    hospitals = [*federation.hospitals, *[HospitalSpec()] * federation.get_hospital_count()]
-    policy = federation.get_policy()
-    resolved = replace(
-        federation,
-        key_server_count=federation.get_key_server_count(),
-        policy=PolicySpec(collusion_threshold=policy.collusion_threshold, min_participants=policy.min_participants),
-        coordinators=tuple(
-            resolve_coordinator(spec, port_allocator) for spec in coordinators[: federation.get_coordinator_count()]
-        ),
-        key_servers=tuple(
-            _resolve_key_server(spec, port_allocator) for spec in key_servers[: federation.get_key_server_count()]
-        ),
-        hospitals=tuple(hospitals[: federation.get_hospital_count()]),
-    )
-    _check_addresses(resolved)
-    _check_key_devices(resolved)
-    return resolved
-
-
-def resolve_coordinator(spec: CoordinatorSpec, port_allocator: PortAllocator) -> CoordinatorSpec:
-    address = spec.address or port_allocator.allocate_address()
-    # A listen address on loopback marks a local cluster behind proxies, whose neighbouring ports are not reserved.
-    is_local = spec.address is None or (spec.listen_address or address).host == address.host == LOOPBACK_HOST
-
-    def derive_address(host: str, port_offset: int) -> Address:
-        if is_local:
-            return port_allocator.allocate_address()
-        if address.port + port_offset > 65535:
-            raise ConfigError(f'coordinator.address = "{address}": the three ports after it are needed too')
-        return Address(host, address.port + port_offset)
-
-    etcd_peer_address = spec.etcd_peer_address or derive_address(address.host, 1)
-    return replace(
-        spec,
-        address=address,
-        listen_address=spec.listen_address or get_listen_address(address),
-        etcd_peer_address=etcd_peer_address,
-        etcd_peer_listen_address=spec.etcd_peer_listen_address or get_listen_address(etcd_peer_address),
-        etcd_client_address=spec.etcd_client_address or derive_address(LOOPBACK_HOST, 2),
-        dashboard_address=spec.dashboard_address or derive_address(LOOPBACK_HOST, 3),
-    )
-
-
-def _resolve_key_server(spec: KeyServerSpec, port_allocator: PortAllocator) -> KeyServerSpec:
-    address = spec.address or port_allocator.allocate_address()
-    return KeyServerSpec(address=address, listen_address=spec.listen_address or get_listen_address(address))
+def check_resolved_federation(federation: Federation) -> None:
+    _check_addresses(federation)
+    _check_key_devices(federation)
 
 
 def _check_addresses(federation: Federation) -> None:

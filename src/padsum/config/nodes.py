@@ -17,7 +17,7 @@ from padsum.learning.job import JobSpec
 from padsum.learning.settings import LearningSettings
 from padsum.masking.policy import Policy
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.operators import OperatorSigner, is_read_only
+from padsum.protocol.operators import OperatorSigner, compute_key_digest, is_read_only
 from padsum.protocol.roster import Member, Roster, SignedRoster, verify_roster
 from padsum.protocol.signing import Signer
 from padsum.scheduling.settings import RoundSettings
@@ -96,6 +96,9 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
     def load_authority_certificate(self) -> x509.Certificate:
         return read_certificate(self.credentials.authority_path)
+
+    def is_revoked(self, roster: Roster) -> bool:
+        return roster.is_revoked(compute_key_digest(read_certificate(self.credentials.certificate_path)))
 
     def _load_member_signer(self, members: tuple[Member, ...]) -> Signer:
         path = self.bundle_directory / SIGNING_KEY_FILE_NAME
@@ -280,11 +283,11 @@ def check_secret_permissions(config: NodeConfig) -> None:
             raise ConfigError(f"{path} has mode={mode:03o}; a secret must be owner-only: chmod -R go= {directory}")
 
 
-def check_bundle_owner(config: NodeConfig) -> None:
+def check_bundle_owner(bundle_directory: Path) -> None:
     """Call before writing into a bundle: new files are owner-only, so the daemon could not read another user's."""
-    if (owner_id := config.bundle_directory.stat().st_uid) != os.geteuid():
+    if (owner_id := bundle_directory.stat().st_uid) != os.geteuid():
         raise ConfigError(
-            f"{config.bundle_directory} belongs to uid={owner_id}, who could not read files written by "
+            f"{bundle_directory} belongs to uid={owner_id}, who could not read files written by "
             f"uid={os.geteuid()}: run this command as the owner, with sudo -u '#{owner_id}'"
         )
 
@@ -343,9 +346,19 @@ def load_key_server_config(bundle_directory: Path) -> KeyServerConfig:
 
 
 def load_operator_config(directory: Path) -> OperatorConfig:
-    """`directory` is an operator's bundle, or holds a federation's bundles, whose first operator is taken."""
+    """`directory` is an operator's bundle, or holds a federation's bundles: then the first with the most access."""
     config_paths = sorted(find_federation_directory(directory).glob(f"operator-*/{CONFIG_FILE_NAME}"))
-    return load_node_config(config_paths[0].parent if config_paths else directory, OperatorConfig)
+    configs = (load_node_config(path.parent, OperatorConfig) for path in config_paths)
+    return max(configs, key=_rank_operator, default=None) or load_node_config(directory, OperatorConfig)
+
+
+def _rank_operator(config: OperatorConfig) -> tuple[bool, bool, bool]:
+    certificate = read_certificate(config.credentials.certificate_path)
+    return (
+        config.credentials.private_key_path.exists(),
+        not config.is_revoked(config.roster),
+        not is_read_only(certificate),
+    )
 
 
 def encode_node_config(config: NodeConfig) -> bytes:

@@ -72,7 +72,7 @@ def build_table(struct: object, base_directory: Path | None = None) -> Table:
             return str(value)
         raise NotImplementedError(type(value))
 
-    table: Table = _format_value(msgspec.to_builtins(struct, enc_hook=encode_custom_type, str_keys=True))
+    table: Table = _convert_for_toml(msgspec.to_builtins(struct, enc_hook=encode_custom_type, str_keys=True))
     return table
 
 
@@ -106,18 +106,18 @@ def parse_overrides(assignments: Sequence[str]) -> Table:
     return table
 
 
-def _format_value(value: Any) -> Any:
+def _convert_for_toml(value: Any) -> Any:
     """Write addresses as "host:port", and omit None, which TOML lacks."""
     if isinstance(value, dict):
         if value.keys() == set(Address.__struct_fields__):
             return str(Address(**value))
         return {
-            key: item if key == _FREE_FORM_TABLE_NAME else _format_value(item)
+            key: item if key == _FREE_FORM_TABLE_NAME else _convert_for_toml(item)
             for key, item in value.items()
             if item is not None
         }
     if isinstance(value, list | tuple):
-        return [_format_value(item) for item in value]
+        return [_convert_for_toml(item) for item in value]
     return value
 
 
@@ -128,7 +128,7 @@ def _parse_value(value: Any, key_path: str) -> Any:
         try:
             return parse_address(str(value))
         except ValueError as error:
-            raise ConfigError(f"{key_path} = {_format_for_error(value)}: {error}") from None
+            raise ConfigError(f"{key_path} = {format_value(value)}: {error}") from None
     if isinstance(value, float) and math.isnan(value):
         raise ConfigError(f"{key_path} = nan: expected a number")
     if isinstance(value, Mapping):
@@ -138,7 +138,7 @@ def _parse_value(value: Any, key_path: str) -> Any:
     return value
 
 
-def _format_for_error(value: Any) -> str:
+def format_value(value: Any) -> str:
     return json.dumps(value, default=str, ensure_ascii=False)[:200]
 
 
@@ -158,7 +158,7 @@ def _find_type(root_type: type, key_path: str) -> inspect.Type | None:
 def _explain_reason(reason: str, info: inspect.Type | None) -> str:
     """Replace a reason of msgspec that does not say what to type instead."""
     if isinstance(info, inspect.LiteralType):
-        return f"expected {' or '.join(map(_format_for_error, info.values))}"
+        return f"expected {' or '.join(map(format_value, info.values))}"
     if isinstance(info, inspect.Metadata) and "regex" in reason and info.extra_json_schema:
         return f"expected {info.extra_json_schema['description']}"
     if reason == "Expected `array`, got `object`":
@@ -188,4 +188,4 @@ def _describe_error(message: str, table: Mapping[str, Any], struct_type: type) -
         return f"{key_path}: {reason}"
     if isinstance(value, Mapping):
         return f"{key_path}: {reason}"
-    return f"{key_path} = {_format_for_error(value)}: {reason}"
+    return f"{key_path} = {format_value(value)}: {reason}"

@@ -12,10 +12,13 @@ from typing import Any
 
 import uvloop
 
-from padsum.config.nodes import NodeConfig, check_secret_permissions
+from padsum.config.nodes import HospitalConfig, NodeConfig, check_secret_permissions, read_latest_roster
 from padsum.errors import ConfigError
 from padsum.launcher.logs import configure_logging
-from padsum.operations.renewal import check_credentials, describe_expiry
+from padsum.operations.limits import check_limits
+from padsum.operations.renewal import check_credentials
+from padsum.transport.pem import describe_expiry
+from padsum.transport.sessions import revoke_keys
 
 OPEN_FILE_LIMIT = 65536
 CERTIFICATE_CHECK_INTERVAL_S = 3600.0
@@ -60,11 +63,15 @@ def run_daemon(node_name: str, serve: Callable[[], Coroutine[Any, Any, object]],
 
 
 def run_node(config: NodeConfig, serve: Callable[[], Coroutine[Any, Any, object]], log_level: str = "info") -> None:
-    """Check the bundle's credentials, then call `run_daemon` and announce the certificate's expiry ahead."""
+    """Check the bundle's credentials and limits, then call `run_daemon` and announce the certificate's expiry ahead."""
     check_credentials(config)
     check_secret_permissions(config)
+    limits_warning = check_limits(config) if isinstance(config, HospitalConfig) else None
+    revoke_keys(read_latest_roster(config).roster.revoked_keys or ())
 
     async def serve_and_watch() -> None:
+        if limits_warning:
+            logger.warning(limits_warning)
         watcher = asyncio.create_task(_watch_credentials(config))
         try:
             await serve()

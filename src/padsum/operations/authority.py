@@ -2,6 +2,7 @@
 
 import secrets
 from collections.abc import Iterable
+from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 from datetime import timedelta
 from pathlib import Path
@@ -26,11 +27,13 @@ from padsum.operations.certificates import (
     CertificateAuthority,
     encode_pem,
     encode_private_key,
+    list_certified_hosts,
 )
+from padsum.operations.transaction import Transaction, complete_transaction, open_transaction
+from padsum.protocol.operators import is_read_only
 from padsum.protocol.roster import Roster, SignedRoster, sign_roster
 from padsum.protocol.signing import Signer, generate_signing_key
-from padsum.storage import create_directory, write_durably
-from padsum.transport.pem import read_certificate, read_private_key
+from padsum.transport.pem import read_certificate, read_certificates, read_private_key
 
 AUTHORITY_DIRECTORY_NAME = "authority"
 FEDERATION_FILE_NAME = "federation.toml"
@@ -46,47 +49,89 @@ class Authority:
     signer: Signer
     dashboard_token: str = field(repr=False)
 
+    def open_transaction(self) -> AbstractContextManager[Transaction]:
+        """Return a transaction over the authority's directory and the bundles beside it."""
+        return open_transaction(self.directory.parent)
+
     def issue_certificate(
-        self, tls_directory_name: str, node_name: str, public_key: ec.EllipticCurvePublicKey, hosts: Iterable[str] = ()
-    ) -> x509.Certificate:
+        self,
+        transaction: Transaction,
+        tls_directory_name: str,
+        node_name: str,
+        public_key: ec.EllipticCurvePublicKey,
+        hosts: Iterable[str],
+        *,
+        is_read_only: bool,
+    ) -> bytes:
+        """Return a new PEM certificate, and record it for renewal and revocation."""
         lifetime = timedelta(days=self.federation.certificate_lifetime_days)
-        certificate_authority = self.certificate_authorities[tls_directory_name]
-        return certificate_authority.issue_certificate(node_name, public_key, lifetime, hosts)
+        issuer = self.certificate_authorities[tls_directory_name]
+        certificate = issuer.issue_certificate(node_name, public_key, lifetime, hosts, is_read_only=is_read_only)
+        issued = map(encode_pem, (certificate, *self.read_issued(tls_directory_name, node_name)))
+        transaction.write_file(self._get_issued_path(tls_directory_name, node_name), b"".join(issued))
+        return encode_pem(certificate)
+
+    def reissue_certificate(
+        self, transaction: Transaction, tls_directory_name: str, node_name: str, hosts: Iterable[str] | None = None
+    ) -> bytes:
+        """Certify the key of the latest certificate again, with the same access and by default the same hosts."""
+        previous = self.read_issued(tls_directory_name, node_name)[0]
+        if not isinstance(public_key := previous.public_key(), ec.EllipticCurvePublicKey):
+            raise ConfigError(f"{self._get_issued_path(tls_directory_name, node_name)} does not certify an ECDSA key")
+        hosts = list_certified_hosts(previous) if hosts is None else hosts
+        return self.issue_certificate(
+            transaction, tls_directory_name, node_name, public_key, hosts, is_read_only=is_read_only(previous)
+        )
+
+    def read_issued(self, tls_directory_name: str, node_name: str) -> list[x509.Certificate]:
+        """Return the certificates issued to `node_name`, the latest first."""
+        path = self._get_issued_path(tls_directory_name, node_name)
+        return read_certificates(path) if path.exists() else []
 
     def list_issued_names(self) -> list[str]:
         """Return the name of every node and operator that has ever been certified, in natural order."""
         names = [path.stem for path in (self.directory / TLS_DIRECTORY_NAMES[0] / "issued").glob("*.pem")]
         return sorted(names, key=lambda name: (name.rstrip("0123456789"), len(name), name))
 
-    def get_issued_path(self, tls_directory_name: str, node_name: str) -> Path:
-        """Return the path of the authority's copy of a node's certificate, from which it is renewed."""
-        return self.directory / tls_directory_name / "issued" / f"{node_name}.pem"
-
     def read_roster(self) -> SignedRoster:
         return read_roster(self.directory / ROSTER_FILE_NAME, self.signer.public_key)
 
-    def publish_roster(self, roster: Roster) -> SignedRoster:
-        """Sign `roster` and store it. It is durable before anyone sees it, so no version is ever signed twice."""
+    def sign_roster(self, transaction: Transaction, roster: Roster) -> SignedRoster:
+        """Store the signed roster here and in the local operators' bundles. Show it to nobody before the commit."""
         signed_roster = sign_roster(roster, self.signer)
-        write_durably(self.directory / ROSTER_FILE_NAME, msgspec.json.encode(signed_roster))
+        for path in (self.directory / ROSTER_FILE_NAME, *self.directory.parent.glob(f"operator-*/{ROSTER_FILE_NAME}")):
+            transaction.write_file(path, msgspec.json.encode(signed_roster))
         return signed_roster
 
+    def sign_next_roster(self, transaction: Transaction, roster: Roster) -> SignedRoster:
+        return self.sign_roster(transaction, msgspec.structs.replace(roster, version=roster.version + 1))
 
-def create_authority(federation_directory: Path, federation: Federation) -> Authority:
-    directory = federation_directory / AUTHORITY_DIRECTORY_NAME
-    for name in TLS_DIRECTORY_NAMES:
-        certificate_authority = CertificateAuthority.create(f"{federation.name} {name} {secrets.token_hex(4)}")
+    def write_federation(self, transaction: Transaction, federation: Federation) -> None:
+        transaction.write_file(self.directory / FEDERATION_FILE_NAME, encode_table(build_table(federation)))
+
+    def _get_issued_path(self, tls_directory_name: str, node_name: str) -> Path:
+        return self.directory / tls_directory_name / "issued" / f"{node_name}.pem"
+
+
+def create_authority(transaction: Transaction, federation_directory: Path, federation: Federation) -> Authority:
+    directory, signing_key = federation_directory / AUTHORITY_DIRECTORY_NAME, generate_signing_key()
+    issuers = {
+        name: CertificateAuthority.create(f"{federation.name} {name} {secrets.token_hex(4)}")
+        for name in TLS_DIRECTORY_NAMES
+    }
+    authority = Authority(directory, federation, issuers, Signer(signing_key), secrets.token_urlsafe(24))
+    for name, issuer in issuers.items():
         credentials = get_credentials(directory / name)
-        create_directory(directory / name / "issued")
-        write_durably(credentials.authority_path, encode_pem(certificate_authority.certificate))
-        write_durably(credentials.private_key_path, encode_private_key(certificate_authority.private_key))
-    write_durably(directory / SIGNING_KEY_FILE_NAME, generate_signing_key().hex().encode())
-    write_durably(directory / DASHBOARD_TOKEN_FILE_NAME, secrets.token_urlsafe(24).encode())
-    write_durably(directory / FEDERATION_FILE_NAME, encode_table(build_table(federation)))
-    return load_authority(federation_directory)
+        transaction.write_file(credentials.authority_path, encode_pem(issuer.certificate))
+        transaction.write_file(credentials.private_key_path, encode_private_key(issuer.private_key))
+    transaction.write_file(directory / SIGNING_KEY_FILE_NAME, signing_key.hex().encode())
+    transaction.write_file(directory / DASHBOARD_TOKEN_FILE_NAME, authority.dashboard_token.encode())
+    authority.write_federation(transaction, federation)
+    return authority
 
 
 def load_authority(federation_directory: Path) -> Authority:
+    complete_transaction(federation_directory)
     directory = federation_directory / AUTHORITY_DIRECTORY_NAME
     if not directory.is_dir():
         raise ConfigError(f"{directory} does not exist: expected the output directory of `padsum init`")

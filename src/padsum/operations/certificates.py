@@ -12,7 +12,6 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from padsum.config.address import parse_ip_address
 from padsum.protocol.operators import READ_ONLY_UNIT
 from padsum.transport.pem import PrivateKey
-from padsum.transport.pem import read_certificate as read_certificate
 
 AUTHORITY_LIFETIME = timedelta(days=20 * 365)
 # A certificate is valid from before it is issued, so that a site with a slow clock accepts it.
@@ -31,6 +30,14 @@ def encode_private_key(private_key: PrivateKey) -> bytes:
 
 def encode_pem(document: x509.Certificate | x509.CertificateSigningRequest) -> bytes:
     return document.public_bytes(serialization.Encoding.PEM)
+
+
+def list_certified_hosts(certificate: x509.Certificate) -> list[str]:
+    try:
+        names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    except x509.ExtensionNotFound:
+        return []
+    return [str(name.value) for name in names]
 
 
 def _build_name(common_name: str, *, is_read_only: bool = False) -> x509.Name:

@@ -15,6 +15,7 @@ from padsum.protocol.log import JobStatus
 from padsum.protocol.roster import SignedRoster
 from padsum.replication.messages import GetReplicationStatus, ReplicationStatus
 from padsum.transport.rpc import AccessDeniedError, NotLeaderError, RpcClient, RpcUnavailableError
+from padsum.transport.sessions import revoke_keys
 from padsum.transport.tls import Identity, create_client_context
 
 STATUS_TIMEOUT_S = 3.0
@@ -48,6 +49,7 @@ class OperatorClient:
     """Use it as an asynchronous context manager."""
 
     def __init__(self, config: OperatorConfig) -> None:
+        revoke_keys(config.roster.revoked_keys or ())
         context = create_client_context(config.credentials)
         self.coordinators = {
             coordinator_id: RpcClient(address, context, Identity("coordinator", str(coordinator_id)))
@@ -157,3 +159,6 @@ class OperatorClient:
 
     async def change_roster(self, signed_roster: SignedRoster) -> None:
         await self.call_leader(requests.ChangeRoster(signed_roster), type(None))
+
+    async def offer_roster(self, signed_roster: SignedRoster) -> None:
+        await self.call_all(requests.OfferRoster(signed_roster), type(None))

@@ -5,7 +5,7 @@ import shutil
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from pathlib import Path
 from typing import Literal
 
@@ -24,26 +24,24 @@ from padsum.config.nodes import (
     read_latest_roster,
 )
 from padsum.config.ports import can_listen
-from padsum.datasets.dataset import load_dataset
+from padsum.datasets.dataset import check_patients, load_dataset
 from padsum.errors import ConfigError, PadsumError
 from padsum.formatting import format_ids
 from padsum.keys.client import KeyClient
 from padsum.learning.job import BUILTIN_TRAINER
-from padsum.operations.renewal import check_credentials, describe_expiry, format_time
-from padsum.protocol.errors import ProtocolError
-from padsum.protocol.messages import Refusal, decode_coordinator_message
+from padsum.operations.limits import check_limits
+from padsum.operations.probes import probe_coordinators
+from padsum.operations.renewal import check_credentials
 from padsum.replication.etcd.installation import find_etcd
 from padsum.replication.etcd.versions import describe_version_problems, read_etcd_version
 from padsum.scheduling.settings import RoundSettings
 from padsum.storage import write_durably
-from padsum.transport.connection import ConnectionClosedError, connect
-from padsum.transport.tls import Identity, create_client_context
+from padsum.transport.pem import describe_expiry, format_time
 
 MIN_FREE_BYTES = 256 * 10**6
 # Six weeks of three-minute rounds store about 5 GB of aggregates.
 RECOMMENDED_COORDINATOR_FREE_BYTES = 10 * 10**9
 SLOW_FSYNC_S = 0.25
-GREETING_TIMEOUT_S = 2.0
 MAX_LISTED_PEER_COUNT = 20
 
 Severity = Literal["ok", "warning", "failure"]
@@ -82,6 +80,7 @@ def check_bundle(bundle_directory: Path, *, is_offline: bool = False) -> list[Fi
     if isinstance(config, CoordinatorConfig):
         run_check("etcd", lambda: _check_etcd(config))
     if isinstance(config, HospitalConfig):
+        run_check("privacy", lambda: _check_privacy(config))
         run_check("data", lambda: _check_data(config))
     if can_connect and isinstance(config, HospitalConfig | CoordinatorConfig | OperatorConfig):
         run_check("coordinators", lambda: asyncio.run(_check_coordinators(config)))
@@ -142,12 +141,23 @@ def _check_etcd(config: CoordinatorConfig) -> Outcome:
     return "warning" if problems else "ok", "; ".join([f"{path}: version {version}", *problems])
 
 
+def _check_privacy(config: HospitalConfig) -> Outcome:
+    if warning := check_limits(config):
+        return "warning", warning
+    return "ok", (
+        f"epsilon {config.learning.privacy.epsilon:g} per job and {config.learning.lifetime_epsilon:g} in all, "
+        f"collusion_threshold {config.policy.collusion_threshold}, min_participants {config.policy.min_participants}"
+    )
+
+
 def _check_data(config: HospitalConfig) -> Outcome:
     if config.learning.data is None:
         if config.learning.trainer != BUILTIN_TRAINER:
             return "ok", f"learning.data is not set; trainer {config.learning.trainer} must load its own"
         return "warning", "learning.data is not set, so this hospital cannot train; run `padsum data import`"
     dataset = load_dataset(config.learning.data)
+    if config.learning.privacy.enabled:
+        check_patients(dataset, config.learning.data)
     detail = (
         f"{len(dataset.train)} training and {len(dataset.validation)} validation examples, "
         f"backbone {dataset.backbone}, labels {', '.join(dataset.label_names)}"
@@ -156,39 +166,13 @@ def _check_data(config: HospitalConfig) -> Outcome:
 
 
 async def _check_coordinators(config: HospitalConfig | CoordinatorConfig | OperatorConfig) -> Outcome:
-    addresses: Mapping[int, Address]
-    if isinstance(config, CoordinatorConfig):
-        addresses = {peer.coordinator_id: peer.address for peer in config.peers}
-        addresses = {peer_id: address for peer_id, address in addresses.items() if peer_id != config.coordinator_id}
-    else:
-        addresses = config.coordinator_addresses
-    context = create_client_context(config.credentials)
-
-    async def probe_coordinator(coordinator_id: int, address: Address) -> str | None:
-        try:
-            connection = await connect(address, context, Identity("coordinator", str(coordinator_id)))
-        except ConnectionClosedError as error:
-            return str(error)
-        try:
-            # With TLS 1.3, the server's refusal of this certificate arrives only after the client's handshake.
-            greeting = decode_coordinator_message(await asyncio.wait_for(connection.receive(), GREETING_TIMEOUT_S))
-            if isinstance(greeting, Refusal):
-                raise ProtocolError(greeting.reason)
-        except (ConnectionClosedError, ProtocolError) as error:
-            return f"coordinator-{coordinator_id} at {address} refused {config.name}: {error}"
-        except TimeoutError:
-            pass
-        finally:
-            connection.abort()
-        return None
-
-    results = await asyncio.gather(*(probe_coordinator(*item) for item in addresses.items()))
+    results = await probe_coordinators(config)
     problems = [problem for problem in results if problem is not None]
-    detail = "; ".join([f"{len(addresses) - len(problems)} of {len(addresses)} reachable", *problems])
+    detail = "; ".join([f"{len(results) - len(problems)} of {len(results)} reachable", *problems])
     if not problems:
         return "ok", detail
     # One coordinator has to be the first to start.
-    can_run = isinstance(config, CoordinatorConfig) or len(problems) < len(addresses) / 2
+    can_run = isinstance(config, CoordinatorConfig) or len(problems) < len(results) / 2
     return "warning" if can_run else "failure", detail
 
 

@@ -1,4 +1,4 @@
-"""Enrolment by certificate request, so that a hospital's private keys never leave its site.
+"""Enrolment by certificate request, so that a member's private keys never leave its site.
 
 A request is a PKCS #10 file. Its key is the site's TLS key, and its subject's UID is the site's Ed25519 public key.
 """
@@ -13,13 +13,16 @@ from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import NameOID
 
-from padsum.config.nodes import SIGNING_KEY_FILE_NAME, TLS_DIRECTORY_NAME, get_credentials
+from padsum.config.nodes import CONFIG_FILE_NAME, SIGNING_KEY_FILE_NAME, TLS_DIRECTORY_NAME, get_credentials
 from padsum.errors import ConfigError, PadsumError
 from padsum.operations.certificates import encode_pem, encode_private_key, generate_private_key
+from padsum.operations.limits import Limits, read_accepted_limits, write_limits
+from padsum.operations.transaction import Transaction, open_transaction
 from padsum.protocol.signing import Signer, generate_signing_key
-from padsum.storage import create_directory, write_durably
+from padsum.transport.pem import read_certificate
 
 REQUEST_FILE_NAME = "request.pem"
+PENDING_DIRECTORY_NAME = "pending"
 MAX_REQUEST_BYTES = 16 * 1024
 
 
@@ -36,20 +39,38 @@ class PublicKeys:
 
 
 def create_request(bundle_directory: Path) -> Path:
-    """Generate both private keys in `bundle_directory`, and return the path of the request for them."""
-    private_key_path = get_credentials(bundle_directory / TLS_DIRECTORY_NAME).private_key_path
-    signing_key_path = bundle_directory / SIGNING_KEY_FILE_NAME
-    for path in (private_key_path, signing_key_path):
-        if path.exists():
-            raise PadsumError(f"{path} exists, and a private key is never overwritten; choose another directory")
+    """Generate both private keys in `bundle_directory`, and return the path of the request for them.
+
+    An unanswered request is returned again. In a bundle that is in use, the keys wait in a subdirectory.
+    """
+    bundle_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with open_transaction(bundle_directory) as transaction:
+        is_replacement = (bundle_directory / CONFIG_FILE_NAME).exists()
+        directory = bundle_directory / PENDING_DIRECTORY_NAME if is_replacement else bundle_directory
+        request_path, signing_key_path = directory / REQUEST_FILE_NAME, bundle_directory / SIGNING_KEY_FILE_NAME
+        if is_replacement:
+            installed_key = read_certificate(
+                get_credentials(bundle_directory / TLS_DIRECTORY_NAME).certificate_path
+            ).public_key()
+            if not request_path.exists() or read_request(request_path).tls_key == installed_key:
+                _write_request(transaction, directory)
+        elif not request_path.exists():
+            for path in filter(Path.exists, (bundle_directory / TLS_DIRECTORY_NAME, signing_key_path)):
+                raise PadsumError(f"{path} exists, and a private key is never overwritten; choose another directory")
+            _write_request(transaction, directory)
+            write_limits(transaction, bundle_directory, read_accepted_limits(bundle_directory) or Limits())
+    return request_path
+
+
+def _write_request(transaction: Transaction, directory: Path) -> None:
     private_key, signing_key = generate_private_key(), generate_signing_key()
     subject = x509.Name([x509.NameAttribute(NameOID.USER_ID, Signer(signing_key).public_key.hex())])
     request = x509.CertificateSigningRequestBuilder().subject_name(subject).sign(private_key, hashes.SHA256())
-    create_directory(private_key_path.parent)
-    write_durably(private_key_path, encode_private_key(private_key))
-    write_durably(signing_key_path, signing_key.hex().encode())
-    write_durably(bundle_directory / REQUEST_FILE_NAME, encode_pem(request))
-    return bundle_directory / REQUEST_FILE_NAME
+    transaction.write_file(
+        get_credentials(directory / TLS_DIRECTORY_NAME).private_key_path, encode_private_key(private_key)
+    )
+    transaction.write_file(directory / SIGNING_KEY_FILE_NAME, signing_key.hex().encode())
+    transaction.write_file(directory / REQUEST_FILE_NAME, encode_pem(request), is_public=True)
 
 
 def read_request(path: Path) -> PublicKeys:

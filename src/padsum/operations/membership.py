@@ -1,59 +1,163 @@
-"""Roster changes, made where the authority's keys are."""
+"""Changes of the members and of their keys, made where the authority's keys are. Each is one transaction."""
 
+import re
+from pathlib import Path
+
+import msgspec
 from msgspec.structs import replace
 
-from padsum.config.federation import MAX_HOSPITAL_COUNT, HospitalSpec
-from padsum.config.nodes import HospitalConfig
+from padsum.config.federation import MAX_HOSPITAL_COUNT, HospitalSpec, OperatorSpec
+from padsum.config.nodes import (
+    CONFIG_FILE_NAME,
+    ETCD_TLS_DIRECTORY_NAME,
+    TLS_DIRECTORY_NAME,
+    HospitalConfig,
+    NodeConfig,
+    OperatorConfig,
+    load_node_config,
+)
 from padsum.errors import ConfigError
 from padsum.operations.authority import Authority
-from padsum.operations.provision import build_hospital_member, create_node_keys, write_hospital_bundle
+from padsum.operations.bundles import (
+    NodeKeys,
+    build_hospital_config,
+    build_hospital_member,
+    build_node_config,
+    build_operator_config,
+    create_node_keys,
+    write_bundle,
+)
+from padsum.protocol.operators import compute_key_digest, compute_public_key_digest, is_read_only
 from padsum.protocol.roster import Member, Roster
-from padsum.storage import lock_directory
+from padsum.transport.tls import Identity, parse_identity
+
+
+class UnknownMemberError(ConfigError):
+    pass
 
 
 def add_hospital(authority: Authority, spec: HospitalSpec) -> HospitalConfig:
     """Sign a roster with one more hospital, and write its bundle beside the authority's directory."""
-    with lock_directory(authority.directory):
+    with authority.open_transaction() as transaction:
         roster = authority.read_roster().roster
         hospital_id = roster.next_hospital_id
         if hospital_id >= MAX_HOSPITAL_COUNT:
             raise ConfigError(f"hospital_id={hospital_id} is above the limit of {MAX_HOSPITAL_COUNT - 1}")
-        bundle_directory = authority.directory.parent / f"hospital-{hospital_id}"
-        if bundle_directory.exists():
-            raise ConfigError(f"{bundle_directory} exists although the roster lacks it; move it away")
-        keys = create_node_keys(spec.request)
+        keys = _create_unrevoked_keys(roster, spec.request)
         member = build_hospital_member(hospital_id, spec, keys, roster.hospitals)
-        authority.federation.get_key_settings(hospital_id, spec)
-        # The roster is durable before the certificate exists, so that no ID is ever certified for two sites.
-        signed_roster = authority.publish_roster(
-            replace(
-                roster,
-                version=roster.version + 1,
-                hospitals=(*roster.hospitals, member),
-                next_hospital_id=hospital_id + 1,
+        roster = replace(roster, hospitals=(*roster.hospitals, member), next_hospital_id=hospital_id + 1)
+        config = build_hospital_config(authority, authority.sign_next_roster(transaction, roster), hospital_id, spec)
+        _require_no_bundle(config)
+        write_bundle(transaction, authority, config, keys)
+    return config
+
+
+def add_operator(authority: Authority, spec: OperatorSpec) -> OperatorConfig:
+    """Write the bundle of a new operator. Its certificate alone admits it, so the roster does not change."""
+    with authority.open_transaction() as transaction:
+        config = build_operator_config(authority, authority.read_roster(), spec.name)
+        if config.name in authority.list_issued_names():
+            raise ConfigError(
+                f"{config.name} has been certified before; `padsum member replace-key` gives it a new key"
             )
-        )
-        return write_hospital_bundle(authority, signed_roster, hospital_id, spec, keys)
+        _require_no_bundle(config)
+        keys = _create_unrevoked_keys(config.roster, spec.request)
+        write_bundle(transaction, authority, config, keys, is_read_only=spec.read_only)
+    return config
 
 
-def remove_hospital(authority: Authority, reference: str) -> Member:
-    """Sign a roster without the hospital that `reference` names: by ID, as "hospital-ID", or by its name."""
-    with lock_directory(authority.directory):
+def remove_member(authority: Authority, reference: str) -> Identity:
+    """Sign a roster that drops a hospital, or that revokes the keys of a coordinator, key server or operator."""
+    with authority.open_transaction() as transaction:
         roster = authority.read_roster().roster
-        member = _find_hospital(roster, reference)
-        hospitals = tuple(other for other in roster.hospitals if other != member)
-        authority.publish_roster(replace(roster, version=roster.version + 1, hospitals=hospitals))
-        return member
+        number = re.fullmatch(r"(?:hospital-)?([0-9]{1,6})", reference.casefold())
+        try:
+            identity = find_member(authority, roster, reference)
+        except UnknownMemberError:
+            if number is None or int(number[1]) >= roster.next_hospital_id:
+                raise
+            # A repeated removal changes nothing, and lets the caller send the roster again.
+            identity = Identity("hospital", str(int(number[1])))
+        changed = _revoke_member(authority, roster, identity)
+        if identity.role == "hospital":
+            # Its ID is never valid again, and with a handshake it learns why it is refused.
+            changed = replace(changed, revoked_keys=roster.revoked_keys)
+        if changed != roster:
+            authority.sign_next_roster(transaction, changed)
+    return identity
 
 
-def _find_hospital(roster: Roster, reference: str) -> Member:
+def replace_key(authority: Authority, reference: str, request_path: Path | None = None) -> NodeConfig:
+    """Revoke a member's keys and write its bundle with new ones. Its ID, settings and data stay."""
+    with authority.open_transaction() as transaction:
+        previous = authority.read_roster().roster
+        identity = find_member(authority, previous, reference)
+        roster = _revoke_member(authority, previous, identity)
+        keys = _create_unrevoked_keys(roster, request_path)
+        if identity.role == "hospital":
+            spec = HospitalSpec(name=previous.hospitals_by_id[identity.node_id].name, request=request_path)
+            member = build_hospital_member(identity.node_id, spec, keys, roster.hospitals)
+            roster = replace(roster, hospitals=_insert_member(roster.hospitals, member))
+        elif identity.role == "coordinator":
+            member = Member(identity.node_id, str(identity), keys.public.signing_key)
+            roster = replace(roster, coordinators=_insert_member(roster.coordinators, member))
+        config = build_node_config(authority, authority.sign_next_roster(transaction, roster), identity)
+        if (config.bundle_directory / CONFIG_FILE_NAME).exists():
+            config = replace(load_node_config(config.bundle_directory, NodeConfig), signed_roster=config.signed_roster)
+        certificate = authority.read_issued(TLS_DIRECTORY_NAME, config.name)[0]
+        write_bundle(transaction, authority, config, keys, is_read_only=is_read_only(certificate))
+    return config
+
+
+def find_member(authority: Authority, roster: Roster, reference: str) -> Identity:
+    """`reference` is a certificate's common name, such as coordinator-1, or a hospital's ID or name."""
     matches = [
-        member
+        Identity("hospital", str(member.member_id))
         for member in roster.hospitals
-        if reference.casefold() in (str(member.member_id), f"hospital-{member.member_id}", member.name.casefold())
+        if names_hospital(reference, member.member_id, member.name)
     ]
+    others = map(parse_identity, authority.list_issued_names())
+    matches += [other for other in others if other.role != "hospital" and str(other).casefold() == reference.casefold()]
+    matches = [
+        identity for identity in matches if identity.role == "operator" and str(identity) == reference
+    ] or matches
     if not matches:
-        raise ConfigError(f"hospital={reference!r} is not in roster version={roster.version}")
+        raise UnknownMemberError(f"member={reference!r} is not in roster version={roster.version}")
     if len(matches) > 1:
-        raise ConfigError(f"hospital={reference!r} matches the IDs {[member.member_id for member in matches]}")
+        raise ConfigError(f"member={reference!r} matches {' and '.join(map(str, matches))}")
     return matches[0]
+
+
+def names_hospital(reference: str, hospital_id: int, name: str) -> bool:
+    return reference.casefold() in (str(hospital_id), f"hospital-{hospital_id}", name.casefold())
+
+
+def _revoke_member(authority: Authority, roster: Roster, identity: Identity) -> Roster:
+    def drop_member(role: str, members: tuple[Member, ...]) -> tuple[Member, ...]:
+        return tuple(member for member in members if (role, str(member.member_id)) != (identity.role, identity.name))
+
+    digests = map(compute_key_digest, authority.read_issued(TLS_DIRECTORY_NAME, str(identity)))
+    serials = (f"{item.serial_number:x}" for item in authority.read_issued(ETCD_TLS_DIRECTORY_NAME, str(identity)))
+    return replace(
+        roster,
+        hospitals=drop_member("hospital", roster.hospitals),
+        coordinators=drop_member("coordinator", roster.coordinators),
+        revoked_keys=tuple(sorted({*(roster.revoked_keys or ()), *digests})),
+        revoked_etcd_serials=tuple(sorted({*(roster.revoked_etcd_serials or ()), *serials})) or msgspec.UNSET,
+    )
+
+
+def _insert_member(members: tuple[Member, ...], member: Member) -> tuple[Member, ...]:
+    return tuple(sorted((*members, member), key=lambda item: item.member_id))
+
+
+def _create_unrevoked_keys(roster: Roster, request_path: Path | None) -> NodeKeys:
+    keys = create_node_keys(request_path)
+    if roster.is_revoked(compute_public_key_digest(keys.public.tls_key)):
+        raise ConfigError(f'request = "{request_path}" has a revoked key; run `padsum certificate request` again')
+    return keys
+
+
+def _require_no_bundle(config: NodeConfig) -> None:
+    if config.bundle_directory.exists():
+        raise ConfigError(f"{config.bundle_directory} exists although {config.name} is no member; move it away")

@@ -1,21 +1,27 @@
 """Certificate renewal. A renewed certificate has the same key, so one file changes and no private key travels."""
 
+from collections.abc import Sequence
 from datetime import UTC, datetime
 from pathlib import Path
 
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric import ec
 
-from padsum.config.nodes import TLS_DIRECTORY_NAMES, CoordinatorConfig, NodeConfig, check_bundle_owner
+from padsum.config.nodes import (
+    CONFIG_FILE_NAME,
+    TLS_DIRECTORY_NAME,
+    TLS_DIRECTORY_NAMES,
+    CoordinatorConfig,
+    NodeConfig,
+    load_node_config,
+    read_latest_roster,
+)
 from padsum.errors import ConfigError
 from padsum.operations.authority import Authority
 from padsum.operations.certificates import encode_pem
-from padsum.protocol.operators import get_common_name
-from padsum.storage import create_directory, write_durably
-from padsum.transport.pem import describe_expiry as describe_expiry
-from padsum.transport.pem import format_time as format_time
-from padsum.transport.pem import read_certificate, read_private_key
+from padsum.operations.transaction import open_transaction
+from padsum.protocol.operators import compute_key_digest, get_common_name
+from padsum.transport.pem import format_time, read_certificate, read_certificates, read_private_key
 from padsum.transport.tls import Credentials, parse_identity
 
 RENEWED_DIRECTORY_NAME = "renewed"
@@ -26,41 +32,52 @@ def list_credentials(config: NodeConfig) -> list[Credentials]:
 
 
 def list_member_names(authority: Authority) -> list[str]:
-    """Return the nodes and operators that hold a certificate, without the hospitals that have been removed."""
-    hospital_ids = authority.read_roster().roster.hospital_ids
-    identities = map(parse_identity, authority.list_issued_names())
-    return [str(identity) for identity in identities if identity.role != "hospital" or identity.node_id in hospital_ids]
+    """Return the nodes and operators that hold a certificate, without those that are removed or revoked."""
+    roster = authority.read_roster().roster
+    return [
+        str(identity)
+        for identity in map(parse_identity, authority.list_issued_names())
+        if (identity.role != "hospital" or identity.node_id in roster.hospital_ids)
+        and not roster.is_revoked(compute_key_digest(authority.read_issued(TLS_DIRECTORY_NAME, str(identity))[0]))
+    ]
 
 
-def renew_certificates(authority: Authority, node_name: str) -> Path:
-    """Reissue the certificates of `node_name`, and return the path of one PEM file that holds them."""
-    content = b""
-    for tls_directory_name in TLS_DIRECTORY_NAMES:
-        issued_path = authority.get_issued_path(tls_directory_name, node_name)
-        if not issued_path.exists():
-            continue
-        previous = read_certificate(issued_path)
-        public_key = previous.public_key()
-        if not isinstance(public_key, ec.EllipticCurvePublicKey):
-            raise ConfigError(f"{issued_path} does not certify an ECDSA key")
-        renewed = encode_pem(
-            authority.issue_certificate(tls_directory_name, node_name, public_key, _get_hosts(previous))
-        )
-        write_durably(issued_path, renewed)
-        content += renewed
-    output_path = authority.directory.parent / RENEWED_DIRECTORY_NAME / f"{node_name}.pem"
-    create_directory(output_path.parent)
-    write_durably(output_path, content)
-    return output_path
+def get_renewed_path(authority: Authority, node_name: str) -> Path:
+    return authority.directory.parent / RENEWED_DIRECTORY_NAME / f"{node_name}.pem"
+
+
+def renew_certificates(authority: Authority, node_names: Sequence[str] = ()) -> list[str]:
+    """Reissue the certificates of `node_names`, by default of all members, each into one file. Return the names."""
+    with authority.open_transaction() as transaction:
+        member_names = list_member_names(authority)
+        for node_name in (renewed_names := list(dict.fromkeys(node_names or member_names))):
+            if node_name not in member_names:
+                raise ConfigError(f"node={node_name!r} is not a member of {authority.federation.name}")
+            tls_names = [name for name in TLS_DIRECTORY_NAMES if authority.read_issued(name, node_name)]
+            content = b"".join(authority.reissue_certificate(transaction, name, node_name) for name in tls_names)
+            transaction.write_file(get_renewed_path(authority, node_name), content, is_public=True)
+    return renewed_names
+
+
+def install_local_renewals(authority: Authority, node_names: Sequence[str]) -> list[NodeConfig]:
+    """Install the renewals in the bundles beside the authority that hold the certified key, and return those."""
+    configs = []
+    for node_name in node_names:
+        if (authority.directory.parent / node_name / CONFIG_FILE_NAME).exists():
+            config = load_node_config(authority.directory.parent / node_name, NodeConfig)
+            renewed_path, key_path = get_renewed_path(authority, node_name), config.credentials.private_key_path
+            if (
+                key_path.exists()
+                and read_private_key(key_path).public_key() == read_certificate(renewed_path).public_key()
+            ):
+                install_certificates(config, renewed_path)
+                configs.append(config)
+    return configs
 
 
 def install_certificates(config: NodeConfig, renewed_path: Path) -> datetime:
     """Check the certificates in `renewed_path`, then replace those of the bundle. Return their expiry time."""
-    check_bundle_owner(config)
-    try:
-        certificates = x509.load_pem_x509_certificates(renewed_path.read_bytes())
-    except ValueError:
-        raise ConfigError(f"{renewed_path} is not a file written by `padsum certificate renew`") from None
+    certificates = read_certificates(renewed_path)
     credentials_by_issuer = {
         read_certificate(paths.authority_path).subject: paths for paths in list_credentials(config)
     }
@@ -68,8 +85,9 @@ def install_certificates(config: NodeConfig, renewed_path: Path) -> datetime:
         if certificate.issuer not in credentials_by_issuer:
             raise ConfigError(f"{renewed_path} was not issued for {config.name} by this federation's authority")
         check_certificate(certificate, renewed_path, credentials_by_issuer[certificate.issuer], config.name)
-    for certificate in certificates:
-        write_durably(credentials_by_issuer[certificate.issuer].certificate_path, encode_pem(certificate))
+    with open_transaction(config.bundle_directory) as transaction:
+        for certificate in certificates:
+            transaction.write_file(credentials_by_issuer[certificate.issuer].certificate_path, encode_pem(certificate))
     return min(certificate.not_valid_after_utc for certificate in certificates)
 
 
@@ -92,22 +110,16 @@ def check_certificate(certificate: x509.Certificate, path: Path, credentials: Cr
 
 def check_credentials(config: NodeConfig) -> datetime:
     """Check every certificate of a bundle, and return the earliest expiry time."""
-    if config.role == "hospital" and not (key_path := config.credentials.private_key_path).exists():
+    if not (key_path := config.credentials.private_key_path).exists():
         raise ConfigError(
             f"{key_path} does not exist; if {config.name} was enrolled by request, "
-            "copy this bundle's content into the directory from `padsum certificate request`, and use that one"
+            "pass this bundle to `padsum join` at the site"
         )
+    if config.is_revoked(roster := read_latest_roster(config).roster):
+        raise ConfigError(f"the key of {config.name} is revoked in roster version={roster.version}")
     expiry_times = []
     for credentials in list_credentials(config):
         certificate = read_certificate(credentials.certificate_path)
         check_certificate(certificate, credentials.certificate_path, credentials, config.name)
         expiry_times.append(certificate.not_valid_after_utc)
     return min(expiry_times)
-
-
-def _get_hosts(certificate: x509.Certificate) -> list[str]:
-    try:
-        names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
-    except x509.ExtensionNotFound:
-        return []
-    return [str(name.value) for name in names]

@@ -14,7 +14,7 @@ from padsum.storage import lock_directory, merge_directory
 
 async def restore_backup(config: CoordinatorConfig, backup_directory: Path) -> BackupManifest:
     """Aggregates that the coordinators had pruned stay in the backup alone, which may exceed their disks."""
-    check_bundle_owner(config)
+    check_bundle_owner(config.bundle_directory)
     backup = BackupLog(backup_directory, config)
     await backup.check_last_entry()
     replica_directory = config.data_directory / REPLICA_DIRECTORY_NAME

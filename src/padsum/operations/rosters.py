@@ -10,11 +10,14 @@ import msgspec
 
 from padsum.config.keys import KeyShard
 from padsum.config.nodes import OperatorConfig, load_operator_config
-from padsum.errors import PadsumError
+from padsum.coordinator.status import FederationStatus
+from padsum.errors import ConfigError, PadsumError
 from padsum.keys.wire import ROSTER_PATH
 from padsum.operations.authority import Authority, load_authority
 from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient
+from padsum.operations.transaction import complete_transaction
 from padsum.protocol.roster import SignedRoster
+from padsum.transport.rpc import AccessDeniedError
 from padsum.transport.tls import create_client_context
 
 KEY_SERVER_TIMEOUT_S = 5.0
@@ -23,34 +26,41 @@ KEY_SERVER_TIMEOUT_S = 5.0
 def open_authority(directory: Path, *, is_offline: bool) -> Authority:
     """Load the authority. Refuse a copy that is older than the cluster's roster, which would reuse an ID or version."""
     authority = load_authority(directory)
-    if not is_offline:
-        own_version = authority.read_roster().roster.version
-        # A removal must also work while the coordinators are down.
-        with contextlib.suppress(CoordinatorsUnavailableError):
-            committed_version = asyncio.run(_get_committed_version(load_operator_config(directory)))
-            if committed_version > own_version:
-                raise PadsumError(
-                    f"{authority.directory} has roster version={own_version}, but the cluster has version="
-                    f"{committed_version}: use the latest copy of the authority directory"
-                )
+    status = None if is_offline else fetch_cluster_status(directory)
+    if status is not None and status.roster_version > (own_version := authority.read_roster().roster.version):
+        raise PadsumError(
+            f"{authority.directory} has roster version={own_version}, but the cluster has version="
+            f"{status.roster_version}: use the latest copy of the authority directory"
+        )
     return authority
 
 
 def publish_roster(directory: Path, report: Callable[[str], object]) -> None:
-    signed_roster = load_authority(directory).read_roster()
+    """Send the authority's roster, or that of the operator's bundle `directory`."""
+    complete_transaction(directory)
+    config = load_operator_config(directory)
+    is_bundle = config.bundle_directory == directory.absolute()
+    signed_roster = config.signed_roster if is_bundle else load_authority(directory).read_roster()
     try:
-        asyncio.run(_send_roster(load_operator_config(directory), signed_roster, report))
+        asyncio.run(_send_roster(config, signed_roster, report))
     except PadsumError as error:
         raise PadsumError(
-            f"roster version={signed_roster.roster.version} is signed but not committed: {error}. "
-            f"Run `padsum member publish {directory}` when the cluster is up"
+            f"roster version={signed_roster.roster.version} is signed but not known to be committed: {error}. "
+            "Run `padsum member publish` with a valid operator's bundle when the cluster is up"
         ) from error
     report(f"The cluster has committed roster version {signed_roster.roster.version}.")
 
 
-async def _get_committed_version(config: OperatorConfig) -> int:
-    async with OperatorClient(config) as client:
-        return (await client.get_status()).roster_version
+def fetch_cluster_status(directory: Path) -> FederationStatus | None:
+    """Return None without a usable operator or coordinator, because a removal must not wait for them."""
+
+    async def get_status() -> FederationStatus:
+        async with OperatorClient(load_operator_config(directory)) as client:
+            return await client.get_status()
+
+    with contextlib.suppress(CoordinatorsUnavailableError, AccessDeniedError, ConfigError):
+        return asyncio.run(get_status())
+    return None
 
 
 async def _send_roster(config: OperatorConfig, signed_roster: SignedRoster, report: Callable[[str], object]) -> None:
@@ -71,4 +81,6 @@ async def _send_roster(config: OperatorConfig, signed_roster: SignedRoster, repo
 
         await asyncio.gather(*map(send_to_key_server, config.key_shards))
     async with OperatorClient(config) as client:
+        # The others then disconnect from a revoked leader, which might never commit its own revocation.
+        await client.offer_roster(signed_roster)
         await client.change_roster(signed_roster)

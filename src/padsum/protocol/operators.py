@@ -9,6 +9,7 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
 from cryptography.x509.oid import NameOID
 
 from padsum.protocol.errors import ProtocolError
@@ -39,11 +40,11 @@ def is_read_only(certificate: x509.Certificate) -> bool:
 
 def compute_key_digest(certificate: x509.Certificate) -> bytes:
     """Return the digest of the certified key. A roster revokes that, and so every renewal of the certificate too."""
-    return compute_digest(
-        certificate.public_key().public_bytes(
-            serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo
-        )
-    )
+    return compute_public_key_digest(certificate.public_key())
+
+
+def compute_public_key_digest(key: CertificatePublicKeyTypes) -> bytes:
+    return compute_digest(key.public_bytes(serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo))
 
 
 class OperatorSigner:

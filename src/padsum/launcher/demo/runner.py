@@ -14,7 +14,7 @@ from padsum.coordinator.status import FederationStatus
 from padsum.dashboard.server import get_dashboard_url
 from padsum.datasets.dataset import Dataset, is_dataset
 from padsum.datasets.partition import partition_dataset
-from padsum.datasets.preparation import prepare_dataset
+from padsum.datasets.preparation import PATIENT_ASSUMPTION, prepare_dataset
 from padsum.datasets.writer import save_dataset
 from padsum.errors import ConfigError
 from padsum.launcher.cluster import LocalCluster
@@ -123,6 +123,7 @@ def _prepare_data(options: DemoOptions, display: Display) -> Dataset:
         display.print_line("Data: SYNTHETIC chest images, drawings without medical meaning. --data takes real ones.")
     else:
         display.print_line(f"Data: {options.source_path}")
+        display.print_line(PATIENT_ASSUMPTION)
     with display.show_progress("Embedding") as report_progress:
         dataset = prepare_dataset(options.source_path, options.import_directory, options.backbone_name, report_progress)
     parts = partition_dataset(dataset, options.hospital_count, options.seed)

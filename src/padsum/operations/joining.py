@@ -1,0 +1,137 @@
+"""At a site: installs the bundle that the authority has returned for its request."""
+
+import shutil
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from padsum.config.nodes import (
+    CONFIG_FILE_NAME,
+    DASHBOARD_TOKEN_FILE_NAME,
+    ROSTER_FILE_NAME,
+    SIGNING_KEY_FILE_NAME,
+    TLS_DIRECTORY_NAME,
+    CoordinatorConfig,
+    HospitalConfig,
+    NodeConfig,
+    OperatorConfig,
+    encode_node_config,
+    get_credentials,
+    load_node_config,
+)
+from padsum.errors import ConfigError
+from padsum.operations.enrolment import PENDING_DIRECTORY_NAME
+from padsum.operations.limits import Limits, get_limits, list_weaker_limits, read_accepted_limits, write_limits
+from padsum.operations.renewal import check_certificate, list_credentials
+from padsum.operations.transaction import Transaction, open_transaction
+from padsum.protocol.operators import compute_key_digest
+from padsum.protocol.signing import compute_digest
+from padsum.transport.pem import read_certificate, read_private_key
+
+DATASET_DIRECTORY_NAME = "dataset"
+
+
+def join_federation(
+    bundle_directory: Path,
+    received_directory: Path,
+    *,
+    data_directory: Path | None = None,
+    expected_fingerprint: str | None = None,
+    accepts_limits: bool = False,
+) -> NodeConfig:
+    """Check the received files, and copy those that a node needs. A site that has joined before keeps its node.toml."""
+    bundle_directory = bundle_directory.absolute()
+    received = load_node_config(received_directory, NodeConfig)
+    fingerprint = get_authority_fingerprint(received)
+    if expected_fingerprint is not None and expected_fingerprint.strip().lower() != fingerprint:
+        raise ConfigError(f"{received_directory} is from authority {fingerprint}; expected {expected_fingerprint}")
+    key_directory = _find_key_directory(bundle_directory, received)
+    with open_transaction(bundle_directory) as transaction:
+        if (bundle_directory / CONFIG_FILE_NAME).exists():
+            _check_replacement(load_node_config(bundle_directory, NodeConfig), received, data_directory)
+        else:
+            config = replace(received, data_directory=Path("data"), audit_directory=Path("audit"))
+            if isinstance(config, HospitalConfig):
+                _record_limits(transaction, bundle_directory, config, accepts_limits)
+                config = _set_data(config, bundle_directory, data_directory)
+            transaction.write_file(bundle_directory / CONFIG_FILE_NAME, encode_node_config(config))
+        for path, source_path in _list_sources(received, key_directory).items():
+            transaction.write_file(
+                bundle_directory / path.relative_to(received.bundle_directory), source_path.read_bytes()
+            )
+    if key_directory != bundle_directory:
+        shutil.rmtree(key_directory)
+    return load_node_config(bundle_directory, NodeConfig)
+
+
+def get_authority_fingerprint(config: NodeConfig) -> str:
+    """Return a digest of both trust anchors, which the site and the authority compare over a second channel."""
+    return compute_digest(config.authority_public_key + compute_key_digest(config.load_authority_certificate())).hex()[
+        :32
+    ]
+
+
+def _find_key_directory(bundle_directory: Path, received: NodeConfig) -> Path:
+    public_key = read_certificate(received.credentials.certificate_path).public_key()
+    for directory in (bundle_directory, bundle_directory / PENDING_DIRECTORY_NAME):
+        path = get_credentials(directory / TLS_DIRECTORY_NAME).private_key_path
+        if path.exists() and read_private_key(path).public_key() == public_key:
+            return directory
+    raise ConfigError(
+        f"{received.bundle_directory} certifies no key in {bundle_directory}: "
+        "expected the directory of the `padsum certificate request` that the authority has answered"
+    )
+
+
+def _list_sources(received: NodeConfig, key_directory: Path) -> dict[Path, Path]:
+    """Return the source of each file of the complete bundle, by the path that it would have in `received`."""
+    private_key_path = get_credentials(key_directory / TLS_DIRECTORY_NAME).private_key_path
+    copied_paths, sources = [received.bundle_directory / ROSTER_FILE_NAME], {}
+    for paths in list_credentials(received):
+        certificate = read_certificate(paths.certificate_path)
+        check_certificate(
+            certificate, paths.certificate_path, replace(paths, private_key_path=private_key_path), received.name
+        )
+        copied_paths += [paths.authority_path, paths.certificate_path]
+        sources[paths.private_key_path] = private_key_path
+    if isinstance(received, HospitalConfig | CoordinatorConfig):
+        replace(received, bundle_directory=key_directory).load_signer()
+        sources[received.bundle_directory / SIGNING_KEY_FILE_NAME] = key_directory / SIGNING_KEY_FILE_NAME
+    if isinstance(received, CoordinatorConfig | OperatorConfig):
+        copied_paths.append(received.bundle_directory / DASHBOARD_TOKEN_FILE_NAME)
+    return sources | {path: path for path in copied_paths}
+
+
+def _check_replacement(current: NodeConfig, received: NodeConfig, data_directory: Path | None) -> None:
+    if (current.name, get_authority_fingerprint(current)) != (received.name, get_authority_fingerprint(received)):
+        raise ConfigError(
+            f"{current.bundle_directory} is {current.name} of authority {get_authority_fingerprint(current)}, but "
+            f"{received.bundle_directory} is {received.name} of authority {get_authority_fingerprint(received)}"
+        )
+    if received.roster.version < current.roster.version:
+        raise ConfigError(
+            f"{received.bundle_directory} has roster version={received.roster.version}, "
+            f"older than the installed version={current.roster.version}"
+        )
+    if isinstance(current, HospitalConfig) and data_directory and data_directory.absolute() != current.learning.data:
+        raise ConfigError(f"{current.name} has already joined; set learning.data in its {CONFIG_FILE_NAME}")
+
+
+def _record_limits(
+    transaction: Transaction, bundle_directory: Path, received: HospitalConfig, accepts_limits: bool
+) -> None:
+    weaker = list_weaker_limits(received, read_accepted_limits(bundle_directory) or Limits())
+    if weaker and not accepts_limits:
+        raise ConfigError(
+            f"{received.bundle_directory} protects less than this site's limits: {', '.join(weaker)}; "
+            "pass --accept-limits to agree"
+        )
+    write_limits(transaction, bundle_directory, get_limits(received))
+
+
+def _set_data(config: HospitalConfig, bundle_directory: Path, data_directory: Path | None) -> HospitalConfig:
+    if data_directory is not None:
+        return replace(config, learning=replace(config.learning, data=data_directory.absolute()))
+    if (bundle_directory / DATASET_DIRECTORY_NAME).is_dir():
+        return replace(config, learning=replace(config.learning, data=Path(DATASET_DIRECTORY_NAME)))
+    return config

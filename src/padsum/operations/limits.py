@@ -1,0 +1,111 @@
+"""A site's privacy limits: the settings of node.toml that nothing from outside may weaken.
+
+`limits.toml` records what the site has accepted. Only commands at the site write it, and `padsum join` never copies it.
+"""
+
+import operator
+from pathlib import Path
+from typing import Any
+
+from msgspec import Struct, field
+from msgspec.structs import replace
+
+from padsum.config.nodes import HospitalConfig
+from padsum.config.toml import Table, build_table, convert_table, encode_table, format_value, read_table
+from padsum.errors import ConfigError, check_format_version
+from padsum.learning.job import BUILTIN_TRAINER
+from padsum.learning.settings import LearningSettings
+from padsum.masking.policy import Policy, create_policy
+from padsum.operations.transaction import Transaction, open_transaction
+
+LIMITS_FILE_NAME = "limits.toml"
+LIMITS_VERSION = 1
+
+_HOSPITAL_LEVELS = ("off", "label", "vector")
+# Takes the new value and the accepted one. Any change of a key that is not listed counts as weaker.
+_WEAKER_TESTS: dict[str, Any] = {
+    "learning.data": lambda *_: False,
+    "learning.trainer_timeout_s": lambda *_: False,
+    "learning.trainer": lambda new, accepted: new not in (accepted, BUILTIN_TRAINER),
+    "learning.lifetime_epsilon": operator.gt,
+    "learning.privacy.enabled": operator.lt,
+    "learning.privacy.epsilon": operator.gt,
+    "learning.privacy.delta": operator.gt,
+    "learning.privacy.hospital_level": lambda new, accepted: (
+        _HOSPITAL_LEVELS.index(new) < _HOSPITAL_LEVELS.index(accepted)
+    ),
+    "policy.collusion_threshold": operator.lt,
+    "policy.min_participants": operator.lt,
+}
+
+
+class Limits(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Without `policy`, the limit is the default policy for the hospitals of the bundle's roster."""
+
+    version: int = LIMITS_VERSION
+    learning: LearningSettings = field(default_factory=LearningSettings)
+    policy: Policy | None = None
+
+
+def get_limits(config: HospitalConfig) -> Limits:
+    return Limits(learning=replace(config.learning, data=None), policy=config.policy)
+
+
+def read_accepted_limits(bundle_directory: Path) -> Limits | None:
+    if not (path := bundle_directory / LIMITS_FILE_NAME).exists():
+        return None
+    table = read_table(path)
+    check_format_version(path, table.get("version"), LIMITS_VERSION, ConfigError)
+    return convert_table(table, Limits, path)
+
+
+def write_limits(transaction: Transaction, bundle_directory: Path, limits: Limits) -> None:
+    transaction.write_file(bundle_directory / LIMITS_FILE_NAME, encode_table(build_table(limits)))
+
+
+def accept_limits(config: HospitalConfig) -> None:
+    with open_transaction(config.bundle_directory) as transaction:
+        write_limits(transaction, config.bundle_directory, get_limits(config))
+
+
+def list_limits(limits: Limits) -> Table:
+    """Return the values by their dotted key in node.toml."""
+
+    def flatten_table(table: Table, prefix: str) -> Table:
+        values = {}
+        for key, value in table.items():
+            values.update(flatten_table(value, f"{prefix}{key}.") if isinstance(value, dict) else {prefix + key: value})
+        return values
+
+    return flatten_table(build_table({"learning": limits.learning, "policy": limits.policy}), "")
+
+
+def list_weaker_limits(config: HospitalConfig, reference: Limits) -> list[str]:
+    """Describe each setting of `config` that protects less than `reference`."""
+    policy = reference.policy or _get_default_policy(config)
+    old, new = list_limits(replace(reference, policy=policy)), list_limits(get_limits(config))
+    return [
+        f"{key} = {format_value(new.get(key))} instead of {format_value(old.get(key))}"
+        for key in new | old
+        if _WEAKER_TESTS.get(key, operator.ne)(new.get(key), old.get(key))
+    ]
+
+
+def check_limits(config: HospitalConfig) -> str | None:
+    """Raise ConfigError if node.toml is weaker than the site has accepted. Return any shortfall from the defaults."""
+    accepted = read_accepted_limits(config.bundle_directory)
+    if accepted is not None and (weaker := list_weaker_limits(config, accepted)):
+        raise ConfigError(
+            f"node.toml protects less than this site has accepted: {', '.join(weaker)}; "
+            f"if that is intended, run `padsum limits {config.bundle_directory} --accept`"
+        )
+    weaker = list_weaker_limits(config, Limits())
+    return f"node.toml protects less than the defaults: {', '.join(weaker)}" if weaker else None
+
+
+def _get_default_policy(config: HospitalConfig) -> Policy:
+    try:
+        return create_policy(len(config.roster.hospitals), None, None)
+    except ConfigError:
+        # The roster is too small for the default, so no stronger policy could run.
+        return config.policy

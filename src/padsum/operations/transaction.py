@@ -1,0 +1,98 @@
+"""Changes several files under one directory, all or none.
+
+The files are written to a staging directory, whose rename is the commit point, and are then moved into place.
+After a crash, the next command discards an uncommitted change and completes a committed one.
+"""
+
+import os
+import shutil
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+from padsum.config.nodes import check_bundle_owner
+from padsum.storage import TEMPORARY_PREFIX, TEMPORARY_SUFFIX, hold_lock, merge_directory, sync_directory
+
+STAGING_DIRECTORY_NAME = f"{TEMPORARY_PREFIX}transaction{TEMPORARY_SUFFIX}"
+COMMITTED_DIRECTORY_NAME = f"{TEMPORARY_PREFIX}transaction"
+# The file system merges concurrent fsync calls into one journal commit.
+WRITER_THREAD_COUNT = 16
+
+
+class Transaction:
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory.absolute()
+        self._files: dict[Path, tuple[bytes, bool]] = {}
+
+    def write_file(self, path: Path, content: bytes, *, is_public: bool = False) -> None:
+        """The file is owner-only unless `is_public`. Nothing is written before the transaction ends."""
+        self._files[path.absolute().relative_to(self._directory)] = content, is_public
+
+    def commit(self) -> None:
+        staging_directory = self._directory / STAGING_DIRECTORY_NAME
+        try:
+            self._stage_files(staging_directory)
+            staging_directory.rename(self._directory / COMMITTED_DIRECTORY_NAME)
+        finally:
+            shutil.rmtree(staging_directory, ignore_errors=True)
+        sync_directory(self._directory)
+        merge_directory(self._directory / COMMITTED_DIRECTORY_NAME, self._directory)
+
+    def _stage_files(self, staging_directory: Path) -> None:
+        def stage_file(path: Path) -> None:
+            content, is_public = self._files[path]
+            with (staging_directory / path).open("xb") as file:
+                os.fchmod(file.fileno(), 0o644 if is_public else 0o600)
+                file.write(content)
+                file.flush()
+                os.fsync(file.fileno())
+
+        private_directories = {Path()}.union(
+            *(path.parents for path, (_, is_public) in self._files.items() if not is_public)
+        )
+        directories = sorted(private_directories.union(*(path.parents for path in self._files)))
+        for directory in directories:
+            (staging_directory / directory).mkdir(mode=0o700 if directory in private_directories else 0o755)
+        with ThreadPoolExecutor(WRITER_THREAD_COUNT) as executor:
+            list(executor.map(stage_file, self._files))
+            list(executor.map(sync_directory, map(staging_directory.joinpath, directories)))
+
+
+@contextmanager
+def open_transaction(directory: Path) -> Iterator[Transaction]:
+    """Lock `directory`, and commit the transaction unless the block raises."""
+    with hold_lock(directory):
+        with _act_as_owner(directory):
+            shutil.rmtree(directory / STAGING_DIRECTORY_NAME, ignore_errors=True)
+            if (directory / COMMITTED_DIRECTORY_NAME).exists():
+                merge_directory(directory / COMMITTED_DIRECTORY_NAME, directory)
+        yield (transaction := Transaction(directory))
+        with _act_as_owner(directory):
+            transaction.commit()
+
+
+def complete_transaction(directory: Path) -> None:
+    """Complete a transaction that was interrupted after its commit point. This needs no free space."""
+    if (directory / COMMITTED_DIRECTORY_NAME).exists():
+        with hold_lock(directory), _act_as_owner(directory):
+            merge_directory(directory / COMMITTED_DIRECTORY_NAME, directory)
+
+
+@contextmanager
+def _act_as_owner(directory: Path) -> Iterator[None]:
+    """Root writes as the owner of `directory`: the daemon can read the files, and its symbolic links gain nothing."""
+    status, group_id = directory.stat(), os.getegid()
+    if os.geteuid() != 0 or status.st_uid == 0:
+        # A mounted volume often belongs to root, who can read every file.
+        if status.st_uid != 0:
+            check_bundle_owner(directory)
+        yield
+        return
+    os.setegid(status.st_gid)
+    os.seteuid(status.st_uid)
+    try:
+        yield
+    finally:
+        os.seteuid(0)
+        os.setegid(group_id)

@@ -1,0 +1,84 @@
+"""Read-only operators, and revocation and key replacement for every role, on one running cluster."""
+
+import shutil
+import socket
+import ssl
+
+import pytest
+
+from padsum.config.nodes import load_coordinator_config
+from padsum.transport.tls import create_client_context
+from tests.support.cluster import run_padsum
+from tests.support.waiting import wait_until
+
+
+def test_read_only_operator_reads_and_changes_nothing(cluster, tmp_path):
+    run_padsum("member", "add-operator", cluster.directory, "a-viewer", "--read-only")
+    run_padsum("certificate", "renew", cluster.directory, "operator-a-viewer")
+    viewer = cluster.directory / "operator-a-viewer"
+    cluster.wait_for_rounds()
+    run_padsum("export", viewer, "-o", tmp_path / "model")
+    run_padsum("backup", viewer, tmp_path / "backup")
+    for arguments in (("job", "stop"), ("restart",), ("prune", "--before-round", 1, "--yes")):
+        assert "read-only" in run_padsum(*arguments, viewer, expected_exit_code=1).stderr
+    assert cluster.load_operator_config().operator_name == "admin"
+
+
+def test_revoked_operator_is_refused_until_its_key_is_replaced(cluster, tmp_path):
+    run_padsum("member", "add-operator", cluster.directory, "ada")
+    old_bundle = shutil.copytree(cluster.directory / "operator-ada", tmp_path / "old")
+    run_padsum("member", "remove", cluster.directory, "operator-ada")
+    assert "revoked" in run_padsum("status", old_bundle, expected_exit_code=1).stderr
+    run_padsum("member", "replace-key", cluster.directory, "operator-ada")
+    run_padsum("job", "list", cluster.directory / "operator-ada")
+    assert "revoked" in run_padsum("job", "stop", old_bundle, expected_exit_code=1).stderr
+
+
+def read_etcd_version(address, credentials):
+    with (
+        socket.create_connection((address.host, address.port)) as connection,
+        create_client_context(credentials).wrap_socket(connection) as tls_connection,
+    ):
+        try:
+            tls_connection.sendall(b"GET /version HTTP/1.0\r\n\r\n")
+            return tls_connection.recv(1000)
+        except (ConnectionError, ssl.SSLError):
+            return b""
+
+
+def test_revoked_leader_is_disconnected_and_returns_with_a_new_key(cluster, tmp_path):
+    leader_id = cluster.wait_for_rounds().replication.leader_id
+    name = f"coordinator-{leader_id}"
+    old_bundle = shutil.copytree(cluster.directory / name, tmp_path / name, ignore=shutil.ignore_patterns("data"))
+    run_padsum("member", "remove", cluster.directory, name)
+    status = cluster.wait_for_rounds(2)
+    assert status.replication.replicas[leader_id].state == "unreachable"
+
+    peer = load_coordinator_config(cluster.directory / f"coordinator-{status.replication.leader_id}")
+    assert b"200 OK" in read_etcd_version(peer.etcd.peer_listen_address, peer.etcd_credentials)
+    assert read_etcd_version(peer.etcd.peer_listen_address, load_coordinator_config(old_bundle).etcd_credentials) == b""
+
+    run_padsum("member", "replace-key", cluster.directory, name)
+    cluster.nodes[name].kill()
+    cluster.start()
+    cluster.wait_for_status(lambda status: status.replication.replicas[leader_id].state == "follower", "it follows")
+
+
+@pytest.mark.parametrize("name", ["key-server-0", "hospital-3"])
+def test_old_key_stops_working_on_open_connections(cluster, tmp_path, name):
+    cluster.wait_for_inclusion(3)
+    for copied_name in ("authority", "operator-admin"):
+        shutil.copytree(cluster.directory / copied_name, tmp_path / copied_name)
+    bundle = cluster.directory / name
+    run_padsum("certificate", "request", bundle)
+    run_padsum("member", "replace-key", tmp_path, name, "--request", bundle / "pending" / "request.pem")
+    shutil.copytree(tmp_path / "authority", cluster.directory / "authority", dirs_exist_ok=True)
+    if name == "hospital-3":
+        cluster.wait_for_status(lambda status: status.hospitals[3].state == "disconnected", "it is refused")
+    else:
+        wait_until(lambda: "key-server-0 is revoked" in cluster.nodes["hospital-3"].read_log_tail(50), "it is refused")
+
+    run_padsum("join", bundle, tmp_path / name)
+    cluster.nodes[name].kill()
+    cluster.start()
+    cluster.wait_for_inclusion(3)
