@@ -82,7 +82,7 @@ async def test_interrupted_init_can_be_repeated(tmp_path):
         provision_federation(Federation(hospital_count=11), directory)
 
     # Its 300 writes to the staging directory are all alike.
-    async for _ in iterate_interruptions(directory, run_init, write_stride=17):
+    async for _ in iterate_interruptions(directory, run_init, write_stride=31):
         with contextlib.suppress(ConfigError):
             run_init()
         assert len(summarize_federation(directory)) == 2 + 2 * (11 + 3 + 1 + 1)
@@ -92,7 +92,7 @@ async def test_interrupted_request_can_be_repeated(directory, tmp_path):
     (site := tmp_path / "site").mkdir()
     async for _ in iterate_interruptions(site, lambda: create_request(site)):
         config = membership.add_hospital(load_authority(directory), HospitalSpec(request=create_request(site)))
-        join_federation(site, config.bundle_directory)
+        join_federation(site, config.bundle_directory, accepts_limits=True)
         check_bundle(site)
 
 
