@@ -1,44 +1,47 @@
-"""Dense linear checksums that are summed, under the masks, together with the updates.
+"""The checksums that prove a sum exact. They are summed under the masks, and stored with the aggregate.
 
-With the vector laid out as a matrix X, checksum k is u_k . X . v_k for pseudorandom nonzero u_k and v_k. An error
-that is independent of the seed passes one checksum with probability about 2 / prime, and an error in a single
-symbol never passes. The checksums detect faults; they do not authenticate.
+A hospital's checksums are a linear hash of its update plus a public constant, modulo CHECK_FIELD's prime. Their sum is
+thus a function of the sum and the list. The constants make a sum of zeros, or a sum of another list or round, fail.
 """
 
-import hashlib
-import math
+from collections.abc import Collection
+from typing import NamedTuple
 
 import numpy as np
 
 from padsum.masking.errors import ChecksumError
-from padsum.masking.field import BLOCK_ELEMENTS, Field, Symbols
+from padsum.masking.field import Field, Symbols, compute_magnitude
+from padsum.masking.hashing import LinearHash, derive_nonzero_symbols
+from padsum.masking.task import IntegerVector
 
+CHECK_FIELD = Field(65521)
+# A wrong sum passes with probability at most (2 / 65520) ** 5, below 2 ** -74.
 CHECKSUM_LENGTH = 5
+_CONSTANT_COUNT = 2**16
 
 
-def _compute_checksum(vector: Symbols, field: Field, seed: bytes) -> Symbols:
-    side = math.isqrt(len(vector)) + 1
-    stream = hashlib.shake_128(b"padsum checksum 1" + seed).digest(2 * CHECKSUM_LENGTH * side * 4)
-    coefficients = (np.frombuffer(stream, "<u4") % (field.prime - 1) + 1).astype(np.float64)
-    row_weights, column_weights = coefficients.reshape(2, CHECKSUM_LENGTH, side)
-    column_sums = np.zeros((CHECKSUM_LENGTH, side))
-    step = max(1, BLOCK_ELEMENTS // side)
-    for row in range(0, -(-len(vector) // side), step):
-        values = vector[row * side : (row + step) * side]
-        block = np.zeros((-(-len(values) // side), side))
-        block.reshape(-1)[: len(values)] = values
-        column_sums = field.multiply(row_weights[:, row : row + len(block)], block, column_sums)
-    return field.multiply(column_weights, column_sums.T).diagonal().astype(field.dtype)
+class ChecksumContext(NamedTuple):
+    """The public values on which the checksums of one round depend. `bound` is the task's."""
 
+    plan_hash: bytes
+    round_id: int
+    bound: int
 
-def append_checksum(vector: Symbols, field: Field, seed: bytes) -> Symbols:
-    """Return the symbols of `vector` followed by CHECKSUM_LENGTH checksums. `seed` is the plan hash."""
-    return np.concatenate([vector, _compute_checksum(vector, field, seed)])
+    def compute_checksums(self, total: IntegerVector, participant_ids: Collection[int]) -> Symbols:
+        """Return the checksums of `total`, the sum of the updates of `participant_ids`."""
+        seed = b" %d %d %d " % (self.round_id, self.bound, len(total)) + self.plan_hash
+        linear_hash = LinearHash(CHECK_FIELD, len(total), CHECKSUM_LENGTH, b"padsum checksum 2" + seed)
+        indexes = [hospital_id % _CONSTANT_COUNT for hospital_id in participant_ids]
+        constants = derive_nonzero_symbols(
+            CHECK_FIELD, b"padsum constant 2" + seed, max(indexes, default=0) + 1, CHECKSUM_LENGTH
+        )
+        return CHECK_FIELD.reduce(linear_hash.hash_rows(total[None])[0] + constants[indexes].sum(axis=0))
 
-
-def verify_checksum(vector: Symbols, field: Field, seed: bytes) -> Symbols:
-    """Return `vector` without its trailing checksums, or raise ChecksumError if they do not match."""
-    payload, checksum = vector[:-CHECKSUM_LENGTH], vector[-CHECKSUM_LENGTH:]
-    if not np.array_equal(_compute_checksum(payload, field, seed), checksum):
-        raise ChecksumError(f"the checksum does not match the {len(payload)} decoded symbols")
-    return payload
+    def verify_sum(self, total: IntegerVector, participant_ids: Collection[int], checksums: Symbols) -> None:
+        """Raise ChecksumError unless `total` is within the range of such a sum and has these checksums."""
+        if compute_magnitude(total) > self.bound * len(participant_ids):
+            raise ChecksumError(
+                f"a value of the sum exceeds bound={self.bound} times participant_count={len(participant_ids)}"
+            )
+        if not np.array_equal(self.compute_checksums(total, participant_ids), checksums):
+            raise ChecksumError(f"the checksums do not match the {len(total)} values of the sum")

@@ -23,8 +23,12 @@ class PadExpiredError(PadError):
     """The pad's lifetime has ended."""
 
 
-class PadExhaustedError(PadError):
-    """Rejection sampling discarded more words than the pad's margin holds."""
+class PadRejectedError(PadError):
+    """The pad is one of the few bit strings that rejection sampling discards."""
+
+
+class TagError(MaskingError):
+    """An upload or a response has wrong symbols."""
 
 
 class ChecksumError(MaskingError):

@@ -1,7 +1,7 @@
-"""Prime fields: choice of the prime, exact arithmetic in float64, and the byte encoding of symbols."""
+"""Prime fields: choice of the prime, exact arithmetic in floating point, and the byte encoding of symbols."""
 
+import itertools
 import math
-from collections.abc import Iterator
 from functools import lru_cache
 from typing import Any, TypeAlias
 
@@ -12,13 +12,14 @@ from padsum.masking.errors import FieldError
 
 # Integers in [0, prime). Results have the narrow unsigned `Field.dtype`; widen them before any arithmetic.
 Symbols: TypeAlias = NDArray[np.integer[Any]]
-Floats: TypeAlias = NDArray[np.float64]
+Floats: TypeAlias = NDArray[np.floating[Any]]
 
 # Below 2**24 a float64 holds a sum of at least 16 products exactly.
 MAX_PRIME = 2**24 - 3
-_MAX_WORD_BITS = 64
 _MAX_BIT_PLANES = 4
-_EXACT_FLOAT_LIMIT = 2**52
+# By item size: half of the range in which a float holds every integer.
+_EXACT_FLOAT_LIMITS = {4: 2**23, 8: 2**52}
+_MAX_FLOAT32_PRIME = 2**9
 # Elements per block of a blocked operation: larger blocks cost memory and page faults (journal/masking-arithmetic.md).
 BLOCK_ELEMENTS = 2**16
 
@@ -27,12 +28,19 @@ def _is_prime(number: int) -> bool:
     return number > 1 and all(number % divisor for divisor in range(2, math.isqrt(number) + 1))
 
 
-class Field:
-    """The integers modulo an odd prime.
+@lru_cache(maxsize=4096)
+def find_next_prime(minimum: int) -> int:
+    """Return the smallest prime that is at least `minimum`."""
+    return next(filter(_is_prime, itertools.count(minimum)))
 
-    Key bytes become symbols through words of `word_bits` bits. A word below `word_limit` is accepted and yields
-    its `word_symbols` base-`prime` digits.
-    """
+
+def compute_magnitude(values: NDArray[np.integer[Any]]) -> int:
+    """Return the largest absolute value, without a temporary array and without overflow at the type's minimum."""
+    return max(int(values.max(initial=0)), -int(values.min(initial=0)))
+
+
+class Field:
+    """The integers modulo an odd prime. Bulk arithmetic is fastest, and still exact, in `float_dtype`."""
 
     def __init__(self, prime: int) -> None:
         if not 3 <= prime <= MAX_PRIME or not _is_prime(prime):
@@ -40,13 +48,7 @@ class Field:
         self.prime = prime
         self.max_abs_value = prime // 2
         self.dtype: np.dtype[np.unsignedinteger[Any]] = np.dtype(np.min_scalar_type(prime - 1))
-        self.key_bits_per_symbol, self.word_symbols = min(
-            ((prime**count).bit_length() / count * 2 ** (prime**count).bit_length() / prime**count, count)
-            for count in range(1, _MAX_WORD_BITS)
-            if prime**count < 2**_MAX_WORD_BITS
-        )
-        self.word_limit: int = prime**self.word_symbols
-        self.word_bits: int = self.word_limit.bit_length()
+        self.float_dtype: type[np.floating[Any]] = np.float32 if prime <= _MAX_FLOAT32_PRIME else np.float64
         excess_bits = prime.bit_length() - 16
         self._bit_plane_count = excess_bits if 0 < excess_bits <= _MAX_BIT_PLANES else 0
         self._base_dtype = np.dtype("<u2") if self._bit_plane_count else self.dtype.newbyteorder("<")
@@ -61,15 +63,14 @@ class Field:
         return hash(self.prime)
 
     def convert_to_symbols(self, values: NDArray[np.integer[Any]]) -> Symbols:
-        """Map signed integers within +-`max_abs_value` to symbols."""
+        """Return integers of any type modulo the prime, with temporary arrays of bounded size."""
         if values.dtype.kind not in "iu":
             raise FieldError(f"dtype={values.dtype} is not an integer type")
-        if values.size and max(int(values.max()), -int(values.min())) > self.max_abs_value:
-            raise FieldError(f"a value exceeds max_abs_value={self.max_abs_value} of prime={self.prime}")
-        symbols = values.astype(self.dtype)
-        # The cast wraps a negative value around, and adding the prime wraps it back.
-        symbols += np.multiply(values < 0, self.prime, dtype=self.dtype)
-        return symbols
+        flat, symbols = values.reshape(-1), np.empty(values.size, self.dtype)
+        for start in range(0, values.size, BLOCK_ELEMENTS):
+            block = flat[start : start + BLOCK_ELEMENTS].astype(np.promote_types(values.dtype, np.int32), copy=False)
+            symbols[start : start + BLOCK_ELEMENTS] = self.reduce(block)
+        return symbols.reshape(values.shape)
 
     def convert_to_signed(self, symbols: Symbols) -> NDArray[np.int32]:
         """Map symbols to their representatives within +-`max_abs_value`."""
@@ -85,7 +86,7 @@ class Field:
         return remainders.astype(self.dtype)
 
     def reduce_floats(self, values: Floats) -> Floats:
-        """Reduce integer-valued `values` in place. The rounded quotient has the exact floor below 2**53."""
+        """Reduce integer-valued `values` in place. The rounded quotient of exact integers has the exact floor."""
         multiples = values / self.prime
         np.floor(multiples, out=multiples)
         multiples *= self.prime
@@ -93,11 +94,11 @@ class Field:
         return values
 
     def multiply(self, left: Floats, right: Floats, addend: Symbols | Floats | None = None) -> Floats:
-        """Return `left @ right + addend` modulo the prime, for integer entries of magnitude below the prime.
+        """Return `left @ right + addend` modulo the prime, for integer entries of magnitude up to the prime.
 
-        Every partial sum is an integer below 2**53, so the result does not depend on the BLAS summation order.
+        Every partial sum is an exact integer, so the result does not depend on the BLAS summation order.
         """
-        step = _EXACT_FLOAT_LIMIT // self.prime**2
+        step = _EXACT_FLOAT_LIMITS[right.itemsize] // self.prime**2
         for start in range(0, max(len(right), 1), step):
             product = left[:, start : start + step] @ right[start : start + step]
             if addend is not None:
@@ -143,21 +144,9 @@ class Field:
         return symbols
 
 
-def _list_candidate_primes(min_prime: int) -> Iterator[int]:
-    """Yield, for each word shape that can hold `min_prime`, the largest prime that fits in it."""
-    for word_symbols in range(1, _MAX_WORD_BITS):
-        min_bits = (min_prime**word_symbols).bit_length()
-        for word_bits in range(min_bits, min(min_bits + 1, _MAX_WORD_BITS) + 1):
-            upper_bound = min(int(2 ** (word_bits / word_symbols)) + 1, MAX_PRIME)
-            for candidate in range(upper_bound, min_prime - 1, -1):
-                if candidate**word_symbols < 2**word_bits and _is_prime(candidate):
-                    yield candidate
-                    break
-
-
 @lru_cache(maxsize=1024)
 def choose_field(max_abs_sum: int, min_size: int = 3) -> Field:
-    """Return the field that spends the least key per symbol and holds every sum within +-`max_abs_sum`.
+    """Return the smallest field that holds every sum within +-`max_abs_sum`.
 
     `min_size` is the number of distinct evaluation points that the scheme needs.
     """
@@ -167,6 +156,4 @@ def choose_field(max_abs_sum: int, min_size: int = 3) -> Field:
             f"max_abs_sum={max_abs_sum} with min_size={min_size} could overflow the largest supported field, "
             f"which holds sums from 0 to +-{MAX_PRIME // 2}"
         )
-    next_prime = next(number for number in range(min_prime, MAX_PRIME + 1) if _is_prime(number))
-    fields = map(Field, {next_prime, *_list_candidate_primes(min_prime)})
-    return min(fields, key=lambda field: (field.key_bits_per_symbol, field.prime))
+    return Field(find_next_prime(min_prime))

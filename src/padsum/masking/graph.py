@@ -8,11 +8,13 @@ from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 
 import numpy as np
+from numpy.typing import NDArray
 
 from padsum.masking.connectivity import find_cut, iterate_vertices
 from padsum.masking.errors import SchemeError, UnsafeParticipantsError
 from padsum.masking.field import Field, Symbols
-from padsum.masking.scheme import MaskedSum, Skips, check_layout, check_shape, sum_rows
+from padsum.masking.scheme import Groups, Skips, check_layout, check_shape
+from padsum.masking.segments import VectorFormat
 
 
 class GraphScheme:
@@ -20,18 +22,18 @@ class GraphScheme:
 
     def __init__(
         self,
-        field: Field,
-        vector_length: int,
+        vector_format: VectorFormat,
         collusion_threshold: int,
         holder_ids: Iterable[int],
         recipients: Mapping[int, Iterable[int]],
     ) -> None:
-        self.field = field
-        self.vector_length = self.pad_length = self.response_length = vector_length
-        self.masked_sum_length = 0
+        self.vector_format = vector_format
+        self.stripe_count = 1
+        self.segments = vector_format.build_segments(self.stripe_count)
+        self.masked_row_count = 0
         self.collusion_threshold = collusion_threshold
         self.holder_ids = tuple(holder_ids)
-        check_layout(vector_length, collusion_threshold, self.holder_ids)
+        check_layout(collusion_threshold, self.holder_ids)
         self._vertices = {holder_id: vertex for vertex, holder_id in enumerate(self.holder_ids)}
         if unknown_ids := recipients.keys() - self._vertices.keys():
             raise SchemeError(f"sender_ids={sorted(unknown_ids)} are not holders of this round")
@@ -56,35 +58,24 @@ class GraphScheme:
             if holder_id in self.get_recipient_ids(sender_id, skipped_ids)
         )
 
-    def get_upload_length(self, sender_id: int, skipped_ids: Collection[int]) -> int:
+    def get_upload_rows(self, sender_id: int, skipped_ids: Collection[int]) -> tuple[int, ...]:
         self.get_recipient_ids(sender_id, skipped_ids)
-        return 0
+        return ()
 
-    def mask_update(
-        self, sender_id: int, vector: Symbols, pads: Symbols, skipped_ids: Collection[int]
+    def mask_stripes(
+        self, field: Field, sender_id: int, stripes: Symbols, pads: Symbols, skipped_ids: Collection[int]
     ) -> tuple[Symbols, Symbols]:
-        """Retain the vector, then one row per planned recipient; the row of a skipped recipient is zero."""
-        recipient_ids = self.get_recipient_ids(sender_id, skipped_ids)
-        check_shape("vector", vector, (self.vector_length,))
-        check_shape("pads", pads, (len(recipient_ids), self.pad_length))
+        """Retain the one stripe, then one row per planned recipient; the row of a skipped recipient is zero."""
+        recipient_ids, row_length = self.get_recipient_ids(sender_id, skipped_ids), stripes.shape[-1]
+        check_shape("stripes", stripes, (1, row_length))
+        check_shape("pads", pads, (len(recipient_ids), row_length))
         planned_ids = self.recipients[sender_id]
-        retained = np.zeros((1 + len(planned_ids), self.vector_length), self.field.dtype)
-        retained[0] = vector
+        retained = np.zeros((1 + len(planned_ids), row_length), field.dtype)
+        retained[:1] = stripes
         retained[[1 + planned_ids.index(peer_id) for peer_id in recipient_ids]] = pads
-        return np.zeros(0, self.field.dtype), retained
+        return np.zeros((0, row_length), field.dtype), retained
 
-    def create_masked_sum(self) -> MaskedSum:
-        return np.zeros(0, np.int32)
-
-    def add_upload(
-        self, masked_sum: MaskedSum, sender_id: int, upload: Symbols, skipped_ids: Collection[int], sign: int = 1
-    ) -> None:
-        check_shape("upload", upload, (self.get_upload_length(sender_id, skipped_ids),))
-
-    def reduce(self, masked_sum: MaskedSum) -> Symbols:
-        return self.field.reduce(masked_sum)
-
-    def check_participants(self, skips_by_participant: Skips) -> None:
+    def check_participants(self, skips_by_participant: Skips, groups: Groups) -> None:
         neighbors = self._build_neighbors(skips_by_participant)
         connectivity = self.collusion_threshold + 1
         if len(neighbors) <= connectivity:
@@ -96,31 +87,49 @@ class GraphScheme:
             )
 
     def compute_response(
-        self, holder_id: int, participant_ids: Collection[int], received_pads: Symbols, retained: Symbols | None
+        self,
+        field: Field,
+        holder_id: int,
+        participant_ids: Collection[int],
+        pad_sum: NDArray[np.int64],
+        retained: Symbols | None,
     ) -> Symbols:
         if holder_id not in participant_ids or retained is None:
             raise SchemeError(f"holder_id={holder_id} is not listed or has not retained its update")
         planned_ids = self.get_recipient_ids(holder_id, ())
-        check_shape("retained", retained, (1 + len(planned_ids), self.vector_length))
-        response = retained[0] - sum_rows(received_pads, self.pad_length)
+        check_shape("retained", retained, (1 + len(planned_ids), len(pad_sum)))
+        response = retained[0] - pad_sum
         sent_pads = [pad for peer_id, pad in zip(planned_ids, retained[1:], strict=True) if peer_id in participant_ids]
         for pad in sent_pads:
             response += pad
-        return self.field.reduce(response)
+        return field.reduce(response)
+
+    def compute_response_tags(self, field: Field, skips_by_participant: Skips, pad_tags: Symbols) -> Symbols:
+        totals = np.zeros((len(self.holder_ids), pad_tags.shape[1]), np.int64)
+        edges = (
+            (sender_id, peer_id)
+            for sender_id, skipped_ids in skips_by_participant.items()
+            for peer_id in self.get_recipient_ids(sender_id, skipped_ids)
+        )
+        for (sender_id, peer_id), tag in zip(edges, pad_tags, strict=True):
+            if peer_id in skips_by_participant:
+                totals[self._vertices[sender_id]] += tag
+                totals[self._vertices[peer_id]] -= tag
+        return field.reduce(totals)
 
     def can_unmask(self, participant_ids: Collection[int], responder_ids: Collection[int]) -> bool:
         return set(participant_ids).issubset(responder_ids)
 
-    def unmask_sum(
-        self, masked_sum: MaskedSum | Symbols, participant_ids: Collection[int], responses: Mapping[int, Symbols]
+    def unmask_stripes(
+        self, field: Field, masked_sum: Symbols, participant_ids: Collection[int], responses: Mapping[int, Symbols]
     ) -> Symbols:
         if missing_ids := set(participant_ids) - responses.keys():
             raise SchemeError(f"the responses of hospital_ids={sorted(missing_ids)} are missing")
-        total = np.zeros(self.vector_length, np.int64)
+        total = np.zeros(masked_sum.shape[-1], np.int64)
         for holder_id in participant_ids:
             check_shape(f"the response of holder_id={holder_id}", responses[holder_id], total.shape)
             total += responses[holder_id]
-        return self.field.reduce(total)
+        return field.reduce(total)[None]
 
     def select_participants(
         self,
@@ -128,7 +137,7 @@ class GraphScheme:
         missing_by_holder: Mapping[int, Collection[int]],
         min_participants: int,
         margin: int = 0,
-    ) -> tuple[int, ...] | None:
+    ) -> tuple[tuple[int, ...], Groups] | None:
         """This scheme has no spare holder, so `margin` has no effect, and a bad link costs one of its ends."""
         listed_ids = skips_by_uploader.keys() & missing_by_holder.keys()
         listed_ids -= {holder_id for holder_id in listed_ids if holder_id in missing_by_holder[holder_id]}
@@ -147,7 +156,7 @@ class GraphScheme:
             vertices = sum(1 << vertex for vertex in neighbors)
             cut = find_cut(neighbors, self.collusion_threshold + 1)
             if cut is None:
-                return self._list_ids(vertices)
+                return self._list_ids(vertices), ()
             vertices = max(cut.side | cut.separator, vertices & ~cut.side, key=int.bit_count)
             neighbors = {vertex: neighbors[vertex] & vertices for vertex in iterate_vertices(vertices)}
         return None

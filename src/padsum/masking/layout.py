@@ -1,15 +1,16 @@
 """From a layout to its masking scheme. The leader and every hospital derive the same one."""
 
 from collections.abc import Collection
+from functools import lru_cache
 
 import msgspec
 
-from padsum.masking.checksum import CHECKSUM_LENGTH
-from padsum.masking.field import Field, choose_field
+from padsum.masking.field import Field
 from padsum.masking.graph import GraphScheme
 from padsum.masking.pad import get_pad_size
 from padsum.masking.policy import Policy, SchemeName
 from padsum.masking.scheme import Scheme
+from padsum.masking.segments import choose_vector_format, get_pad_format
 from padsum.masking.striped import StripedScheme
 from padsum.masking.task import Task
 
@@ -34,30 +35,30 @@ class Layout(msgspec.Struct, frozen=True):
         return frozenset(self.contributor_ids).union(self.holder_ids)
 
 
-def choose_round_field(task: Task, contributor_count: int, point_count: int = 3) -> Field:
-    """Return a field that holds the worst-case sum, since the checksum cannot see an overflow."""
-    return choose_field(task.bound * contributor_count, point_count)
+def choose_round_field(task: Task, contributor_count: int) -> Field:
+    """Return the field of the values. Raise FieldError if no field holds the worst-case sum."""
+    return choose_vector_format(task, contributor_count).field
 
 
 def build_scheme(layout: Layout, task: Task, policy: Policy) -> Scheme:
     """Raise MaskingError for a layout that the scheme cannot run safely."""
-    vector_length = task.length + CHECKSUM_LENGTH
-    threshold = policy.collusion_threshold
+    threshold, contributor_count = policy.collusion_threshold, len(layout.contributor_ids)
     if layout.scheme == "graph":
-        field = choose_round_field(task, len(layout.contributor_ids))
-        return GraphScheme(field, vector_length, threshold, layout.holder_ids, layout.recipients)
-    field = choose_round_field(task, len(layout.contributor_ids), 2 * len(layout.holder_ids))
-    return StripedScheme(field, vector_length, threshold, layout.holder_ids, layout.spare_count, layout.skip_limit)
+        vector_format = choose_vector_format(task, contributor_count)
+        return GraphScheme(vector_format, threshold, layout.holder_ids, layout.recipients)
+    vector_format = choose_vector_format(task, contributor_count, len(layout.holder_ids))
+    return StripedScheme(vector_format, threshold, layout.holder_ids, layout.spare_count, layout.skip_limit)
 
 
 def get_pad_bytes(scheme: Scheme) -> int:
-    return get_pad_size(scheme.field, scheme.pad_length)
+    return get_pad_size(get_pad_format(scheme.segments))
 
 
+@lru_cache(maxsize=4096)
 def compute_pad_bytes(task: Task, contributor_count: int, holder_count: int = 0, stripe_count: int = 1) -> int:
     """Return the pad size of a round with these counts. The defaults are the graph scheme's."""
-    field = choose_round_field(task, contributor_count, 2 * holder_count)
-    return get_pad_size(field, -(-(task.length + CHECKSUM_LENGTH) // stripe_count))
+    segments = choose_vector_format(task, contributor_count, holder_count).build_segments(stripe_count)
+    return get_pad_size(get_pad_format(segments))
 
 
 def count_key_bytes(layout: Layout, scheme: Scheme, sender_ids: Collection[int]) -> int:

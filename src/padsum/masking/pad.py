@@ -1,43 +1,46 @@
-"""One-time pads: their size, their one-time MAC, and their conversion to exactly uniform symbols."""
+"""One-time pads: their size, and their conversion to exactly uniform symbols.
 
-import hmac
-import math
+A *lane* has a state that is uniform below a public range. Each step appends key bits until the range fills 64 bits,
+divides the word by a power of the prime of at most 32 bits, emits the remainder's digits, and keeps the quotient as the
+state. Only a word in the last, incomplete multiple of the divisor is rejected, and it rejects its whole pad. So any
+prime costs its logarithm in key bits, plus about 4 bytes per lane for the final state. See journal/pad-sampling.md.
+"""
+
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
-from typing import NoReturn
+from typing import NamedTuple, NoReturn, TypeAlias
 
 import numpy as np
-from cryptography.hazmat.primitives.poly1305 import Poly1305
 from numpy.typing import NDArray
 
-from padsum.masking.errors import PadConsumedError, PadError, PadExhaustedError, PadExpiredError
+from padsum.masking.errors import PadConsumedError, PadError, PadExpiredError, PadRejectedError
 from padsum.masking.field import BLOCK_ELEMENTS, Field, Symbols
 
-MAC_KEY_SIZE = 32
-TAG_SIZE = 16
-# Probability that one pad has more rejected words than its margin. That costs one upload, never secrecy.
-EXHAUSTION_PROBABILITY = 2.0**-32
+# The (field, symbol_count) of each part of a pad.
+PadFormat: TypeAlias = tuple[tuple[Field, int], ...]
+
+# A step rejects with probability below 2 ** -31. That costs one upload, never secrecy.
+MAX_DIVISOR = 2**32
+# Steps are sequential and cost time; lanes are parallel and cost key.
+STEPS_PER_LANE = 256
 
 
 class Pad:
-    """Key material that is consumed at most once: a Poly1305 key, then the words of the symbols.
+    """Key material that is consumed at most once.
 
     The pad takes ownership of `material` and zeroes it. `expires_at` is on the clock of `consume_pads`'s `now`.
     """
 
-    __slots__ = ("_material", "_tagged_context", "expires_at", "key_id", "size")
+    __slots__ = ("_material", "expires_at", "key_id", "size")
 
     def __init__(self, key_id: bytes, material: bytearray | memoryview | NDArray[np.uint8], expires_at: float) -> None:
         view = memoryview(material).cast("B")  # type: ignore[arg-type]
         if view.readonly:
             raise PadError("material is read-only, so it could not be zeroed")
-        if len(view) <= MAC_KEY_SIZE:
-            raise PadError(f"size={len(view)} bytes does not exceed the MAC key size of {MAC_KEY_SIZE}")
         self.key_id = key_id
         self.size = len(view)
         self.expires_at = expires_at
         self._material: memoryview | None = view
-        self._tagged_context: bytes | None = None
 
     def __repr__(self) -> str:
         return f"Pad(key_id={self.key_id.hex()}, size={self.size}, is_destroyed={self.is_destroyed})"
@@ -48,21 +51,6 @@ class Pad:
     @property
     def is_destroyed(self) -> bool:
         return self._material is None
-
-    def compute_tag(self, context: bytes) -> bytes:
-        """Authenticate `context` and the pad's bytes. Tags of two contexts would reveal the MAC key, so that raises."""
-        material = self._get_material()
-        if self._tagged_context not in (None, context):
-            raise PadError(f"key_id={self.key_id.hex()} has already authenticated another context")
-        self._tagged_context = context
-        mac = Poly1305(material[:MAC_KEY_SIZE])
-        mac.update(len(context).to_bytes(8, "little") + context)
-        mac.update(material[MAC_KEY_SIZE:])
-        return mac.finalize()
-
-    def verify_tag(self, context: bytes, tag: bytes) -> bool:
-        """Return whether the end that computed `tag` holds the same bytes."""
-        return hmac.compare_digest(self.compute_tag(context), tag)
 
     def destroy(self) -> None:
         """Zero the material. Calling this again has no effect."""
@@ -75,38 +63,51 @@ class Pad:
             raise PadConsumedError(f"key_id={self.key_id.hex()} is already consumed or destroyed")
         return self._material
 
-    def _move_words(self, target: NDArray[np.uint8]) -> None:
-        target.data[: self.size - MAC_KEY_SIZE] = self._get_material()[MAC_KEY_SIZE:]
+    def _move_material(self, target: NDArray[np.uint8]) -> None:
+        target.data[: self.size] = self._get_material()
         self.destroy()
 
 
+class _Schedule(NamedTuple):
+    """The steps of every lane. Step s of lane l reads `bit_counts[s]` bits, after earlier steps and lanes."""
+
+    lane_count: int
+    step_counts: tuple[int, ...]  # by part of the pad
+    bit_counts: NDArray[np.uint64]
+    divisors: NDArray[np.uint64]
+    state_ranges: NDArray[np.uint64]  # after each step
+    pad_size: int
+
+
+@lru_cache(maxsize=256)
+def _build_schedule(pad_format: PadFormat) -> _Schedule:
+    if min(symbol_count for _, symbol_count in pad_format) < 1:
+        raise PadError(f"a symbol_count of pad_format={pad_format} is below 1")
+    parts = [
+        (field.prime, symbol_count, max(count for count in range(1, 32) if field.prime**count < MAX_DIVISOR))
+        for field, symbol_count in pad_format
+    ]
+    lane_count = -(-sum(-(-symbol_count // digit_count) for _, symbol_count, digit_count in parts) // STEPS_PER_LANE)
+    # The first step only fills the state, so that no step reads more bits than one unaligned load holds.
+    steps, step_counts, state_range = [(32, 1, 2**32)], [], 2**32
+    for prime, symbol_count, digit_count in parts:
+        lane_length = -(-symbol_count // lane_count)
+        step_counts.append(-(-lane_length // digit_count))
+        for step in range(step_counts[-1]):
+            # This step yields the symbols `step`, `step + step_count` and so on of its lane.
+            divisor = prime ** len(range(step, lane_length, step_counts[-1]))
+            bit_count = 64 - (state_range - 1).bit_length()
+            state_range = (state_range << bit_count) // divisor
+            steps.append((bit_count, divisor, state_range))
+    bit_counts, divisors, state_ranges = np.array(steps, np.uint64).T
+    pad_size = -(-int(bit_counts.sum()) * lane_count // 8)
+    return _Schedule(lane_count, tuple(step_counts), bit_counts, divisors, state_ranges, pad_size)
+
+
 @lru_cache(maxsize=16384)
-def _count_words(field: Field, symbol_count: int) -> tuple[int, int]:
-    """Return the number of words that the symbols need, and that number plus the rejection margin."""
-    required_count = -(-symbol_count // field.word_symbols)
-    rejection_rate = (2**field.word_bits - field.word_limit) / 2**field.word_bits
-    # The number of rejections before `required_count` acceptances is negative binomial. Past the mode the ratio of
-    # successive terms falls, so a geometric series bounds the tail from `count` on.
-    count = math.ceil(required_count * rejection_rate / (1 - rejection_rate)) + 1
-    log_term = (
-        math.lgamma(required_count + count)
-        - math.lgamma(required_count)
-        - math.lgamma(count + 1)
-        + required_count * math.log1p(-rejection_rate)
-        + count * math.log(rejection_rate)
-    )
-    term = math.exp(log_term)
-    while term > EXHAUSTION_PROBABILITY * (1 - (ratio := rejection_rate * (required_count + count) / (count + 1))):
-        term *= ratio
-        count += 1
-    return required_count, required_count + count - 1
-
-
-def get_pad_size(field: Field, symbol_count: int) -> int:
-    """Return the key bytes of a pad for `symbol_count` symbols, with the rejection margin and the MAC key."""
-    if symbol_count < 1:
-        raise PadError(f"symbol_count={symbol_count} is below 1")
-    return MAC_KEY_SIZE + -(-_count_words(field, symbol_count)[1] * field.word_bits // 8)
+def get_pad_size(pad_format: PadFormat) -> int:
+    """Return the key bytes of one pad."""
+    return _build_schedule(pad_format).pad_size
 
 
 def check_expiry(pads: Iterable[Pad], now: float) -> None:
@@ -116,73 +117,73 @@ def check_expiry(pads: Iterable[Pad], now: float) -> None:
             raise PadExpiredError(f"key_id={pad.key_id.hex()}: now={now} is not before expires_at={pad.expires_at}")
 
 
-def consume_pads(pads: Sequence[Pad], field: Field, symbol_count: int, now: float) -> Symbols:
-    """Return one row of independent, exactly uniform symbols per pad. Every pad is destroyed, on failure too.
+def consume_pads(pads: Sequence[Pad], pad_format: PadFormat, now: float, are_copies: bool = False) -> list[Symbols]:
+    """Return a matrix for each part of `pad_format`, with one row of independent, exactly uniform symbols per pad.
 
-    The caller zeroes the result after use.
+    Every pad is destroyed, on failure too. The caller zeroes the result after use. With `are_copies` no pad is
+    rejected: its sender has accepted it, and a copy that differs fails its tag.
     """
     try:
         check_expiry(pads, now)
-        expected_size = get_pad_size(field, symbol_count)
+        schedule = _build_schedule(pad_format)
         for pad in pads:
-            if pad.size != expected_size:
-                raise PadError(f"key_id={pad.key_id.hex()} has size={pad.size} bytes, expected {expected_size}")
-        required_count, word_count = _count_words(field, symbol_count)
-        symbols = np.empty((len(pads), symbol_count), field.dtype)
-        batch_size = max(1, BLOCK_ELEMENTS // word_count)
+            if pad.size != schedule.pad_size:
+                raise PadError(f"key_id={pad.key_id.hex()} has size={pad.size} bytes, expected {schedule.pad_size}")
+        matrices: list[Symbols] = [np.empty((len(pads), count), field.dtype) for field, count in pad_format]
+        batch_size = max(1, 2 * BLOCK_ELEMENTS // (schedule.lane_count * len(schedule.divisors)))
         for start in range(0, len(pads), batch_size):
-            words = _read_words(pads[start : start + batch_size], field.word_bits, word_count)
-            try:
-                _replace_rejected_words(words, required_count, field.word_limit)
-                _split_digits(words[:, :required_count], field.prime, symbols[start : start + batch_size])
-            finally:
-                words.fill(0)
-        return symbols
+            remainders = _sample_remainders(pads[start : start + batch_size], schedule, are_copies)
+            parts = np.split(remainders[:, 1:], np.cumsum(schedule.step_counts[:-1], dtype=int), axis=1)
+            for (field, _), part, symbols in zip(pad_format, parts, matrices, strict=True):
+                _split_digits(part.reshape(len(part), -1), field.prime, symbols[start : start + batch_size])
+            remainders.fill(0)
+        return matrices
     finally:
         for pad in pads:
             pad.destroy()
 
 
-def _read_words(pads: Sequence[Pad], word_bits: int, word_count: int) -> NDArray[np.uint64]:
-    """Consume the pads, and cut each one's little-endian bit string into `word_count` words."""
-    # Word boundaries repeat every `lane_count` words, so each lane is one strided, unaligned 8-byte load.
-    lane_count = 8 // math.gcd(word_bits, 8)
-    group_size = lane_count * word_bits // 8
-    group_count = -(-word_count // lane_count)
-    staging = np.zeros((len(pads), group_count * group_size + 16), np.uint8)
-    words = np.empty((len(pads), group_count * lane_count), np.uint64)
-
-    def load_lane(offset: int) -> NDArray[np.uint64]:
-        return np.ndarray((len(pads), group_count), "<u8", staging, offset, (staging.shape[1], group_size))
-
+def _read_bit_fields(pads: Sequence[Pad], schedule: _Schedule) -> NDArray[np.uint64]:
+    """Consume the pads, which are little-endian bit strings, and return their bit fields by step, lane and pad."""
+    bit_counts = schedule.bit_counts[:, None]
+    offsets = (bit_counts.cumsum(axis=0) - bit_counts) * np.uint64(schedule.lane_count)
+    offsets = offsets + bit_counts * np.arange(schedule.lane_count, dtype=np.uint64)
+    staging = np.zeros((len(pads), schedule.pad_size + 8), np.uint8)
     try:
         for pad, row in zip(pads, staging, strict=True):
-            pad._move_words(row)
-        for lane in range(lane_count):
-            offset, shift = divmod(lane * word_bits, 8)
-            np.right_shift(load_lane(offset), shift, out=words[:, lane::lane_count])
-            if shift + word_bits > 64:
-                words[:, lane::lane_count] |= load_lane(offset + 8) << (64 - shift)
+            pad._move_material(row)
+        # Element (offset, pad) of this view is an unaligned 8-byte load.
+        loads = np.ndarray((schedule.pad_size + 1, len(pads)), "<u8", staging, strides=(1, staging.shape[1]))
+        fields: NDArray[np.uint64] = np.ascontiguousarray(loads[(offsets >> 3).astype(np.intp)], np.uint64)
     finally:
         staging.fill(0)
-    words &= np.uint64(2**word_bits - 1)
-    return words[:, :word_count]
+    fields >>= (offsets & 7)[:, :, None]
+    fields &= ((1 << bit_counts) - 1)[:, :, None]
+    return fields
 
 
-def _replace_rejected_words(words: NDArray[np.uint64], required_count: int, word_limit: int) -> None:
-    """Replace each row's rejected words before `required_count` by the accepted words of its margin, in order."""
-    is_rejected = words >= np.uint64(word_limit)
-    rows, columns = np.divmod(np.flatnonzero(is_rejected[:, :required_count]), required_count)
-    if not rows.size:
-        return
-    margin_rows, margin_columns = np.nonzero(~is_rejected[:, required_count:])
-    sources = np.searchsorted(margin_rows, rows) + np.arange(rows.size) - np.searchsorted(rows, rows)
-    if np.any(sources >= np.searchsorted(margin_rows, rows, side="right")):
-        raise PadExhaustedError(f"a pad has more rejected words than its margin of {words.shape[1] - required_count}")
-    words[rows, columns] = words[rows, required_count + margin_columns[sources]]
+def _sample_remainders(pads: Sequence[Pad], schedule: _Schedule, are_copies: bool) -> NDArray[np.uint32]:
+    """Consume the pads, and return by pad, step and lane a uniform integer below the step's divisor."""
+    words = _read_bit_fields(pads, schedule).reshape(len(schedule.divisors), -1)
+    states = np.empty_like(words)
+    try:
+        state = np.zeros(words.shape[1], np.uint64)
+        for word, next_state, bit_count, divisor in zip(
+            words, states, schedule.bit_counts, schedule.divisors, strict=True
+        ):
+            word |= state << bit_count
+            state = np.floor_divide(word, divisor, out=next_state)
+        if not are_copies and np.any(states.max(axis=1) >= schedule.state_ranges):
+            raise PadRejectedError(f"rejection sampling has discarded one of pad_count={len(pads)} pads")
+        states *= schedule.divisors[:, None]
+        words -= states
+        return words.reshape(len(words), -1, len(pads)).transpose(2, 0, 1).astype(np.uint32, "C")
+    finally:
+        words.fill(0)
+        states.fill(0)
 
 
-def _split_digits(words: NDArray[np.uint64], prime: int, symbols: Symbols) -> None:
+def _split_digits(words: NDArray[np.uint32], prime: int, symbols: Symbols) -> None:
     """Fill `symbols` with the lowest base-`prime` digit of every word, then the next digit, and so on."""
     dividends = words.copy()
     quotients = np.empty_like(dividends)

@@ -8,25 +8,25 @@ from numpy.typing import NDArray
 
 from padsum.masking.errors import SchemeError
 from padsum.masking.field import Field, Symbols
+from padsum.masking.segments import Segment, VectorFormat
 
 # Hospital ID -> IDs of the peers whose links that hospital did not use.
 Skips: TypeAlias = Mapping[int, Collection[int]]
-# Flat, unreduced sum of uploads.
-MaskedSum: TypeAlias = NDArray[np.signedinteger[Any]]
+# Disjoint sets of participants that prove a list safe. The graph scheme needs none.
+Groups: TypeAlias = tuple[tuple[int, ...], ...]
 
 MAX_PARTICIPANT_COUNT = 4096
 
 
 class Scheme(Protocol):
-    """One round's masking. Vectors, uploads and responses are flat arrays of symbols."""
+    """One round's masking. The arithmetic acts on each column separately, in the field of either segment."""
 
-    field: Field
-    vector_length: int
+    vector_format: VectorFormat
+    segments: tuple[Segment, ...]
     collusion_threshold: int
     holder_ids: tuple[int, ...]
-    pad_length: int
-    response_length: int
-    masked_sum_length: int
+    stripe_count: int
+    masked_row_count: int
 
     def get_recipient_ids(self, sender_id: int, skipped_ids: Collection[int]) -> tuple[int, ...]:
         """Return the peers for which the sender draws a pad. Raise SchemeError if the skips are not allowed."""
@@ -34,47 +34,43 @@ class Scheme(Protocol):
     def get_sender_ids(self, holder_id: int, skips_by_participant: Skips) -> tuple[int, ...]:
         """Return the participants that drew a pad for the holder. A response needs the pads of all of them."""
 
-    def get_upload_length(self, sender_id: int, skipped_ids: Collection[int]) -> int:
-        """Return the number of symbols in the sender's upload."""
+    def get_upload_rows(self, sender_id: int, skipped_ids: Collection[int]) -> tuple[int, ...]:
+        """Return, in increasing order, the rows of the masked sum to which the rows of the sender's upload add."""
 
-    def mask_update(
-        self, sender_id: int, vector: Symbols, pads: Symbols, skipped_ids: Collection[int]
+    def mask_stripes(
+        self, field: Field, sender_id: int, stripes: Symbols, pads: Symbols, skipped_ids: Collection[int]
     ) -> tuple[Symbols, Symbols]:
-        """Return (upload, retained). `pads` has one row per recipient, in the order of `get_recipient_ids`.
+        """Return the matrices (upload, retained). `pads` has one row for each ID of `get_recipient_ids`, in order.
 
         `retained` is secret. The sender keeps it for `compute_response` and zeroes it when the round ends.
         """
 
-    def create_masked_sum(self) -> MaskedSum:
-        """Return a zero accumulator for up to MAX_PARTICIPANT_COUNT uploads."""
-
-    def add_upload(
-        self, masked_sum: MaskedSum, sender_id: int, upload: Symbols, skipped_ids: Collection[int], sign: int = 1
-    ) -> None:
-        """Add an upload to `masked_sum` in place, or remove it with `sign=-1`."""
-
-    def reduce(self, masked_sum: MaskedSum) -> Symbols:
-        """Return `masked_sum` as `masked_sum_length` symbols, for storing."""
-
-    def check_participants(self, skips_by_participant: Skips) -> None:
-        """Raise SchemeError unless unmasking this list reveals only its sum to `collusion_threshold` hospitals."""
+    def check_participants(self, skips_by_participant: Skips, groups: Groups) -> None:
+        """Raise SchemeError unless unmasking this list reveals only its sum. `groups` is untrusted."""
 
     def compute_response(
-        self, holder_id: int, participant_ids: Collection[int], received_pads: Symbols, retained: Symbols | None
+        self,
+        field: Field,
+        holder_id: int,
+        participant_ids: Collection[int],
+        pad_sum: NDArray[np.int64],
+        retained: Symbols | None,
     ) -> Symbols:
-        """Return the holder's response to a list that has passed `check_participants`.
+        """Return the holder's response, one row, to a list that has passed `check_participants`.
 
-        `received_pads` has one row, in any order, for each ID of `get_sender_ids`. `retained` is required if the
-        holder is listed, and ignored otherwise.
+        `pad_sum` adds the pads of `get_sender_ids`. `retained` is required if the holder is listed, and else ignored.
         """
+
+    def compute_response_tags(self, field: Field, skips_by_participant: Skips, pad_tags: Symbols) -> Symbols:
+        """Return every holder's response if all stripes are zero. `pad_tags` stacks the participants' pads."""
 
     def can_unmask(self, participant_ids: Collection[int], responder_ids: Collection[int]) -> bool:
         """Return whether the responses of `responder_ids` determine the sum."""
 
-    def unmask_sum(
-        self, masked_sum: MaskedSum | Symbols, participant_ids: Collection[int], responses: Mapping[int, Symbols]
+    def unmask_stripes(
+        self, field: Field, masked_sum: Symbols, participant_ids: Collection[int], responses: Mapping[int, Symbols]
     ) -> Symbols:
-        """Return the sum of the participants' vectors. `masked_sum` holds exactly their uploads, reduced or not."""
+        """Return the sum of the participants' stripes. `masked_sum` holds exactly their uploads."""
 
     def select_participants(
         self,
@@ -82,8 +78,8 @@ class Scheme(Protocol):
         missing_by_holder: Mapping[int, Collection[int]],
         min_participants: int,
         margin: int = 0,
-    ) -> tuple[int, ...] | None:
-        """Return a large safe list, sorted, for which enough holders have every pad, or None. The search is greedy.
+    ) -> tuple[tuple[int, ...], Groups] | None:
+        """Return a large safe list, sorted, for which enough holders have every pad, and its groups; or None.
 
         `missing_by_holder` has one entry per acknowledging holder: the uploaders whose pads it lacks. Entries for
         uploaders that drew no pad for that holder are ignored. `margin` is the number of spare holders to keep
@@ -91,10 +87,8 @@ class Scheme(Protocol):
         """
 
 
-def check_layout(vector_length: int, collusion_threshold: int, holder_ids: tuple[int, ...]) -> None:
+def check_layout(collusion_threshold: int, holder_ids: tuple[int, ...]) -> None:
     """Validate the parameters that both schemes have."""
-    if vector_length < 1:
-        raise SchemeError(f"vector_length={vector_length} is below 1")
     if collusion_threshold < 1:
         raise SchemeError(f"collusion_threshold={collusion_threshold} is below 1")
     if len(holder_ids) > MAX_PARTICIPANT_COUNT:
@@ -107,10 +101,3 @@ def check_shape(name: str, array: NDArray[Any], expected_shape: tuple[int, ...])
     """Raise unless `array` is an integer array of `expected_shape`; broadcasting would reuse a pad."""
     if array.shape != expected_shape or array.dtype.kind not in "iu":
         raise SchemeError(f"{name} has shape={array.shape} and dtype={array.dtype}, expected {expected_shape} integers")
-
-
-def sum_rows(rows: Symbols, row_length: int) -> NDArray[np.int64]:
-    """Return the unreduced sum of a matrix of pads, which may have no row."""
-    check_shape("pads", rows, (len(rows), row_length))
-    total: NDArray[np.int64] = rows.sum(axis=0, dtype=np.int64)
-    return total

@@ -1,38 +1,49 @@
 """The striped scheme: a Reed-Solomon share of the update for each holder, under the pad of the link to it.
 
-Holder j owns the point j and stripe s owns the point holder_count + s. A sender's polynomial has degree below
-`response_threshold`. It is fixed by the stripes, by zero at each skipped holder, and by minus the pad at the first
-few recipients. The masked share of those "implicit" recipients is therefore zero, and is not uploaded.
-docs/protocol.md has the privacy argument.
+Holder j owns the point j. A sender's polynomial has degree below `response_threshold`. Its highest coefficients are
+the stripes. The others are fixed by zero at each skipped holder, and by minus the pad at the first few recipients. The
+masked share of those "implicit" recipients is therefore zero, and is not uploaded. docs/protocol.md has the proof.
 """
 
-from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Mapping
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from padsum.masking.errors import SchemeError, UnsafeParticipantsError
-from padsum.masking.field import BLOCK_ELEMENTS, Field, Symbols
-from padsum.masking.lagrange import build_lagrange_matrix
-from padsum.masking.scheme import MAX_PARTICIPANT_COUNT, MaskedSum, Skips, check_layout, check_shape, sum_rows
+from padsum.masking import selection
+from padsum.masking.errors import SchemeError
+from padsum.masking.field import BLOCK_ELEMENTS, Field, Floats, Symbols
+from padsum.masking.polynomials import build_coefficient_matrix, build_lagrange_matrix, build_power_matrix
+from padsum.masking.scheme import MAX_PARTICIPANT_COUNT, Groups, Skips, check_layout, check_shape
+from padsum.masking.segments import VectorFormat
+from padsum.masking.spanning import SpanningRule
 
 
 class _SenderPoints(NamedTuple):
-    """A partition of the holders' points, other than the sender's own."""
+    """A partition of the holders' points. `own` is empty if the sender is no holder."""
 
-    skipped: list[int]
-    implicit: list[int]
-    uploaded: list[int]
+    skipped: tuple[int, ...]
+    implicit: tuple[int, ...]
+    uploaded: tuple[int, ...]
+    own: tuple[int, ...]
 
 
-def _split_runs(points: list[int]) -> Iterator[tuple[int, int]]:
-    """Yield the maximal ranges [start, stop) of consecutive values in the sorted `points`."""
-    start = 0
-    for index, point in enumerate(points):
-        if index + 1 == len(points) or points[index + 1] != point + 1:
-            yield points[start], point + 1
-            start = index + 1
+@lru_cache(maxsize=16)
+def _build_stripe_powers(field: Field, holder_count: int, lowest_power: int, stripe_count: int) -> Floats:
+    """Return the matrix from the stripes to their terms' sum at each holder's point."""
+    return build_power_matrix(field, range(holder_count), lowest_power + stripe_count)[lowest_power:].T
+
+
+@lru_cache(maxsize=512)
+def _build_encoder(field: Field, points: _SenderPoints, stripe_count: int) -> Floats:
+    """Return the matrix from the stripes and the implicit recipients' pads to the uploaded shares and the own share."""
+    anchors, targets = [*points.implicit, *points.skipped], [*points.uploaded, *points.own]
+    powers = _build_stripe_powers(field, len(anchors) + len(targets), len(anchors), stripe_count)
+    negated_lagrange = -build_lagrange_matrix(field, anchors, targets)
+    stripe_columns = field.multiply(negated_lagrange, powers[anchors], powers[targets])
+    return np.hstack([stripe_columns, negated_lagrange[:, : len(points.implicit)]]).astype(field.float_dtype)
 
 
 class StripedScheme:
@@ -40,20 +51,18 @@ class StripedScheme:
 
     def __init__(
         self,
-        field: Field,
-        vector_length: int,
+        vector_format: VectorFormat,
         collusion_threshold: int,
         holder_ids: Iterable[int],
         spare_count: int,
         skip_limit: int = 0,
     ) -> None:
-        self.field = field
-        self.vector_length = vector_length
+        self.vector_format = vector_format
         self.collusion_threshold = collusion_threshold
         self.holder_ids = tuple(holder_ids)
         self.spare_count = spare_count
         self.skip_limit = skip_limit
-        check_layout(vector_length, collusion_threshold, self.holder_ids)
+        check_layout(collusion_threshold, self.holder_ids)
         if spare_count < 0 or skip_limit < 0:
             raise SchemeError(f"spare_count={spare_count} and skip_limit={skip_limit} must not be negative")
         holder_count = len(self.holder_ids)
@@ -64,19 +73,15 @@ class StripedScheme:
                 f"holder_count={holder_count} leaves no stripe after spare_count={spare_count}, "
                 f"collusion_threshold={collusion_threshold} and skip_limit={skip_limit}"
             )
-        if field.prime < holder_count + self.stripe_count:
-            raise SchemeError(
-                f"prime={field.prime} is below holder_count={holder_count} plus stripe_count={self.stripe_count}"
-            )
-        self.pad_length = self.response_length = -(-vector_length // self.stripe_count)
-        self.masked_sum_length = holder_count * self.pad_length
+        self.segments = vector_format.build_segments(self.stripe_count)
+        self.masked_row_count = holder_count
+        primes = tuple(segment.field.prime for segment in self.segments)
+        self.spanning_rule = SpanningRule(primes, self.holder_ids, skip_limit, collusion_threshold)
         self._points = {holder_id: point for point, holder_id in enumerate(self.holder_ids)}
-        self._stripe_points = list(range(holder_count, holder_count + self.stripe_count))
-        self._block_width = max(1, BLOCK_ELEMENTS // holder_count)
 
     def get_recipient_ids(self, sender_id: int, skipped_ids: Collection[int]) -> tuple[int, ...]:
         points = self._assign_points(sender_id, skipped_ids)
-        return tuple(self.holder_ids[point] for point in points.implicit + points.uploaded)
+        return tuple(map(self.holder_ids.__getitem__, points.implicit + points.uploaded))
 
     def get_sender_ids(self, holder_id: int, skips_by_participant: Skips) -> tuple[int, ...]:
         self._get_point(holder_id)
@@ -86,98 +91,84 @@ class StripedScheme:
             if sender_id != holder_id and holder_id not in skipped_ids
         )
 
-    def get_upload_length(self, sender_id: int, skipped_ids: Collection[int]) -> int:
-        return len(self._assign_points(sender_id, skipped_ids).uploaded) * self.pad_length
+    def get_upload_rows(self, sender_id: int, skipped_ids: Collection[int]) -> tuple[int, ...]:
+        return self._assign_points(sender_id, skipped_ids).uploaded
 
-    def mask_update(
-        self, sender_id: int, vector: Symbols, pads: Symbols, skipped_ids: Collection[int]
+    def mask_stripes(
+        self, field: Field, sender_id: int, stripes: Symbols, pads: Symbols, skipped_ids: Collection[int]
     ) -> tuple[Symbols, Symbols]:
-        skipped, implicit, uploaded = self._assign_points(sender_id, skipped_ids)
-        check_shape("vector", vector, (self.vector_length,))
-        check_shape("pads", pads, (len(implicit) + len(uploaded), self.pad_length))
-        own_points = [self._points[sender_id]] if sender_id in self._points else []
-        encoder = build_lagrange_matrix(self.field, self._stripe_points + implicit + skipped, uploaded + own_points)
-        encoder = encoder[:, : self.stripe_count + len(implicit)]
-        encoder[:, self.stripe_count :] *= -1
-        stripes = np.zeros((self.stripe_count, self.pad_length), self.field.dtype)
-        stripes.reshape(-1)[: self.vector_length] = vector
-        upload = np.empty((len(uploaded), self.pad_length), self.field.dtype)
-        own_share = np.empty((len(own_points), self.pad_length), self.field.dtype)
-        for columns in self._split_columns():
-            inputs = np.concatenate([stripes[:, columns], pads[: len(implicit), columns]], dtype=np.float64)
-            upload[:, columns] = self.field.multiply(encoder[: len(uploaded)], inputs, pads[len(implicit) :, columns])
-            own_share[:, columns] = self.field.multiply(encoder[len(uploaded) :], inputs)
+        points = self._assign_points(sender_id, skipped_ids)
+        implicit_count, uploaded_count, row_length = len(points.implicit), len(points.uploaded), stripes.shape[-1]
+        check_shape("stripes", stripes, (self.stripe_count, row_length))
+        check_shape("pads", pads, (implicit_count + uploaded_count, row_length))
+        encoder = _build_encoder(field, points, self.stripe_count)
+        upload = np.empty((uploaded_count, row_length), field.dtype)
+        own_share = np.empty((len(points.own), row_length), field.dtype)
+        for columns in self._split_columns(row_length):
+            inputs = np.concatenate([stripes[:, columns], pads[:implicit_count, columns]], dtype=field.float_dtype)
+            upload[:, columns] = field.multiply(encoder[:uploaded_count], inputs, pads[implicit_count:, columns])
+            own_share[:, columns] = field.multiply(encoder[uploaded_count:], inputs)
             inputs.fill(0)
-        return upload.reshape(-1), own_share.reshape(-1)
+        return upload, own_share
 
-    def create_masked_sum(self) -> MaskedSum:
-        fits_int32 = self.field.prime * (MAX_PARTICIPANT_COUNT + 1) < 2**31
-        return np.zeros(self.masked_sum_length, np.int32 if fits_int32 else np.int64)
-
-    def add_upload(
-        self, masked_sum: MaskedSum, sender_id: int, upload: Symbols, skipped_ids: Collection[int], sign: int = 1
-    ) -> None:
-        uploaded = self._assign_points(sender_id, skipped_ids).uploaded
-        check_shape("upload", upload, (len(uploaded) * self.pad_length,))
-        check_shape("masked_sum", masked_sum, (self.masked_sum_length,))
-        operation = {1: np.add, -1: np.subtract}[sign]
-        if upload.dtype == np.uint32:
-            upload = upload.view(np.int32)  # NumPy would add uint32 to int32 in int64.
-        offset = 0
-        for start, stop in _split_runs(uploaded):
-            target = masked_sum[start * self.pad_length : stop * self.pad_length]
-            operation(target, upload[offset : offset + len(target)], out=target)
-            offset += len(target)
-
-    def reduce(self, masked_sum: MaskedSum) -> Symbols:
-        return self.field.reduce(masked_sum)
-
-    def check_participants(self, skips_by_participant: Skips) -> None:
+    def check_participants(self, skips_by_participant: Skips, groups: Groups) -> None:
         if len(skips_by_participant) > MAX_PARTICIPANT_COUNT:
             raise SchemeError(f"participant_count={len(skips_by_participant)} exceeds {MAX_PARTICIPANT_COUNT}")
         for sender_id, skipped_ids in skips_by_participant.items():
             self._check_skips(sender_id, skipped_ids)
-        full_degree_count = sum(not skipped_ids for skipped_ids in skips_by_participant.values())
-        if full_degree_count <= self.collusion_threshold:
-            raise UnsafeParticipantsError(
-                f"{full_degree_count} participants skip no link, "
-                f"but collusion_threshold={self.collusion_threshold} requires {self.collusion_threshold + 1}"
-            )
+        self.spanning_rule.check_groups(skips_by_participant, groups)
 
     def compute_response(
-        self, holder_id: int, participant_ids: Collection[int], received_pads: Symbols, retained: Symbols | None
+        self,
+        field: Field,
+        holder_id: int,
+        participant_ids: Collection[int],
+        pad_sum: NDArray[np.int64],
+        retained: Symbols | None,
     ) -> Symbols:
         self._get_point(holder_id)
-        response = -sum_rows(received_pads, self.pad_length)
-        if holder_id in participant_ids:
-            if retained is None:
-                raise SchemeError(f"holder_id={holder_id} is listed but has not retained its own share")
-            check_shape("retained", retained, (self.pad_length,))
-            response += retained
-        return self.field.reduce(response)
+        if holder_id not in participant_ids:
+            return field.reduce(-pad_sum)
+        if retained is None:
+            raise SchemeError(f"holder_id={holder_id} is listed but has not retained its own share")
+        check_shape("retained", retained, (1, len(pad_sum)))
+        return field.reduce(retained[0] - pad_sum)
+
+    def compute_response_tags(self, field: Field, skips_by_participant: Skips, pad_tags: Symbols) -> Symbols:
+        totals, remaining = np.zeros((len(self.holder_ids), pad_tags.shape[1]), np.int64), pad_tags.astype(np.int64)
+        for sender_id, skipped_ids in skips_by_participant.items():
+            points = self._assign_points(sender_id, skipped_ids)
+            recipients = np.array(points.implicit + points.uploaded)
+            tags, remaining = remaining[: len(recipients)], remaining[len(recipients) :]
+            totals[recipients] -= tags
+            if points.own:
+                weights = _build_encoder(field, points, self.stripe_count)[-1, self.stripe_count :]
+                totals[points.own] += weights.astype(np.int64) @ tags[: len(weights)]
+        return field.reduce(totals)
 
     def can_unmask(self, participant_ids: Collection[int], responder_ids: Collection[int]) -> bool:
         return len(self._points.keys() & responder_ids) >= self.response_threshold
 
-    def unmask_sum(
-        self, masked_sum: MaskedSum | Symbols, participant_ids: Collection[int], responses: Mapping[int, Symbols]
+    def unmask_stripes(
+        self, field: Field, masked_sum: Symbols, participant_ids: Collection[int], responses: Mapping[int, Symbols]
     ) -> Symbols:
         """Decode from the first `response_threshold` entries of `responses`."""
-        check_shape("masked_sum", masked_sum, (self.masked_sum_length,))
+        row_length = masked_sum.shape[-1]
+        check_shape("masked_sum", masked_sum, (self.masked_row_count, row_length))
         if len(responses) < self.response_threshold:
             raise SchemeError(f"response_count={len(responses)} is below response_threshold={self.response_threshold}")
         responder_ids = list(responses)[: self.response_threshold]
         points = [self._get_point(holder_id) for holder_id in responder_ids]
         for holder_id in responder_ids:
-            check_shape(f"the response of holder_id={holder_id}", responses[holder_id], (self.response_length,))
+            check_shape(f"the response of holder_id={holder_id}", responses[holder_id], (row_length,))
         response_rows = np.stack([responses[holder_id] for holder_id in responder_ids])
-        masked_rows = masked_sum.reshape(-1, self.pad_length)
-        decoder = build_lagrange_matrix(self.field, points, self._stripe_points)
-        stripes = np.empty((self.stripe_count, self.pad_length), self.field.dtype)
-        for columns in self._split_columns():
-            shares = np.add(masked_rows[points, columns], response_rows[:, columns], dtype=np.float64)
-            stripes[:, columns] = self.field.multiply(decoder, self.field.reduce_floats(shares))
-        return stripes.reshape(-1)[: self.vector_length]
+        decoder = build_coefficient_matrix(field, points, self.stripe_count).astype(field.float_dtype)
+        stripes = np.empty((self.stripe_count, row_length), field.dtype)
+        for columns in self._split_columns(row_length):
+            shares = np.add(masked_sum[points, columns], response_rows[:, columns], dtype=field.float_dtype)
+            shares -= field.prime
+            stripes[:, columns] = field.multiply(decoder, shares)
+        return stripes
 
     def select_participants(
         self,
@@ -185,45 +176,10 @@ class StripedScheme:
         missing_by_holder: Mapping[int, Collection[int]],
         min_participants: int,
         margin: int = 0,
-    ) -> tuple[int, ...] | None:
-        listed_ids = set(skips_by_uploader)
-        full_degree_ids = {sender_id for sender_id in listed_ids if not skips_by_uploader[sender_id]}
-        # Holders grouped by the senders that must leave the list before they can respond. A holder that names
-        # itself has lost its own share.
-        holder_counts = Counter(
-            frozenset(
-                sender_id
-                for sender_id in listed_ids.intersection(missing_ids)
-                if holder_id not in skips_by_uploader[sender_id]
-            )
-            for holder_id, missing_ids in missing_by_holder.items()
-            if holder_id in self._points
+    ) -> selection.Selection | None:
+        return selection.select_participants(
+            self.spanning_rule, self.response_threshold, skips_by_uploader, missing_by_holder, min_participants, margin
         )
-
-        def can_drop(sender_ids: frozenset[int]) -> bool:
-            return (
-                len(listed_ids) - len(sender_ids) >= min_participants
-                and len(full_degree_ids - sender_ids) > self.collusion_threshold
-            )
-
-        if holder_counts.total() < self.response_threshold or not can_drop(frozenset()):
-            return None
-        while (complete_count := holder_counts[frozenset()]) < self.response_threshold + margin:
-            is_decodable = complete_count >= self.response_threshold
-            deficit = self.response_threshold + (margin if is_decodable else 0) - complete_count
-            gains = {
-                candidate: sum(count for missing, count in holder_counts.items() if missing and missing <= candidate)
-                for candidate in holder_counts
-                if candidate and can_drop(candidate)
-            }
-            scores = {ids: (min(gain, deficit) / len(ids), gain, -len(ids)) for ids, gain in gains.items()}
-            dropped_ids = max(scores, key=scores.__getitem__, default=None)
-            if dropped_ids is None or (is_decodable and scores[dropped_ids][0] < 1):
-                return tuple(sorted(listed_ids)) if is_decodable else None
-            listed_ids -= dropped_ids
-            full_degree_ids -= dropped_ids
-            holder_counts = Counter(missing - dropped_ids for missing in holder_counts.elements())
-        return tuple(sorted(listed_ids))
 
     def _get_point(self, holder_id: int) -> int:
         if holder_id not in self._points:
@@ -238,11 +194,14 @@ class StripedScheme:
 
     def _assign_points(self, sender_id: int, skipped_ids: Collection[int]) -> _SenderPoints:
         self._check_skips(sender_id, skipped_ids)
-        excluded_ids = {sender_id, *skipped_ids}
-        recipients = [point for holder_id, point in self._points.items() if holder_id not in excluded_ids]
-        implicit_count = self.collusion_threshold + self.skip_limit - len(skipped_ids)
-        skipped = [self._points[holder_id] for holder_id in skipped_ids]
-        return _SenderPoints(skipped, recipients[:implicit_count], recipients[implicit_count:])
+        skipped = tuple(self._points[holder_id] for holder_id in skipped_ids)
+        own = (self._points[sender_id],) if sender_id in self._points else ()
+        recipients = list(range(len(self.holder_ids)))
+        for point in sorted(skipped + own, reverse=True):
+            del recipients[point]
+        implicit_count = self.collusion_threshold + self.skip_limit - len(skipped)
+        return _SenderPoints(skipped, tuple(recipients[:implicit_count]), tuple(recipients[implicit_count:]), own)
 
-    def _split_columns(self) -> Iterator[slice]:
-        return (slice(start, start + self._block_width) for start in range(0, self.pad_length, self._block_width))
+    def _split_columns(self, row_length: int) -> Iterator[slice]:
+        width = max(1, BLOCK_ELEMENTS // len(self.holder_ids))
+        return (slice(start, start + width) for start in range(0, row_length, width))

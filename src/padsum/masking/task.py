@@ -1,6 +1,6 @@
 """The vectors that a round sums."""
 
-from typing import Any
+from typing import Any, Self
 
 import msgspec
 import numpy as np
@@ -9,12 +9,25 @@ from numpy.typing import NDArray
 IntegerVector = NDArray[np.integer[Any]]
 
 
+class Width(msgspec.Struct, frozen=True):
+    """Mask modulo a prime of at least `min_prime`, and correct up to `wrap_capacity` wrapped sums per block."""
+
+    min_prime: int
+    wrap_capacity: int
+
+
 class Task(msgspec.Struct, frozen=True):
     """The next round sums vectors of `length` integers in [-bound, bound].
 
-    A contribution stays usable across model versions for as long as `task_id` is the same or recurs.
+    A contribution stays usable across model versions for as long as `task_id` is the same or recurs. The leader may
+    add a `width`, on which privacy does not depend. Without one, the field holds the worst-case sum.
     """
 
     task_id: str
     length: int
     bound: int
+    width: Width | msgspec.UnsetType = msgspec.UNSET
+
+    def widen(self) -> Self:
+        """Return this task without a width."""
+        return msgspec.structs.replace(self, width=msgspec.UNSET)

@@ -1,7 +1,7 @@
 """The checks on a contributor's manifest, made by the leader and again by every holder."""
 
+from padsum.masking.coder import get_payload_size, get_tag_size
 from padsum.masking.layout import get_pad_bytes
-from padsum.masking.pad import TAG_SIZE
 from padsum.masking.scheme import Scheme
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.plan import RoundPlan
@@ -13,18 +13,13 @@ KEY_ID_BYTES = 16
 MIN_KEY_BYTES = 32
 
 
-def build_tag_context(plan: RoundPlan, sender_id: int, recipient_id: int) -> bytes:
-    """Return what a pad's MAC covers besides the pad, so that a pad fails in any other round or direction."""
-    return plan.plan_hash + sender_id.to_bytes(4, "little") + recipient_id.to_bytes(4, "little")
-
-
 def _get_max_key_id_bytes(scheme: Scheme) -> int:
     return KEY_ID_BYTES * (get_pad_bytes(scheme) // MIN_KEY_BYTES + 1)
 
 
 def get_max_message_bytes(scheme: Scheme) -> int:
     """Return a bound on the payload and key IDs in one upload or response."""
-    payload_bytes = scheme.field.get_encoded_size(max(scheme.masked_sum_length, scheme.response_length))
+    payload_bytes = get_payload_size(scheme, max(scheme.masked_row_count, 1))
     return payload_bytes + len(scheme.holder_ids) * _get_max_key_id_bytes(scheme)
 
 
@@ -38,7 +33,7 @@ def verify_manifest(signed: SignedManifest, plan: RoundPlan, scheme: Scheme, ros
         raise ProtocolError(f"hospital_id={sender_id} is not a contributor of round_id={plan.round_id}")
     roster.verify_hospital_signature(sender_id, "manifest", manifest, signed.signature)
     recipient_ids = scheme.get_recipient_ids(sender_id, manifest.skipped_ids)
-    if len(manifest.key_ids) != len(recipient_ids) or len(manifest.tags) != TAG_SIZE * len(recipient_ids):
+    if len(manifest.key_ids) != len(recipient_ids) or len(manifest.tags) != get_tag_size(scheme) * len(recipient_ids):
         raise ProtocolError(f"the manifest of hospital_id={sender_id} does not list pad_count={len(recipient_ids)}")
     max_size = _get_max_key_id_bytes(scheme)
     if any(size % KEY_ID_BYTES or not 0 < size <= max_size for size in set(map(len, manifest.key_ids))):

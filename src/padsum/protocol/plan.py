@@ -4,6 +4,7 @@ from functools import cached_property
 
 import msgspec
 
+from padsum.masking.checksum import ChecksumContext
 from padsum.masking.layout import Layout
 from padsum.masking.policy import Policy
 from padsum.masking.task import Task
@@ -13,7 +14,7 @@ from padsum.protocol.signing import compute_digest, encode_canonically
 class RoundPlan(msgspec.Struct, frozen=True, dict=True):
     """Everything that the members of a round must agree on. Manifests and list signatures name its hash.
 
-    `model_digest` covers the quantization scale and the coordinates. `boot_nonces` has one value per member, so a
+    `encoding` is the model's description of the step and the noise. `boot_nonces` has one value per member, so a
     restarted process cannot act a second time under the same plan.
     """
 
@@ -26,10 +27,15 @@ class RoundPlan(msgspec.Struct, frozen=True, dict=True):
     layout: Layout
     boot_nonces: dict[int, bytes]
     timeout_s: float
+    encoding: bytes | msgspec.UnsetType = msgspec.UNSET
 
     @cached_property
     def plan_hash(self) -> bytes:
         return compute_digest(encode_canonically(self))
+
+    @property
+    def checksum_context(self) -> ChecksumContext:
+        return ChecksumContext(self.plan_hash, self.round_id, self.task.bound)
 
     @property
     def confirmation_threshold(self) -> int:

@@ -4,6 +4,7 @@ from typing import Annotated
 
 import msgspec
 
+from padsum.masking.scheme import Groups
 from padsum.protocol.log import Entry
 from padsum.protocol.plan import RoundPlan
 
@@ -18,10 +19,11 @@ class BaseMessage(msgspec.Struct, frozen=True, tag=True):
 
 class Open(BaseMessage, frozen=True):
     plan: RoundPlan
+    trains_ahead: bool = False
 
 
 class Manifest(msgspec.Struct, frozen=True, array_like=True):
-    """The pads that a contributor drew, in the order of the scheme's recipients. `tags` has 16 bytes per pad."""
+    """The pads that a contributor drew, in the order of the scheme's recipients. `tags` has one tag per pad."""
 
     plan_hash: bytes
     sender_id: int
@@ -47,7 +49,7 @@ class Manifests(BaseMessage, frozen=True):
 
 
 class Acknowledge(BaseMessage, frozen=True):
-    """A holder's result for one `Manifests` message, by sender: usable, not delivered, or with a wrong MAC."""
+    """A holder's result for one `Manifests` message, by sender: usable, not delivered, or with a wrong tag."""
 
     round_id: int
     verified_ids: tuple[int, ...]
@@ -56,10 +58,11 @@ class Acknowledge(BaseMessage, frozen=True):
 
 
 class Close(BaseMessage, frozen=True):
-    """A committed RoundClosed entry."""
+    """A committed RoundClosed entry, and the spanning groups that prove its list safe."""
 
     round_id: int
     entry: Entry
+    groups: Groups = ()
 
 
 class Confirm(BaseMessage, frozen=True):

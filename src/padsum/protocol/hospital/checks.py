@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 
 from padsum.masking.policy import Policy
-from padsum.masking.scheme import Scheme
+from padsum.masking.scheme import Groups, Scheme
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.model import Model
 from padsum.protocol.plan import RoundPlan
@@ -34,7 +34,7 @@ def check_plan(
         raise ProtocolError(
             f"contributor_count={len(layout.contributor_ids)} is below min_participants={plan.policy.min_participants}"
         )
-    if plan.model_digest != model.digest or plan.task != model.task:
+    if plan.model_digest != model.digest or plan.task.widen() != model.task:
         raise ProtocolError(
             f"the plan's model_digest={plan.model_digest.hex()[:16]} or task is not this hospital's current one"
         )
@@ -43,7 +43,7 @@ def check_plan(
 
 
 def check_list(
-    participant_ids: tuple[int, ...], plan: RoundPlan, scheme: Scheme, manifests: Mapping[int, Manifest]
+    participant_ids: tuple[int, ...], groups: Groups, plan: RoundPlan, scheme: Scheme, manifests: Mapping[int, Manifest]
 ) -> None:
     """`manifests` have verified signatures, so the skips are those that the contributors really made."""
     if list(participant_ids) != sorted(set(participant_ids)):
@@ -54,7 +54,7 @@ def check_list(
         )
     if unknown_ids := set(participant_ids) - manifests.keys():
         raise ProtocolError(f"hospital_ids={sorted(unknown_ids)} are listed without a signed manifest")
-    scheme.check_participants({sender_id: manifests[sender_id].skipped_ids for sender_id in participant_ids})
+    scheme.check_participants({sender_id: manifests[sender_id].skipped_ids for sender_id in participant_ids}, groups)
 
 
 def check_confirmations(

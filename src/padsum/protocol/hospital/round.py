@@ -4,17 +4,18 @@ import math
 from collections.abc import Callable, Collection, Mapping
 
 from padsum.events import ListConfirmed, PadsDestroyed, PadsReceived, PadsUsed, ResponseSent
-from padsum.masking.checksum import append_checksum
+from padsum.masking.coder import RoundCoder, Segmented
 from padsum.masking.errors import SchemeError
-from padsum.masking.field import Symbols
+from padsum.masking.field import compute_magnitude
 from padsum.masking.layout import build_scheme, get_pad_bytes, get_responder_ids
-from padsum.masking.pad import TAG_SIZE, Pad, check_expiry, consume_pads
+from padsum.masking.pad import Pad, check_expiry, consume_pads
+from padsum.masking.segments import get_pad_format
 from padsum.masking.task import IntegerVector
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.hospital.checks import check_confirmations, check_list
 from padsum.protocol.hospital.effects import DrawPads, Effect, FetchPads, Record, Send, VoidPads
 from padsum.protocol.log import RoundClosed
-from padsum.protocol.manifests import build_tag_context, verify_manifest
+from padsum.protocol.manifests import verify_manifest
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.roster import Roster
 from padsum.protocol.round_messages import (
@@ -44,6 +45,11 @@ def destroy_pads(round_id: int, pads: list[Pad]) -> list[Effect]:
     return [Record(PadsDestroyed(round_id, tuple(pad.key_id for pad in pads)))] if pads else []
 
 
+def _zero_symbols(arrays: Segmented) -> None:
+    for symbols in arrays:
+        symbols.fill(0)
+
+
 class HospitalRound:
     """`clock` is read again after the arithmetic, so that a pause cannot carry a result past a pad's expiry."""
 
@@ -59,13 +65,17 @@ class HospitalRound:
         self._signer = signer
         self._clock = clock
         self._scheme = build_scheme(plan.layout, plan.task, plan.policy)
+        self._coder = RoundCoder(self._scheme, plan.checksum_context)
+        self._pad_format = get_pad_format(self._scheme.segments)
         self._pad_bytes = get_pad_bytes(self._scheme)
         self._drawn_pads: list[Pad] = []
-        self._retained: Symbols | None = None
+        self._retained: Segmented | None = None
         self._manifests: dict[int, Manifest] = {}
         self._tags: dict[int, bytes] = {}
         self._unfetched_key_ids: dict[int, bytes] = {}
+        # A held pad has been converted to its symbols, and remains for its key ID and its expiry.
         self._held_pads: dict[int, Pad] = {}
+        self._held_symbols: dict[int, Segmented] = {}
         self._participant_ids: tuple[int, ...] | None = None
         self._signer_ids: tuple[int, ...] | None = None
         self._response: Response | None = None
@@ -92,28 +102,20 @@ class HospitalRound:
 
     def mask_update(self, vector: IntegerVector, pads: Mapping[int, Pad], skipped_ids: tuple[int, ...]) -> list[Effect]:
         """Consume `pads` and return the upload."""
-        scheme, field = self._scheme, self._scheme.field
-        if (
-            vector.shape != (self.plan.task.length,)
-            or max(int(vector.max()), -int(vector.min())) > self.plan.task.bound
-        ):
+        if vector.shape != (self.plan.task.length,) or compute_magnitude(vector) > self.plan.task.bound:
             raise ProtocolError("the quantized update does not fit the task's length and bound")
-        recipient_ids = scheme.get_recipient_ids(self._hospital_id, skipped_ids)
+        recipient_ids = self._scheme.get_recipient_ids(self._hospital_id, skipped_ids)
         ordered_pads = [pads[peer_id] for peer_id in recipient_ids]
         key_ids = tuple(pad.key_id for pad in ordered_pads)
-        tags = b"".join(
-            pads[peer_id].compute_tag(build_tag_context(self.plan, self._hospital_id, peer_id))
-            for peer_id in recipient_ids
-        )
-        symbols = append_checksum(field.convert_to_symbols(vector), field, self.plan.plan_hash)
-        pad_symbols = consume_pads(ordered_pads, field, scheme.pad_length, self._clock())
-        masked, self._retained = scheme.mask_update(self._hospital_id, symbols, pad_symbols, skipped_ids)
-        pad_symbols.fill(0)
+        pad_symbols = consume_pads(ordered_pads, self._pad_format, self._clock())
+        try:
+            tags = self._coder.compute_tags(pad_symbols)
+            payload, self._retained = self._coder.mask_update(self._hospital_id, vector, pad_symbols, skipped_ids)
+        finally:
+            _zero_symbols(pad_symbols)
         self._drawn_pads = ordered_pads
         manifest = Manifest(self.plan.plan_hash, self._hospital_id, skipped_ids, key_ids, tags)
-        upload = Upload(
-            self.round_id, SignedManifest(manifest, self._signer.sign("manifest", manifest)), field.encode(masked)
-        )
+        upload = Upload(self.round_id, SignedManifest(manifest, self._signer.sign("manifest", manifest)), payload)
         used_at = self._clock()
         check_expiry(ordered_pads, used_at)
         return [Record(PadsUsed(self.round_id, "mask", recipient_ids, key_ids, used_at)), Send(upload)]
@@ -133,27 +135,31 @@ class HospitalRound:
             if self._hospital_id in recipient_ids:
                 index = recipient_ids.index(self._hospital_id)
                 key_ids[sender_id] = manifest.key_ids[index]
-                self._tags[sender_id] = manifest.tags[index * TAG_SIZE : (index + 1) * TAG_SIZE]
+                self._tags[sender_id] = self._coder.get_tag(manifest.tags, index)
         self._unfetched_key_ids |= key_ids
         padless_ids = tuple(verified.keys() - key_ids.keys())
         return [FetchPads(self.round_id, key_ids, self._pad_bytes, self._clock(), padless_ids)] if verified else []
 
     def handle_fetched_pads(self, request: FetchPads, pads: Mapping[int, Pad]) -> list[Effect]:
-        corrupt_ids = tuple(
-            sender_id
-            for sender_id, pad in pads.items()
-            if not pad.verify_tag(build_tag_context(self.plan, sender_id, self._hospital_id), self._tags[sender_id])
-        )
-        usable_pads = {sender_id: pad for sender_id, pad in pads.items() if sender_id not in corrupt_ids}
-        self._held_pads |= usable_pads
+        self._held_pads |= pads
+        expected_tags = {sender_id: self._tags.pop(sender_id) for sender_id in request.key_ids_by_peer}
         for sender_id in pads:
             del self._unfetched_key_ids[sender_id]
-        for sender_id in request.key_ids_by_peer:
-            del self._tags[sender_id]
+        matrices = consume_pads(list(pads.values()), self._pad_format, self._clock(), are_copies=True)
+        tags = self._coder.compute_tags(matrices)
+        verified_ids, corrupt_ids = [], []
+        for index, sender_id in enumerate(pads):
+            symbols = [matrix[index] for matrix in matrices]
+            if self._coder.get_tag(tags, index) == expected_tags[sender_id]:
+                self._held_symbols[sender_id] = symbols
+                verified_ids.append(sender_id)
+            else:
+                _zero_symbols(symbols)
+                corrupt_ids.append(sender_id)
         missing_ids = tuple(request.key_ids_by_peer.keys() - pads.keys())
         return [
-            *destroy_pads(self.round_id, [pads[sender_id] for sender_id in corrupt_ids]),
-            Send(Acknowledge(self.round_id, (*usable_pads, *request.padless_ids), missing_ids, corrupt_ids)),
+            *destroy_pads(self.round_id, [self._held_pads.pop(sender_id) for sender_id in corrupt_ids]),
+            Send(Acknowledge(self.round_id, (*verified_ids, *request.padless_ids), missing_ids, tuple(corrupt_ids))),
         ]
 
     def confirm_list(self, message: Close) -> tuple[Record, Send]:
@@ -164,7 +170,7 @@ class HospitalRound:
             raise ProtocolError("the participant list belongs to another plan")
         if self._participant_ids not in (None, body.participant_ids):
             raise ProtocolError("this holder has already confirmed another list for this plan")
-        check_list(body.participant_ids, self.plan, self._scheme, self._manifests)
+        check_list(body.participant_ids, message.groups, self.plan, self._scheme, self._manifests)
         self._participant_ids = body.participant_ids
         signature = self._signer.sign("list", (self.plan.plan_hash, body.participant_ids))
         # A pad whose tag is still pending is being fetched.
@@ -187,13 +193,11 @@ class HospitalRound:
             return []
         if (sender_ids := self._find_sender_ids(())) is None:
             return []
-        scheme = self._scheme
         # The pads stay listed until the last check has passed, so that a failure records their destruction.
         pads = [self._held_pads[sender_id] for sender_id in sender_ids]
-        pad_symbols = consume_pads(pads, scheme.field, scheme.pad_length, self._clock())
-        symbols = scheme.compute_response(self._hospital_id, self._participant_ids, pad_symbols, self._retained)
-        pad_symbols.fill(0)
-        response = Response(self.round_id, scheme.field.encode(symbols))
+        symbols = [self._held_symbols[sender_id] for sender_id in sender_ids]
+        payload = self._coder.compute_response(self._hospital_id, self._participant_ids, symbols, self._retained)
+        response = Response(self.round_id, payload)
         used_at = self._clock()
         check_expiry(pads + self._drawn_pads, used_at)
         for sender_id in sender_ids:
@@ -208,6 +212,11 @@ class HospitalRound:
             *destruction,
         ]
 
+    def check_saved_list(self, participant_ids: tuple[int, ...]) -> None:
+        """Raise ProtocolError if this hospital has confirmed another list."""
+        if self._participant_ids not in (None, participant_ids):
+            raise ProtocolError(f"the published list of round_id={self.round_id} is not the confirmed one")
+
     def end(self) -> list[Effect]:
         return [*self._destroy_secrets(), VoidPads(self.round_id, self._unfetched_key_ids)]
 
@@ -220,13 +229,14 @@ class HospitalRound:
             return None
         skips = {sender_id: self._manifests[sender_id].skipped_ids for sender_id in participant_ids}
         sender_ids = self._scheme.get_sender_ids(self._hospital_id, skips)
-        available_ids = {*self._held_pads, *expected_ids}
+        available_ids = {*self._held_symbols, *expected_ids}
         return sender_ids if available_ids.issuperset(sender_ids) else None
 
     def _destroy_secrets(self) -> list[Effect]:
-        if self._retained is not None:
-            self._retained.fill(0)
-        pads, self._held_pads, self._retained = list(self._held_pads.values()), {}, None
+        for symbols in (self._retained or (), *self._held_symbols.values()):
+            _zero_symbols(symbols)
+        pads = list(self._held_pads.values())
+        self._held_pads, self._held_symbols, self._retained = {}, {}, None
         return destroy_pads(self.round_id, pads)
 
     def _require_holder(self) -> None:

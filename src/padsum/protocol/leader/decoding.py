@@ -3,12 +3,15 @@
 from collections.abc import Set
 from dataclasses import dataclass
 
-from padsum.masking.checksum import verify_checksum
-from padsum.masking.field import Symbols
+import msgspec
+
+from padsum.errors import check_format_version
+from padsum.masking.coder import RoundCoder, Segmented
+from padsum.masking.errors import ChecksumError, FieldError, TagError
 from padsum.masking.layout import count_key_bytes, get_responder_ids
-from padsum.masking.scheme import Scheme
+from padsum.masking.scheme import Groups, Scheme
 from padsum.masking.task import IntegerVector
-from padsum.protocol.aggregate import decode_aggregate, encode_aggregate
+from padsum.protocol.aggregate import MAGIC, encode_aggregate, verify_aggregate
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.leader.effects import Commit
 from padsum.protocol.leader.health import RoundObservations
@@ -18,6 +21,26 @@ from padsum.protocol.plan import RoundPlan
 from padsum.protocol.roster import Roster
 from padsum.protocol.round_messages import Close, Confirm, Response, Unmask
 from padsum.protocol.signing import compute_digest
+
+CLOSED_SUM_FORMAT_VERSION = 2
+
+
+class ClosedSum(msgspec.Struct, frozen=True):
+    """The blob of a RoundClosed entry, in MessagePack."""
+
+    groups: Groups
+    response_tags: bytes
+    masked_sum: memoryview
+    format_version: int = CLOSED_SUM_FORMAT_VERSION
+
+
+def _decode_closed_sum(blob: bytes) -> ClosedSum:
+    if blob[: len(MAGIC)] == MAGIC:
+        # Format 1. No process of this release has pads of that round, so it gets no response and is abandoned.
+        return ClosedSum((), b"", memoryview(b""))
+    closed_sum = msgspec.msgpack.decode(blob, type=ClosedSum)
+    check_format_version("masked sum", closed_sum.format_version, CLOSED_SUM_FORMAT_VERSION, ProtocolError)
+    return closed_sum
 
 
 @dataclass(frozen=True)
@@ -43,15 +66,16 @@ class Decoder:
         if not isinstance(entry.body, RoundClosed):
             raise TypeError(f"entry index={entry.index} is not a closed round")
         self.participant_ids = entry.body.participant_ids
-        self.close_message = Close(plan.round_id, entry)
+        self._closed_sum = _decode_closed_sum(masked_sum)
+        self.close_message = Close(plan.round_id, entry, self._closed_sum.groups)
         self.unmask_message: Unmask | None = None
         self._plan = plan
         self._scheme = scheme
         self._roster = roster
         self._observations = observations
-        self._masked_sum = decode_aggregate(masked_sum)
+        self._coder = RoundCoder(scheme, plan.checksum_context)
         self._responder_ids = get_responder_ids(plan.layout, self.participant_ids)
-        self._responses: dict[int, Symbols] = {}
+        self._responses: dict[int, Segmented] = {}
         self._signatures: dict[int, bytes] = {}
         self._incomplete_ids: set[int] = set()
         self._answered_ids: set[int] = set()
@@ -71,9 +95,20 @@ class Decoder:
         return self.unmask_message
 
     def add_response(self, holder_id: int, message: Response) -> None:
+        """A response with wrong symbols counts as absent, and its holder is named."""
         self._require_holder(holder_id)
-        if holder_id in self._responder_ids and not self.can_decode():
-            self._responses[holder_id] = self._scheme.field.decode(message.payload, self._scheme.response_length)
+        if holder_id not in self._responder_ids or holder_id in self._answered_ids:
+            return
+        try:
+            response = self._coder.decode_response(holder_id, message.payload, self._closed_sum.response_tags)
+        except (FieldError, TagError) as error:
+            self._observations.record_fault(holder_id, "response", self._plan.round_id, error)
+            self._incomplete_ids.add(holder_id)
+            if not self._scheme.can_unmask(self.participant_ids, self._responder_ids - self._incomplete_ids):
+                self._observations.fatal_fault_ids.add(holder_id)
+            return
+        if not self.can_decode():
+            self._responses[holder_id] = response
         self._answered_ids.add(holder_id)
 
     def get_unanswered_ids(self) -> set[int]:
@@ -95,10 +130,14 @@ class Decoder:
 
     def decode_sum(self) -> DecodedSum:
         """Raise ChecksumError unless the result is the exact sum. Requires `can_decode`."""
-        field = self._scheme.field
-        symbols = self._scheme.unmask_sum(self._masked_sum, self.participant_ids, self._responses)
-        aggregate = encode_aggregate(field.convert_to_signed(verify_checksum(symbols, field, self._plan.plan_hash)))
-        return DecodedSum(decode_aggregate(aggregate), aggregate)
+        total, checksums = self._coder.decode_sum(self._closed_sum.masked_sum, self.participant_ids, self._responses)
+        aggregate = encode_aggregate(total, self._coder.context, checksums)
+        del total
+        # The model is built from the stored bytes, as at every other node, so damage during encoding costs one round.
+        try:
+            return DecodedSum(verify_aggregate(aggregate, self._plan.round_id, self.participant_ids), aggregate)
+        except ProtocolError as error:
+            raise ChecksumError(str(error)) from None
 
     def build_saved_commit(
         self, decoded: DecodedSum, next_model: Model, closed_round_count: int, has_checkpoint: bool

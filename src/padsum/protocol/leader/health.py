@@ -4,13 +4,18 @@ from collections import Counter
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 
-from padsum.events import Event, HospitalSuspended, LinkQuarantined
+from padsum.events import Event, HospitalSuspended, LinkQuarantined, MessageRefused
 from padsum.scheduling.decisions import Link
 
 FIRST_QUARANTINE_S = 60.0
 MAX_QUARANTINE_S = 3600.0
 FIRST_SUSPENSION_S = 5.0
 MAX_SUSPENSION_S = 300.0
+# A hospital whose wrong symbols have cost a round is left out for many rounds, at any usual cadence.
+FIRST_FAULT_SUSPENSION_S = 3600.0
+MAX_FAULT_SUSPENSION_S = 86400.0
+# Faults of memory are often intermittent, so rounds without one do not end their report.
+FAULT_REPORT_S = 86400.0
 # A restart of a key server loses pads once, so only repeated failures count.
 LINK_FAILURE_LIMIT = 3
 HOSPITAL_FAILURE_LIMIT = 2
@@ -20,13 +25,19 @@ COMMON_CAUSE_FRACTION = 0.5
 
 @dataclass
 class RoundObservations:
-    """What the open phase showed. Pads are (sender_id, holder_id)."""
+    """What one round showed. Pads are (sender_id, holder_id)."""
 
     member_count: int
     verified_pads: set[tuple[int, int]] = field(default_factory=set)
     missing_pads: set[tuple[int, int]] = field(default_factory=set)
     corrupt_pads: set[tuple[int, int]] = field(default_factory=set)
     failures: dict[int, str] = field(default_factory=dict)
+    # Hospitals whose own message proves them faulty, and those of them without which the round cannot finish.
+    faults: dict[int, str] = field(default_factory=dict)
+    fatal_fault_ids: set[int] = field(default_factory=set)
+
+    def record_fault(self, hospital_id: int, message_name: str, round_id: int, error: Exception) -> None:
+        self.faults[hospital_id] = f"faulty: its {message_name} in round {round_id} was discarded: {error}"
 
 
 @dataclass
@@ -35,10 +46,11 @@ class Penalty:
     failure_count: int = 0
     duration_s: float = 0.0
     ends_at: float = 0.0
+    reported_until: float = 0.0
 
     def extend(self, first_duration_s: float, max_duration_s: float, now: float) -> None:
         self.duration_s = min(max(2 * self.duration_s, first_duration_s), max_duration_s)
-        self.ends_at = now + self.duration_s
+        self.ends_at = max(self.ends_at, now + self.duration_s)
 
 
 class Health:
@@ -47,21 +59,15 @@ class Health:
     def __init__(self) -> None:
         self.link_penalties: dict[Link, Penalty] = {}
         self.hospital_penalties: dict[int, Penalty] = {}
-        self._suspect_senders: set[int] = set()
-        self._suspect_holders: set[int] = set()
 
     def get_blocked_links(self, now: float) -> set[Link]:
         return {link for link, penalty in self.link_penalties.items() if now < penalty.ends_at}
 
     def select_usable_ids(self, live_ids: Collection[int], min_count: int, now: float) -> set[int]:
-        """Leave out suspended hospitals, and half of those that may have caused a wrong checksum."""
         suspended_ids = {
             hospital_id for hospital_id, penalty in self.hospital_penalties.items() if now < penalty.ends_at
         }
-        usable_ids = set(live_ids) - suspended_ids
-        suspect_ids = sorted((self._suspect_senders | self._suspect_holders) & usable_ids)
-        excluded_count = min(len(suspect_ids) // 2, max(len(usable_ids) - min_count, 0))
-        return usable_ids.difference(suspect_ids[:excluded_count])
+        return set(live_ids) - suspended_ids
 
     def record_observations(self, observations: RoundObservations, now: float) -> list[Event]:
         """Penalize a hospital if most of its pads failed, and otherwise the links."""
@@ -76,36 +82,36 @@ class Health:
                     if bad_count > max(good_counts[hospital_id], 1):
                         failures[hospital_id] = f"{bad_count} of the pads that it {action} were missing or corrupt"
         for hospital_id in working_ids.intersection(self.hospital_penalties) - failures.keys():
-            # A wrong checksum in this same round may have just suspended it.
-            if now >= self.hospital_penalties[hospital_id].ends_at:
+            penalty = self.hospital_penalties[hospital_id]
+            penalty.failure_count = 0
+            if now >= max(penalty.ends_at, penalty.reported_until):
                 del self.hospital_penalties[hospital_id]
         for link in list(self.link_penalties):
             if {link, link[::-1]} & observations.verified_pads and not {link, link[::-1]} & bad_pads:
                 del self.link_penalties[link]
         events = self._penalize_links((pad for pad in bad_pads if failures.keys().isdisjoint(pad)), observations, now)
+        events += self.record_faults(observations, now)
         if len(failures) > max(COMMON_CAUSE_FRACTION * observations.member_count, 2):
             return events
         for hospital_id, reason in failures.items():
-            events += self._penalize_hospital(hospital_id, reason, 1, now)
+            events += self._penalize_hospital(hospital_id, reason, now)
         return events
 
-    def record_checksum(
-        self, is_valid: bool, participant_ids: Collection[int], responder_ids: Collection[int], now: float
-    ) -> list[Event]:
-        """Bisect over successive rounds to find a hospital whose uploads or responses are wrong."""
-        if is_valid:
-            self._suspect_senders.difference_update(participant_ids)
-            self._suspect_holders.difference_update(responder_ids)
-            return []
-        self._suspect_senders.intersection_update(participant_ids)
-        self._suspect_holders.intersection_update(responder_ids)
-        suspect_ids = self._suspect_senders | self._suspect_holders
-        if not suspect_ids:
-            self._suspect_senders, self._suspect_holders = set(participant_ids), set(responder_ids)
-        if len(suspect_ids) != 1:
-            return []
-        reason = "the checksum fails in exactly the rounds that use its upload or response"
-        return self._penalize_hospital(suspect_ids.pop(), reason, HOSPITAL_FAILURE_LIMIT, now, MAX_SUSPENSION_S)
+    def record_faults(self, observations: RoundObservations, now: float) -> list[Event]:
+        """Name the hospitals that have sent wrong symbols since the last call with these `observations`.
+
+        Every message is verified by itself, so such a hospital stays in the plans unless its fault has cost a round.
+        """
+        events: list[Event] = []
+        for hospital_id, reason in observations.faults.items():
+            penalty = self.hospital_penalties.setdefault(hospital_id, Penalty())
+            penalty.reason, penalty.reported_until = reason, now + FAULT_REPORT_S
+            events.append(MessageRefused(f"hospital-{hospital_id}", None, reason))
+            if hospital_id in observations.fatal_fault_ids:
+                penalty.extend(FIRST_FAULT_SUSPENSION_S, MAX_FAULT_SUSPENSION_S, now)
+                events.append(HospitalSuspended(hospital_id, penalty.duration_s, reason))
+        observations.faults.clear()
+        return events
 
     def _penalize_links(
         self, pads: Iterable[tuple[int, int]], observations: RoundObservations, now: float
@@ -121,13 +127,11 @@ class Health:
                 events.append(LinkQuarantined(link, penalty.duration_s))
         return events
 
-    def _penalize_hospital(
-        self, hospital_id: int, reason: str, weight: int, now: float, first_duration_s: float = FIRST_SUSPENSION_S
-    ) -> list[Event]:
+    def _penalize_hospital(self, hospital_id: int, reason: str, now: float) -> list[Event]:
         penalty = self.hospital_penalties.setdefault(hospital_id, Penalty())
-        penalty.failure_count += weight
+        penalty.failure_count += 1
         penalty.reason = reason
         if penalty.failure_count < HOSPITAL_FAILURE_LIMIT:
             return []
-        penalty.extend(first_duration_s, MAX_SUSPENSION_S, now)
+        penalty.extend(FIRST_SUSPENSION_S, MAX_SUSPENSION_S, now)
         return [HospitalSuspended(hospital_id, penalty.duration_s, reason)]

@@ -3,24 +3,26 @@
 from collections.abc import Collection, Set
 from dataclasses import dataclass
 
+from padsum.masking.coder import MaskedSum, RoundCoder
+from padsum.masking.errors import FieldError, TagError
 from padsum.masking.scheme import Scheme
-from padsum.protocol.aggregate import encode_aggregate
 from padsum.protocol.errors import ProtocolError
+from padsum.protocol.leader.decoding import ClosedSum
 from padsum.protocol.leader.effects import Commit
 from padsum.protocol.leader.health import RoundObservations
 from padsum.protocol.log import RoundClosed
 from padsum.protocol.manifests import verify_manifest
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.roster import Roster
-from padsum.protocol.round_messages import Acknowledge, Upload
-from padsum.protocol.signing import compute_digest
+from padsum.protocol.round_messages import Acknowledge, Manifest, Upload
+from padsum.protocol.signing import compute_digest, encode_canonically
 
 
 @dataclass
 class _ReceivedUpload:
     # Decoded symbols can take twice the memory, and are needed again only if the sender is not listed.
     payload: bytes
-    skipped_ids: tuple[int, ...]
+    manifest: Manifest
     recipient_ids: frozenset[int]
 
 
@@ -33,7 +35,8 @@ class Summation:
         self._roster = roster
         self._observations = observations
         self._uploads: dict[int, _ReceivedUpload] = {}
-        self._masked_sum = scheme.create_masked_sum()
+        self._coder = RoundCoder(scheme, plan.checksum_context)
+        self._masked_sum = MaskedSum(self._coder)
         self._answered_ids: dict[int, set[int]] = {holder_id: set() for holder_id in plan.layout.holder_ids}
         self._usable_ids: dict[int, set[int]] = {holder_id: set() for holder_id in plan.layout.holder_ids}
 
@@ -47,9 +50,12 @@ class Summation:
         if manifest.sender_id != hospital_id:
             raise ProtocolError(f"hospital_id={hospital_id} sent the manifest of sender_id={manifest.sender_id}")
         recipient_ids = verify_manifest(upload.signed_manifest, self._plan, self._scheme, self._roster)
-        received = _ReceivedUpload(upload.payload, manifest.skipped_ids, frozenset(recipient_ids))
-        self._add_payload(hospital_id, received, sign=1)
-        self._uploads[hospital_id] = received
+        try:
+            self._masked_sum.add_upload(hospital_id, manifest.skipped_ids, manifest.tags, upload.payload)
+        except (FieldError, TagError) as error:
+            self._observations.record_fault(hospital_id, "upload", self._plan.round_id, error)
+            return False
+        self._uploads[hospital_id] = _ReceivedUpload(upload.payload, manifest, frozenset(recipient_ids))
         return True
 
     def add_acknowledgement(self, holder_id: int, message: Acknowledge) -> None:
@@ -79,8 +85,8 @@ class Summation:
         """Return the RoundClosed commit of a safe list that the connected `holder_ids` can unmask, if there is one."""
         if len(holder_ids) < self._plan.confirmation_threshold:
             return None
-        participant_ids = self._scheme.select_participants(
-            {sender_id: upload.skipped_ids for sender_id, upload in self._uploads.items()},
+        selection = self._scheme.select_participants(
+            {sender_id: upload.manifest.skipped_ids for sender_id, upload in self._uploads.items()},
             {
                 holder_id: self._uploads.keys() - self._usable_ids[holder_id]
                 for holder_id in sorted(holder_ids)
@@ -89,31 +95,35 @@ class Summation:
             self._plan.policy.min_participants,
             margin=self._plan.layout.spare_count,
         )
-        if participant_ids is None:
+        if selection is None:
             return None
+        participant_ids, groups = selection
         for sender_id in self._uploads.keys() - set(participant_ids):
-            self._add_payload(sender_id, self._uploads[sender_id], sign=-1)
-        blob = encode_aggregate(self._scheme.reduce(self._masked_sum))
+            upload = self._uploads[sender_id]
+            self._masked_sum.remove_upload(sender_id, upload.manifest.skipped_ids, upload.payload)
+        manifests = [self._uploads[sender_id].manifest for sender_id in participant_ids]
+        response_tags = self._coder.compute_response_tags(
+            {manifest.sender_id: manifest.skipped_ids for manifest in manifests},
+            {manifest.sender_id: manifest.tags for manifest in manifests},
+        )
+        blob = encode_canonically(ClosedSum(groups, response_tags, memoryview(self._masked_sum.encode())))
         body = RoundClosed(self._plan.round_id, self._plan.plan_hash, participant_ids, compute_digest(blob))
         return Commit(body, (blob,))
 
     def explain_missing_list(self, holder_ids: Collection[int]) -> str:
         """Return why `close_round` has returned None."""
         layout = self._plan.layout
-        full_count = sum(not upload.skipped_ids for upload in self._uploads.values())
+        max_skip_count = max((len(upload.manifest.skipped_ids) for upload in self._uploads.values()), default=0)
         return (
             "too few holders have the pads of any safe participant list: "
             f"{len(holder_ids)} of {len(layout.holder_ids)} holders are connected, "
             f"{len(self.select_complete_holders(holder_ids, self._uploads))} have every pad, "
-            f"spare_count={layout.spare_count}, {full_count} of {len(self._uploads)} uploads skip no link"
+            f"spare_count={layout.spare_count}, "
+            f"{len(self._uploads)} uploads skip up to {max_skip_count} links, skip_limit={layout.skip_limit}"
         )
 
     def release_payloads(self) -> None:
         """Free the uploads' memory once the round is closed or lost. Acknowledgements may still be added."""
         for upload in self._uploads.values():
             upload.payload = b""
-
-    def _add_payload(self, sender_id: int, upload: _ReceivedUpload, sign: int) -> None:
-        length = self._scheme.get_upload_length(sender_id, upload.skipped_ids)
-        symbols = self._scheme.field.decode(upload.payload, length)
-        self._scheme.add_upload(self._masked_sum, sender_id, symbols, upload.skipped_ids, sign)
+        self._masked_sum = MaskedSum(self._coder)  # Its pages are not allocated until they are written.

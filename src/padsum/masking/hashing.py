@@ -1,0 +1,47 @@
+"""The linear hash behind the checksums of a sum and the tags of pads, uploads and responses."""
+
+import hashlib
+import math
+
+import numpy as np
+
+from padsum.masking.field import BLOCK_ELEMENTS, Field, Symbols
+from padsum.masking.task import IntegerVector
+
+_MIN_MATRIX_WIDTH = 128
+
+
+def derive_nonzero_symbols(field: Field, seed: bytes, row_count: int, column_count: int) -> Symbols:
+    """Return a public pseudorandom matrix. Its first rows do not depend on `row_count`."""
+    words = np.frombuffer(hashlib.shake_128(seed).digest(4 * row_count * column_count), "<u4")
+    symbols: Symbols = (words % (field.prime - 1) + 1).astype(np.int64)
+    return symbols.reshape(row_count, column_count)
+
+
+class LinearHash:
+    """Maps `input_length` integers, laid out as a matrix X, to `output_length` symbols u_k . X . v_k.
+
+    u_k and v_k are nonzero and derive from `seed`. An error that is independent of the seed leaves one symbol unchanged
+    with probability at most 2 / (prime - 1), and an error in a single input never does. It detects faults, not forgery.
+    """
+
+    def __init__(self, field: Field, input_length: int, output_length: int, seed: bytes) -> None:
+        self._field = field
+        self._width = min(input_length, max(math.isqrt(input_length), _MIN_MATRIX_WIDTH))
+        weights = derive_nonzero_symbols(field, seed, self._width + -(-input_length // self._width), output_length)
+        self._column_weights = weights[: self._width].astype(field.float_dtype)
+        self._row_weights = weights[self._width :]
+
+    def hash_rows(self, rows: IntegerVector) -> Symbols:
+        """Return the hash of each row of a matrix."""
+        field, width, output_length = self._field, self._width, self._row_weights.shape[1]
+        hashes = np.zeros((len(rows), output_length), np.int64)
+        step = max(1, 2 * BLOCK_ELEMENTS // (width * max(len(rows), 1)))
+        for start in range(0, len(self._row_weights), step):
+            weights, values = self._row_weights[start : start + step], rows[:, start * width : (start + step) * width]
+            block = np.zeros((len(rows), len(weights) * width), field.float_dtype)
+            block[:, : values.shape[1]] = values
+            products = field.multiply(block.reshape(-1, width), self._column_weights).astype(np.int64)
+            block.fill(0)
+            hashes += np.einsum("rhk,hk->rk", products.reshape(len(rows), *weights.shape), weights)
+        return field.reduce(hashes)
