@@ -203,12 +203,27 @@ async def test_key_ids_that_a_colluder_replays_yield_no_pad(coordinator, sites):
         assert acknowledgement.missing_ids == (0,)
 
 
-async def test_too_few_hospitals_without_skips_are_refused(coordinator, sites):
+async def test_false_spanning_groups_are_refused(coordinator, sites):
     skips = {key: (HONEST_IDS[(index + 1) % len(HONEST_IDS)],) for index, key in enumerate(HONEST_IDS)}
     plan = coordinator.create_plan("striped", skip_limit=1, skips=skips)
     await coordinator.distribute_pads(plan)
-    coordinator.send_list(ALL_IDS, plan, ALL_IDS)
-    await expect_refusals(coordinator, sites, ALL_IDS, "2 participants skip no link")
+    for groups, expected_reason in [
+        (((0,), (1,), HONEST_IDS), "is not spanning"),
+        (((0,), (1,), (0, 2)), "not disjoint"),
+        (((0,), (1,)), "requires 3"),
+    ]:
+        coordinator.send_list(ALL_IDS, plan, ALL_IDS, groups)
+        await expect_refusals(coordinator, sites, ALL_IDS, expected_reason)
+
+
+async def test_spanning_groups_unmask_a_list_in_which_everyone_skips(coordinator):
+    plan = coordinator.create_plan("striped", skip_limit=2, skips={key: (ALL_IDS[key - 1],) for key in ALL_IDS})
+    await coordinator.distribute_pads(plan)
+    signatures = await coordinator.collect_signatures(ALL_IDS, plan, ALL_IDS, groups=((0, 1), (2, 3), (4, 5)))
+    coordinator.send_signatures(ALL_IDS, signatures)
+    await coordinator.receive(ALL_IDS, Response)
+    view, _ = coordinator.build_view(plan.round_id)
+    assert view.count_visible_symbols(COLLUDER_IDS) > 0
 
 
 async def test_skips_above_the_limit_are_refused(coordinator, sites):

@@ -2,6 +2,7 @@
 
 from padsum.masking.field import Field
 from padsum.masking.graph import GraphScheme
+from padsum.masking.segments import VectorFormat
 from padsum.masking.striped import StripedScheme
 
 SMALL_FIELD = Field(101)
@@ -10,7 +11,9 @@ SMALL_FIELD = Field(101)
 def create_striped(holder_ids, threshold, spare_count, skip_limit=0, vector_length=None, field=SMALL_FIELD):
     """By default each stripe has one symbol."""
     stripe_count = len(holder_ids) - spare_count - threshold - skip_limit
-    return StripedScheme(field, vector_length or stripe_count, threshold, holder_ids, spare_count, skip_limit)
+    return StripedScheme(
+        VectorFormat(field, vector_length or stripe_count), threshold, holder_ids, spare_count, skip_limit
+    )
 
 
 def create_graph(hospital_count, threshold, reach=None, vector_length=1, field=SMALL_FIELD):
@@ -20,7 +23,7 @@ def create_graph(hospital_count, threshold, reach=None, vector_length=1, field=S
         recipients = {sender_id: ids[sender_id + 1 :] for sender_id in ids}
     else:
         recipients = {sender_id: [(sender_id + step + 1) % len(ids) for step in range(reach)] for sender_id in ids}
-    return GraphScheme(field, vector_length, threshold, ids, recipients)
+    return GraphScheme(VectorFormat(field, vector_length), threshold, ids, recipients)
 
 
 def draw_subset(rng, ids, size):
@@ -34,3 +37,8 @@ def draw_skips(rng, scheme, sender_ids, full_degree_ids, limit):
         peer_ids = scheme.get_recipient_ids(sender_id, ())
         skips[sender_id] = tuple(draw_subset(rng, peer_ids, min(len(peer_ids), rng.integers(1, limit + 1))))
     return skips
+
+
+def find_groups(scheme, skips_by_participant):
+    """Return the groups that an honest leader names, or none if it finds none."""
+    return (isinstance(scheme, StripedScheme) and scheme.spanning_rule.find_groups(skips_by_participant)) or ()

@@ -1,6 +1,6 @@
 """Measures, by matrix rank, what a coalition learns from the messages that it has obtained.
 
-Every message is linear in the updates and the pads. The product's own `mask_update` and `compute_response` are probed
+Every message is linear in the updates and the pads. The product's own stripes, tags, masks and responses are probed
 as black boxes with unit vectors, which gives each message as rows of a matrix. The pads are uniform and independent,
 so the coalition learns exactly those combinations of rows from which all unknown pads cancel.
 
@@ -10,13 +10,16 @@ so the coalition learns exactly those combinations of rows from which all unknow
         view.add_response(holder_id, uploads[:7])
     assert view.count_leaked_symbols(colluder_ids=[0, 1], allowed_sums=[uploads[:7]]) == 0
 
-Probing costs one call per input symbol, so keep `vector_length` near the stripe count. Uploads under different plans
+Probing costs one call per input symbol, so keep the vector's length near the stripe count. Uploads under different plans
 can share a View if their schemes share a field.
 """
 
 from dataclasses import dataclass
 
 import numpy as np
+
+from padsum.masking.checksum import ChecksumContext
+from padsum.masking.coder import RoundCoder
 
 
 def eliminate_columns(matrix, column_count, prime):
@@ -38,6 +41,22 @@ def compute_rank(matrix, prime):
     return eliminate_columns(matrix, matrix.shape[1], prime)[0]
 
 
+def is_spanning(zero_sets, skip_limit, prime=65521):
+    """The definition: the polynomials of degree below `skip_limit` with each member's zeros span all of that degree."""
+    rows = [np.zeros(skip_limit, np.int64)]
+    for zeros in zero_sets:
+        coefficients = np.ones(1, np.int64)
+        for zero in zeros:
+            coefficients = np.convolve(coefficients, [-zero, 1]) % prime
+        slack = skip_limit - len(zeros)
+        rows += [np.pad(coefficients, (shift, slack - 1 - shift)) for shift in range(slack)]
+    return bool(zero_sets) and compute_rank(np.array(rows), prime) == skip_limit
+
+
+def create_coder(scheme, plan_hash=b"plan"):
+    return RoundCoder(scheme, ChecksumContext(plan_hash, round_id=1, bound=127))
+
+
 def probe_linear_map(function, input_length, field):
     """Return the matrix of `function`, after checking on a random input that it is linear."""
     matrix = np.stack([function(unit) for unit in np.eye(input_length, dtype=field.dtype)], axis=1).astype(np.int64)
@@ -48,7 +67,7 @@ def probe_linear_map(function, input_length, field):
 
 @dataclass(eq=False)
 class Upload:
-    """One call of `mask_update`. The variables are column indexes of the View's matrix."""
+    """One call of `mask_stripes`. The variables are column indexes of the View's matrix."""
 
     scheme: object
     sender_id: int
@@ -61,34 +80,48 @@ class Upload:
 
 
 class View:
-    """The messages that the coordinators have obtained."""
+    """The messages that the coordinators have obtained, in one segment. Without tags, probing is much faster."""
 
-    def __init__(self):
-        self._knowers = []  # For each variable, the hospitals that know it.
+    def __init__(self, has_tags=True, segment_index=0):
+        self._has_tags, self._segment_index = has_tags, segment_index
+        self._owner_ids_by_variable = []
         self._is_pad = []
         self._messages = []  # (variables, matrix with one column per variable)
         self._primes = set()
 
-    def add_upload(self, scheme, sender_id, skipped_ids=(), *, update_of=None, pads_of=None):
-        """Mask a new update with new pads. `update_of` and `pads_of` reuse those of an earlier Upload instead."""
-        self._primes.add(scheme.field.prime)
-        length = scheme.vector_length
+    def add_upload(self, scheme, sender_id, skipped_ids=(), *, update_of=None, pads_of=None, tag_coders=None):
+        """Mask a new update with new pads. `update_of` and `pads_of` reuse those of an earlier Upload instead.
+
+        `tag_coders` has a coder for the tag of each pad, in place of the plan's.
+        """
+        index, coder = self._segment_index, create_coder(scheme)
+        field, length, row_length = self._get_shape(scheme)
+        self._primes.add(field.prime)
         update_variables = update_of.update_variables if update_of else self._allocate(length, {sender_id}, False)
         pad_variables = {
             peer_id: pads_of.pad_variables[peer_id]
             if pads_of
-            else self._allocate(scheme.pad_length, {sender_id, peer_id}, True)
+            else self._allocate(row_length, {sender_id, peer_id}, True)
             for peer_id in scheme.get_recipient_ids(sender_id, skipped_ids)
         }
         variables = np.concatenate([update_variables, *pad_variables.values()])
 
         def mask(inputs):
-            pads = inputs[length:].reshape(-1, scheme.pad_length)
-            return scheme.mask_update(sender_id, inputs[:length], pads, skipped_ids)
+            pads = inputs[length:].reshape(-1, row_length)
+            if not self._has_tags:
+                stripes = np.zeros((scheme.stripe_count, row_length), field.dtype)
+                stripes.flat[:length] = inputs[:length]
+                return scheme.mask_stripes(field, sender_id, stripes, pads, skipped_ids)
+            tags = coder.compute_segment_tags(index, pads)
+            for row, tag_coder in enumerate(tag_coders or ()):
+                tags[row] = tag_coder.compute_segment_tags(index, pads)[row]
+            stripes = coder.split_stripes(index, inputs[:length])
+            return tags, *scheme.mask_stripes(field, sender_id, stripes, pads, skipped_ids)
 
-        upload, retained = mask(np.zeros(len(variables), scheme.field.dtype))
-        matrix = probe_linear_map(lambda inputs: np.concatenate(mask(inputs), axis=None), len(variables), scheme.field)
-        self._messages.append((variables, matrix[: len(upload)]))
+        retained = mask(np.zeros(len(variables), field.dtype))[-1]
+        matrix = probe_linear_map(lambda inputs: np.concatenate(mask(inputs), axis=None), len(variables), field)
+        public_count = len(matrix) - retained.size
+        self._messages.append((variables, matrix[:public_count]))
         return Upload(
             scheme,
             sender_id,
@@ -97,32 +130,33 @@ class View:
             pad_variables,
             variables,
             retained.shape,
-            matrix[len(upload) :],
+            matrix[public_count:],
         )
 
     def add_response(self, holder_id, listed_uploads, *, omitted_ids=()):
         """Add the holder's response to a list. `omitted_ids` leaves out pads, which no correct holder does."""
         scheme = listed_uploads[0].scheme
+        field, _, row_length = self._get_shape(scheme)
         uploads = {upload.sender_id: upload for upload in listed_uploads}
         skips = {sender_id: upload.skipped_ids for sender_id, upload in uploads.items()}
         sender_ids = [
             sender_id for sender_id in scheme.get_sender_ids(holder_id, skips) if sender_id not in omitted_ids
         ]
         variables = [uploads[sender_id].pad_variables[holder_id] for sender_id in sender_ids]
-        pad_size = len(sender_ids) * scheme.pad_length
+        pad_size = len(sender_ids) * row_length
         own = uploads.get(holder_id)
 
         def respond(inputs):
             retained = inputs[pad_size:].reshape(own.retained_shape) if own else None
-            pads = inputs[:pad_size].reshape(-1, scheme.pad_length)
-            return scheme.compute_response(holder_id, list(uploads), pads, retained)
+            pads = inputs[:pad_size].reshape(-1, row_length)
+            return scheme.compute_response(field, holder_id, list(uploads), pads.sum(axis=0, dtype=np.int64), retained)
 
         if own:
-            matrix = probe_linear_map(respond, pad_size + len(own.retained_matrix), scheme.field)
+            matrix = probe_linear_map(respond, pad_size + len(own.retained_matrix), field)
             matrix = np.hstack([matrix[:, :pad_size], matrix[:, pad_size:] @ own.retained_matrix])
             self._messages.append((np.concatenate([*variables, own.input_variables]), matrix))
         elif sender_ids:
-            self._messages.append((np.concatenate(variables), probe_linear_map(respond, pad_size, scheme.field)))
+            self._messages.append((np.concatenate(variables), probe_linear_map(respond, pad_size, field)))
 
     def count_visible_symbols(self, colluder_ids):
         """Return the dimension of all that the coordinators and `colluder_ids` learn about the honest updates."""
@@ -131,7 +165,7 @@ class View:
     def count_leaked_symbols(self, colluder_ids, allowed_sums):
         """Return the dimension of what they learn beyond the sum over each list of Uploads in `allowed_sums`."""
         [prime] = self._primes
-        is_unknown = np.array([knowers.isdisjoint(colluder_ids) for knowers in self._knowers])
+        is_unknown = np.array([owner_ids.isdisjoint(colluder_ids) for owner_ids in self._owner_ids_by_variable])
         pad_columns = np.flatnonzero(is_unknown & self._is_pad)
         update_columns = np.flatnonzero(is_unknown & ~np.array(self._is_pad))
         matrix = self._build_matrix(self._messages)[:, np.concatenate([pad_columns, update_columns])]
@@ -139,20 +173,24 @@ class View:
         sums = [
             (
                 np.concatenate([upload.update_variables for upload in uploads]),
-                np.tile(np.eye(uploads[0].scheme.vector_length, dtype=np.int64), len(uploads)),
+                np.tile(np.eye(len(uploads[0].update_variables), dtype=np.int64), len(uploads)),
             )
             for uploads in allowed_sums
         ]
         allowed = self._build_matrix(sums)[:, update_columns]
         return compute_rank(np.vstack([allowed, visible]), prime) - compute_rank(allowed, prime)
 
-    def _allocate(self, count, knowers, is_pad):
-        self._knowers += [knowers] * count
+    def _get_shape(self, scheme):
+        segment = scheme.segments[self._segment_index]
+        return segment.field, segment.value_count, segment.row_length if self._has_tags else segment.stripe_length
+
+    def _allocate(self, count, owner_ids, is_pad):
+        self._owner_ids_by_variable += [owner_ids] * count
         self._is_pad += [is_pad] * count
-        return np.arange(len(self._knowers) - count, len(self._knowers))
+        return np.arange(len(self._owner_ids_by_variable) - count, len(self._owner_ids_by_variable))
 
     def _build_matrix(self, messages):
-        matrix = np.zeros((sum(len(rows) for _, rows in messages), len(self._knowers)), np.int64)
+        matrix = np.zeros((sum(len(rows) for _, rows in messages), len(self._owner_ids_by_variable)), np.int64)
         start = 0
         for variables, rows in messages:
             np.add.at(matrix[start : start + len(rows)], (slice(None), variables), rows)

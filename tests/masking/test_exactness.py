@@ -3,11 +3,14 @@
 import numpy as np
 import pytest
 
-from padsum.masking.checksum import CHECKSUM_LENGTH, append_checksum, verify_checksum
+from padsum.masking.errors import ChecksumError, FieldError, TagError
 from padsum.masking.field import MAX_PRIME, Field, choose_field
 from padsum.masking.graph import GraphScheme
-from padsum.masking.pad import Pad, consume_pads, get_pad_size
+from padsum.masking.segments import VectorFormat
+from padsum.masking.striped import StripedScheme
+from padsum.masking.syndromes import count_blocks
 from tests.masking.layouts import create_graph, create_striped, draw_skips, draw_subset
+from tests.masking.rounds import MaskedRound
 
 
 def draw_updates(rng, hospital_count, length, bound):
@@ -18,43 +21,22 @@ def draw_updates(rng, hospital_count, length, bound):
 
 
 def run_round(rng, scheme, updates, skips, participant_ids, responder_ids):
-    """Every hospital uploads, and the leader then removes the unlisted uploads."""
-    field, pad_size = scheme.field, get_pad_size(scheme.field, scheme.pad_length)
-    materials, retained, masked_sum = {}, {}, scheme.create_masked_sum()
+    return MaskedRound(rng, scheme, updates, skips).decode_sum(participant_ids, responder_ids)
 
-    def consume(links):
-        return consume_pads(
-            [Pad(b"", bytearray(materials[link]), 1.0) for link in links], field, scheme.pad_length, 0.0
-        )
 
-    for sender_id, skipped_ids in skips.items():
-        links = [(sender_id, peer_id) for peer_id in scheme.get_recipient_ids(sender_id, skipped_ids)]
-        materials |= {link: rng.bytes(pad_size) for link in links}
-        vector = append_checksum(field.convert_to_symbols(updates[sender_id]), field, b"plan")
-        upload, retained[sender_id] = scheme.mask_update(sender_id, vector, consume(links), skipped_ids)
-        upload = field.decode(field.encode(upload), scheme.get_upload_length(sender_id, skipped_ids))
-        scheme.add_upload(masked_sum, sender_id, upload, skipped_ids)
-        if sender_id not in participant_ids:
-            scheme.add_upload(masked_sum, sender_id, upload, skipped_ids, sign=-1)
-    listed_skips = {sender_id: skips[sender_id] for sender_id in participant_ids}
-    scheme.check_participants(listed_skips)
-    responses = {}
-    for holder_id in responder_ids:
-        pads = consume((sender_id, holder_id) for sender_id in scheme.get_sender_ids(holder_id, listed_skips))
-        response = scheme.compute_response(holder_id, participant_ids, pads, retained.get(holder_id))
-        responses[holder_id] = field.decode(field.encode(response), scheme.response_length)
-    stored_sum = field.decode(field.encode(scheme.reduce(masked_sum)), scheme.masked_sum_length)
-    total = scheme.unmask_sum(stored_sum, participant_ids, responses)
-    assert np.array_equal(total, scheme.unmask_sum(masked_sum, participant_ids, responses))
-    return field.convert_to_signed(verify_checksum(total, field, b"plan"))
+def create_narrow_scheme(scheme_name, length, prime=17, wrap_capacity=8):
+    vector_format = VectorFormat(Field(prime), length, wrap_capacity)
+    if scheme_name == "graph":
+        return GraphScheme(vector_format, 2, range(17), create_graph(17, 2, reach=2).recipients)
+    return StripedScheme(vector_format, 2, range(17), spare_count=2, skip_limit=1)
 
 
 def check_striped_round(rng, hospital_count, holder_count, length, bound, dropout_count):
     threshold = min(8, max(1, hospital_count // 10), holder_count // 3)
     spare_count, skip_limit = rng.integers(0, holder_count // 4 + 1, 2).tolist()
-    field = choose_field(hospital_count * bound, 2 * holder_count)
+    field = choose_field(hospital_count * bound, max(holder_count, 17))
     holder_ids = rng.permutation(hospital_count)[:holder_count].tolist()
-    scheme = create_striped(holder_ids, threshold, spare_count, skip_limit, length + CHECKSUM_LENGTH, field)
+    scheme = create_striped(holder_ids, threshold, spare_count, skip_limit, length, field)
     participant_ids = draw_subset(rng, range(hospital_count), hospital_count - dropout_count)
     skips = draw_skips(rng, scheme, range(hospital_count), participant_ids[: threshold + 1], skip_limit)
     responder_ids = rng.permutation(holder_ids)[spare_count:].tolist()
@@ -102,7 +84,7 @@ def test_striped_sum_is_exact_when_every_hospital_is_at_the_bound(hospital_count
 )
 def test_graph_sum_is_exact(hospital_count, reach, length, bound, dropout_count):
     rng = np.random.default_rng(hospital_count)
-    scheme = create_graph(hospital_count, 2, reach, length + CHECKSUM_LENGTH, choose_field(hospital_count * bound))
+    scheme = create_graph(hospital_count, 2, reach, length, choose_field(hospital_count * bound))
     participant_ids = draw_subset(rng, range(hospital_count), hospital_count - dropout_count)
     skips = draw_skips(rng, scheme, range(hospital_count), range(0, hospital_count, 2), limit=1)
     updates = draw_updates(rng, hospital_count, length, bound)
@@ -112,7 +94,73 @@ def test_graph_sum_is_exact(hospital_count, reach, length, bound, dropout_count)
 
 def test_graph_sum_is_exact_with_an_edge_in_both_directions():
     rng = np.random.default_rng(0)
-    scheme = GraphScheme(Field(83), 3 + CHECKSUM_LENGTH, 1, [4, 2, 0], {0: [2, 4], 2: [0, 4]})
+    scheme = GraphScheme(VectorFormat(Field(83), 3), 1, [4, 2, 0], {0: [2, 4], 2: [0, 4]})
     updates = draw_updates(rng, 5, 3, 13)
     total = run_round(rng, scheme, updates, dict.fromkeys([0, 2, 4], ()), [0, 2, 4], [0, 2, 4])
     assert np.array_equal(total, updates[::2].sum(axis=0))
+
+
+def run_narrow_round(scheme, total):
+    """Split `total` into 17 updates that each exceed the field, and return their decoded sum."""
+    rng = np.random.default_rng(0)
+    updates = (total + np.arange(17)[:, None]) // 17
+    offsets = rng.integers(-100, 101, (8, len(total)))
+    updates[:16] += np.concatenate([offsets, -offsets])
+    return run_round(rng, scheme, updates, dict.fromkeys(range(17), ()), range(17), range(17))
+
+
+@pytest.mark.parametrize("scheme_name", ["striped", "graph"])
+@pytest.mark.parametrize(
+    ("length", "prime", "wrap_capacity"),
+    [(9, 17, 8), (4096, 17, 1), (4097, 251, 64), (20_001, 509, 20), (20_001, 521, 3), (300_001, 71, 16)],
+)
+def test_narrow_sum_is_exact_up_to_the_wrap_capacity_and_refused_beyond(scheme_name, length, prime, wrap_capacity):
+    rng, scheme = np.random.default_rng(length), create_narrow_scheme(scheme_name, length, prime, wrap_capacity)
+    total, block_count = rng.integers(-(prime // 2), prime // 2 + 1, length), count_blocks(length)
+    for block in range(block_count):
+        wrap_count = rng.integers(wrap_capacity + 1) if block else wrap_capacity
+        indexes = np.arange(block, length, block_count)
+        wrapped_indexes = [indexes[-1], *rng.permutation(indexes[1:-1])][:wrap_count]
+        total[wrapped_indexes] = rng.choice([-1, 1], wrap_count) * rng.choice([prime // 2 + 1, prime, 2000], wrap_count)
+    assert np.array_equal(run_narrow_round(scheme, total), total)
+    total[0] = prime
+    with pytest.raises(ChecksumError, match=f"does not fit prime={prime}"):
+        run_narrow_round(scheme, total)
+
+
+@pytest.mark.parametrize("length", [9, 100, 4097, 20_001])
+@pytest.mark.parametrize("pattern", ["random", "constant"])
+def test_sum_that_wraps_everywhere_is_refused(length, pattern):
+    total = 17 * (np.random.default_rng(length).integers(1, 9, length) if pattern == "random" else np.ones(length, int))
+    with pytest.raises(ChecksumError):
+        run_narrow_round(create_narrow_scheme("striped", length), total)
+
+
+def list_corruptions(payload):
+    """Return the payload with each byte changed in turn, zeroed and truncated."""
+    changed = [payload[:index] + bytes([byte ^ 1]) + payload[index + 1 :] for index, byte in enumerate(payload)]
+    return [*changed, bytes(len(payload)), payload[:-1]]
+
+
+@pytest.mark.parametrize("prime", [17, 10321])
+def test_any_wrong_byte_of_an_upload_or_its_tags_is_found_before_it_is_added(prime):
+    rng, scheme = np.random.default_rng(0), create_narrow_scheme("striped", 30, prime, wrap_capacity=0)
+    updates = np.eye(17, 30, dtype=int)
+    round_ = MaskedRound(rng, scheme, updates, dict.fromkeys(range(17), ()) | {3: (9,)})
+    tags, payload = round_.pad_tags[3], round_.payloads[3]
+    variants = [(tags, data) for data in list_corruptions(payload)]
+    for variant in variants + [(data, payload) for data in list_corruptions(tags)[:-1]]:
+        with pytest.raises((TagError, FieldError)):
+            round_.masked_sum.add_upload(3, (9,), *variant)
+    assert np.array_equal(round_.decode_sum(range(17), range(17)), updates.sum(axis=0))
+
+
+@pytest.mark.parametrize("scheme_name", ["striped", "graph"])
+def test_any_wrong_byte_of_a_response_is_found_without_other_responses(scheme_name):
+    scheme, participant_ids = create_narrow_scheme(scheme_name, 30), range(1, 17)
+    round_ = MaskedRound(np.random.default_rng(0), scheme, np.eye(17, 30, dtype=int), dict.fromkeys(range(17), ()))
+    response_tags = round_.compute_response_tags(participant_ids)
+    other_responses = [round_.compute_response(2, participant_ids), round_.compute_response(1, range(17))]
+    for payload in list_corruptions(round_.compute_response(1, participant_ids)) + other_responses:
+        with pytest.raises((TagError, FieldError)):
+            round_.coder.decode_response(1, payload, response_tags)

@@ -5,108 +5,102 @@ import numpy as np
 import pytest
 from scipy import stats
 
-from padsum.masking.errors import PadConsumedError, PadError, PadExhaustedError, PadExpiredError
-from padsum.masking.field import MAX_PRIME, Field, choose_field
-from padsum.masking.pad import EXHAUSTION_PROBABILITY, MAC_KEY_SIZE, Pad, check_expiry, consume_pads, get_pad_size
+from padsum.masking.errors import PadConsumedError, PadError, PadExpiredError, PadRejectedError
+from padsum.masking.field import MAX_PRIME, Field
+from padsum.masking.pad import STEPS_PER_LANE, Pad, check_expiry, consume_pads, get_pad_size
 
-FIELD = Field(10321)
-# These cover aligned and unaligned words, words of up to 64 bits, and low and high rejection rates.
-PRIMES = [3, 83, 97, 251, 587, 9739, 10321, 11579, 38959, 65521, 65537, 104021, 262139, 1664501, MAX_PRIME]
+PAD_FORMAT = ((Field(10321), 100),)
+# These cover from 1 to 20 digits per step, and each type of symbol.
+PRIMES = [3, 17, 41, 83, 89, 251, 257, 1627, 10321, 65521, 65537, 104021, MAX_PRIME]
 
 
-def create_pad(symbol_count=100, field=FIELD, seed=0):
-    material = bytearray(np.random.default_rng(seed).bytes(get_pad_size(field, symbol_count)))
+def create_pad(pad_format=PAD_FORMAT, seed=0):
+    material = bytearray(np.random.default_rng(seed).bytes(get_pad_size(pad_format)))
     return Pad(b"\x07" * 16, material, expires_at=10.0), material
 
 
-def create_pad_from_words(words, field, symbol_count):
-    size = get_pad_size(field, symbol_count) - MAC_KEY_SIZE
-    bits = sum(word << index * field.word_bits for index, word in enumerate(words)) % 256**size
-    return Pad(b"", bytearray(MAC_KEY_SIZE) + bits.to_bytes(size, "little"), 10.0)
+def sample_with_integers(material, pad_format):
+    """The definition of the sampling, in unbounded integers.
 
-
-def sample_with_integers(material, field, symbol_count):
-    """The definition of the sampling, in unbounded integers."""
-    bits = int.from_bytes(material[MAC_KEY_SIZE:], "little")
-    word_count = (len(material) - MAC_KEY_SIZE) * 8 // field.word_bits
-    words = [(bits >> index * field.word_bits) % 2**field.word_bits for index in range(word_count)]
-    required_count = -(-symbol_count // field.word_symbols)
-    margin = (word for word in words[required_count:] if word < field.word_limit)
-    accepted = [word if word < field.word_limit else next(margin) for word in words[:required_count]]
-    digits = [word // field.prime**power % field.prime for power in range(field.word_symbols) for word in accepted]
-    return digits[:symbol_count]
+    Each step maps the accepted pairs (state, key bits) one to one onto all pairs (next state, digits), so by induction
+    the digits of an accepted pad are exactly uniform.
+    """
+    bits, rows = int.from_bytes(material, "little"), []
+    parts = [(field.prime, count, int(32 / math.log2(field.prime))) for field, count in pad_format]
+    lane_count = math.ceil(sum(math.ceil(count / digit_count) for _, count, digit_count in parts) / STEPS_PER_LANE)
+    states, state_range = [(bits >> 32 * lane) % 2**32 for lane in range(lane_count)], 2**32
+    bits >>= 32 * lane_count
+    for prime, count, digit_count in parts:
+        symbols = np.zeros((math.ceil(count / lane_count), lane_count), int)
+        step_count = math.ceil(len(symbols) / digit_count)
+        for digits in (symbols[step::step_count] for step in range(step_count)):
+            factor = max(2**bit_count for bit_count in range(64) if state_range << bit_count <= 2**64)
+            state_range = state_range * factor // prime ** len(digits)
+            assert state_range >= 2**31
+            for lane in range(lane_count):
+                bits, key_bits = divmod(bits, factor)
+                states[lane] = states[lane] * factor + key_bits
+                for digit in digits:
+                    states[lane], digit[lane] = divmod(states[lane], prime)
+                assert states[lane] < state_range
+        rows.append(symbols.reshape(-1)[:count].tolist())
+    assert bits < 2**7
+    return rows
 
 
 @pytest.mark.parametrize("prime", PRIMES)
-@pytest.mark.parametrize("symbol_count", [1, 2, 64, 1001])
+@pytest.mark.parametrize("symbol_count", [1, 2, 64, 3001])
 def test_symbols_match_the_definition(prime, symbol_count):
-    field = Field(prime)
-    pads, materials = zip(*(create_pad(symbol_count, field, seed) for seed in range(5)), strict=True)
-    expected = [sample_with_integers(material, field, symbol_count) for material in materials]
-    assert consume_pads(pads, field, symbol_count, now=0.0).tolist() == expected
+    pad_format = ((Field(prime), symbol_count), (Field(65521), 7))
+    pads, materials = zip(*(create_pad(pad_format, seed) for seed in range(3)), strict=True)
+    expected = [sample_with_integers(material, pad_format) for material in materials]
+    matrices = consume_pads(pads, pad_format, now=0.0)
+    assert [[matrix[index].tolist() for matrix in matrices] for index in range(3)] == expected
 
 
-def test_accepted_words_map_one_to_one_to_symbol_tuples():
-    """With every accepted word present once, every tuple of symbols appears once: the sampling is exactly uniform."""
-    field = Field(181)
-    assert (field.word_symbols, field.word_bits) == (2, 15)
-    words = np.random.default_rng(0).permutation(2**15).tolist()
-    pad = create_pad_from_words(words, field, 2 * 181**2)
-    tuples = consume_pads([pad], field, 2 * 181**2, now=0.0).reshape(2, -1).T.tolist()
-    assert sorted(tuples) == [[first, second] for first in range(181) for second in range(181)]
+@pytest.mark.parametrize("prime", [41, 83, 1621, 65521])
+def test_exactly_the_words_of_the_incomplete_multiple_are_rejected(prime):
+    digit_count = int(32 / math.log2(prime))
+    pad_format, limit = ((Field(prime), digit_count),), 2**64 - 2**64 % prime**digit_count
+
+    def consume_word(word, **options):
+        material = bytearray((word >> 32).to_bytes(4, "little") + (word % 2**32).to_bytes(4, "little"))
+        return consume_pads([Pad(b"", material, 1.0)], pad_format, now=0.0, **options)[0]
+
+    assert (consume_word(limit - 1) == prime - 1).all()
+    with pytest.raises(PadRejectedError):
+        consume_word(limit)
+    assert consume_word(2**64 - 1, are_copies=True).max() < prime
 
 
-@pytest.mark.parametrize("prime", [83, 97, 587, 10321, 38959])
+@pytest.mark.parametrize("prime", [41, 83, 587, 10321])
 def test_symbols_are_uniform_at_every_digit(prime):
-    field = Field(prime)
-    symbol_count = field.word_symbols * 400_000
-    [symbols] = consume_pads([create_pad(symbol_count, field, seed=prime)[0]], field, symbol_count, now=0.0)
-    digits = symbols.reshape(field.word_symbols, -1).astype(np.int64)
-    for values in [*digits, (digits[0] - digits[-1]) % prime, (digits[0] - np.roll(digits[0], 1)) % prime]:
+    digit_count = int(32 / math.log2(prime))
+    pad_format = ((Field(prime), digit_count * STEPS_PER_LANE * 1500),)
+    [symbols] = consume_pads([create_pad(pad_format, seed=prime)[0]], pad_format, now=0.0)
+    digits = symbols.reshape(digit_count, -1).astype(np.int64)
+    for values in [*digits, (digits[0] - digits[-1]) % prime, (digits[0] - np.roll(digits[-1], 1500)) % prime]:
         assert stats.chisquare(np.bincount(values, minlength=prime)).pvalue > 1e-4
 
 
-def test_uniformity_test_detects_reduction_without_rejection():
-    field = Field(587)
-    words = np.random.default_rng(0).integers(0, 2**field.word_bits, 400_000)
-    top_digits = words // 587 ** (field.word_symbols - 1) % 587
-    assert stats.chisquare(np.bincount(top_digits, minlength=587)).pvalue < 1e-4
-
-
-@pytest.mark.parametrize("prime", [83, 587, 10321, 104021])
-@pytest.mark.parametrize("symbol_count", [1, 5358, 1_500_005])
-def test_margin_is_sufficient_and_nearly_minimal(prime, symbol_count):
-    field = Field(prime)
-    required_count = math.ceil(symbol_count / field.word_symbols)
-    margin = (get_pad_size(field, symbol_count) - MAC_KEY_SIZE) * 8 // field.word_bits - required_count
-    rejections = stats.nbinom(required_count, field.word_limit / 2**field.word_bits)
-    assert rejections.sf(margin) <= EXHAUSTION_PROBABILITY < rejections.sf(margin * 0.99 - 2)
-
-
-def test_reference_pad_is_within_one_percent_of_its_symbols():
-    assert get_pad_size(choose_field(40 * 127), 5358) < 1.01 * 5358 * math.log2(2 * 40 * 127 + 1) / 8
-
-
-def test_exhausted_margin_raises():
-    bad_pad = create_pad_from_words([FIELD.word_limit] * 200, FIELD, 100)
-    with pytest.raises(PadExhaustedError):
-        consume_pads([bad_pad, create_pad()[0]], FIELD, 100, now=0.0)
+@pytest.mark.parametrize("prime", PRIMES)
+@pytest.mark.parametrize("symbol_count", [5358, 1_500_005])
+def test_pad_is_close_to_the_entropy_of_its_symbols(prime, symbol_count):
+    assert 1 < get_pad_size(((Field(prime), symbol_count),)) / (symbol_count * math.log2(prime) / 8) < 1.02
 
 
 def test_pad_is_zeroed_and_cannot_be_used_again():
     pad, material = create_pad()
-    consume_pads([pad], FIELD, 100, now=0.0)
+    consume_pads([pad], PAD_FORMAT, now=0.0)
     assert pad.is_destroyed and not any(material)
     with pytest.raises(PadConsumedError):
-        consume_pads([pad], FIELD, 100, now=0.0)
-    with pytest.raises(PadConsumedError):
-        pad.compute_tag(b"context")
+        consume_pads([pad], PAD_FORMAT, now=0.0)
 
 
 def test_pad_cannot_appear_twice_in_one_call():
     pad, _ = create_pad()
     with pytest.raises(PadConsumedError):
-        consume_pads([pad, pad], FIELD, 100, now=0.0)
+        consume_pads([pad, pad], PAD_FORMAT, now=0.0)
 
 
 @pytest.mark.parametrize(
@@ -116,33 +110,15 @@ def test_pad_cannot_appear_twice_in_one_call():
 def test_failure_destroys_every_pad(symbol_count, now, error):
     pads, materials = zip(create_pad(), create_pad(), strict=True)
     with pytest.raises(error):
-        consume_pads(pads, FIELD, symbol_count, now)
+        consume_pads(pads, ((Field(10321), symbol_count),), now)
     assert not any(map(any, materials))
 
 
 def test_expiry_can_be_checked_after_use():
     pad, _ = create_pad()
-    consume_pads([pad], FIELD, 100, now=9.0)
+    consume_pads([pad], PAD_FORMAT, now=9.0)
     with pytest.raises(PadExpiredError, match=r"expires_at=10\.0"):
         check_expiry([pad], now=10.5)
-
-
-def test_tag_detects_any_differing_byte_and_another_context():
-    tag = create_pad()[0].compute_tag(b"context")
-    assert create_pad()[0].verify_tag(b"context", tag)
-    assert not create_pad()[0].verify_tag(b"other", tag)
-    assert not create_pad()[0].verify_tag(b"context", tag[:-1])
-    for index in range(MAC_KEY_SIZE, get_pad_size(FIELD, 100)):
-        pad, material = create_pad()
-        material[index] ^= 1
-        assert not pad.verify_tag(b"context", tag)
-
-
-def test_mac_key_authenticates_one_context_only():
-    pad, _ = create_pad()
-    assert pad.compute_tag(b"context") == pad.compute_tag(b"context")
-    with pytest.raises(PadError, match="another context"):
-        pad.compute_tag(b"other")
 
 
 def test_pad_cannot_be_copied_printed_or_left_unzeroed():

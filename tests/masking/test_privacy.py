@@ -6,18 +6,19 @@ import numpy as np
 import pytest
 
 from padsum.masking.errors import UnsafeParticipantsError
-from padsum.masking.field import choose_field
+from padsum.masking.field import Field
 from padsum.masking.graph import GraphScheme
+from padsum.masking.segments import VectorFormat
 from padsum.masking.striped import StripedScheme
-from tests.masking.layouts import SMALL_FIELD, create_graph, create_striped, draw_skips, draw_subset
-from tests.masking.rank import View, compute_rank
+from tests.masking.layouts import SMALL_FIELD, create_graph, create_striped, draw_skips, draw_subset, find_groups
+from tests.masking.rank import View, compute_rank, create_coder, is_spanning
 
-REFERENCE_FIELD = choose_field(40 * 127)
+REFERENCE_FIELD = Field(41)
 
 
-def observe_round(scheme, skips, participant_ids, responder_ids=None):
+def observe_round(scheme, skips, participant_ids, responder_ids=None, has_tags=False, segment_index=0):
     """Return the view of all uploads, unlisted ones too, and of the responses, and the listed uploads."""
-    view = View()
+    view = View(has_tags, segment_index)
     uploads = {sender_id: view.add_upload(scheme, sender_id, skipped_ids) for sender_id, skipped_ids in skips.items()}
     listed = [uploads[sender_id] for sender_id in participant_ids]
     if responder_ids is None:
@@ -31,14 +32,15 @@ def list_coalitions(hospital_count, threshold):
     return [ids for size in range(threshold + 1) for ids in combinations(range(hospital_count), size)]
 
 
-def count_worst_leak(scheme, skips, participant_ids, coalitions):
-    view, listed = observe_round(scheme, skips, participant_ids)
+def count_worst_leak(scheme, skips, participant_ids, coalitions, **options):
+    view, listed = observe_round(scheme, skips, participant_ids, **options)
     return max(view.count_leaked_symbols(colluder_ids, [listed]) for colluder_ids in coalitions)
 
 
-def is_accepted(scheme, skips, participant_ids):
+def is_accepted(scheme, skips, participant_ids, groups=None):
+    listed_skips = {sender_id: skips[sender_id] for sender_id in participant_ids}
     try:
-        scheme.check_participants({sender_id: skips[sender_id] for sender_id in participant_ids})
+        scheme.check_participants(listed_skips, find_groups(scheme, listed_skips) if groups is None else groups)
     except UnsafeParticipantsError:
         return False
     return True
@@ -85,7 +87,7 @@ def test_sum_is_visible_exactly_when_enough_holders_respond(scheme):
     for size in range(8):
         for responder_ids in list(combinations(range(7), size))[::4]:
             view, listed = observe_round(scheme, skip_nothing(7), range(7), responder_ids)
-            is_visible = view.count_visible_symbols([]) == scheme.vector_length
+            is_visible = view.count_visible_symbols([]) == scheme.vector_format.length
             assert is_visible == scheme.can_unmask(range(7), responder_ids)
             assert view.count_leaked_symbols([0, 4], [listed]) == 0
 
@@ -128,7 +130,7 @@ def test_striped_hides_updates_of_40_hospitals(holder_count, skip_limit):
     # The worst coalitions come first: all but one full-degree participant, and the holders of the implicit shares.
     coalitions = [full_degree_ids[:4], scheme.holder_ids[:4], *(draw_subset(rng, range(40), 4) for _ in range(3))]
     assert [view.count_leaked_symbols(colluder_ids, [listed]) for colluder_ids in coalitions] == [0] * 5
-    assert view.count_visible_symbols(coalitions[-1]) == scheme.vector_length
+    assert view.count_visible_symbols(coalitions[-1]) == scheme.vector_format.length
     assert view.count_leaked_symbols({*full_degree_ids, *scheme.holder_ids[:5]}, [listed]) > 0
 
 
@@ -142,12 +144,71 @@ def test_graph_hides_updates_of_40_hospitals(reach):
     assert count_worst_leak(scheme, skips, participant_ids, coalitions) == 0
 
 
+def draw_claimed_groups(rng, hospital_ids, group_count):
+    """Return a leader's claim: a partition of all uploaders, listed or not, or one that repeats or omits a group."""
+    groups = [tuple(group.tolist()) for group in np.array_split(rng.permutation(hospital_ids), group_count)]
+    return tuple([groups, groups, groups[:1] * group_count, groups[1:], [(), *groups[1:]]][rng.integers(5)])
+
+
+@pytest.mark.parametrize(("threshold", "prime"), [(1, 11), (1, 101), (2, 11), (2, 101)])
+def test_no_claim_of_groups_gets_a_leaking_list_accepted(threshold, prime):
+    """Every sender skips a link. In the smaller field, groups that span over the integers often do not."""
+    rng, outcomes = np.random.default_rng(prime + threshold), []
+    for _ in range(70):
+        skip_limit = int(rng.integers(2, 7 - threshold))
+        scheme = create_striped(range(9), threshold, 1, skip_limit, field=Field(prime))
+        skippable_ids = set(draw_subset(rng, range(9), rng.integers(skip_limit + 1, 10)))
+        skips = {
+            key: tuple(draw_subset(rng, skippable_ids - {key}, rng.integers(1, skip_limit + 1))) for key in range(10)
+        }
+        participant_ids = draw_subset(rng, range(10), rng.integers(3 * threshold + 3, 11))
+        claims = [draw_claimed_groups(rng, ids, threshold + 1) for ids in [participant_ids] * 20 + [range(10)] * 10]
+        accepted_claims = [groups for groups in claims if is_accepted(scheme, skips, participant_ids, groups)]
+        for group in {group for groups in accepted_claims for group in groups}:
+            assert is_spanning([skips[key] for key in group], skip_limit, prime)
+        has_leak = count_worst_leak(scheme, skips, participant_ids, list_coalitions(10, threshold)) > 0
+        outcomes.append((bool(accepted_claims) or is_accepted(scheme, skips, participant_ids), has_leak))
+    assert (True, True) not in outcomes
+    assert outcomes.count((True, False)) >= 10 and outcomes.count((False, True)) >= 3
+
+
+def test_groups_that_span_only_in_the_check_field_are_refused_and_leak():
+    """The three pairs of zeros have the same sum modulo 11, so their quadratics are dependent only in that field."""
+    zero_sets = [(0, 1), (2, 10), (3, 9)]
+    skips = {5: (), 21: zero_sets[0], 22: zero_sets[1], 23: zero_sets[2]}
+    assert is_spanning(zero_sets, 3) and not is_spanning(zero_sets, 3, prime=11)
+    for prime, is_safe in [(11, False), (101, True)]:
+        scheme = create_striped(range(11), 1, 1, skip_limit=3, field=Field(prime))
+        assert is_accepted(scheme, skips, skips, groups=((5,), (21, 22, 23))) == is_safe
+        assert (count_worst_leak(scheme, skips, skips, [(5,)]) == 0) == is_safe
+
+
+@pytest.mark.parametrize("segment_index", [0, 1], ids=["values", "checks"])
+@pytest.mark.parametrize("scheme_name", ["striped", "graph"])
+def test_tags_reveal_nothing_in_either_segment(scheme_name, segment_index):
+    skips = {key: ((key + 1) % 8,) for key in range(8)} | {8: (0, 1), 9: (2,)}
+    scheme = create_striped(range(8), 2, spare_count=1, skip_limit=2, vector_length=8)
+    if scheme_name == "graph":
+        scheme, skips = create_graph(10, 2, reach=3, vector_length=3), skip_nothing(10)
+    assert is_accepted(scheme, skips, range(9))
+    options = {"has_tags": True, "segment_index": segment_index}
+    assert count_worst_leak(scheme, skips, range(9), list_coalitions(10, 2), **options) == 0
+    view, _ = observe_round(scheme, skips, range(9), responder_ids=(), **options)
+    assert view.count_visible_symbols([0, 1]) == 0
+
+
+def test_tags_under_hashes_that_differ_between_holders_leak():
+    scheme, view = create_striped(range(10), 2, 1), View()
+    view.add_upload(scheme, 10, tag_coders=[create_coder(scheme, bytes([holder_id])) for holder_id in range(10)])
+    assert view.count_visible_symbols([]) > 0
+
+
 def test_one_colluder_too_many_leaks():
     assert count_worst_leak(create_striped(range(9), 2, 2), skip_nothing(9), range(9), [(0, 1, 2)]) > 0
     assert count_worst_leak(create_graph(9, 3, reach=2), skip_nothing(9), range(9), [(0, 1, 3, 4)]) > 0
 
 
-def test_list_without_an_honest_full_degree_participant_leaks():
+def test_list_without_an_honest_spanning_group_leaks():
     scheme = create_striped(range(9), 2, 1, skip_limit=2)
     skips = {0: (), 1: ()} | {sender_id: (2 + (sender_id - 1) % 7, 2 + sender_id % 7) for sender_id in range(2, 9)}
     assert not is_accepted(scheme, skips, range(9))
@@ -184,7 +245,7 @@ def test_reused_pads_leak():
     scheme = create_striped(range(7), 2, 1)
     view, listed = observe_round(scheme, skip_nothing(7), range(7))
     view.add_upload(scheme, 3, pads_of=listed[3])
-    assert view.count_leaked_symbols([], [listed]) == scheme.vector_length
+    assert view.count_leaked_symbols([], [listed]) == scheme.vector_format.length
 
 
 def test_updates_masked_again_in_a_smaller_round_leak():
@@ -194,15 +255,15 @@ def test_updates_masked_again_in_a_smaller_round_leak():
     for holder_id in scheme.holder_ids:
         view.add_response(holder_id, repeated)
     # Allowing the omitted hospital's update explains the whole leak, so that update is what has leaked.
-    assert view.count_leaked_symbols([], [listed]) == scheme.vector_length
+    assert view.count_leaked_symbols([], [listed]) == scheme.vector_format.length
     assert view.count_leaked_symbols([], [listed, listed[6:]]) == 0
 
 
 def test_scheme_that_repeats_a_pad_symbol_leaks():
     class RepeatingScheme(StripedScheme):
-        def mask_update(self, sender_id, vector, pads, skipped_ids):
-            return super().mask_update(sender_id, vector, pads[:, [0, 0]], skipped_ids)
+        def mask_stripes(self, field, sender_id, stripes, pads, skipped_ids):
+            return super().mask_stripes(field, sender_id, stripes, pads[:, [0, 0]], skipped_ids)
 
-    scheme = RepeatingScheme(SMALL_FIELD, 8, 2, range(7), spare_count=1)
+    scheme = RepeatingScheme(VectorFormat(SMALL_FIELD, 8), 2, range(7), spare_count=1)
     view, _ = observe_round(scheme, skip_nothing(7), range(7), responder_ids=())
     assert view.count_visible_symbols([]) > 0

@@ -8,6 +8,7 @@ import pytest
 from padsum.masking.connectivity import find_cut, iterate_vertices
 from padsum.masking.errors import SchemeError, UnsafeParticipantsError
 from padsum.masking.graph import GraphScheme
+from padsum.masking.segments import VectorFormat
 from padsum.masking.striped import StripedScheme
 from tests.masking.layouts import SMALL_FIELD, create_graph, create_striped
 
@@ -18,7 +19,8 @@ STRIPED = create_striped(EVERYONE, threshold=2, spare_count=4, skip_limit=2, vec
 
 def select(scheme, missing, *, skips=NO_SKIPS, silent_ids=(), min_participants=12, margin=0):
     missing_by_holder = {key: missing.get(key, ()) for key in scheme.holder_ids if key not in silent_ids}
-    return scheme.select_participants(skips, missing_by_holder, min_participants, margin)
+    selection = scheme.select_participants(skips, missing_by_holder, min_participants, margin)
+    return selection and selection[0]
 
 
 def list_all_except(*excluded_ids):
@@ -34,18 +36,18 @@ def list_all_except(*excluded_ids):
         ((9, 1, range(5), -1, 0), "spare_count=-1"),
         ((9, 2, range(5), 0, -1), "skip_limit=-1"),
         ((9, 2, range(5), 2, 1), "no stripe"),
-        ((9, 1, range(60), 0, 0), "prime=101"),
+        ((9, 1, range(102), 0, 0), "prime=101"),
     ],
 )
 def test_invalid_striped_layout_is_refused(arguments, message):
     with pytest.raises(SchemeError, match=message):
-        StripedScheme(SMALL_FIELD, *arguments)
+        StripedScheme(VectorFormat(SMALL_FIELD, arguments[0]), *arguments[1:])
 
 
 @pytest.mark.parametrize("recipients", [{0: [0]}, {0: [1, 1]}, {0: [7]}, {7: [0]}])
 def test_invalid_graph_is_refused(recipients):
     with pytest.raises(SchemeError, match="holders"):
-        GraphScheme(SMALL_FIELD, 1, 1, range(4), recipients)
+        GraphScheme(VectorFormat(SMALL_FIELD, 1), 1, range(4), recipients)
 
 
 @pytest.mark.parametrize("scheme", [STRIPED, create_graph(20, 2, reach=2)], ids=["striped", "graph"])
@@ -54,42 +56,41 @@ def test_invalid_skips_are_refused(scheme, skipped_ids):
     with pytest.raises(SchemeError):
         scheme.get_recipient_ids(0, skipped_ids)
     with pytest.raises(SchemeError):
-        scheme.check_participants(NO_SKIPS | {0: skipped_ids})
+        scheme.check_participants(NO_SKIPS | {0: skipped_ids}, ((1,), (2,), (3,)))
 
 
 def test_upload_omits_the_rows_that_are_zero():
-    assert STRIPED.get_upload_length(0, ()) == STRIPED.get_upload_length(0, (5, 6)) == (19 - 4) * 2
-    assert STRIPED.get_upload_length(25, ()) == (20 - 4) * 2
+    assert STRIPED.get_upload_rows(0, ()) == EVERYONE[5:]
+    assert STRIPED.get_upload_rows(0, (5, 6)) == list_all_except(0, 1, 2, 5, 6)
+    assert STRIPED.get_upload_rows(25, ()) == EVERYONE[4:]
 
 
 def test_arrays_of_the_wrong_shape_are_refused():
-    vector, pads = np.zeros(24, np.uint8), np.zeros((19, 2), np.uint8)
-    for arguments in [(vector[:1], pads), (vector, pads[:, :1]), (vector, pads[:18]), (vector * 1.0, pads)]:
+    stripes, pads = np.zeros((12, 2), np.uint8), np.zeros((19, 2), np.uint8)
+    for arguments in [(stripes[:1], pads), (stripes, pads[:, :1]), (stripes, pads[:18]), (stripes * 1.0, pads)]:
         with pytest.raises(SchemeError, match="shape"):
-            STRIPED.mask_update(0, *arguments, ())
-    with pytest.raises(SchemeError, match="shape"):
-        STRIPED.add_upload(STRIPED.create_masked_sum(), 0, vector, ())
+            STRIPED.mask_stripes(SMALL_FIELD, 0, *arguments, ())
 
 
 @pytest.mark.parametrize("scheme", [STRIPED, create_graph(20, 2)], ids=["striped", "graph"])
 def test_listed_holder_without_its_own_share_cannot_respond(scheme):
     with pytest.raises(SchemeError, match="retained"):
-        scheme.compute_response(19, EVERYONE, np.zeros((19, scheme.pad_length), np.uint8), None)
+        scheme.compute_response(SMALL_FIELD, 19, EVERYONE, np.zeros(2, np.int64), None)
 
 
 @pytest.mark.parametrize(("scheme", "count"), [(STRIPED, 15), (create_graph(20, 2), 19)], ids=["striped", "graph"])
 def test_too_few_responses_are_refused(scheme, count):
-    responses = dict.fromkeys(range(count), np.zeros(scheme.response_length, np.uint8))
+    responses = dict.fromkeys(range(count), np.zeros(2, np.uint8))
     assert not scheme.can_unmask(EVERYONE, [*responses, 99])
     with pytest.raises(SchemeError):
-        scheme.unmask_sum(scheme.create_masked_sum(), EVERYONE, responses)
+        scheme.unmask_stripes(SMALL_FIELD, np.zeros((scheme.masked_row_count, 2), np.uint8), EVERYONE, responses)
 
 
-def test_striped_requires_threshold_plus_one_full_degree_participants():
-    skips = {key: (0,) if key > 2 else () for key in EVERYONE}
-    STRIPED.check_participants(skips)
-    with pytest.raises(UnsafeParticipantsError, match="2 participants skip no link"):
-        STRIPED.check_participants(skips | {2: (0,)})
+def test_striped_requires_threshold_plus_one_spanning_groups():
+    skips, groups = {key: (0,) if key > 2 else () for key in EVERYONE}, ((0,), (1,), (2, 3))
+    STRIPED.check_participants(skips | {2: (1,)}, groups)
+    with pytest.raises(UnsafeParticipantsError, match="not spanning"):
+        STRIPED.check_participants(skips | {2: (0,)}, groups)
 
 
 def test_one_bad_link_costs_a_spare_holder_while_the_margin_remains():
@@ -134,10 +135,11 @@ def test_selected_list_is_always_safe_and_decodable(scheme):
         skips = {key: ((key + 1) % 20,) if rng.random() < 0.4 else () for key in EVERYONE if rng.random() < 0.9}
         rate = rng.choice([0.0, 0.01, 0.05])
         missing = {key: np.flatnonzero(rng.random(20) < rate).tolist() for key in EVERYONE if rng.random() < 0.93}
-        if participant_ids := scheme.select_participants(skips, missing, 10, margin=int(rng.integers(3))):
+        if selection := scheme.select_participants(skips, missing, 10, margin=int(rng.integers(3))):
             selected_count += 1
+            participant_ids, groups = selection
             listed_skips = {key: skips[key] for key in participant_ids}
-            scheme.check_participants(listed_skips)
+            scheme.check_participants(listed_skips, groups)
             complete_ids = [key for key in missing if not {*missing[key]} & {*scheme.get_sender_ids(key, listed_skips)}]
             assert len(participant_ids) >= 10 and scheme.can_unmask(participant_ids, complete_ids)
     assert selected_count > 150
@@ -185,6 +187,6 @@ def test_cut_search_agrees_with_exhaustive_search():
 @pytest.mark.parametrize("reach", [3, 5])
 def test_ring_of_150_has_twice_its_reach_as_connectivity(reach):
     everyone = dict.fromkeys(range(150), ())
-    create_graph(150, 2 * reach - 1, reach).check_participants(everyone)
+    create_graph(150, 2 * reach - 1, reach).check_participants(everyone, ())
     with pytest.raises(UnsafeParticipantsError):
-        create_graph(150, 2 * reach - 2, reach).check_participants({key: () for key in everyone if key % 75})
+        create_graph(150, 2 * reach - 2, reach).check_participants({key: () for key in everyone if key % 75}, ())

@@ -1,7 +1,7 @@
 from padsum.masking.selection import select_participants
 from padsum.masking.spanning import SpanningRule
 
-RULE = SpanningRule(89, range(10), 2, 1)
+RULE = SpanningRule([89], range(10), 2, 1)
 NO_SKIPS = dict.fromkeys(range(10), ())
 
 

@@ -41,7 +41,7 @@ def test_check_agrees_with_an_independent_rank(prime):
         expected = all(
             compute_reference_rank([skips[i] for i in group], skip_limit, prime) == skip_limit for group in groups
         )
-        rule = SpanningRule(prime, range(9), skip_limit, 1)
+        rule = SpanningRule([prime], range(9), skip_limit, 1)
         if expected:
             rule.check_groups(skips, groups)
         else:
@@ -55,10 +55,10 @@ def test_rank_is_computed_in_the_field_of_the_round():
     # The determinant of x(x - 1), (x - 2)(x - 3) and (x - 4)(x - 6) is 42.
     skips = {10: (0, 1), 11: (2, 3), 12: (4, 6), 13: ()}
     groups = ((10, 11, 12), (13,))
-    SpanningRule(11, range(7), 3, 1).check_groups(skips, groups)
+    SpanningRule([11], range(7), 3, 1).check_groups(skips, groups)
     with pytest.raises(UnsafeParticipantsError, match="rank=2"):
-        SpanningRule(7, range(7), 3, 1).check_groups(skips, groups)
-    assert SpanningRule(7, range(7), 3, 1).find_groups(skips) is None
+        SpanningRule([7], range(7), 3, 1).check_groups(skips, groups)
+    assert SpanningRule([7], range(7), 3, 1).find_groups(skips) is None
 
 
 @pytest.mark.parametrize("skip_limit", [0, 2])
@@ -67,18 +67,18 @@ def test_rank_is_computed_in_the_field_of_the_round():
 )
 def test_malformed_groups_are_refused(skip_limit, groups):
     with pytest.raises(UnsafeParticipantsError):
-        SpanningRule(89, range(8), skip_limit, 1).check_groups(dict.fromkeys(range(4), ()), groups)
+        SpanningRule([89], range(8), skip_limit, 1).check_groups(dict.fromkeys(range(4), ()), groups)
 
 
 @pytest.mark.parametrize("skipped_ids", [(1, 2, 3), (9,)])
 def test_invalid_skips_are_refused(skipped_ids):
     with pytest.raises(SchemeError, match="sender_id=0"):
-        SpanningRule(89, range(8), 2, 1).check_groups({0: skipped_ids, 1: ()}, ((0,), (1,)))
+        SpanningRule([89], range(8), 2, 1).check_groups({0: skipped_ids, 1: ()}, ((0,), (1,)))
 
 
 def test_no_groups_exist_if_a_holder_has_too_few_senders():
     skips = dict.fromkeys(range(2, 12), (0,)) | {0: (), 1: ()}
-    assert SpanningRule(89, range(12), 4, 2).find_groups(skips) is None
+    assert SpanningRule([89], range(12), 4, 2).find_groups(skips) is None
 
 
 @pytest.mark.parametrize(
@@ -87,7 +87,7 @@ def test_no_groups_exist_if_a_holder_has_too_few_senders():
 )
 def test_search_finds_groups_with_little_surplus_slack(sender_count, holder_count, skip_limit, skip_counts, threshold):
     generator = np.random.default_rng(0)
-    rule = SpanningRule(89 if holder_count == 40 else 127, range(holder_count), skip_limit, threshold)
+    rule = SpanningRule([89 if holder_count == 40 else 127], range(holder_count), skip_limit, threshold)
     for _ in range(20):
         skips = draw_skips(generator, sender_count, holder_count, skip_counts)
         rule.check_groups(skips, rule.find_groups(skips))

@@ -1,26 +1,67 @@
 import numpy as np
 import pytest
 
-from padsum.protocol.aggregate import decode_aggregate, encode_aggregate
+from padsum.masking.checksum import ChecksumContext
+from padsum.protocol.aggregate import decode_aggregate, encode_aggregate, verify_aggregate
 from padsum.protocol.errors import ProtocolError
+from tests.support.aggregates import build_aggregate
 
-
-def test_stored_bytes_are_stable():
-    assert encode_aggregate(np.array([1, -2, 300])) == b"PSAG\x01\x02\0\0" + bytes.fromhex("0100 feff 2c01")
-
-
-@pytest.mark.parametrize(
-    ("magnitude", "width"), [(0, 1), (127, 1), (128, 2), (2**15 - 1, 2), (2**15, 4), (2**31, 8), (2**63 - 1, 8)]
+ROUND_ID, PARTICIPANT_IDS = 7, tuple(range(12))
+CONTEXT = ChecksumContext(bytes(32), ROUND_ID, 127)
+TOTAL = np.array([1, -2, 300, 6])
+FORMAT_2_BYTES = bytes.fromhex(
+    "505341470202000004000000000000007f000000" + "00" * 32 + "fe4a2bc837c0f2e4bde7780163628ee0616060620000027d006c"
 )
-@pytest.mark.parametrize("sign", [1, -1])
-def test_values_survive_at_the_limits_of_each_width(magnitude, width, sign):
-    data = encode_aggregate(np.array([0, sign * magnitude]))
-    assert len(data) == 8 + 2 * width
-    assert decode_aggregate(data).tolist() == [0, sign * magnitude]
 
 
-def test_empty_vector_survives():
-    assert decode_aggregate(encode_aggregate(np.zeros(0, int))).size == 0
+def test_stored_bytes_of_both_formats_stay_readable():
+    for data in (b"PSAG\x01\x02\0\0" + bytes.fromhex("0100 feff 2c01 0600"), FORMAT_2_BYTES):
+        assert np.array_equal(verify_aggregate(data, ROUND_ID, PARTICIPANT_IDS), TOTAL)
+
+
+@pytest.mark.parametrize("magnitude", [0, 127, 128, 2**15 - 1, 2**15, 2**23 - 2])
+def test_values_survive_at_the_limits_of_each_width(magnitude):
+    total = np.tile([0, magnitude, -magnitude], 30_000)
+    assert np.array_equal(verify_aggregate(build_aggregate(total, 1, [0], magnitude), 1, [0]), total)
+
+
+@pytest.mark.parametrize("deviation", [3, 9.5, 27.4])
+def test_size_is_close_to_the_entropy(deviation):
+    total = np.random.default_rng(0).normal(0, deviation, 150_000).round().astype(int)
+    entropy_bytes = len(total) * np.log2(deviation * np.sqrt(2 * np.pi * np.e)) / 8
+    assert len(build_aggregate(total, ROUND_ID, PARTICIPANT_IDS)) < 1.03 * entropy_bytes
+
+
+@pytest.mark.parametrize("wrong_total", [TOTAL ^ [0, 0, 0, 1], TOTAL ^ [0, 0, 0, 2**14], TOTAL[::-1], TOTAL[:3]])
+def test_values_that_changed_after_unmasking_are_refused(wrong_total):
+    data = encode_aggregate(wrong_total, CONTEXT, CONTEXT.compute_checksums(TOTAL, PARTICIPANT_IDS))
+    with pytest.raises(ProtocolError, match="round_id=7 is wrong"):
+        verify_aggregate(data, ROUND_ID, PARTICIPANT_IDS)
+
+
+def test_sum_that_is_zeroed_with_its_checksums_is_refused():
+    with pytest.raises(ProtocolError, match="checksums do not match"):
+        verify_aggregate(encode_aggregate(0 * TOTAL, CONTEXT, np.zeros(5, int)), ROUND_ID, PARTICIPANT_IDS)
+
+
+def test_value_beyond_the_range_is_refused_despite_matching_checksums():
+    with pytest.raises(ProtocolError, match="exceeds bound=127 times participant_count=12"):
+        verify_aggregate(build_aggregate(np.array([-1525]), ROUND_ID, PARTICIPANT_IDS), ROUND_ID, PARTICIPANT_IDS)
+
+
+@pytest.mark.parametrize(("round_id", "participant_ids"), [(8, range(12)), (7, range(11)), (7, range(1, 13))])
+def test_sum_of_another_round_or_list_is_refused(round_id, participant_ids):
+    with pytest.raises(ProtocolError, match="checksums do not match"):
+        verify_aggregate(FORMAT_2_BYTES, round_id, participant_ids)
+
+
+def test_any_changed_byte_or_length_is_refused():
+    data = FORMAT_2_BYTES
+    changed = [data[:index] + bytes([data[index] ^ 1]) + data[index + 1 :] for index in range(len(data))]
+    del changed[6:8]  # padding
+    for variant in [*changed, *(data[:length] for length in range(len(data))), data + b"\0"]:
+        with pytest.raises(ProtocolError):
+            verify_aggregate(variant, ROUND_ID, PARTICIPANT_IDS)
 
 
 @pytest.mark.parametrize(
@@ -29,7 +70,7 @@ def test_empty_vector_survives():
         (b"", "no valid header"),
         (b"PSAG\x01", "no valid header"),
         (b"GASP\x01\x01\0\0", "no valid header"),
-        (b"PSAG\x02\x01\0\0", "format_version=2"),
+        (b"PSAG\x03\x01\0\0", "format_version=3"),
         (b"PSAG\x01\x00\0\0", "width=0"),
         (b"PSAG\x01\x03\0\0abc", "width=3"),
         (b"PSAG\x01\x02\0\0abc", "size_bytes=11"),

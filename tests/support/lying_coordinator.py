@@ -10,9 +10,9 @@ from padsum.learning.model import create_model
 from padsum.masking.field import Field
 from padsum.masking.graph import GraphScheme
 from padsum.masking.layout import Layout
+from padsum.masking.segments import VectorFormat
 from padsum.masking.striped import StripedScheme
 from padsum.protocol import messages, round_messages
-from padsum.protocol.aggregate import encode_aggregate
 from padsum.protocol.log import LogState, ModelVersion, RoundClosed, RoundSaved, create_entry
 from padsum.protocol.model import RoundSummary
 from padsum.protocol.plan import RoundPlan
@@ -20,6 +20,7 @@ from padsum.protocol.signing import compute_digest
 from padsum.transport.connection import serve_connections
 from padsum.transport.tls import create_server_context
 from tests.masking.rank import View
+from tests.support.aggregates import build_aggregate
 from tests.support.waiting import wait_until_async
 
 TERM = 1
@@ -102,12 +103,13 @@ class LyingCoordinator:
         self.send_manifests(self.hospital_ids, await self.collect_manifests(plan))
         await self.receive(self.hospital_ids, round_messages.Acknowledge)
 
-    def send_list(self, holder_ids, plan, participant_ids):
+    def send_list(self, holder_ids, plan, participant_ids, groups=None):
+        groups = groups or tuple((key,) for key in participant_ids[: plan.policy.collusion_threshold + 1])
         body = RoundClosed(plan.round_id, plan.plan_hash, tuple(participant_ids), b"")
-        self.send(holder_ids, round_messages.Close(plan.round_id, self._create_entry(body)))
+        self.send(holder_ids, round_messages.Close(plan.round_id, self._create_entry(body), groups))
 
-    async def collect_signatures(self, holder_ids, plan, participant_ids):
-        self.send_list(holder_ids, plan, participant_ids)
+    async def collect_signatures(self, holder_ids, plan, participant_ids, groups=None):
+        self.send_list(holder_ids, plan, participant_ids, groups)
         confirmations = await self.receive(holder_ids, round_messages.Confirm)
         self._confirmed_lists |= {(plan.round_id, key): (plan.plan_hash, tuple(participant_ids)) for key in holder_ids}
         return {holder_id: confirmation.signature for holder_id, confirmation in confirmations.items()}
@@ -118,7 +120,7 @@ class LyingCoordinator:
     def create_step(self, value):
         """Return the publication of a made-up aggregate for the current round, and the model that it leads to."""
         aggregate_values = np.full(self.model.task.length, value, np.int16)
-        aggregate = encode_aggregate(aggregate_values)
+        aggregate = build_aggregate(aggregate_values, self.round_id, self.hospital_ids)
         summary = RoundSummary(self.round_id, len(self.hospital_ids), self.round_id)
         model = self.model.apply_aggregate(aggregate_values, summary)
         body = RoundSaved(
@@ -152,7 +154,7 @@ class LyingCoordinator:
 
         The probed scheme has each plan's layout with a short vector. The key IDs show that no pad was used twice.
         """
-        view, uploads, key_ids, revealed_lists = View(), {}, [], {}
+        view, uploads, key_ids, revealed_lists = View(has_tags=False), {}, [], {}
         inbox = [item for item in self._transcript if item[1].round_id >= first_round_id]
         for hospital_id, message in inbox:
             if isinstance(message, round_messages.Upload):
@@ -190,6 +192,8 @@ class LyingCoordinator:
 def _build_probe_scheme(plan):
     layout, threshold = plan.layout, plan.policy.collusion_threshold
     if layout.scheme == "graph":
-        return GraphScheme(PROBE_FIELD, 1, threshold, layout.holder_ids, layout.recipients)
+        return GraphScheme(VectorFormat(PROBE_FIELD, 1), threshold, layout.holder_ids, layout.recipients)
     stripe_count = len(layout.holder_ids) - layout.spare_count - threshold - layout.skip_limit
-    return StripedScheme(PROBE_FIELD, stripe_count, threshold, layout.holder_ids, layout.spare_count, layout.skip_limit)
+    return StripedScheme(
+        VectorFormat(PROBE_FIELD, stripe_count), threshold, layout.holder_ids, layout.spare_count, layout.skip_limit
+    )

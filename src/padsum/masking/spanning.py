@@ -13,9 +13,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.masking.errors import SchemeError, UnsafeParticipantsError
+from padsum.masking.scheme import Groups as Groups
 from padsum.masking.scheme import Skips
 
-Groups: TypeAlias = tuple[tuple[int, ...], ...]
 _Mask: TypeAlias = NDArray[np.bool_]
 _Integers: TypeAlias = NDArray[np.int64]
 
@@ -23,12 +23,14 @@ MAX_SEARCH_ATTEMPTS = 12
 
 
 class SpanningRule:
-    """The rule for one round. `holder_ids[j]` owns the point j of the field of size `prime`."""
+    """The rule for one round. `holder_ids[j]` owns the point j, and a group must span modulo each of `primes`."""
 
-    def __init__(self, prime: int, holder_ids: Sequence[int], skip_limit: int, collusion_threshold: int) -> None:
-        if len(holder_ids) > prime:
-            raise SchemeError(f"holder_count={len(holder_ids)} exceeds prime={prime}")
-        self.prime = prime
+    def __init__(
+        self, primes: Sequence[int], holder_ids: Sequence[int], skip_limit: int, collusion_threshold: int
+    ) -> None:
+        if len(holder_ids) > min(primes):
+            raise SchemeError(f"holder_count={len(holder_ids)} exceeds prime={min(primes)}")
+        self.primes = tuple(primes)
         self.skip_limit = skip_limit
         self.group_count = collusion_threshold + 1
         self.points = {holder_id: point for point, holder_id in enumerate(holder_ids)}
@@ -132,13 +134,16 @@ class SpanningRule:
         basis_rows = [np.repeat(rows, slacks[rows]) for rows in rows_by_group]
         rows, first_indexes, inverse = np.unique(np.concatenate(basis_rows), return_index=True, return_inverse=True)
         shifts = np.arange(len(inverse)) - first_indexes[inverse]
-        polynomials = _expand_roots(is_skipped[rows], self.skip_limit, self.prime)
-        # A negative index reads one of the high coefficients, which are zero.
-        bases = polynomials[inverse[:, None], np.arange(self.skip_limit) - shifts[:, None]]
         lengths = np.array([len(group_rows) for group_rows in basis_rows])
         matrices = np.zeros((len(lengths), max(lengths.max(), 1), self.skip_limit), np.int64)
-        matrices[np.arange(matrices.shape[1]) < lengths[:, None]] = bases
-        return _compute_matrix_ranks(matrices, self.prime)
+        ranks = np.full(len(lengths), self.skip_limit)
+        for prime in self.primes:
+            polynomials = _expand_roots(is_skipped[rows], self.skip_limit, prime)
+            # A negative index reads one of the high coefficients, which are zero.
+            bases = polynomials[inverse[:, None], np.arange(self.skip_limit) - shifts[:, None]]
+            matrices[np.arange(matrices.shape[1]) < lengths[:, None]] = bases
+            ranks = np.minimum(ranks, _compute_matrix_ranks(matrices, prime))
+        return ranks
 
 
 def _expand_roots(is_root: _Mask, coefficient_count: int, prime: int) -> _Integers:

@@ -5,7 +5,6 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from padsum.masking.errors import UnsafeParticipantsError
 from padsum.masking.layout import Layout, build_scheme, get_pad_bytes
 from padsum.masking.policy import Policy
 from padsum.masking.task import Task
@@ -140,10 +139,9 @@ class Simulation:
     def _is_saved(self, layout: Layout, listed_ids: tuple[int, ...], failed_holder_ids: tuple[int, ...]) -> bool:
         if len(listed_ids) < self.policy.min_participants:
             return False
-        try:
-            scheme = build_scheme(layout, self.task, self.policy)
-            scheme.check_participants({i: layout.skips.get(i, ()) for i in listed_ids})
-        except UnsafeParticipantsError:
+        scheme = build_scheme(layout, self.task, self.policy)
+        skips = {i: layout.skips.get(i, ()) for i in listed_ids}
+        if scheme.select_participants(skips, dict.fromkeys(layout.holder_ids, ()), len(skips)) is None:
             return False
         can_confirm = len(failed_holder_ids) <= get_max_spare_count(
             len(layout.holder_ids), self.policy.collusion_threshold

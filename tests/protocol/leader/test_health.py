@@ -1,9 +1,9 @@
 import itertools
 
-import pytest
-
 from padsum.events import HospitalSuspended, LinkQuarantined
 from padsum.protocol.leader.health import (
+    FAULT_REPORT_S,
+    FIRST_FAULT_SUSPENSION_S,
     FIRST_QUARANTINE_S,
     FIRST_SUSPENSION_S,
     LINK_FAILURE_LIMIT,
@@ -56,12 +56,30 @@ def test_failure_of_most_hospitals_suspends_none():
     assert health.select_usable_ids(HOSPITAL_IDS, 10, 3) == set(HOSPITAL_IDS)
 
 
-@pytest.mark.parametrize("broken_id", [0, 11, 23])
-def test_bisection_finds_the_hospital_that_breaks_the_checksum(broken_id):
-    health, events = Health(), []
-    for _ in range(12):
-        member_ids = health.select_usable_ids(HOSPITAL_IDS, 10, 0)
-        assert len(member_ids) >= 10
-        events += health.record_checksum(broken_id not in member_ids, member_ids, member_ids, 0)
-    assert [event.hospital_id for event in events] == [broken_id]
-    assert member_ids == set(HOSPITAL_IDS) - {broken_id}
+def observe_fault(health, hospital_id, now, is_fatal=False):
+    observations = RoundObservations(len(HOSPITAL_IDS), ALL_PADS, fatal_fault_ids={hospital_id} if is_fatal else set())
+    observations.record_fault(hospital_id, "response", 9, ValueError("wrong symbols"))
+    return health.record_observations(observations, now)
+
+
+def test_intermittent_fault_stays_named_and_excludes_nobody():
+    health = Health()
+    observe_fault(health, 3, now=0)
+    observe_round(health, 1000)
+    assert list(health.hospital_penalties) == [3] and "response in round 9" in health.hospital_penalties[3].reason
+    assert health.select_usable_ids(HOSPITAL_IDS, 10, 1) == set(HOSPITAL_IDS)
+    observe_round(health, FAULT_REPORT_S)
+    assert not health.hospital_penalties
+
+
+def test_fault_that_costs_a_round_suspends_for_a_doubling_time():
+    health = Health()
+    durations_s = [observe_fault(health, 3, now, is_fatal=True)[-1].duration_s for now in (0, 10_000)]
+    assert durations_s == [FIRST_FAULT_SUSPENSION_S, 2 * FIRST_FAULT_SUSPENSION_S]
+    assert health.select_usable_ids(HOSPITAL_IDS, 10, 11_000) == set(HOSPITAL_IDS) - {3}
+
+
+def test_holder_that_misreports_most_pads_is_named_and_no_sender_or_link_is():
+    health = Health()
+    observe_round(health, 0, corrupt_pads=[(sender_id, 23) for sender_id in range(15)])
+    assert list(health.hospital_penalties) == [23] and not health.link_penalties

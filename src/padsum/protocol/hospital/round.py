@@ -65,6 +65,7 @@ class HospitalRound:
         self._signer = signer
         self._clock = clock
         self._scheme = build_scheme(plan.layout, plan.task, plan.policy)
+        self.prime = self._scheme.vector_format.field.prime
         self._coder = RoundCoder(self._scheme, plan.checksum_context)
         self._pad_format = get_pad_format(self._scheme.segments)
         self._pad_bytes = get_pad_bytes(self._scheme)
@@ -175,7 +176,7 @@ class HospitalRound:
         signature = self._signer.sign("list", (self.plan.plan_hash, body.participant_ids))
         # A pad whose tag is still pending is being fetched.
         can_respond = self._response is not None or self._find_sender_ids(self._tags.keys()) is not None
-        event = ListConfirmed(self.round_id, self.plan.plan_hash, body.participant_ids)
+        event = ListConfirmed(self.round_id, self.plan.plan_hash, body.participant_ids, message.groups)
         return Record(event), Send(Confirm(self.round_id, signature, can_respond))
 
     def handle_unmask(self, message: Unmask) -> list[Effect]:
