@@ -6,11 +6,13 @@ version, and the arguments of `consume_pads`.
 
 import hashlib
 import itertools
-import struct
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 import msgspec
+
+from padsum.audit.replicas import parse_aggregate
+from tests.masking.rank import is_spanning
 
 MIN_SUM_SIZE = 10
 # A masked payload of this size is all zeros with a probability below 2**-50.
@@ -26,6 +28,7 @@ class Round:
     updates: dict = field(default_factory=dict)
     uploads: dict = field(default_factory=dict)
     responses: dict = field(default_factory=dict)
+    groups: tuple = ()
     confirmed_ids: set = field(default_factory=set)
 
 
@@ -34,7 +37,8 @@ class HospitalMemory:
     """What the checker knows about one hospital process."""
 
     updates: list = field(default_factory=list)
-    # The consumed pads that peers drew, by round ID.
+    # By round ID: the pads that peers drew, as a mapping from symbols to key ID, and those in the response.
+    fetched_key_ids: dict = field(default_factory=lambda: defaultdict(dict))
     consumed_key_ids: dict = field(default_factory=lambda: defaultdict(list))
     buffers_by_round: dict = field(default_factory=lambda: defaultdict(list))
 
@@ -73,17 +77,23 @@ class Checker:
     def observe_delivery(self, process, round_id, buffers):
         self._memories[process].buffers_by_round[round_id] += buffers
 
-    def observe_consumption(self, process, key_ids):
-        """One call masks one upload or one response, so its pads share a round and a direction."""
+    def observe_consumption(self, process, key_ids, pad_symbols):
+        """One call converts the pads of one upload or one fetch, so its pads share a round and a direction."""
         name, node_id = process.machine.name, process.machine.node_id
         if not self.require(all(key_id in self._keys for key_id in key_ids), "P7", f"{name} uses a pad from no link"):
             return
         keys = {key_id: self._keys[key_id] for key_id in key_ids}
         purposes = {(key.round_id, key.recipient_id == node_id) for key in keys.values()}
         self.require(len(purposes) <= 1, "P2", f"{name} mixes pads with (round_id, is_fetched) in {sorted(purposes)}")
-        for key_id in key_ids:
+        for key_id, symbols in zip(key_ids, pad_symbols, strict=True):
             if keys[key_id].recipient_id == node_id:
-                self._memories[process].consumed_key_ids[keys[key_id].round_id].append(key_id)
+                self._memories[process].fetched_key_ids[keys[key_id].round_id][b"".join(symbols)] = key_id
+
+    def observe_subtraction(self, process, round_id, pad_symbols):
+        memory = self._memories[process]
+        key_ids = [memory.fetched_key_ids[round_id].get(b"".join(symbols)) for symbols in pad_symbols]
+        if self.require(all(key_ids), "P2", f"{process.machine.name} subtracts a pad not fetched in {round_id=}"):
+            memory.consumed_key_ids[round_id] = key_ids
 
     def observe_version(self, process, round_id, model_digest, *, is_shown):
         name = process.machine.name
@@ -110,6 +120,7 @@ class Checker:
             case "Upload":
                 self._check_upload(sender, message)
             case "Close":
+                self.rounds[message["round_id"]].groups = message["groups"]
                 self._closed_round_ids[sender] = message["round_id"]
                 self._check_list(message["entry"]["body"])
             case "Confirm":
@@ -199,11 +210,20 @@ class Checker:
         self.require(sender_ids == sorted(expected_ids), "P1", f"{label} has the pads of sender_ids={sender_ids}")
 
     def _is_list_safe(self, round_):
-        """Striped: T + 1 participants skip no link. Graph: no T participants disconnect the others."""
+        """Striped: T + 1 disjoint groups are spanning. Graph: no T participants disconnect the others."""
         layout, listed_ids = round_.plan["layout"], set(round_.participant_ids)
         recipients = {key: self._get_recipient_ids(round_.uploads[key]) for key in listed_ids}
         if layout["scheme"] == "striped":
-            return sum(ids | {key} >= set(layout["holder_ids"]) for key, ids in recipients.items()) > self._threshold
+            member_ids = [key for group in round_.groups for key in group]
+            zeros = {
+                key: [point for point, holder_id in enumerate(layout["holder_ids"]) if holder_id not in ids | {key}]
+                for key, ids in recipients.items()
+            }
+            return (
+                len(round_.groups) > self._threshold
+                and len(listed_ids.intersection(member_ids)) == len(member_ids)
+                and all(is_spanning([zeros[key] for key in group], layout["skip_limit"]) for group in round_.groups)
+            )
         neighbors = {
             key: ids | {other for other in listed_ids if key in recipients[other]} for key, ids in recipients.items()
         }
@@ -237,6 +257,7 @@ class Checker:
     def _check_destruction(self, process, ended_round_id):
         buffers_by_round = self._memories[process].buffers_by_round
         for round_id in [key for key in buffers_by_round if key <= ended_round_id]:
+            self._memories[process].fetched_key_ids.pop(round_id, None)
             is_zeroed = not any(map(any, buffers_by_round.pop(round_id)))
             self.require(is_zeroed, "P2", f"{process.machine.name} keeps key of the ended round_id={round_id}")
 
@@ -280,8 +301,7 @@ class Checker:
         if self.require(is_majority, "P3", f"round_id={round_id} is published with copy_count={copy_count}"):
             self.saved_rounds[round_id], self.aggregates[round_id] = body, aggregate
             self._saved_terms[round_id] = entry["term"]
-            values = struct.iter_unpack({1: "<b", 2: "<h", 4: "<i", 8: "<q"}[aggregate[5]], aggregate[8:])
-            self._check_sum(round_id, body["participant_ids"], [value for (value,) in values])
+            self._check_sum(round_id, body["participant_ids"], parse_aggregate(aggregate).tolist())
 
     def _check_sum(self, round_id, participant_ids, values):
         updates = self.rounds[round_id].updates

@@ -13,6 +13,7 @@ from cryptography.exceptions import InvalidSignature
 
 import padsum.coordinator.daemon
 import padsum.hospital.daemon  # noqa: F401
+from padsum.masking.coder import RoundCoder
 from padsum.masking.pad import consume_pads
 from tests.simulation import learning
 from tests.simulation.disk import STORAGE_FUNCTIONS, get_disk_usage
@@ -82,11 +83,17 @@ def _build_replacements(simulation):
         process = timeline.process
         return SimpleNamespace(start=lambda: process.call_later(process.machine.draw_training_time(), target))
 
-    def consume_observed_pads(pads, *arguments):
-        checker.observe_consumption(timeline.process, [pad.key_id for pad in pads])
-        symbols = consume_pads(pads, *arguments)
+    def consume_observed_pads(pads, *arguments, **options):
+        matrices = consume_pads(pads, *arguments, **options)
+        checker.observe_consumption(timeline.process, [pad.key_id for pad in pads], zip(*matrices, strict=True))
         simulation.faults.handle_trigger("arithmetic", timeline.process)
-        return symbols
+        return matrices
+
+    class ObservedCoder(RoundCoder):
+        def compute_response(self, holder_id, participant_ids, pads, retained):
+            checker.observe_subtraction(timeline.process, self.context.round_id, pads)
+            simulation.faults.handle_trigger("arithmetic", timeline.process)
+            return super().compute_response(holder_id, participant_ids, pads, retained)
 
     # Wall clocks are arbitrary.
     time = SimpleNamespace(
@@ -115,6 +122,7 @@ def _build_replacements(simulation):
         "hospital.daemon.threading": SimpleNamespace(Thread=create_thread),
         "hospital.daemon.KeyClient": lambda *_: KeyClient(simulation.key_service, checker, timeline.process),
         "protocol.hospital.round.consume_pads": consume_observed_pads,
+        "protocol.hospital.round.RoundCoder": ObservedCoder,
         "protocol.signing.Ed25519PrivateKey": SimpleNamespace(from_private_bytes=HashKey),
         "protocol.signing.Ed25519PublicKey": SimpleNamespace(from_public_bytes=HashKey),
         "replication.node.EtcdProcess": lambda config: EtcdServer(simulation, timeline.process),
