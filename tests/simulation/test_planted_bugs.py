@@ -28,7 +28,7 @@ BUGS = {
     "pads_zeroed_before_masking": Bug(
         "P1",
         (),
-        [(f"{ROUND}.mask_update", "masked, self._retained =", "pad_symbols.fill(0); masked, self._retained =")],
+        [(f"{ROUND}.mask_update", "tags = self._coder", "_zero_symbols(pad_symbols); tags = self._coder")],
     ),
     "update_kept_after_masking": Bug(
         "P1",
@@ -58,9 +58,8 @@ BUGS = {
         [
             (
                 f"{ROUND}.compute_response",
-                "consume_pads(pads, scheme.field, scheme.pad_length, self._clock())",
-                "consume_pads(pads + [Pad(pad.key_id, bytearray(pads[0]._material), math.inf) "
-                "for pad in self._drawn_pads[:1]], scheme.field, scheme.pad_length, self._clock())[: len(pads)]",
+                "[self._held_symbols[sender_id] for sender_id in sender_ids]",
+                "[self._held_symbols[sender_id] for sender_id in sender_ids + sender_ids[:1]]",
             )
         ],
     ),
@@ -97,14 +96,23 @@ BUGS = {
         "P4", ("deposed_leader",), [("protocol.leader.machine.Leader.handle_hello", "if hello.is_confirmed", "if True")]
     ),
     "field_too_small_for_the_sum": Bug(
-        "P5", (), [("masking.layout.choose_round_field", "task.bound * contributor_count", "task.bound * 3")]
+        "P5",
+        (),
+        [
+            ("masking.segments.choose_vector_format", "task.bound * contributor_count", "task.bound * 3"),
+            ("masking.checksum.ChecksumContext.verify_sum", "if not np.array_equal(", "if False and np.array_equal("),
+        ],
     ),
     "minimum_list_size_off_by_one": Bug(
         "P6",
         ("hospital_crash", "hospital_pause"),
         [
             (f"{OPEN_ROUND}.poll", ">= self.plan.policy.min_participants", ">= self.plan.policy.min_participants - 1"),
-            (f"{OPEN_ROUND}._select_participants", "policy.min_participants", "policy.min_participants - 1"),
+            (
+                "protocol.leader.summation.Summation.close_round",
+                "policy.min_participants",
+                "policy.min_participants - 1",
+            ),
             ("protocol.hospital.checks.check_list", "< plan.policy.min_participants", "< 9"),
         ],
     ),
