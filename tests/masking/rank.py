@@ -10,7 +10,7 @@ so the coalition learns exactly those combinations of rows from which all unknow
         view.add_response(holder_id, uploads[:7])
     assert view.count_leaked_symbols(colluder_ids=[0, 1], allowed_sums=[uploads[:7]]) == 0
 
-Probing costs one call per input symbol, so keep the vector's length near the stripe count. Uploads under different plans
+Probing costs one call per input symbol, so keep the length near the stripe count. Uploads under different plans
 can share a View if their schemes share a field.
 """
 
