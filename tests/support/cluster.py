@@ -13,7 +13,7 @@ import psutil
 
 from padsum.config.federation import parse_federation
 from padsum.config.toml import merge_tables
-from padsum.datasets.dataset import Dataset, Examples
+from padsum.datasets.dataset import Dataset, Examples, assume_one_image_per_patient
 from padsum.datasets.writer import save_dataset
 from padsum.launcher.cluster import LocalCluster
 from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient
@@ -42,7 +42,9 @@ def write_dataset(directory, example_count=200):
     features = np.random.default_rng(0).standard_normal((example_count, FEATURE_COUNT), np.float32)
     features = (features - features.mean(axis=1, keepdims=True)) / features.std(axis=1, keepdims=True)
     examples = Examples(features, (features[:, :1] > 0).astype(np.int8))
-    save_dataset(directory, Dataset(BACKBONE, ("pneumonia",), examples, examples, examples))
+    save_dataset(
+        directory, assume_one_image_per_patient(Dataset(BACKBONE, ("pneumonia",), examples, examples, examples))
+    )
 
 
 def build_federation_table(directory, overrides=None):

@@ -17,6 +17,8 @@ COMMANDS: tuple[tuple[str, str, str], ...] = (
     # Set up
     ("plan", "plan:plan_key_budget", "Set up"),
     ("init", "init:provision_bundles", "Set up"),
+    ("join", "join:join_federation", "Set up"),
+    ("install-service", "join:install_service", "Set up"),
     ("doctor", "doctor:check_installation", "Set up"),
     ("install-etcd", "init:locate_etcd", "Set up"),
     ("data", "data:app", "Set up"),
@@ -30,6 +32,7 @@ COMMANDS: tuple[tuple[str, str, str], ...] = (
     ("status", "status:show_status", "Operate"),
     ("member", "member:app", "Operate"),
     ("certificate", "certificate:app", "Operate"),
+    ("limits", "join:show_limits", "Operate"),
     ("backup", "maintenance:back_up_log", "Operate"),
     ("restore", "maintenance:restore_log", "Operate"),
     ("prune", "maintenance:prune_aggregates", "Operate"),
