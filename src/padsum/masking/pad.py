@@ -29,15 +29,27 @@ class Pad:
     """Key material that is consumed at most once.
 
     The pad takes ownership of `material` and zeroes it. `expires_at` is on the clock of `consume_pads`'s `now`.
+    Manifests carry `reference`, by which the peer fetches its copy, and events carry `key_id`. `requested_at` is set
+    for buffered key, which was requested before its round.
     """
 
-    __slots__ = ("_material", "expires_at", "key_id", "size")
+    __slots__ = ("_material", "expires_at", "key_id", "reference", "requested_at", "size")
 
-    def __init__(self, key_id: bytes, material: bytearray | memoryview | NDArray[np.uint8], expires_at: float) -> None:
+    def __init__(
+        self,
+        key_id: bytes,
+        material: bytearray | memoryview | NDArray[np.uint8],
+        expires_at: float,
+        *,
+        reference: bytes | None = None,
+        requested_at: float | None = None,
+    ) -> None:
         view = memoryview(material).cast("B")  # type: ignore[arg-type]
         if view.readonly:
             raise PadError("material is read-only, so it could not be zeroed")
         self.key_id = key_id
+        self.reference = key_id if reference is None else reference
+        self.requested_at = requested_at
         self.size = len(view)
         self.expires_at = expires_at
         self._material: memoryview | None = view

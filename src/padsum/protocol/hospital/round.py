@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Collection, Mapping
+from typing import Literal
 
 from padsum.events import ListConfirmed, PadsDestroyed, PadsReceived, PadsUsed, ResponseSent
 from padsum.masking.coder import RoundCoder, Segmented
@@ -34,9 +35,13 @@ from padsum.protocol.signing import Signer
 
 def record_pad_receipt(request: DrawPads | FetchPads, pads: Mapping[int, Pad]) -> Record:
     key_ids = tuple(pad.key_id for pad in pads.values())
-    if isinstance(request, DrawPads):
-        return Record(PadsReceived(request.round_id, "enc_keys", tuple(pads), key_ids, request.requested_at))
-    return Record(PadsReceived(request.round_id, "dec_keys", tuple(pads), key_ids, request.requested_at))
+    operation: Literal["enc_keys", "dec_keys"] = "enc_keys" if isinstance(request, DrawPads) else "dec_keys"
+    request_times: tuple[float, ...] = ()
+    if any(pad.requested_at is not None for pad in pads.values()):
+        request_times = tuple(
+            request.requested_at if pad.requested_at is None else pad.requested_at for pad in pads.values()
+        )
+    return Record(PadsReceived(request.round_id, operation, tuple(pads), key_ids, request.requested_at, request_times))
 
 
 def destroy_pads(round_id: int, pads: list[Pad]) -> list[Effect]:
@@ -115,7 +120,8 @@ class HospitalRound:
         finally:
             _zero_symbols(pad_symbols)
         self._drawn_pads = ordered_pads
-        manifest = Manifest(self.plan.plan_hash, self._hospital_id, skipped_ids, key_ids, tags)
+        references = tuple(pad.reference for pad in ordered_pads)
+        manifest = Manifest(self.plan.plan_hash, self._hospital_id, skipped_ids, references, tags)
         upload = Upload(self.round_id, SignedManifest(manifest, self._signer.sign("manifest", manifest)), payload)
         used_at = self._clock()
         check_expiry(ordered_pads, used_at)
