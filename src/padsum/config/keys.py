@@ -1,6 +1,7 @@
 """Where each hospital gets the key of each of its links, and what the simulated key servers generate."""
 
 from bisect import bisect_right
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated
 
@@ -71,8 +72,20 @@ class KeyDevice(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
                 f"certificate_path={self.certificate_path} and key_path={self.key_path} must be set together"
             )
 
+    def describe_short_lifetime(self, min_lifetime_s: float) -> str:
+        return (
+            f"lifetime_s={self.lifetime_s:g} minus max_key_age_s={self.max_key_age_s:g} does not exceed "
+            f"min_lifetime_s={min_lifetime_s:g}, so no key outlives a round"
+        )
+
     def get_peer_sae_id(self, peer_id: int) -> str:
         return self.peer_sae_ids.get(peer_id, f"hospital-{peer_id}")
+
+
+def find_device(devices: Iterable[KeyDevice], peer_id: int) -> KeyDevice | None:
+    """Return the device that names `peer_id`, or else the one for all links."""
+    ordered_devices = sorted(devices, key=lambda device: not device.peer_ids)
+    return next((device for device in ordered_devices if peer_id in device.peer_ids or not device.peer_ids), None)
 
 
 class KeySettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -107,9 +120,8 @@ class KeySettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
 
     def get_device(self, hospital_id: int, peer_id: int) -> KeyDevice:
         """Return the endpoint at which `hospital_id` gets the key of its link to `peer_id`."""
-        for device in sorted(self.devices, key=lambda device: not device.peer_ids):
-            if peer_id in device.peer_ids or not device.peer_ids:
-                return device
+        if (device := find_device(self.devices, peer_id)) is not None:
+            return device
         index = bisect_right(self.shards, min(hospital_id, peer_id), key=lambda shard: shard.first_hospital_id)
         return KeyDevice(
             address=self.shards[index - 1].address,
@@ -117,6 +129,22 @@ class KeySettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
             lifetime_s=self.lifetime_s,
             max_key_age_s=self.max_key_age_s,
         )
+
+    def group_links(self, hospital_id: int, member_ids: Iterable[int]) -> list[tuple[KeyDevice, list[int]]]:
+        """Return each endpoint of `hospital_id` with the sorted peers whose links it serves."""
+        groups: list[tuple[KeyDevice, list[int]]] = []
+        for peer_id in sorted(member_ids):
+            if has_link(hospital_id, peer_id, self.hub_count):
+                device = self.get_device(hospital_id, peer_id)
+                if (peer_ids := next((ids for known, ids in groups if known == device), None)) is None:
+                    groups.append((device, [peer_id]))
+                else:
+                    peer_ids.append(peer_id)
+        return groups
+
+    def get_device_name(self, device: KeyDevice) -> str:
+        names = (f"key-server-{shard.key_server_id}" for shard in self.shards if shard.address == device.address)
+        return next(names, "key device")
 
 
 def compute_shard_boundaries(hospital_count: int, shard_count: int, hub_count: int | None = None) -> list[int]:
