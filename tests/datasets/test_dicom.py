@@ -68,6 +68,7 @@ def render_with_dcmtk(path, voi_transform):
         return stretch_range(np.asarray(image, float))
 
 
+@pytest.mark.filterwarnings("ignore:Invalid value")  # With implicit VR, pydicom reads a large entry count as signed.
 @pytest.mark.skipif(not shutil.which("dcm2pnm"), reason="DCMTK is not installed")
 @pytest.mark.parametrize("voi_transform", VOI_TRANSFORMS)
 @pytest.mark.parametrize("modality_transform", MODALITY_TRANSFORMS)

@@ -10,7 +10,7 @@ import typer
 
 from padsum.cli.arguments import WorkersOption
 from padsum.cli.progress import show_progress
-from padsum.errors import ConfigError, PadsumError
+from padsum.errors import PadsumError
 
 if TYPE_CHECKING:
     from padsum.learning.job import JobSpec
@@ -70,23 +70,14 @@ def _print_probabilities(
 
     import numpy as np
 
-    from padsum.datasets.backbones.loading import load_backbone
+    from padsum.datasets.backbones.loading import load_model_backbone
     from padsum.datasets.embedding import EmbeddingTarget, choose_worker_count, read_items
     from padsum.datasets.filters import describe_modality_problem, normalize_modality
-    from padsum.datasets.importer import EMBEDDINGS_PREFIX
 
-    if job.backbone.startswith(EMBEDDINGS_PREFIX):
-        raise PadsumError(f"the model takes {job.backbone!r}, not images; import the embeddings and pass that data set")
-    if backbone_name is None and job.backbone.startswith("onnx:"):
-        raise ConfigError(f"the model needs the backbone {job.backbone!r}; name its file with --backbone onnx:FILE")
-    backbone_name = backbone_name or job.backbone
-    backbone = load_backbone(backbone_name)
-    _check_match("backbone", backbone.identity, job.backbone)
-    _check_match("feature_count", backbone.feature_count, job.feature_count)
-
+    backbone = load_model_backbone(job.backbone, job.feature_count, backbone_name)
     writer = csv.writer(sys.stdout, lineterminator="\n")
     writer.writerow(["file", *(_escape_formula(label, "'") for label in job.labels)])
-    target = EmbeddingTarget(backbone_name, backbone.identity)
+    target = EmbeddingTarget(backbone_name or job.backbone, backbone.identity)
     batches = read_items(map(Path, file_paths), target, backbone, worker_count or choose_worker_count(len(file_paths)))
     modalities = list(map(normalize_modality, modalities))
     completed_count = failure_count = 0

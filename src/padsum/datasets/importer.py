@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from padsum.clock import get_monotonic_time
 from padsum.datasets.archive_source import open_archive_source
 from padsum.datasets.backbones.backbone import Backbone
-from padsum.datasets.backbones.loading import MAX_IMAGE_SIZE, MIN_IMAGE_SIZE, load_backbone
+from padsum.datasets.backbones.loading import EMBEDDINGS_PREFIX, MAX_IMAGE_SIZE, MIN_IMAGE_SIZE, load_backbone
 from padsum.datasets.cache import EmbeddingCache, ItemAttributes
 from padsum.datasets.dataset import SPLIT_NAMES, DataError, Dataset, Examples, load_dataset
 from padsum.datasets.directory_source import open_directory_source
@@ -31,7 +31,6 @@ from padsum.storage import lock_directory, write_durably
 
 CACHE_NAME: Final = "cache.sqlite"
 PROBLEMS_NAME: Final = "problems.txt"
-EMBEDDINGS_PREFIX: Final = "embeddings:"
 _MAX_PROBLEMS_IN_MESSAGE: Final = 10
 _COMMIT_ITEM_COUNT: Final = 2048
 _COMMIT_INTERVAL_S: Final = 2.0

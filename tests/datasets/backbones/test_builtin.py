@@ -7,6 +7,7 @@ import pytest
 from padsum.datasets.backbones.backbone import embed_images
 from padsum.datasets.backbones.loading import load_backbone
 from padsum.datasets.importer import import_dataset
+from padsum.datasets.source import SourceOptions
 from padsum.errors import ConfigError
 
 
@@ -22,7 +23,10 @@ def test_features_of_this_identity_never_change():
 @pytest.mark.skipif("PADSUM_TEST_DATA" not in os.environ, reason="PADSUM_TEST_DATA is not set")
 def test_linear_head_separates_real_radiographs(tmp_path):
     dataset = import_dataset(
-        Path(os.environ["PADSUM_TEST_DATA"]) / "pneumonia_96.npz", tmp_path, worker_count=2
+        Path(os.environ["PADSUM_TEST_DATA"]) / "pneumonia_96.npz",
+        tmp_path,
+        options=SourceOptions(one_image_per_patient=True),
+        worker_count=2,
     ).dataset
     centered = dataset.train.features - dataset.train.features.mean(axis=0)
     weights = np.linalg.solve(centered.T @ centered + 2000 * np.eye(576), centered.T @ dataset.train.labels[:, 0])

@@ -1,4 +1,5 @@
 from contextlib import closing
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -8,6 +9,8 @@ from padsum.learning.plugins.loading import load_trainer
 from padsum.learning.trainer import Examples, PredictionUnsupportedError, TrainerContext, TrainerError
 
 pytest.importorskip("flwr")
+
+from flwr.client import NumPyClient
 
 from padsum.learning.plugins.flower import create_flower_trainer
 from tests.support import flower_client
@@ -49,3 +52,45 @@ def test_mismatches_are_named(context):
         create_flower_trainer(flower_client.app, context)
     with pytest.raises(TrainerError, match="job has 4 parameters, but the Flower client has 3"):
         create_flower_trainer(flower_client.client_fn, context).train(np.zeros(4, np.float32), EXAMPLES, 0)
+
+
+class FitOnlyClient(NumPyClient):
+    def fit(self, parameters, config):
+        self.received_arrays = parameters
+        return [array + 1 for array in parameters], 1, {}
+
+
+def test_client_functions_receive_their_partition(context):
+    arguments = []
+
+    def create_legacy_client(cid):
+        arguments.append(cid)
+        return flower_client.LogisticClient("unused")
+
+    def create_partitioned_client(context):
+        return create_legacy_client((context.node_config["partition-id"], context.node_config["num-partitions"]))
+
+    create_flower_trainer(create_legacy_client, context)
+    create_flower_trainer(create_partitioned_client, replace(context, options=context.options | {"num-partitions": 40}))
+    create_flower_trainer(create_partitioned_client, replace(context, hospital_id=None))
+    assert arguments == ["7", (7, 40), (0, 1)]
+
+
+def test_client_without_get_parameters_starts_from_a_file(context, tmp_path):
+    with pytest.raises(TrainerError, match=r"trainer_options\.initial-parameters"):
+        create_flower_trainer(FitOnlyClient, context)
+    np.savez(tmp_path / "initial.npz", *(np.full((1, 1), float(index)) for index in range(12)))
+    context = replace(context, options={"initial-parameters": str(tmp_path / "initial.npz")})
+    trainer = create_flower_trainer(FitOnlyClient, context)
+    assert trainer.train(trainer.get_initial_parameters(), EXAMPLES, 0).tolist() == list(range(1, 13))
+
+
+def test_client_without_get_parameters_starts_from_its_module_and_gets_no_negative_variance(context):
+    torch = pytest.importorskip("torch")
+    client = FitOnlyClient()
+    client.loss = torch.nn.BCEWithLogitsLoss(pos_weight=torch.ones(1))
+    client.net = torch.nn.Sequential(torch.nn.Linear(2, 3), torch.nn.BatchNorm1d(3), torch.nn.LayerNorm(3))
+    trainer = create_flower_trainer(client, context)
+    trainer.train(-np.ones_like(trainer.get_initial_parameters()), EXAMPLES, 0)
+    arrays = dict(zip(client.net.state_dict(), client.received_arrays, strict=True))
+    assert [name for name, array in arrays.items() if (array > 0).any()] == ["1.running_var"]

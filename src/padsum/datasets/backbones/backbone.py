@@ -1,6 +1,6 @@
 """The backbone interface."""
 
-from typing import Final, Protocol
+from typing import Final, Protocol, runtime_checkable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -23,6 +23,14 @@ class Backbone(Protocol):
 
     def compute_features(self, images: NDArray[np.float32]) -> NDArray[np.float32]:
         """Map (n, image_size, image_size) values in [0, 1] to (n, feature_count), on one core."""
+
+
+@runtime_checkable
+class OnnxConvertible(Backbone, Protocol):
+    channel_count: int
+
+    def serialize_onnx(self) -> bytes:
+        """Return a graph from (batch, channel_count, image_size, image_size) to features, or to maps of them."""
 
 
 def standardize_rows(rows: NDArray[np.float32]) -> NDArray[np.float32]:

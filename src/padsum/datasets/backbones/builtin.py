@@ -11,7 +11,7 @@ from padsum.datasets.backbones.backbone import standardize_rows
 BUILTIN_IDENTITY: Final = "builtin-v1"
 _CHANNEL_COUNT: Final = 16
 _GRID_SIZE: Final = 6
-_LOG_OFFSET: Final = np.float32(0.02)
+LOG_OFFSET: Final = np.float32(0.02)
 _BATCH_SIZE: Final = 8  # The patch matrices of a batch fit in the L2 cache.
 
 
@@ -25,17 +25,20 @@ class BuiltinBackbone:
     def __init__(self) -> None:
         # NumPy guarantees the stream of RandomState across releases, but not that of Generator.
         random_state = np.random.RandomState(0)
-        self._first_filters = _draw_filters(random_state, kernel_size=5, input_count=1)
-        self._second_filters = _draw_filters(random_state, kernel_size=3, input_count=_CHANNEL_COUNT)
+        # Per layer: the filters, the stride of the convolution and the side of a pooling cell.
+        self.layers = (
+            (_draw_filters(random_state, kernel_size=5, input_count=1), 2, 2),
+            (_draw_filters(random_state, kernel_size=3, input_count=_CHANNEL_COUNT), 1, 4),
+        )
 
     def compute_features(self, images: NDArray[np.float32]) -> NDArray[np.float32]:
         features = np.empty((len(images), self.feature_count), np.float32)
         for start in range(0, len(images), _BATCH_SIZE):
             batch = images[start : start + _BATCH_SIZE]
             maps = standardize_rows(batch.reshape(len(batch), -1)).reshape(*batch.shape, 1)
-            maps = _pool_average(_convolve_and_rectify(maps, self._first_filters, stride=2), grid_size=24)
-            maps = _pool_average(_convolve_and_rectify(maps, self._second_filters, stride=1), _GRID_SIZE)
-            features[start : start + _BATCH_SIZE] = np.log(maps + _LOG_OFFSET).reshape(len(batch), -1)
+            for filters, stride, cell_size in self.layers:
+                maps = _pool_average(_convolve_and_rectify(maps, filters, stride), cell_size)
+            features[start : start + _BATCH_SIZE] = np.log(maps + LOG_OFFSET).reshape(len(batch), -1)
         return features
 
 
@@ -57,8 +60,7 @@ def _convolve_and_rectify(maps: NDArray[np.float32], filters: NDArray[np.float32
     return responses
 
 
-def _pool_average(maps: NDArray[np.float32], grid_size: int) -> NDArray[np.float32]:
-    cell_size = maps.shape[1] // grid_size
+def _pool_average(maps: NDArray[np.float32], cell_size: int) -> NDArray[np.float32]:
     rows = sum((maps[:, offset::cell_size] for offset in range(1, cell_size)), maps[:, ::cell_size])
     cells = sum((rows[:, :, offset::cell_size] for offset in range(1, cell_size)), rows[:, :, ::cell_size])
     return cells / np.float32(cell_size**2)

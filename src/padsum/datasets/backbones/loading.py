@@ -8,9 +8,24 @@ from padsum.datasets.backbones.backbone import Backbone, BackboneError
 from padsum.datasets.backbones.builtin import BUILTIN_IDENTITY, BuiltinBackbone
 from padsum.errors import ConfigError
 
+EMBEDDINGS_PREFIX: Final = "embeddings:"
 MIN_IMAGE_SIZE: Final = 8
 MAX_IMAGE_SIZE: Final = 2048
 _NAME_PATTERN: Final = re.compile(r"(?P<kind>onnx|timm):(?P<source>.+?)(@(?P<image_size>\d+))?")
+
+
+def load_model_backbone(identity: str, feature_count: int, name: str | None) -> Backbone:
+    """Load the backbone that a model was trained with. `name` locates it if `identity` does not."""
+    if identity.startswith(EMBEDDINGS_PREFIX):
+        raise BackboneError(f"the model takes {identity!r}, not images; import the embeddings to predict on them")
+    if name is None and identity.startswith("onnx:"):
+        raise ConfigError(f"the model needs the backbone {identity!r}; name its file with --backbone onnx:FILE")
+    backbone = load_backbone(name or identity)
+    if backbone.identity != identity:
+        raise BackboneError(f"backbone={backbone.identity!r} differs from the model's {identity!r}")
+    if backbone.feature_count != feature_count:
+        raise BackboneError(f"feature_count={backbone.feature_count} differs from the model's {feature_count}")
+    return backbone
 
 
 def load_backbone(name: str) -> Backbone:

@@ -18,11 +18,11 @@ class OnnxBackbone:
     """
 
     def __init__(self, path: Path, image_size: int | None) -> None:
+        self._path = path
         options = onnxruntime.SessionOptions()
         options.intra_op_num_threads = options.inter_op_num_threads = 1
         options.log_severity_level = 4
-        # Loading inlines external weight files, which torch.onnx.export writes by default, so the identity covers them.
-        content = onnx.load(path, format="protobuf").SerializeToString(deterministic=True)
+        content = self.serialize_onnx()
         self._session = onnxruntime.InferenceSession(content, options, providers=["CPUExecutionProvider"])
         inputs = self._session.get_inputs()
         shape = inputs[0].shape if len(inputs) == 1 and inputs[0].type == "tensor(float)" else []
@@ -32,7 +32,7 @@ class OnnxBackbone:
         self._input_name: str = inputs[0].name
         self._output_name: str = self._session.get_outputs()[0].name
         self._batch_size: int | None = shape[0] if isinstance(shape[0], int) else None
-        self._channel_count: int = shape[1]
+        self.channel_count: int = shape[1]
         self.image_size: int = image_size or (shape[2] if isinstance(shape[2], int) else DEFAULT_IMAGE_SIZE)
         self.identity = f"onnx:{hashlib.sha256(content).hexdigest()[:16]}@{self.image_size}"
         probe = np.zeros((1, self.image_size, self.image_size), np.float32)
@@ -44,8 +44,13 @@ class OnnxBackbone:
         batches = padded.reshape(-1, batch_size, 1, self.image_size, self.image_size)
         return np.concatenate([self._run_batch(batch) for batch in batches])[: len(images)]
 
+    def serialize_onnx(self) -> bytes:
+        # Loading inlines external weight files, which torch.onnx.export writes by default, so the identity covers them.
+        content: bytes = onnx.load(self._path, format="protobuf").SerializeToString(deterministic=True)
+        return content
+
     def _run_batch(self, batch: NDArray[np.float32]) -> NDArray[np.float32]:
-        (output,) = self._session.run([self._output_name], {self._input_name: batch.repeat(self._channel_count, 1)})
+        (output,) = self._session.run([self._output_name], {self._input_name: batch.repeat(self.channel_count, 1)})
         if output.ndim not in (2, 4) or len(output) != len(batch):
             raise BackboneError(
                 f"the first ONNX output has shape {output.shape}; "

@@ -1,5 +1,6 @@
 """A pretrained timm model as a backbone."""
 
+from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
@@ -12,12 +13,31 @@ from padsum.datasets.backbones.backbone import DEFAULT_IMAGE_SIZE, BackboneError
 _STAGE_COUNT: Final = 3
 
 
+class _FeatureModule(torch.nn.Module):  # type: ignore[misc, unused-ignore]
+    """Maps gray images (batch, 1, size, size) in [0, 1] to features."""
+
+    def __init__(self, model: torch.nn.Module, mean: Sequence[float], deviation: Sequence[float]) -> None:
+        super().__init__()
+        self.model = model
+        self._mean = torch.tensor(mean).reshape(1, -1, 1, 1)
+        self._deviation = torch.tensor(deviation).reshape(1, -1, 1, 1)
+
+    def forward(self, images: torch.Tensor) -> torch.Tensor:
+        output = self.model((images - self._mean) / self._deviation)
+        if isinstance(output, torch.Tensor):
+            return output
+        spatial_axes = (1, 2) if getattr(self.model, "output_fmt", None) == "NHWC" else (2, 3)
+        return torch.cat([stage.mean(spatial_axes) for stage in output[-_STAGE_COUNT:]], dim=1)
+
+
 class TimmBackbone:
     """A model from timm's registry, which downloads and caches the weights.
 
     A convolutional network gives the spatial means of its last three stages, because the last one alone is specific to
     the pretraining classes (journal/backbones.md). A transformer (fixed input size) gives its pooled output.
     """
+
+    channel_count = 1
 
     def __init__(self, name: str, image_size: int | None) -> None:
         # A name with a source prefix, such as "local-dir:", would not identify the weights across sites.
@@ -27,11 +47,10 @@ class TimmBackbone:
         self.image_size = image_size or DEFAULT_IMAGE_SIZE
         config = timm.get_pretrained_cfg(name)
         if config.fixed_input_size:
-            self._model = timm.create_model(name, pretrained=True, num_classes=0, img_size=self.image_size).eval()
+            model = timm.create_model(name, pretrained=True, num_classes=0, img_size=self.image_size)
         else:
-            self._model = timm.create_model(name, pretrained=True, features_only=True).eval()
-        self._mean = torch.tensor(config.mean).reshape(1, -1, 1, 1)
-        self._deviation = torch.tensor(config.std).reshape(1, -1, 1, 1)
+            model = timm.create_model(name, pretrained=True, features_only=True)
+        self._module = _FeatureModule(model, config.mean, config.std).eval()
         # The tag is always explicit, because the default weights of an architecture change between timm releases.
         tag = f".{config.tag}" if config.tag else ""
         self.identity = f"timm:{name.partition('.')[0]}{tag}@{self.image_size}"
@@ -40,9 +59,16 @@ class TimmBackbone:
 
     def compute_features(self, images: NDArray[np.float32]) -> NDArray[np.float32]:
         with torch.inference_mode():
-            batch = (torch.tensor(images).unsqueeze(1) - self._mean) / self._deviation
-            output = self._model(batch)
-            if not isinstance(output, torch.Tensor):
-                spatial_axes = (1, 2) if getattr(self._model, "output_fmt", None) == "NHWC" else (2, 3)
-                output = torch.cat([stage.mean(spatial_axes) for stage in output[-_STAGE_COUNT:]], dim=1)
-            return np.asarray(output, np.float32)
+            return np.asarray(self._module(torch.tensor(images).unsqueeze(1)), np.float32)
+
+    def serialize_onnx(self) -> bytes:
+        # The exporter would treat a batch size of 1 as a constant.
+        probe = torch.zeros(2, self.channel_count, self.image_size, self.image_size)
+        try:
+            program = torch.onnx.export(
+                self._module, (probe,), dynamo=True, dynamic_shapes=({0: "batch"},), verbose=False
+            )
+        except torch.onnx.OnnxExporterError as error:
+            raise BackboneError(f"PyTorch cannot convert backbone={self.identity!r} to ONNX: {error}") from error
+        assert program is not None
+        return bytes(program.model_proto.SerializeToString())

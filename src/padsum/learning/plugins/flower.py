@@ -1,7 +1,7 @@
 """An unmodified Flower `NumPyClient` as a Trainer."""
 
 import inspect
-from typing import Any
+from typing import Any, Final
 
 import numpy as np
 from flwr.app import Context, RecordDict
@@ -10,6 +10,8 @@ from flwr.clientapp import ClientApp
 from numpy.typing import NDArray
 
 from padsum.learning.trainer import Examples, FloatArray, PredictionUnsupportedError, TrainerContext, TrainerError
+
+INITIAL_PARAMETERS_OPTION: Final = "initial-parameters"
 
 
 class FlowerTrainer:
@@ -24,9 +26,13 @@ class FlowerTrainer:
         self._client = client
         self._config: dict[str, bool | bytes | float | int | str] = dict(context.options)
         self._predict = getattr(client, "predict", None)
-        self._templates = [np.array(array) for array in client.get_parameters(dict(self._config))]
+        self._templates = [np.array(array) for array in _get_initial_arrays(client, context)]
         if not any(map(_is_trained, self._templates)):
-            raise TrainerError("get_parameters of the Flower client returned no floating-point array")
+            raise TrainerError(
+                "the Flower client has no floating-point parameters; define get_parameters, or set "
+                f"trainer_options.{INITIAL_PARAMETERS_OPTION} to a file from numpy.savez(path, *arrays)"
+            )
+        self._variance_indices = _find_variance_indices(self._templates)
         self._initial_parameters = self._flatten_arrays(self._templates)
 
     def get_initial_parameters(self) -> FloatArray:
@@ -68,30 +74,75 @@ class FlowerTrainer:
                 offset += template.size
             else:
                 arrays.append(template.copy())
+        for index in self._variance_indices:
+            # Noise and server momentum can make a variance negative. Clipping to 0 would leave a division by nearly 0.
+            arrays[index] = np.abs(arrays[index])
         return arrays
 
 
 def create_flower_trainer(target: Any, context: TrainerContext) -> FlowerTrainer:
-    """Wrap a `client_fn(context)`, a client class or function without arguments, or a client object."""
+    """Wrap a `client_fn(context)` or `client_fn(cid)`, a class or function without arguments, or a client object."""
     if isinstance(target, ClientApp):
         raise TrainerError("the import path names a ClientApp; name its client_fn instead")
-    client = target
-    if callable(target):
-        parameters = inspect.signature(target).parameters.values()
-        takes_context = any(item.default is item.empty and item.kind < item.VAR_POSITIONAL for item in parameters)
-        client = target(_create_context(context)) if takes_context else target()
+    client = _call_client_function(target, context) if callable(target) else target
     client = getattr(client, "numpy_client", client)  # What NumPyClient.to_client() wraps.
     if not isinstance(client, NumPyClient):
         raise TrainerError(f"expected a Flower NumPyClient, but got a {type(client).__name__}")
     return FlowerTrainer(client, context)
 
 
-def _create_context(context: TrainerContext) -> Context:
+def _call_client_function(function: Any, context: TrainerContext) -> Any:
+    parameters = inspect.signature(function).parameters.values()
+    required = [item for item in parameters if item.default is item.empty and item.kind < item.VAR_POSITIONAL]
+    if not required:
+        return function()
     partition_id = context.hospital_id or 0
-    node_config = {**context.options, "partition-id": partition_id}
-    return Context(
-        run_id=0, node_id=partition_id, node_config=node_config, state=RecordDict(), run_config=dict(context.options)
+    if required[0].name in ("cid", "client_id") or required[0].annotation in (str, "str"):
+        return function(str(partition_id))
+    # `padsum job start` puts num-partitions into the options. A guess at a hospital would make partitions overlap.
+    defaults = {"num-partitions": 1} if context.hospital_id is None else {}
+    node_config = {**defaults, **context.options, "partition-id": partition_id}
+    run_config = dict(context.options)
+    return function(
+        Context(run_id=0, node_id=partition_id, node_config=node_config, state=RecordDict(), run_config=run_config)
     )
+
+
+def _get_initial_arrays(client: NumPyClient, context: TrainerContext) -> list[NDArray[Any]]:
+    """Under Flower, `get_parameters` is optional, because the server's strategy can supply the initial parameters."""
+    if path := context.options.get(INITIAL_PARAMETERS_OPTION):
+        try:
+            with np.load(str(path)) as archive:
+                return list(archive.values())
+        except (OSError, EOFError, TypeError, ValueError) as error:
+            raise TrainerError(f"{INITIAL_PARAMETERS_OPTION}={path!r} is not a readable .npz file") from error
+    if arrays := client.get_parameters(dict(context.options)):
+        return arrays
+    models = [arrays for attribute in vars(client).values() if (arrays := _get_model_arrays(attribute))]
+    return models[0] if len(models) == 1 else []
+
+
+def _get_model_arrays(model: Any) -> list[NDArray[Any]]:
+    """Return the arrays of a PyTorch or Keras model in the order of Flower's templates, or none for another object."""
+    if hasattr(model, "state_dict") and hasattr(model, "parameters") and list(model.parameters()):
+        return [tensor.detach().cpu().numpy() for tensor in model.state_dict().values()]
+    return list(model.get_weights()) if hasattr(model, "get_weights") else []
+
+
+def _find_variance_indices(arrays: list[NDArray[Any]]) -> list[int]:
+    """Find the running variances of batch normalization, which Flower passes without names.
+
+    Each is a positive vector that follows its mean, and either precedes a batch counter or ends three equal shapes.
+    """
+    shapes = [*(array.shape for array in arrays), None, None]  # Indices -2 and -1 give None too.
+    return [
+        index
+        for index, array in enumerate(arrays)
+        if array.ndim == 1
+        and shapes[index - 1] == array.shape != shapes[index + 1]
+        and (shapes[index + 1] == () or shapes[index - 2] == array.shape)
+        and (array > 0).all()
+    ]
 
 
 def _is_trained(array: NDArray[Any]) -> bool:

@@ -1,0 +1,90 @@
+"""Construction of one ONNX graph from operators and whole models."""
+
+from typing import Any, Final
+
+import numpy as np
+import onnx
+from numpy.typing import ArrayLike
+from onnx import helper, numpy_helper
+
+# From this version on, the signatures of the operators that this package uses do not change.
+_MIN_OPSET_VERSION: Final = 13
+
+
+class GraphBuilder:
+    """A string names a tensor of the graph. Any other operand becomes a float32 or int64 constant."""
+
+    def __init__(self) -> None:
+        self._nodes: list[onnx.NodeProto] = []
+        self._initializers: list[onnx.TensorProto] = []
+        self._functions: list[onnx.FunctionProto] = []
+        self._opset_versions = {"": _MIN_OPSET_VERSION}
+        self._ir_version = 8
+
+    def add_node(self, operator: str, *operands: str | ArrayLike, **attributes: Any) -> str:
+        """Return the name of the operator's output."""
+        inputs = [operand if isinstance(operand, str) else self._add_constant(operand) for operand in operands]
+        output = f"{operator}_{len(self._nodes)}"
+        self._nodes.append(helper.make_node(operator, inputs, [output], output, **attributes))
+        return output
+
+    def add_model(self, model: onnx.ModelProto, operand: str, row_shape: tuple[int, ...]) -> str:
+        """Apply the graph's only foreign model to `operand` (batch, *row_shape). Return its flattened first output."""
+        if any(not opset.domain and opset.version < _MIN_OPSET_VERSION for opset in model.opset_import):
+            model = onnx.version_converter.convert_version(model, _MIN_OPSET_VERSION)
+        model = onnx.compose.add_prefix(model, "model/")
+        self._opset_versions |= {opset.domain: opset.version for opset in model.opset_import}
+        self._ir_version = max(self._ir_version, model.ir_version)
+        self._functions += model.functions
+        self._initializers += model.graph.initializer
+        weight_names = {tensor.name for tensor in model.graph.initializer}
+        (model_input,) = (value for value in model.graph.input if value.name not in weight_names)
+        nodes = [*model.graph.node, helper.make_node("Flatten", [model.graph.output[0].name], ["model_output"])]
+        if (batch_size := model_input.type.tensor_type.shape.dim[0].dim_value) <= 0:
+            self._nodes += [helper.make_node("Identity", [operand], [model_input.name]), *nodes]
+            return "model_output"
+        # The model takes exactly `batch_size` rows, so it runs once per chunk of the zero-padded batch.
+        row_count = self.add_node("Gather", self.add_node("Shape", operand), [0])
+        padding_count = self.add_node("Mod", self.add_node("Neg", row_count), [batch_size])
+        pads = self.add_node("Concat", [0] * (len(row_shape) + 1), padding_count, [0] * len(row_shape), axis=0)
+        chunks = self.add_node("Reshape", self.add_node("Pad", operand, pads), [-1, batch_size, *row_shape])
+        body = helper.make_graph(nodes, "chunk", [model_input], [describe_tensor("model_output", (batch_size, None))])
+        outputs = self.add_node("Flatten", self.add_node("Scan", chunks, body=body, num_scan_inputs=1), axis=2)
+        return self.add_node("Slice", outputs, [0], row_count, [0])
+
+    def add_mean(self, rows: str, row_length: int) -> str:
+        return self.add_node("Div", self.add_node("ReduceSum", rows, [-1]), float(row_length))
+
+    def add_standardization(self, rows: str, row_length: int) -> str:
+        """The equivalent of `standardize_rows`."""
+        centered = self.add_node("Sub", rows, self.add_mean(rows, row_length))
+        deviations = self.add_node("Sqrt", self.add_mean(self.add_node("Mul", centered, centered), row_length))
+        return self.add_node("Div", centered, self.add_node("Max", deviations, 1e-6))
+
+    def add_normalization(self, rows: str) -> str:
+        """Scale each row to norm 1."""
+        norms = self.add_node("Sqrt", self.add_node("ReduceSum", self.add_node("Mul", rows, rows), [-1]))
+        return self.add_node("Div", rows, self.add_node("Max", norms, 1e-12))
+
+    def build_model(
+        self, graph_input: onnx.ValueInfoProto, result: str, output: onnx.ValueInfoProto
+    ) -> onnx.ModelProto:
+        nodes = [*self._nodes, helper.make_node("Identity", [result], [output.name])]
+        return helper.make_model(
+            helper.make_graph(nodes, "padsum", [graph_input], [output], self._initializers),
+            opset_imports=[helper.make_opsetid(*item) for item in self._opset_versions.items()],
+            functions=self._functions,
+            ir_version=self._ir_version,
+            producer_name="padsum",
+        )
+
+    def _add_constant(self, value: ArrayLike) -> str:
+        array = np.asarray(value)
+        name = f"constant_{len(self._initializers)}"
+        dtype = np.float32 if array.dtype.kind == "f" else np.int64
+        self._initializers.append(numpy_helper.from_array(array.astype(dtype), name))
+        return name
+
+
+def describe_tensor(name: str, shape: tuple[int | str | None, ...]) -> onnx.ValueInfoProto:
+    return helper.make_tensor_value_info(name, onnx.TensorProto.FLOAT, shape)

@@ -1,0 +1,113 @@
+import json
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from padsum.datasets.backbones.backbone import embed_images
+from padsum.datasets.backbones.loading import load_backbone
+from padsum.datasets.pixels import prepare_pixels
+from padsum.errors import PadsumError
+from padsum.learning.export.tensors import get_named_tensors
+from padsum.learning.head import BuiltinHead
+from padsum.learning.job import JobSpec
+from padsum.learning.weights import Weights
+from tests.support.images import draw_image, write_onnx_backbone
+
+onnxruntime = pytest.importorskip("onnxruntime")
+
+import onnx  # noqa: E402
+
+from padsum.learning.export.onnx_model import Calibration, serialize_onnx_model  # noqa: E402
+
+
+def create_case(backbone_name):
+    """Return weights with a realistic center and logits of order 1, five images and their features."""
+    backbone = load_backbone(backbone_name)
+    images = np.stack([prepare_pixels(draw_image(seed), backbone.image_size) for seed in range(10, 15)])
+    features = embed_images(backbone, images)
+    job = JobSpec(backbone=backbone.identity, feature_count=backbone.feature_count, labels=("edema", "mass"))
+    parameters = BuiltinHead(job).get_initial_parameters() * 30
+    parameters[: job.feature_count] = features.mean(axis=0) / np.sqrt(job.feature_count)
+    return Weights(job, parameters), images, features
+
+
+def run_model(content, images):
+    onnx.checker.check_model(content, full_check=True)
+    session = onnxruntime.InferenceSession(content)
+    assert json.loads(session.get_modelmeta().custom_metadata_map["labels"]) == ["edema", "mass"]
+    return session.run(["probabilities"], {"images": images[:, None].repeat(session.get_inputs()[0].shape[1], 1)})[0]
+
+
+def check_export(backbone_name):
+    weights, images, features = create_case(backbone_name)
+    expected = BuiltinHead(weights.job).predict(weights.parameters, features)
+    assert np.ptp(expected, axis=0).min() > 0.1
+    content = serialize_onnx_model(weights, backbone_name)
+    for count in (1, 5):
+        np.testing.assert_allclose(run_model(content, images[:count]), expected[:count], atol=1e-4)
+
+
+def test_builtin_backbone():
+    check_export("builtin")
+
+
+@pytest.mark.parametrize("flatten", [True, False])
+@pytest.mark.parametrize("input_shape", [("batch", 3, 48, 48), (1, 1, 48, 48), (2, 3, "height", "width")])
+def test_onnx_backbone_takes_any_batch_size(tmp_path, input_shape, flatten):
+    write_onnx_backbone(tmp_path / "model.onnx", input_shape, flatten)
+    check_export(f"onnx:{tmp_path}/model.onnx@48")
+
+
+@pytest.mark.parametrize("opset_version", [9, 11, 21])
+def test_onnx_backbone_of_another_opset(tmp_path, opset_version):
+    write_onnx_backbone(tmp_path / "model.onnx")
+    model = onnx.load(tmp_path / "model.onnx")
+    model.opset_import[0].version = opset_version
+    onnx.save(model, tmp_path / "model.onnx")
+    check_export(f"onnx:{tmp_path}/model.onnx")
+
+
+def test_timm_backbone():
+    pytest.importorskip("timm")
+    check_export("timm:resnet18.a1_in1k@96")
+
+
+def test_calibration_applies_per_label():
+    weights, images, features = create_case("builtin")
+    expected = expit(BuiltinHead(weights.job).compute_logits(weights.parameters, features) * [2, 0.5] + [-1, 3])
+    content = serialize_onnx_model(weights, calibration=Calibration([2, 0.5], [-1, 3]))
+    np.testing.assert_allclose(run_model(content, images), expected, atol=1e-4)
+    with pytest.raises(PadsumError, match=r"calibration\.scales=.* must be 2 finite"):
+        serialize_onnx_model(weights, calibration=Calibration([1], [0, 0]))
+
+
+def test_graph_that_differs_from_the_head_is_refused(monkeypatch):
+    monkeypatch.setattr(BuiltinHead, "compute_logits", lambda self, parameters, features: np.zeros((len(features), 2)))
+    with pytest.raises(PadsumError, match="probabilities are off by"):
+        serialize_onnx_model(create_case("builtin")[0])
+
+
+@pytest.mark.parametrize(
+    ("job_fields", "message"),
+    [
+        ({"trainer": "plugin.py:create"}, "has no ONNX form"),
+        ({"backbone": "embeddings:encoder"}, "not images"),
+        ({"backbone": "onnx:0123@48"}, "--backbone onnx:FILE"),
+    ],
+)
+def test_model_without_a_graph_is_refused_with_its_cause(job_fields, message):
+    with pytest.raises(PadsumError, match=message):
+        serialize_onnx_model(Weights(JobSpec(**job_fields), np.zeros(1, np.float32)))
+
+
+def test_named_tensors_follow_the_documented_formula():
+    def normalize_rows(rows):
+        return rows / np.linalg.norm(rows, axis=1, keepdims=True)
+
+    weights, _, features = create_case("builtin")
+    tensors = get_named_tensors(weights.job, weights.parameters)
+    inputs = normalize_rows(normalize_rows(features) - tensors["center"])
+    hidden = (inputs @ tensors["hidden.weight"].T + tensors["hidden.bias"]).reshape(5, 2, -1)
+    logits = (np.maximum(hidden, hidden * tensors["hidden.negative_slope"]) * tensors["output.weight"]).sum(axis=2)
+    np.testing.assert_allclose(expit(logits), BuiltinHead(weights.job).predict(weights.parameters, features), atol=1e-5)
