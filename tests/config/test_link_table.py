@@ -62,3 +62,20 @@ def test_omitted_hospitals_and_links_take_the_default_rate(tmp_path):
 def test_bad_table_is_refused_with_its_cause(tmp_path, text, message):
     with pytest.raises(ConfigError, match=message):
         read_table(tmp_path, text)
+
+
+@pytest.mark.parametrize("spelling", ["Zürich West.", "Zu\u0308rich West", "ZÜRICH\u00a0 West", "\u200bZürich West"])
+def test_spellings_of_one_name_are_one_hospital(tmp_path, spelling):
+    links = read_table(tmp_path, f"a,b,rate\nZürich West,Bern,1\n{spelling},Basel,2\n", default_rate=9)
+
+    assert links.names == ("Basel", "Bern", "Zürich West")
+    assert links.rates[2].tolist() == [2, 1, 0]
+
+
+@pytest.mark.parametrize("spelling", ["St Mary's", "St. Marys", "St. Mary\u2019s", "St.Mary's", "St. Márý's"])
+def test_similar_names_are_refused_unless_a_row_links_them(tmp_path, spelling):
+    text = f"a,b,rate\nSt. Mary's,North,1\n{spelling},South,2\n"
+
+    with pytest.raises(ConfigError, match="differ only in accents, spaces or punctuation"):
+        read_table(tmp_path, text, default_rate=9)
+    assert len(read_table(tmp_path, f"{text}{spelling},St. Mary's,3\n", default_rate=9).names) == 4

@@ -2,6 +2,7 @@
 
 import re
 import unicodedata
+from collections.abc import Container
 from dataclasses import dataclass
 from itertools import islice
 from pathlib import Path
@@ -132,9 +133,24 @@ def _read_rows(path: Path) -> tuple[list[_Row], str, float]:
 
 
 def _normalize_name(name: str) -> str:
-    """Return the key of a hospital: `7`, `07`, `7.0` and `Hospital-7` are the same one."""
-    match = re.fullmatch(r"(?:hospital[ _-]?)?0*(\d{1,9})(?:[.,]0+)?", name, re.IGNORECASE)
-    return match[1] if match else " ".join(name.casefold().split())
+    """Return the key of a hospital: `7`, `07`, `7.0` and `Hospital-7` are the same one, as are `North.` and `north`."""
+    text = unicodedata.normalize("NFKC", unicodedata.normalize("NFKC", name).casefold())
+    text = " ".join("".join(character for character in text if unicodedata.category(character) != "Cf").split())
+    text = text.rstrip(" .,;:") or text
+    match = re.fullmatch(r"(?:hospital[ _-]?)?0*(\d{1,9})(?:[.,]0+)?", text)
+    return match[1] if match else text
+
+
+def _check_spellings(path: Path, names: dict[str, str], links: Container[frozenset[str]]) -> None:
+    """Refuse two names that differ only in accents, spaces or punctuation, unless a row links them."""
+    keys_by_letters: dict[str, str] = {}
+    for key in names:
+        other_key = keys_by_letters.setdefault("".join(filter(str.isalnum, unicodedata.normalize("NFKD", key))), key)
+        if other_key != key and frozenset((key, other_key)) not in links:
+            raise ConfigError(
+                f"{path}: {names[other_key]!r} and {names[key]!r} differ only in accents, spaces or punctuation; "
+                "spell one hospital in one way or, if they are two, add the link between them"
+            )
 
 
 def read_link_rates(path: Path, hospital_count: int | None, default_rate: float | None) -> LinkRates:
@@ -163,6 +179,7 @@ def read_link_rates(path: Path, hospital_count: int | None, default_rate: float 
             )
     if not links:
         raise ConfigError(f"{path} lists no link")
+    _check_spellings(path, names, links)
     if len(names) > (hospital_count or MAX_PLANNED_HOSPITALS):
         raise ConfigError(f"{path} names {len(names)} hospitals, more than {hospital_count or MAX_PLANNED_HOSPITALS}")
     unused_keys = [key for key in map(str, range(hospital_count or 0)) if key not in names]
