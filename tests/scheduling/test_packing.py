@@ -3,64 +3,63 @@ import itertools
 import numpy as np
 import pytest
 
-from padsum.scheduling.packing import Demand, _orient_links, pack_round
+from padsum.masking.spanning import SpanningRule
+from padsum.scheduling.packing import Demand, SlackModel, _assign_links, pack_round
 
 
-def create_demand(count, share_count, max_holder_count=64, full_sender_count=3, min_contributor_count=5):
+def pack_links(pad_counts, share_count, min_count, max_holder_count=64, loss_rate=0.06):
+    count = len(pad_counts)
+    pad_counts = np.triu(pad_counts, 1) + np.triu(pad_counts, 1).T + np.diag(np.full(count, np.inf))
     everyone = np.ones(count, dtype=bool)
-    return Demand(
-        share_count,
-        max_holder_count,
-        full_sender_count,
-        min_contributor_count,
-        is_ready=everyone,
-        is_required=~everyone,
-        can_hold=everyone,
-        failure_rates=np.zeros(count),
+    slack = SlackModel(3, loss_rate)
+    demand = Demand(
+        share_count, max_holder_count, everyone, np.zeros(count), everyone, np.ones(count), 0, min_count, slack
     )
+    return pack_round(demand, pad_counts, pad_counts)
 
 
-def create_pad_counts(generator, count, probabilities):
-    pad_counts = np.triu(generator.choice([0.5, 1.5, 2.5], (count, count), p=probabilities), 1)
-    pad_counts += pad_counts.T
-    np.fill_diagonal(pad_counts, np.inf)
-    return pad_counts
-
-
-def test_every_packing_is_affordable_and_within_its_limits():
-    generator = np.random.default_rng(1)
+def test_packing_fits_the_stock_and_has_spanning_groups():
+    generator = np.random.default_rng(0)
     packed_count = 0
-    for _ in range(600):
-        count = int(generator.integers(8, 40))
-        max_holder_count = int(generator.integers(6, count + 1))
-        demand = create_demand(count, int(generator.integers(3, max_holder_count + 1)), max_holder_count)
-        pad_counts = create_pad_counts(generator, count, generator.dirichlet([0.5, 1, 5]))
-        packing = pack_round(demand, pad_counts, pad_counts)
+    for _ in range(300):
+        count = int(generator.integers(12, 30))
+        share_count = int(generator.integers(5, count - 2))
+        pad_counts = generator.uniform(generator.uniform(0, 1.2), generator.uniform(1.5, 6), (count, count))
+        packing = pack_links(pad_counts, share_count, 10, int(generator.integers(share_count, count + 1)))
         if packing is None:
             continue
         packed_count += 1
-        used = np.zeros((count, count))
-        used[np.ix_(packing.contributors, packing.holders)] = ~packing.is_skipped
-        skip_counts = packing.is_skipped.sum(axis=1)
-        assert (used + used.T <= pad_counts).all()
-        assert len(packing.holders) <= max_holder_count
-        assert len(packing.holders) - packing.skip_limit == demand.share_count
-        assert skip_counts.max() <= packing.skip_limit
-        assert (skip_counts == 0).sum() >= demand.full_sender_count
-        assert len(packing.contributors) >= demand.min_contributor_count
-        assert not packing.is_skipped[packing.contributors[:, None] == packing.holders].any()
-    assert packed_count > 200
+        drawn = np.zeros((count, count))
+        drawn[np.ix_(packing.contributors, packing.holders)] = ~packing.is_skipped
+        assert (np.triu(drawn + drawn.T, 1) <= pad_counts).all()
+        assert drawn.diagonal()[np.intersect1d(packing.contributors, packing.holders)].all()
+        skip_limit = len(packing.holders) - share_count
+        assert packing.is_skipped.sum(axis=1).max() <= skip_limit
+        assert SpanningRule((89,), packing.holders, skip_limit, 2).partition_rows(packing.is_skipped)
+    assert packed_count > 100
 
 
-def test_holders_are_dropped_when_every_hospital_has_a_dead_link():
-    pad_counts = np.full((12, 12), 5.0)
-    for first in range(0, 12, 2):
-        pad_counts[first, first + 1] = pad_counts[first + 1, first] = 0
-    np.fill_diagonal(pad_counts, np.inf)
+@pytest.mark.parametrize(("share_count", "is_possible"), [(8, True), (11, False)])
+def test_links_with_one_pad_serve_one_direction(share_count, is_possible):
+    assert (pack_links(np.full((21, 21), 1.5), share_count, 21) is not None) == is_possible
 
-    packing = pack_round(create_demand(12, share_count=8, min_contributor_count=12), pad_counts, pad_counts)
 
-    assert len(packing.holders) == 9
+def test_one_end_of_a_link_with_one_pad_is_omitted_if_no_skip_is_allowed():
+    pad_counts = np.full((12, 12), 2.5)
+    pad_counts[3, 4:] = 1.5
+
+    assert pack_links(pad_counts, 12, 12) is None
+    assert 3 not in pack_links(pad_counts, 12, 11).contributors
+
+
+def test_hospital_that_few_senders_reach_is_no_holder():
+    pad_counts = np.full((20, 20), 5.0)
+    pad_counts[0, 2:] = 0
+
+    packing = pack_links(pad_counts, 19, 19)
+
+    assert packing.holders.tolist() == list(range(1, 20))
+    assert not packing.is_skipped.any()
 
 
 @pytest.mark.parametrize("seed", range(40))
@@ -70,9 +69,9 @@ def test_orientation_is_found_whenever_one_exists(seed):
     capacities = generator.integers(0, 4, 5)
     exists = any((np.bincount(ends, minlength=5) <= capacities).all() for ends in itertools.product(*links))
 
-    assigned = _orient_links(links, capacities.tolist())
+    assigned, overloaded = _assign_links(links, capacities.tolist())
 
-    assert (assigned is not None) == exists
+    assert (not overloaded) == exists
     if exists:
         assert sorted(sorted((node, peer)) for node in range(5) for peer in assigned[node]) == links
         assert all(len(assigned[node]) <= capacities[node] for node in range(5))

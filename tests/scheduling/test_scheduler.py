@@ -1,14 +1,16 @@
+from functools import partial
+
 import numpy as np
 import pytest
 
-from padsum.masking.layout import Layout
+from padsum.masking.layout import Layout, compute_pad_bytes
 from padsum.masking.policy import create_policy
 from padsum.masking.task import Task
-from padsum.scheduling.decisions import RoundResult, WaitCause
+from padsum.scheduling.decisions import RoundResult, Wait, WaitCause
 from padsum.scheduling.scheduler import Scheduler
 from padsum.scheduling.settings import RoundSettings
 
-TASK = Task("training", 150_000, 127)
+SIZER = partial(compute_pad_bytes, Task("training", 150_000, 127))
 HOSPITAL_IDS = range(40)
 
 
@@ -18,29 +20,40 @@ def create_scheduler(stock_bytes=1e7, **settings):
     return scheduler
 
 
-def report_stock(scheduler, stock_bytes, now, rate=10_000.0, hospital_ids=HOSPITAL_IDS):
-    for hospital_id in hospital_ids:
+def report_stock(scheduler, stock_bytes, now, rate=10_000.0, drawn_round_id=10**6):
+    for hospital_id in HOSPITAL_IDS:
         peer_ids = np.arange(hospital_id + 1, 40)
         scheduler.observe_stock(
-            hospital_id, peer_ids, np.full(len(peer_ids), stock_bytes), np.full(len(peer_ids), rate), now
+            hospital_id,
+            peer_ids,
+            np.full(len(peer_ids), stock_bytes),
+            np.full(len(peer_ids), rate),
+            now,
+            drawn_round_id,
         )
 
 
-def decide(scheduler, now, live_ids=HOSPITAL_IDS, ready_ids=HOSPITAL_IDS, blocked_links=()):
-    return scheduler.decide(now, TASK, HOSPITAL_IDS, live_ids, ready_ids, blocked_links)
+def plan_layout(scheduler, now, live_ids=HOSPITAL_IDS, ready_ids=HOSPITAL_IDS, blocked_links=()):
+    decision = scheduler.plan_next_round(now, SIZER, SIZER, HOSPITAL_IDS, live_ids, ready_ids, blocked_links)
+    return decision if isinstance(decision, Wait) else decision.layout
+
+
+def reserve_round(scheduler, round_id, layout, now):
+    stripe_count = len(layout.holder_ids) - layout.spare_count - layout.skip_limit - 4
+    scheduler.reserve_round(round_id, layout, SIZER(40, 40, stripe_count), now)
 
 
 def run_round(scheduler, now, failed_ids=(), saved=True):
     report_stock(scheduler, 1e7, now)
-    layout = decide(scheduler, now)
-    scheduler.record_open(layout, TASK, now)
+    layout = plan_layout(scheduler, now)
+    reserve_round(scheduler, now, layout, now)
     participant_ids = tuple(set(layout.contributor_ids) - set(failed_ids))
-    scheduler.record_result(RoundResult(saved, participant_ids, tuple(failed_ids)), now)
+    scheduler.finish_round(now, RoundResult(saved, participant_ids, tuple(failed_ids)), now)
     return layout
 
 
 def test_first_round_survives_five_dropouts():
-    layout = decide(create_scheduler(), 0)
+    layout = plan_layout(create_scheduler(), 0)
 
     assert layout.contributor_ids == layout.holder_ids == tuple(HOSPITAL_IDS)
     assert layout.spare_count >= 5
@@ -51,11 +64,11 @@ def test_extrapolated_stock_opens_no_round(scheme):
     scheduler = create_scheduler(stock_bytes=100, scheme=scheme)
     report_stock(scheduler, 100, now=0, rate=1e6)
 
-    assert decide(scheduler, 2.9).cause in (WaitCause.KEY, WaitCause.KEY_SHORTAGE)
+    assert plan_layout(scheduler, 2.9).cause in (WaitCause.KEY, WaitCause.KEY_SHORTAGE)
 
 
 def test_stale_reports_count_as_nothing():
-    assert decide(create_scheduler(), 10).cause is WaitCause.HOSPITALS
+    assert plan_layout(create_scheduler(), 10).cause is WaitCause.HOSPITALS
 
 
 @pytest.mark.parametrize("value", [np.nan, np.inf, -1e9])
@@ -63,17 +76,17 @@ def test_invalid_reports_count_as_nothing(value):
     scheduler = create_scheduler()
     report_stock(scheduler, value, now=0, rate=value)
 
-    assert decide(scheduler, 0).cause is WaitCause.KEY_SHORTAGE
+    assert plan_layout(scheduler, 0).cause is WaitCause.KEY_SHORTAGE
 
 
 def test_open_round_is_debited_also_from_a_report_that_arrives_during_it():
     scheduler = create_scheduler(stock_bytes=20_000)
-    layout = decide(scheduler, 0)
-    scheduler.record_open(layout, TASK, 0)
-    report_stock(scheduler, 20_000, now=0.1)
-    scheduler.record_result(RoundResult(True, layout.contributor_ids, ()), 0.2)
+    layout = plan_layout(scheduler, 0)
+    reserve_round(scheduler, 1, layout, 0)
+    report_stock(scheduler, 20_000, now=0.1, drawn_round_id=0)
+    scheduler.finish_round(1, RoundResult(True, layout.contributor_ids, ()), 0.2)
 
-    assert decide(scheduler, 0.2).cause is WaitCause.KEY
+    assert plan_layout(scheduler, 0.2).cause is WaitCause.KEY
     assert all(0 < status.stock_bytes < 4000 for status in scheduler.get_link_table(0.2))
     assert len(scheduler.get_link_table(0.2)) == 780
 
@@ -82,14 +95,14 @@ def test_expiring_stock_is_discounted():
     scheduler = create_scheduler(stock_bytes=25_000)
     report_stock(scheduler, 20_000, now=0.5, rate=0)
 
-    assert decide(scheduler, 0.5).cause is WaitCause.KEY_SHORTAGE
+    assert plan_layout(scheduler, 0.5).cause is WaitCause.KEY_SHORTAGE
 
 
 def test_outage_is_named():
     scheduler = create_scheduler()
     report_stock(scheduler, 0, now=0, rate=0)
 
-    wait = decide(scheduler, 0)
+    wait = plan_layout(scheduler, 0)
 
     assert wait.reason.startswith("key shortage: 780 of 780 links")
     assert "0-1 (0 B/s)" in wait.reason
@@ -97,14 +110,14 @@ def test_outage_is_named():
 
 
 def test_missing_hospitals_are_named():
-    wait = decide(create_scheduler(), 0, live_ids=range(38), ready_ids=range(13))
+    wait = plan_layout(create_scheduler(), 0, live_ids=range(38), ready_ids=range(13))
 
     assert "13 are ready and min_participants is 14" in wait.reason
     assert "not reporting: hospitals 38, 39" in wait.reason
 
 
 def test_blocked_link_is_skipped_by_both_ends():
-    layout = decide(create_scheduler(), 0, blocked_links={(3, 9)})
+    layout = plan_layout(create_scheduler(), 0, blocked_links={(3, 9)})
 
     assert 9 in layout.skips[3]
     assert 3 in layout.skips[9]
@@ -115,8 +128,8 @@ def test_hospital_that_is_training_is_awaited_briefly_and_then_only_holds():
     scheduler = create_scheduler()
     ready_ids = set(HOSPITAL_IDS) - {7}
 
-    assert decide(scheduler, 0, ready_ids=ready_ids).hospital_ids == (7,)
-    layout = decide(scheduler, 1.5, ready_ids=ready_ids)
+    assert plan_layout(scheduler, 0, ready_ids=ready_ids).hospital_ids == (7,)
+    layout = plan_layout(scheduler, 1.5, ready_ids=ready_ids)
     assert 7 in layout.holder_ids
     assert 7 not in layout.contributor_ids
 
@@ -125,7 +138,7 @@ def test_paced_rounds_keep_the_interval_and_spend_key_on_spares():
     scheduler = create_scheduler(interval_s=180)
 
     assert run_round(scheduler, 0).spare_count == 17
-    wait = decide(scheduler, 100)
+    wait = plan_layout(scheduler, 100)
     assert (wait.cause, wait.retry_at) == (WaitCause.PACING, 180)
 
 
@@ -143,23 +156,13 @@ def test_spares_follow_the_failures():
     assert layout.spare_count == 2
 
 
-def test_holders_that_fall_silent_count_as_failures():
-    scheduler = create_scheduler()
-    for now in range(0, 40, 2):
-        layout = run_round(scheduler, now)
-        decide(scheduler, now + 0.1, live_ids=range(36))
-        decide(scheduler, now + 1, live_ids=range(36))
-
-    assert layout.spare_count == 5
-
-
 def test_repeated_losses_back_off():
     scheduler = create_scheduler()
     delays = []
     for now in range(0, 400, 100):
         run_round(scheduler, now, saved=False)
         report_stock(scheduler, 1e7, now)
-        decision = decide(scheduler, now)
+        decision = plan_layout(scheduler, now)
         delays.append(0 if isinstance(decision, Layout) else decision.retry_at - now)
 
     assert delays == [0, 0.25, 0.5, 1]
@@ -167,31 +170,31 @@ def test_repeated_losses_back_off():
 
 def test_result_of_an_earlier_leaders_round_is_ignored():
     scheduler = create_scheduler()
-    scheduler.record_result(RoundResult(False, (), ()), 0)
+    scheduler.finish_round(1, RoundResult(False, (), ()), 0)
 
-    assert isinstance(decide(scheduler, 0), Layout)
+    assert isinstance(plan_layout(scheduler, 0), Layout)
 
 
 def test_round_that_may_miss_the_minimum_waits_longer_for_overdue_hospitals():
     scheduler = create_scheduler()
     run_round(scheduler, 0)
     report_stock(scheduler, 1e7, now=3)
-    assert decide(scheduler, 3, ready_ids=range(15)).cause is WaitCause.READINESS
+    assert plan_layout(scheduler, 3, ready_ids=range(15)).cause is WaitCause.READINESS
 
     report_stock(scheduler, 1e7, now=8)
-    assert len(decide(scheduler, 8, ready_ids=range(15)).contributor_ids) == 15
+    assert len(plan_layout(scheduler, 8, ready_ids=range(15)).contributor_ids) == 15
 
 
 def test_hospitals_are_named_as_missing_only_some_time_after_a_saved_round():
     scheduler = create_scheduler()
     run_round(scheduler, 0)
 
-    assert decide(scheduler, 0.1, live_ids=()).cause is WaitCause.READINESS
-    assert decide(scheduler, 1.1, live_ids=()).cause is WaitCause.HOSPITALS
+    assert plan_layout(scheduler, 0.1, live_ids=()).cause is WaitCause.READINESS
+    assert plan_layout(scheduler, 1.1, live_ids=()).cause is WaitCause.HOSPITALS
 
 
 def test_lost_round_is_followed_only_by_new_reports():
     scheduler = create_scheduler()
     run_round(scheduler, 0, saved=False)
 
-    assert decide(scheduler, 0.1).cause is WaitCause.HOSPITALS
+    assert plan_layout(scheduler, 0.1).cause is WaitCause.HOSPITALS

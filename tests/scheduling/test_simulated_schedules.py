@@ -1,8 +1,11 @@
 """Whole schedules in simulated time. The simulation raises if a round takes key that a link does not hold."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 
+from padsum.masking.layout import compute_pad_bytes
 from padsum.masking.policy import create_policy
 from padsum.masking.task import Task
 from padsum.scheduling.decisions import WaitCause
@@ -25,7 +28,10 @@ def create_rates(count=40, sigma=0.0, dead_count=0, rate=10_000):
 def simulate(environment, duration_s, **settings):
     policy = create_policy(len(environment.rates))
     simulation = Simulation(
-        policy, RoundSettings(interval_s=0, **settings), Task("training", 150_000, 127), environment
+        policy,
+        RoundSettings(interval_s=0, **settings),
+        partial(compute_pad_bytes, Task("training", 150_000, 127)),
+        environment,
     )
     simulation.run_until(lambda _: simulation.now >= duration_s)
     return simulation

@@ -1,6 +1,7 @@
 """Computes the report of `padsum plan`."""
 
 import math
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -12,6 +13,7 @@ from padsum.learning.encoding import get_training_task
 from padsum.learning.job import JobSpec, create_vector_job
 from padsum.learning.privacy.accounting import compute_cost_limit
 from padsum.learning.progress import JobProgress
+from padsum.masking.layout import compute_pad_bytes
 from padsum.masking.policy import Policy
 from padsum.masking.task import Task
 from padsum.scheduling.budget import Budget, choose_sparse_degree, compute_budget
@@ -102,7 +104,9 @@ def build_report(
     links: LinkRates, policy: Policy, job: JobSpec, dropout_count: int, cadence_s: float, lifetime_s: float
 ) -> PlanReport:
     def describe_scheme(settings: RoundSettings, job: JobSpec) -> SchemeReport | None:
-        budget = compute_budget(links.rates, policy, settings, _get_task(job), dropout_count)
+        budget = compute_budget(
+            links.rates, policy, settings, partial(compute_pad_bytes, _get_task(job)), dropout_count
+        )
         if budget is None:
             return None
         return _describe_budget(budget, links, cadence_s, lifetime_s - settings.stock_lifetime_s)

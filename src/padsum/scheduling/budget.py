@@ -6,13 +6,11 @@ from dataclasses import dataclass
 import numpy as np
 
 from padsum.masking.policy import Policy
-from padsum.masking.task import Task
-from padsum.scheduling.cost import estimate_pad_bytes
-from padsum.scheduling.decisions import Link
+from padsum.scheduling.decisions import Link, PadSizer
 from padsum.scheduling.failures import PRIOR_ROUND_COUNT
+from padsum.scheduling.network import Floats
 from padsum.scheduling.settings import RoundSettings
 from padsum.scheduling.simulation import PHASES, Dropouts, Environment, Simulation
-from padsum.scheduling.stock import Floats
 from padsum.scheduling.striped_planner import MAX_HOLDER_COUNT
 
 # Large federations average over many links in each round, so they need fewer simulated rounds.
@@ -49,7 +47,7 @@ def choose_sparse_degree(hospital_count: int, policy: Policy) -> int:
 
 
 def compute_budget(
-    rates: Floats, policy: Policy, settings: RoundSettings, task: Task, dropout_count: int
+    rates: Floats, policy: Policy, settings: RoundSettings, sizer: PadSizer, dropout_count: int
 ) -> Budget | None:
     """Return the budget on links with the symmetric `rates`, or None if they sustain no round. No key expires."""
     if not rates.any():
@@ -57,14 +55,14 @@ def compute_budget(
     count = len(rates)
     is_striped = settings.scheme == "striped"
     # Time is scaled so that a round takes about a second, which the scheduler's retry intervals suit.
-    time_scale = _estimate_link_bytes(count, settings, task) / float(np.median(rates[rates > 0]))
+    time_scale = _estimate_link_bytes(count, settings, sizer) / float(np.median(rates[rates > 0]))
     # The graph scheme draws the same key with or without dropouts, and its losses have a closed form.
     dropouts = (Dropouts(dropout_count, duration_s=0),) if is_striped else ()
     # Rounds on a sparse graph start only once the links hold a whole pad.
     is_sparse = not is_striped and 0 < settings.graph_degree < count - 1
     initial_age_s = count / settings.graph_degree if is_sparse else 0
     environment = Environment(rates * time_scale, 1e9, initial_age_s, training_s=0, round_s=0, dropouts=dropouts)
-    simulation = Simulation(policy, RoundSettings(settings.scheme, settings.graph_degree, 0), task, environment)
+    simulation = Simulation(policy, RoundSettings(settings.scheme, settings.graph_degree, 0), sizer, environment)
 
     def run_rounds(round_count: int) -> Floats:
         """Return the seconds of each link's key that the first `round_count` rounds have used."""
@@ -120,11 +118,11 @@ def compute_budget(
     )
 
 
-def _estimate_link_bytes(hospital_count: int, settings: RoundSettings, task: Task) -> float:
+def _estimate_link_bytes(hospital_count: int, settings: RoundSettings, sizer: PadSizer) -> float:
     """Return the rough key per link and round."""
-    vector_bytes = estimate_pad_bytes(task, hospital_count)
+    vector_bytes = sizer(hospital_count, 0, 1)
     if settings.scheme == "graph":
         return vector_bytes * min((settings.graph_degree or math.inf) / (hospital_count - 1), 1)
     holder_count = min(hospital_count, MAX_HOLDER_COUNT)
-    pad_bytes = estimate_pad_bytes(task, hospital_count, holder_count, 3 * holder_count // 4)
+    pad_bytes = sizer(hospital_count, holder_count, 3 * holder_count // 4)
     return 2 * pad_bytes * holder_count / hospital_count

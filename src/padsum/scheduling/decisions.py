@@ -1,33 +1,50 @@
 """The values that the scheduler exchanges with the leader."""
 
+from collections.abc import Callable
 from enum import StrEnum
 
 import msgspec
 
+from padsum.masking.layout import Layout
+
 Link = tuple[int, int]  # (lower hospital ID, higher hospital ID)
+# (contributor_count, holder_count, stripe_count) -> key bytes of one pad. The graph scheme passes (count, 0, 1).
+PadSizer = Callable[[int, int, int], int]
 
 
 class WaitCause(StrEnum):
     HOSPITALS = "hospitals"  # too few hospitals are connected or ready
     READINESS = "readiness"  # more hospitals are expected soon
-    KEY = "key"  # the links cannot pay yet
-    KEY_SHORTAGE = "key_shortage"  # the links cannot pay, and will not at their present rates
+    KEY = "key"  # the links do not hold enough key yet
+    KEY_SHORTAGE = "key_shortage"  # the links do not hold enough key, and will not soon
     PACING = "pacing"
     BACKOFF = "backoff"
 
 
 class Wait(msgspec.Struct, frozen=True):
-    """No round opens now. Call `decide` again after any change, and at `retry_at` at the latest."""
+    """No round opens now. Call `plan_next_round` again after any change, and at `retry_at` at the latest.
+
+    `is_key_expiring` means that links are full, yet hold less than a round needs.
+    """
 
     reason: str
     cause: WaitCause
     retry_at: float
     links: tuple[Link, ...] = ()
     hospital_ids: tuple[int, ...] = ()
+    is_key_expiring: bool = False
+
+
+class PlannedRound(msgspec.Struct, frozen=True):
+    """A round to open now. `is_wide` means that key is plentiful, so the round uses the worst-case field."""
+
+    layout: Layout
+    min_participants: int
+    is_wide: bool
 
 
 class RoundResult(msgspec.Struct, frozen=True):
-    """How the last opened round ended.
+    """How a round ended.
 
     `participant_ids` is the closed list or, for a round that was lost before Close, the hospitals that uploaded.
     `failed_holder_ids` has the holders that disconnected, refused, lacked a listed pad or timed out. A holder whose
@@ -46,3 +63,12 @@ class LinkStatus(msgspec.Struct, frozen=True):
     stock_bytes: int
     rate_bytes_per_s: float
     report_age_s: float
+
+
+class ExcludedHospital(msgspec.Struct, frozen=True):
+    """A hospital that cannot contribute until `missing_link_count` of its links to `peer_ids` supply key."""
+
+    hospital_id: int
+    usable_link_count: int
+    missing_link_count: int
+    peer_ids: tuple[int, ...]

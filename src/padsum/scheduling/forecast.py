@@ -1,101 +1,93 @@
-"""A fluid model of the round rate that the links sustain at each skip limit (journal/striped-scheduling.md)."""
-
-from dataclasses import dataclass
+"""A fluid model of the round period that the links sustain at each stripe count (journal/spanning-planner.md)."""
 
 import numpy as np
 
-from padsum.scheduling.planner import PARTICIPATION_EXPONENT
-from padsum.scheduling.stock import Floats, Mask
+from padsum.scheduling.network import Floats, Indexes, Mask
+from padsum.scheduling.packing import SlackModel
 
-MAX_SAMPLED_SENDERS = 64
-# Both ends of a poor link can skip it, so a poor sender borrows skips from its peers. This is the weight of the
-# median sender in each sender's rate.
-POOLING_WEIGHT = 0.6
-MIN_POOLED_RATIO = 0.4
-# A sender that never takes the role of a full sender still reaches this fraction of the rate with all its skips.
-EXEMPT_SENDER_FACTOR = 0.5
-OPPORTUNISTIC_SENDER_WEIGHT = 0.5
-HOLDER_STRENGTH_THRESHOLDS = (0.0, 0.1, 0.3, 0.6)
-REGION_THRESHOLD = 0.2
-MAX_REGION_FRACTION = 0.75
+# Bytes per second that stand for a dead link and for a hospital's own share.
+MIN_RATE, MAX_RATE = 1e-12, 1e18
+# A larger number of seconds per byte means that a dead link is needed.
+MAX_BYTE_TIME_S = 1e8
+# A period is valued at contributors ** PARTICIPATION_EXPONENT per second; 1 would wait only for the fastest sender.
+PARTICIPATION_EXPONENT = 2.0
+# A hub belongs to a region if its links into it have this fraction of the rate of the region's own links.
+REGION_RATE_FRACTION = 0.4
+MAX_REGION_COUNT = 4
 
 
-@dataclass(frozen=True)
-class Forecast:
-    """Rounds can open every `period_s` if each waits for `contributor_count` contributors."""
-
-    period_s: float
-    contributor_count: int
-    value: float
-
-
-def list_holder_sets(supply: Floats) -> list[tuple[Mask, float]]:
-    """Return candidate sets of holders, each with the number of such sets that run on separate links.
-
-    They are all hospitals, those without mostly slow links, and the richest region. `supply` includes stock, so
-    regions with slow links between them take turns at being the richest.
-    """
-    count = len(supply)
-    strengths = np.partition(supply, 4 * count // 5, axis=1)[:, 4 * count // 5]
-    reference = np.sort(strengths)[4 * count // 5]
-    masks = [strengths >= threshold * reference for threshold in HOLDER_STRENGTH_THRESHOLDS]
-    holder_sets = {mask.tobytes(): (mask, 1.0) for mask in masks}
-    richest = int(np.argmax(strengths))
-    region = supply[richest] >= REGION_THRESHOLD * strengths[richest]
-    region[richest] = True
-    if region.sum() <= MAX_REGION_FRACTION * count:
-        is_isolated = supply[region][:, ~region].mean() < REGION_THRESHOLD * supply[region][:, region].mean()
-        region_count = max(masks[-1].sum() / region.sum(), 1) if is_isolated else 1
-        holder_sets[region.tobytes()] = (region, float(region_count))
-    return list(holder_sets.values())
+def list_regions(supply: Floats, can_hold: Mask, min_size: int) -> list[Mask]:
+    """Return disjoint sets of hubs with much faster links among them than to the rest of `can_hold`."""
+    supply = supply[: len(can_hold)]
+    regions: list[Mask] = []
+    is_left = can_hold.copy()
+    while is_left.sum() >= min_size and len(regions) < MAX_REGION_COUNT:
+        # The seed is the hub whose `min_size` fastest links are fastest. Capping at their rate ignores single outliers.
+        levels = np.partition(supply[:, is_left], 1 - min_size, axis=1)[:, 1 - min_size] * is_left
+        capped = np.minimum(supply, levels.max())
+        region = is_left & (capped[levels.argmax()] == levels.max())
+        for _ in range(2):
+            strengths = capped @ region
+            region = is_left & (strengths >= REGION_RATE_FRACTION * strengths[region].mean())
+        if region.sum() < min_size or (region == can_hold).all():
+            break
+        regions.append(region)
+        is_left &= ~region
+    return regions
 
 
 class FluidModel:
-    """Treats pads as divisible, and gives each sender an equal part of every link.
+    """Treats pads as divisible, and gives each end of a link that both ends use half of its rate.
 
-    A sender with link capacities c_1 <= c_2 <= ... that may skip E links per round sustains the round rate
-    min over t > E of (c_1 + ... + c_t) / (t - E): each round uses at least t - E of its t slowest links.
+    A sender whose links have the rates c_j, and that has t seconds per round for each byte of a pad, reaches the sum of
+    min(1, c_j t) holders per round. That is piecewise linear in t, so interpolation inverts it exactly.
     """
 
-    def __init__(self, supply: Floats, is_ready: Mask, can_hold: Mask, holder_count: int) -> None:
-        senders = np.flatnonzero(is_ready)
-        self._ready_count = len(senders)
-        senders = senders[np.linspace(0, len(senders) - 1, min(len(senders), MAX_SAMPLED_SENDERS)).astype(np.intp)]
-        self._holding_fraction = holder_count / can_hold.sum()
-        capacities = supply[senders]
-        capacities[np.arange(len(senders)), senders] = np.inf
-        capacities[can_hold[senders]] /= max(2 * is_ready[can_hold].mean(), 1)
-        self._cumulative_capacities = np.cumsum(np.sort(capacities[:, can_hold], axis=1), axis=1)
+    def __init__(self, sender_rates: Floats, holder_count: int) -> None:
+        """`sender_rates` is senders x candidates. Each round has `holder_count` of the candidates as its holders."""
+        sender_count, candidate_count = sender_rates.shape
+        rates = np.sort(np.clip(sender_rates, MIN_RATE, MAX_RATE), axis=1)
+        rotation_length = candidate_count / holder_count
+        rates = rotation_length * rates[:, ((np.arange(holder_count) + 0.5) * rotation_length).astype(np.intp)]
+        reached_counts = np.cumsum(rates, axis=1) / rates + np.arange(holder_count - 1, -1, -1)
+        # One interpolation serves all senders, each in its own range of the x axis.
+        offsets = (holder_count + 1) * np.arange(sender_count)[:, None]
+        knots = np.zeros((2, sender_count, holder_count + 1))
+        knots[:, :, 1:] = reached_counts[:, ::-1], 1 / rates[:, ::-1]
+        counts = np.arange(2 * holder_count + 1) / 2 * (1 - 1e-7)
+        # Column k has the seconds per byte with which each sender reaches k / 2 holders.
+        self._byte_times_s = np.interp(counts + offsets, (knots[0] + offsets).reshape(-1), knots[1].reshape(-1))
+        self._holder_count = holder_count
 
-    def _compute_byte_rates(self, mean_skip_count: float) -> Floats:
-        skippable_count = mean_skip_count / self._holding_fraction
-        first = int(skippable_count)
-        used_counts = np.arange(first + 1, self._cumulative_capacities.shape[1] + 1) - skippable_count
-        rates: Floats = (self._cumulative_capacities[:, first:] / used_counts).min(axis=1)
-        return rates / float(self._holding_fraction)
+    def predict_periods(
+        self, share_counts: Indexes, pad_sizes: Floats, slack: SlackModel, min_count: int, min_period_s: float
+    ) -> tuple[Floats, Floats]:
+        """Return for each share count the best period, and the fraction of the rounds that each sender then joins.
 
-    def predict(
-        self, skip_limit: int, pad_bytes: int, full_sender_count: int, min_count: int, min_period_s: float
-    ) -> Forecast | None:
-        """Return the best forecast with at least `min_count` contributors, or None if the links sustain none."""
-        rates = self._compute_byte_rates(skip_limit * max(1 - full_sender_count / self._ready_count, 0))
-        if skip_limit:
-            rates = np.maximum(rates, EXEMPT_SENDER_FACTOR * self._compute_byte_rates(skip_limit))
-        rates = np.sort(rates[rates > 0])[::-1] / pad_bytes
-        if not rates.size:
-            return None
-        if skip_limit:
-            median = rates[len(rates) // 2]
-            pooled_rates = rates ** (1 - POOLING_WEIGHT) * median**POOLING_WEIGHT
-            rates = np.where(rates > MIN_POOLED_RATIO * median, pooled_rates, rates)
-        # A round at the rate of sender j waits for the j fastest senders. Slower ones join when they can pay.
-        scale = self._ready_count / len(self._cumulative_capacities)
-        counts = scale * np.arange(1, len(rates) + 1)
-        slower_sums = np.append(np.cumsum(rates[:0:-1])[::-1], 0)
-        mean_counts = counts + scale * OPPORTUNISTIC_SENDER_WEIGHT * slower_sums / rates
-        values = mean_counts**PARTICIPATION_EXPONENT * np.minimum(rates, 1 / min_period_s)
-        values[counts < min_count - 1e-9] = 0
-        best = int(np.argmax(values))
-        if values[best] == 0:
-            return None
-        return Forecast(1 / float(rates[best]), round(counts[best]), float(values[best]))
+        At least `min_count` senders join every round. The period is infinite if they or the slack need dead links.
+        """
+        own_times_s = self._byte_times_s[:, 2 * share_counts].T
+        sorted_times_s = np.sort(own_times_s, axis=1)
+        slack_times_s = self._compute_slack_times(share_counts, slack)
+        times_s = np.maximum(sorted_times_s, np.maximum(slack_times_s, sorted_times_s[:, min_count - 1])[:, None])
+        # At the time of the k-th fastest sender, the faster ones join every round and the slower ones some rounds.
+        slower_sums = np.cumsum(1 / times_s[:, ::-1], axis=1)[:, ::-1]
+        counts = np.arange(times_s.shape[1]) + times_s * slower_sums
+        values = counts**PARTICIPATION_EXPONENT / np.maximum(times_s * pad_sizes[:, None], min_period_s)
+        best_times_s = times_s[np.arange(len(times_s)), values.argmax(axis=1)]
+        periods_s = np.where(best_times_s < MAX_BYTE_TIME_S, best_times_s * pad_sizes, np.inf)
+        return periods_s, np.minimum(best_times_s[:, None] / own_times_s, 1)
+
+    def _compute_slack_times(self, share_counts: Indexes, slack: SlackModel) -> Floats:
+        """Return the seconds per byte at which the senders' slacks, each rounded to a whole link, are enough."""
+        sender_count = len(self._byte_times_s)
+        sample = self._byte_times_s[:: max(sender_count // self._holder_count, 1)]
+        totals = slack.group_count * (self._holder_count - share_counts)
+        totals = totals / slack.compute_usable_fractions(np.clip(1.5 * totals, 1, sender_count))
+        ranks = np.ceil(totals * len(sample) / sender_count).astype(np.intp)
+        times_s = np.zeros(len(share_counts))
+        for index in np.flatnonzero(ranks):
+            link_times_s = sample[:, 2 * share_counts[index] + 1 :: 2].reshape(-1)
+            rank = ranks[index] - 1
+            times_s[index] = np.partition(link_times_s, rank)[rank] if rank < len(link_times_s) else 1 / MIN_RATE
+        return times_s

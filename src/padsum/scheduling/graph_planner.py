@@ -1,6 +1,8 @@
 """Chooses the hospitals and edges of rounds under the graph scheme: complete, or sparse and rotating."""
 
 import math
+from collections import Counter
+from collections.abc import Collection
 from dataclasses import replace
 
 import numpy as np
@@ -8,15 +10,16 @@ import numpy as np
 from padsum.masking.connectivity import find_cut
 from padsum.masking.layout import Layout
 from padsum.masking.policy import Policy
-from padsum.masking.task import Task
-from padsum.scheduling.cost import estimate_pad_bytes
-from padsum.scheduling.planner import PARTICIPATION_EXPONENT, LeftOutCounts, Proposal
+from padsum.scheduling.decisions import PadSizer
+from padsum.scheduling.network import Floats, Indexes, Mask, Network
+from padsum.scheduling.planner import LOOKAHEAD_ROTATIONS, Proposal, add_reserve
 from padsum.scheduling.settings import RoundSettings
-from padsum.scheduling.stock import Floats, Indexes, Mask, Network
 
 # Links whose stocks differ by less than this fraction of a pad are taken in random order, which mixes the graph.
 JITTER_PADS = 0.2
-MAX_LEFT_OUT_ROUNDS = 4
+MAX_EXCLUSION_COUNT = 4
+# A clique is valued at participants ** PARTICIPATION_EXPONENT per second; 1 would count only updates.
+PARTICIPATION_EXPONENT = 1.5
 
 
 class GraphPlanner:
@@ -25,46 +28,55 @@ class GraphPlanner:
     def __init__(self, policy: Policy, settings: RoundSettings) -> None:
         self._policy = policy
         self._degree = settings.graph_degree and max(settings.graph_degree, policy.collusion_threshold + 1)
-        self._left_out_counts = LeftOutCounts()
+        # The rounds that each hospital was ready for since it was last a contributor.
+        self._exclusion_counts: Counter[int] = Counter()
         self._generator = np.random.default_rng(0)
 
-    def record_open(self, layout: Layout, ready_ids: tuple[int, ...]) -> None:
-        self._left_out_counts.record_open(layout, ready_ids)
+    def record_open(self, layout: Layout, ready_ids: Collection[int]) -> None:
+        self._exclusion_counts.update(ready_ids)
+        for hospital_id in layout.contributor_ids:
+            del self._exclusion_counts[hospital_id]
 
-    def propose_round(self, network: Network, task: Task, lookahead: float) -> Proposal:
+    def propose_round(self, network: Network, sizer: PadSizer) -> Proposal:
         ready = np.flatnonzero(network.is_ready)
         hospital_ids = network.hospital_ids[ready]
-        pad_bytes = estimate_pad_bytes(task, len(ready))
-        pad_counts = network.stock_bytes[ready][:, ready] / pad_bytes
-        pad_rates = network.rates[ready][:, ready] / pad_bytes
-        supply = network.compute_supply(pad_bytes)[ready][:, ready] / pad_bytes
+        pad_bytes = add_reserve(sizer(len(ready), 0, 1))
+
+        def convert_to_pads(link_bytes: Floats) -> Floats:
+            """Return the square matrix between the ready hospitals."""
+            square = np.pad(link_bytes, ((0, 0), (0, len(link_bytes) - network.hub_count)))[ready][:, ready]
+            return np.maximum(square, square.T) / pad_bytes
+
+        supply = convert_to_pads(network.supply)
         is_complete = not 0 < self._degree < len(ready) - 1
         if is_complete:
-            members, period_s = self._choose_clique(supply, self._left_out_counts.get_counts(hospital_ids))
+            exclusion_counts = np.array([self._exclusion_counts[i] for i in hospital_ids.tolist()])
+            members, period_s = self._choose_clique(supply, exclusion_counts)
         else:
             members, period_s = self._choose_sparse_members(supply)
         if math.isinf(period_s):
             return Proposal(None, period_s, pad_bytes)
 
-        # A link that cannot pay within the lookahead is not waited for.
+        # A link that will not hold a pad within the lookahead is not awaited.
         rotation_length = 1.0 if is_complete else (len(ready) - 1) / self._degree
         waiting = Proposal(None, period_s, pad_bytes, rotation_length)
-        is_usable = pad_counts + lookahead * rotation_length * period_s * pad_rates >= 1
+        is_usable = convert_to_pads(network.project_stock(LOOKAHEAD_ROTATIONS * rotation_length * period_s)) >= 1
         members = _peel_graph(is_usable, members, None if is_complete else self._degree)
         if len(members) < self._policy.min_participants:
-            return waiting if lookahead else Proposal(None, math.inf, pad_bytes)
-        pad_counts, pad_rates = pad_counts[members][:, members], pad_rates[members][:, members]
-        can_pay = pad_counts >= 1
-        if can_pay.sum(axis=1).min() < (len(members) - 1 if is_complete else self._degree):
+            return Proposal(None, math.inf, pad_bytes)
+        pad_counts = convert_to_pads(network.stock_bytes)[members][:, members]
+        has_pad = pad_counts >= 1
+        if has_pad.sum(axis=1).min() < (len(members) - 1 if is_complete else self._degree):
             return waiting
-        edges = can_pay if is_complete else self._choose_edges(can_pay, pad_counts + period_s * pad_rates)
+        projected_pad_counts = convert_to_pads(network.project_stock(period_s))[members][:, members]
+        edges = has_pad if is_complete else self._choose_edges(has_pad, projected_pad_counts)
         return waiting if edges is None else replace(waiting, layout=_build_layout(hospital_ids[members], edges))
 
-    def _choose_clique(self, supply: Floats, left_out_counts: Indexes) -> tuple[Indexes, float]:
+    def _choose_clique(self, supply: Floats, exclusion_counts: Indexes) -> tuple[Indexes, float]:
         """Return the best clique on the way down from all hospitals, removing an end of the slowest link each time."""
         delays = 1 / np.maximum(supply, 1e-30)
         np.fill_diagonal(delays, 0)
-        is_overdue = left_out_counts >= MAX_LEFT_OUT_ROUNDS
+        is_overdue = exclusion_counts >= MAX_EXCLUSION_COUNT
         members = np.arange(len(supply))
         best_members, best_period_s, best_value = members, math.inf, 0.0
         slowest_peers, max_supply = delays.argmax(axis=1), supply.max()
@@ -92,20 +104,20 @@ class GraphPlanner:
         round_rates = supply[members][:, members].sum(axis=1) / self._degree
         return members, 1 / float(np.median(round_rates))
 
-    def _choose_edges(self, can_pay: Mask, outlook: Floats) -> Mask | None:
-        """Give each hospital `degree` edges, on its richest links. Return None unless the graph is (T+1)-connected."""
-        jitter = self._generator.uniform(0, JITTER_PADS / 2, outlook.shape)
-        preferences = np.where(can_pay, np.minimum(outlook, 1e6) + jitter + jitter.T, -np.inf)
-        edges = np.zeros_like(can_pay)
+    def _choose_edges(self, has_pad: Mask, projected_pad_counts: Floats) -> Mask | None:
+        """Give each hospital `degree` edges, by descending stock. Return None unless they are (T+1)-connected."""
+        jitter = self._generator.uniform(0, JITTER_PADS / 2, projected_pad_counts.shape)
+        preferences = np.where(has_pad, np.minimum(projected_pad_counts, 1e6) + jitter + jitter.T, -np.inf)
+        edges = np.zeros_like(has_pad)
         missing_counts = np.full(len(edges), self._degree)
         for _ in range(self._degree):
-            for node in np.argsort(can_pay.sum(axis=1), kind="stable"):
+            for node in np.argsort(has_pad.sum(axis=1), kind="stable"):
                 if missing_counts[node] > 0 and missing_counts[node] == missing_counts.max():
                     peer = int(np.argmax(preferences[node] + 1e7 * (missing_counts > 0)))
                     edges[node, peer] = edges[peer, node] = True
                     preferences[node, peer] = preferences[peer, node] = -np.inf
                     missing_counts[[node, peer]] -= 1
-        return next((graph for graph in (edges, can_pay) if self._is_connected(graph)), None)
+        return next((graph for graph in (edges, has_pad) if self._is_connected(graph)), None)
 
     def _is_connected(self, edges: Mask) -> bool:
         rows = np.packbits(edges, axis=1, bitorder="little")

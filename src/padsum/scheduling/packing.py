@@ -1,18 +1,42 @@
-"""Assigns holders and skips for one striped round, given how many pads each link can pay for."""
+"""Assigns contributors, holders and skips for one striped round, given the pads that each link holds."""
 
 from collections import deque
 from dataclasses import dataclass
 
 import numpy as np
 
-from padsum.scheduling.stock import Floats, Indexes, Mask
+from padsum.masking.field import MAX_PRIME
+from padsum.masking.spanning import SpanningRule
+from padsum.scheduling.network import Floats, Indexes, Mask
 
-# Costs are in units of "one link that cannot pay".
-REQUIRED_LINK_COST = 20.0
-CONFLICT_COST = 1000.0
+# In units of one link without a pad, per contributor.
 HOLDER_FAILURE_COST = 0.25
-FULL_SENDER_FAILURE_COST = 10.0
-EXTRA_FULL_SENDER_COUNT = 2
+# The slack covers this many standard deviations of what the unlisted contributors take with them.
+SLACK_DEVIATIONS = 3.0
+# The slack of this many senders is lost when they are divided into groups.
+WASTED_SENDER_COUNT = 0.5
+# The slack is verified on the plan without the senders that have the most, this many times the mean number unlisted.
+VERIFIED_LOSS_FACTOR = 1.0
+
+
+@dataclass(frozen=True)
+class SlackModel:
+    """The slack that leaves `group_count` spanning groups if each contributor is unlisted with `loss_rate`."""
+
+    group_count: int
+    loss_rate: float
+
+    def compute_usable_fractions(self, sender_counts: Floats) -> Floats:
+        """Return the part of the slack that the groups can rely on, if it is spread evenly over `sender_counts`."""
+        deviations = np.sqrt(self.loss_rate * (1 - self.loss_rate) / sender_counts)
+        waste = WASTED_SENDER_COUNT / sender_counts if self.loss_rate else 0
+        fractions: Floats = np.maximum(1 - self.loss_rate - SLACK_DEVIATIONS * deviations - waste, 0.1)
+        return fractions
+
+    def count_senders_per_holder(self) -> int:
+        """Return the senders with slack that must reach each holder, since every group needs one."""
+        counts = np.arange(self.group_count, 10.0 * self.group_count + 1)
+        return int(counts[np.argmax(counts * self.compute_usable_fractions(counts) >= self.group_count)])
 
 
 @dataclass(frozen=True)
@@ -21,126 +45,119 @@ class Demand:
 
     share_count: int  # holders that each contributor must not skip: stripe_count + T + spare_count
     max_holder_count: int
-    full_sender_count: int  # contributors that skip no holder
-    min_contributor_count: int
+    can_hold: Mask  # by hub
+    failure_rates: Floats  # by hub
     is_ready: Mask
-    is_required: Mask  # must contribute
-    can_hold: Mask
-    failure_rates: Floats
+    weights: Floats  # the contributors' weights must add up to `min_weight`
+    min_weight: float
+    min_contributor_count: int
+    slack: SlackModel
+
+    def is_met_by(self, is_contributor: Mask) -> bool:
+        has_count = np.count_nonzero(is_contributor) >= self.min_contributor_count
+        return bool(has_count and self.weights @ is_contributor >= self.min_weight)
 
 
 @dataclass(frozen=True)
 class Packing:
     contributors: Indexes
     holders: Indexes
-    skip_limit: int
     is_skipped: Mask  # contributors x holders
 
 
-def pack_round(demand: Demand, pad_counts: Floats, outlook: Floats) -> Packing | None:
-    """Return an assignment that every link can pay for, or None if this heuristic finds none.
+def pack_round(demand: Demand, pad_counts: Floats, priorities: Floats) -> Packing | None:
+    """Return an assignment for which every link has the pads, or None if this heuristic finds none.
 
-    `pad_counts` is each link's stock in pads. `outlook` ranks the links, also in pads; the lowest are skipped first.
-    The diagonal of both is infinite, because a hospital's own share needs no pad.
+    `pad_counts` is each link's stock in pads. Links with low `priorities`, also in pads, are skipped first. The
+    diagonal of both is infinite, because a hospital's own share needs no pad.
     """
-    can_pay_one = pad_counts >= 1
-    is_contributor = demand.is_ready & (can_pay_one[:, demand.can_hold].sum(axis=1) >= demand.share_count)
-    if not _has_contributors(demand, is_contributor):
+    has_pad = pad_counts >= 1
+    is_contributor = demand.is_ready & ((has_pad & demand.can_hold).sum(axis=1) >= demand.share_count)
+    if not demand.is_met_by(is_contributor):
         return None
-    can_pay_two = pad_counts >= 2
-    scarcity = 1 / (1 + outlook) ** 2 + ~can_pay_one
-    selection = _select_holders(demand, is_contributor, can_pay_one, can_pay_two, scarcity)
-    if selection is None:
+    # The links of a hospital that lacks key keep one pad for its own update. Otherwise it would never contribute.
+    is_accumulating = (demand.is_ready & ~is_contributor & (demand.weights == 0))[: len(demand.can_hold)]
+    has_pad &= ~is_accumulating | (pad_counts >= 2)
+    holders = _select_holders(demand, has_pad[is_contributor], priorities[is_contributor])
+    if len(holders) < demand.share_count:
         return None
-    holders, is_full = selection
-    skip_limit = len(holders) - demand.share_count
-
-    is_holder = np.zeros_like(is_full)
-    is_holder[holders] = True
-    # A link with one pad between two holders serves one direction. A full sender has the first claim on it.
-    is_contested = (can_pay_one & ~can_pay_two)[:, holders] & is_holder[:, None]
-    is_skipped = ~can_pay_one[:, holders] | (is_contested & is_full[holders])
-    free_skips = skip_limit - is_skipped.sum(axis=1)
-    is_contributor &= free_skips >= 0
-    if not _has_contributors(demand, is_contributor):
+    can_send, priorities = has_pad[:, holders], priorities[:, holders]
+    is_contributor &= can_send.sum(axis=1) >= demand.share_count
+    if not _orient_links(demand, holders, pad_counts[holders][:, holders] < 2, can_send, is_contributor):
         return None
-
-    is_flexible = (is_contributor & ~is_full)[holders]
-    contested_pairs = np.argwhere(np.triu(is_contested[holders] & is_flexible & is_flexible[:, None]))
-    skipped_columns = _orient_links(contested_pairs.tolist(), (free_skips[holders] * is_flexible).tolist())
-    if skipped_columns is None:
-        return None
-    for holder, columns in zip(holders, skipped_columns, strict=True):
-        is_skipped[holder, list(columns)] = True
-
-    # A few more senders that need no skip stay full, which makes a list without T + 1 of them much less likely.
-    needs_no_skip = np.flatnonzero(is_contributor & ~is_full & ~is_skipped.any(axis=1))
-    poorest_outlooks = outlook[needs_no_skip][:, holders].min(axis=1)
-    is_full[needs_no_skip[np.argsort(-poorest_outlooks)[:EXTRA_FULL_SENDER_COUNT]]] = True
-
-    # The remaining skips go to the poorest links. They cost nothing, and build stock where it is needed most.
     contributors = np.flatnonzero(is_contributor)
-    priorities = np.where(is_skipped, -1.0, outlook[:, holders])[contributors]
-    is_skipped = np.zeros(priorities.shape, dtype=bool)
-    if skip_limit:
-        poorest = np.argpartition(priorities, skip_limit - 1, axis=1)[:, :skip_limit]
-        np.put_along_axis(is_skipped, poorest, True, axis=1)
-        is_skipped[is_full[contributors]] = False
-    return Packing(contributors, holders, skip_limit, is_skipped)
+    can_send = can_send[contributors]
+    if len(holders) == demand.share_count:
+        return Packing(contributors, holders, ~can_send)
+    for is_used in (_select_links(demand, can_send, priorities[contributors]), can_send):
+        if is_used is None:
+            return None
+        if _has_spanning_groups(demand, is_used):
+            return Packing(contributors, holders, ~is_used)
+    return None
 
 
-def _has_contributors(demand: Demand, is_contributor: Mask) -> bool:
-    return bool(is_contributor.sum() >= demand.min_contributor_count and is_contributor[demand.is_required].all())
+def _select_holders(demand: Demand, has_pad: Mask, priorities: Floats) -> Indexes:
+    """Return the hubs with the most key and the fewest failures. The matrices have one row per contributor."""
+    min_sender_count = min(demand.slack.count_senders_per_holder(), len(has_pad))
+    holders = np.flatnonzero(demand.can_hold & (has_pad.sum(axis=0) >= min_sender_count))
+    if len(holders) <= demand.max_holder_count:
+        return holders
+    costs = (1 / (1 + priorities) ** 2 + ~has_pad).mean(axis=0) + HOLDER_FAILURE_COST * demand.failure_rates
+    return np.sort(holders[np.argsort(costs[holders], kind="stable")[: demand.max_holder_count]])
 
 
-def _select_holders(
-    demand: Demand, is_contributor: Mask, can_pay_one: Mask, can_pay_two: Mask, scarcity: Floats
-) -> tuple[Indexes, Mask] | None:
-    """Return the holders and the full senders. A holder that a full sender cannot pay for is replaced or dropped."""
-    holder_costs = is_contributor @ scarcity + REQUIRED_LINK_COST * (~can_pay_one[demand.is_required]).sum(axis=0)
-    holder_costs += HOLDER_FAILURE_COST * is_contributor.sum() * demand.failure_rates
-    ranking = np.argsort(holder_costs, kind="stable")
-    can_hold = demand.can_hold.copy()
-    is_full = np.zeros_like(is_contributor)
-    holders = ranking[can_hold[ranking]][: demand.max_holder_count]
-    sender_costs = scarcity[:, holders].sum(axis=1) + FULL_SENDER_FAILURE_COST * demand.failure_rates
-    sender_costs[~is_contributor] = np.inf
-    conflict_counts = (~can_pay_one[:, holders]).sum(axis=1)
-    # Two full senders that are both holders need two pads on their link.
-    lacks_second_pad = np.zeros_like(is_full)
-    for _ in range(min(demand.full_sender_count, int(is_contributor.sum()))):
-        sender = int(np.argmin(sender_costs + CONFLICT_COST * (conflict_counts + (lacks_second_pad & can_hold))))
-        is_full[sender] = True
-        sender_costs[sender] = np.inf
-        can_hold &= can_pay_one[sender]
-        can_hold[sender] &= not lacks_second_pad[sender]
-        if can_hold[sender]:
-            lacks_second_pad |= ~can_pay_two[sender]
-        if not can_hold[holders].all():
-            holders = ranking[can_hold[ranking]][: demand.max_holder_count]
-            if len(holders) < demand.share_count:
-                return None
-            conflict_counts = (~can_pay_one[:, holders]).sum(axis=1)
-    return np.sort(holders), is_full
+def _orient_links(demand: Demand, holders: Indexes, has_one_pad: Mask, can_send: Mask, is_contributor: Mask) -> bool:
+    """Give each link with one pad between two contributing holders to one end. Return whether `demand` is still met.
+
+    The other direction is cleared in `can_send`, and a sender that is left with too few links in `is_contributor`.
+    """
+    is_sender = is_contributor[holders]
+    is_contested = has_one_pad & can_send[holders] & is_sender & is_sender[:, None]
+    # The contested links that each holder can do without.
+    surpluses = (can_send[holders].sum(axis=1) - demand.share_count) * is_sender
+
+    def remove_sender(candidates: Indexes) -> None:
+        deficits = is_contested[candidates].sum(axis=1) / 2 - surpluses[candidates]
+        node = candidates[np.argmax(np.maximum(deficits, 0.1) / (demand.weights[holders[candidates]] + 0.1))]
+        is_contributor[holders[node]] = is_contested[node] = is_contested[:, node] = False
+
+    while demand.is_met_by(is_contributor):
+        contested_counts = is_contested.sum(axis=1)
+        if 2 * np.minimum(surpluses, contested_counts).sum() < contested_counts.sum():
+            remove_sender(np.flatnonzero(contested_counts))
+            continue
+        yielded, overloaded = _assign_links(np.argwhere(np.triu(is_contested)).tolist(), surpluses.tolist())
+        if overloaded:
+            remove_sender(np.array(overloaded))
+            continue
+        rows = np.repeat(holders, [len(columns) for columns in yielded])
+        can_send[rows, [column for columns in yielded for column in columns]] = False
+        return True
+    return False
 
 
-def _orient_links(links: list[list[int]], capacities: list[int]) -> list[set[int]] | None:
-    """Assign each link to one of its ends, at most `capacities[node]` to each. Return the other ends by node."""
-    if len(links) > sum(capacities):
-        return None
+def _assign_links(links: list[list[int]], capacities: list[int]) -> tuple[list[set[int]], list[int]]:
+    """Assign each link to one of its ends, at most `capacities[node]` to each, and keep the rest of them even.
+
+    Return the other ends by node, and if no assignment exists, nodes that have more links among them than capacity.
+    """
     assigned: list[set[int]] = [set() for _ in capacities]
+    open_counts = np.bincount(np.array(links, dtype=np.intp).reshape(-1), minlength=len(capacities)).tolist()
     for first, second in links:
-        if capacities[first] < capacities[second]:
+        if 2 * capacities[first] - open_counts[first] < 2 * capacities[second] - open_counts[second]:
             first, second = second, first
         assigned[first].add(second)
         capacities[first] -= 1
-        if capacities[first] < 0 and not _reassign_path(first, assigned, capacities):
-            return None
-    return assigned
+        open_counts[first] -= 1
+        open_counts[second] -= 1
+        if capacities[first] < 0 and (overloaded := _reassign_path(first, assigned, capacities)):
+            return assigned, overloaded
+    return assigned, []
 
 
-def _reassign_path(start: int, assigned: list[set[int]], capacities: list[int]) -> bool:
-    """Move one unit of load from `start` to a node with capacity, by reversing the links on an augmenting path."""
+def _reassign_path(start: int, assigned: list[set[int]], capacities: list[int]) -> list[int]:
+    """Move one link's load from `start` along an augmenting path. If there is none, return the reachable nodes."""
     parents = {start: start}
     queue = deque([start])
     while queue:
@@ -154,6 +171,44 @@ def _reassign_path(start: int, assigned: list[set[int]], capacities: list[int]) 
                     assigned[parents[node]].remove(node)
                     assigned[node].add(parents[node])
                     node = parents[node]
-                return True
+                return []
             queue.append(node)
-    return False
+    return list(parents)
+
+
+def _select_links(demand: Demand, can_send: Mask, priorities: Floats) -> Mask | None:
+    """Return each sender's `share_count` best links, plus the best further links until the slack suffices."""
+    skip_limit = can_send.shape[1] - demand.share_count
+    priorities = np.where(can_send, priorities, 0)
+    order = np.argsort(-priorities, axis=1, kind="stable")
+    # The k-th further link of a sender adds 2k - 1 to the sum of the squared slacks, and so to the variance of the loss.
+    square_steps = 2.0 * np.arange(skip_limit) + 1
+    scores = (np.take_along_axis(priorities, order[:, demand.share_count :], axis=1) / square_steps).reshape(-1)
+    ranking = np.argsort(-scores, kind="stable")[: np.count_nonzero(scores)]
+    totals = np.arange(1.0, len(ranking) + 1)
+    effective_counts = totals**2 / np.cumsum(square_steps[ranking % skip_limit])
+    usable_totals = totals * demand.slack.compute_usable_fractions(effective_counts)
+    is_sufficient = usable_totals >= demand.slack.group_count * skip_limit
+    if not is_sufficient.any():
+        return None
+    slacks = np.bincount(ranking[: np.argmax(is_sufficient) + 1] // skip_limit, minlength=len(order))
+    is_used = np.zeros_like(can_send)
+    np.put_along_axis(is_used, order, np.arange(order.shape[1]) < demand.share_count + slacks[:, None], axis=1)
+
+    deficits = demand.slack.count_senders_per_holder() - is_used[slacks > 0].sum(axis=0)
+    for column in np.flatnonzero(deficits > 0):
+        rows = np.flatnonzero(can_send[:, column] & ~is_used[:, column])
+        is_used[rows[np.argsort(-priorities[rows, column])[: deficits[column]]], column] = True
+    return is_used
+
+
+def _has_spanning_groups(demand: Demand, is_used: Mask) -> bool:
+    """Search for the groups, since enough slack does not span if many senders skip the same holders."""
+    holder_count = is_used.shape[1]
+    slacks = is_used.sum(axis=1) - demand.share_count
+    rows = np.argsort(-slacks, kind="stable")[: np.count_nonzero(slacks)]
+    rows = rows[round(VERIFIED_LOSS_FACTOR * demand.slack.loss_rate * len(rows)) :]
+    rule = SpanningRule(
+        (MAX_PRIME,), range(holder_count), holder_count - demand.share_count, demand.slack.group_count - 1
+    )
+    return rule.partition_rows(~is_used[rows], attempt_count=2) is not None

@@ -1,58 +1,54 @@
 """The interface between the scheduler and the planner of each masking scheme."""
 
-from collections import Counter
+from collections.abc import Collection
 from dataclasses import dataclass
 from typing import Protocol
 
-import numpy as np
-
 from padsum.masking.layout import Layout
-from padsum.masking.task import Task
-from padsum.scheduling.stock import Indexes, Network
+from padsum.scheduling.decisions import PadSizer
+from padsum.scheduling.network import Network
+from padsum.scheduling.settings import RoundSettings
 
-# A schedule is valued at participants ** PARTICIPATION_EXPONENT per second. An exponent of 1 would count only
-# updates; a larger one prefers fewer, fuller rounds at nearly the same number of updates.
-PARTICIPATION_EXPONENT = 1.5
-# A round is worth waiting for only if the links can pay for it within this many rotations.
+# A round is awaited only if the links will hold its key within this many rotations.
 LOOKAHEAD_ROTATIONS = 3.0
+# Stock reports are rounded to float32, and a round with fewer contributors than planned may use another field.
+RESERVE_BYTES = 32
+RESERVE_FRACTION = 0.002
+# Below this period the CPU limits the rounds.
+MIN_PERIOD_S = 0.1
+# Paced rounds spend at most this fraction of the interval's key on a wider field or extra spares.
+PACED_KEY_FRACTION = 0.7
 
 
 @dataclass(frozen=True)
 class Proposal:
-    """A planner's answer: a `layout` that the measured stock pays for, or None and the round to wait for.
+    """A planner's answer: a `layout` whose key is in stock, or None and the round to wait for.
 
     `period_s` is the time in which the links generate the key of that round, and infinite if they never will.
-    `link_bytes` is the key that the round takes from a link that it uses in full. If rounds take turns on the
-    links, each link generates that key only once in `rotation_length` rounds.
+    `link_bytes` is the key that the round takes from a link that it uses in full. If successive rounds use different
+    links, each link generates that key only once in `rotation_length` rounds. `preferred_pad_bytes` is the pad size of
+    the round that the rates alone would choose.
     """
 
     layout: Layout | None
     period_s: float
     link_bytes: int
     rotation_length: float = 1.0
-
-
-class LeftOutCounts:
-    """The number of rounds that each hospital was ready for since a plan last made it a contributor."""
-
-    def __init__(self) -> None:
-        self._counts: Counter[int] = Counter()
-
-    @property
-    def is_empty(self) -> bool:
-        return not self._counts
-
-    def record_open(self, layout: Layout, ready_ids: tuple[int, ...]) -> None:
-        self._counts.update(ready_ids)
-        for hospital_id in layout.contributor_ids:
-            del self._counts[hospital_id]
-
-    def get_counts(self, hospital_ids: Indexes) -> Indexes:
-        return np.array([self._counts[hospital_id] for hospital_id in hospital_ids.tolist()], dtype=np.intp)
+    preferred_pad_bytes: int = 0
 
 
 class Planner(Protocol):
-    def propose_round(self, network: Network, task: Task, lookahead: float) -> Proposal:
-        """Return the best round that the links can pay for within `lookahead` rotations."""
+    def propose_round(self, network: Network, sizer: PadSizer) -> Proposal:
+        """Return the best round whose key the links will hold within LOOKAHEAD_ROTATIONS."""
 
-    def record_open(self, layout: Layout, ready_ids: tuple[int, ...]) -> None: ...
+    def record_open(self, layout: Layout, ready_ids: Collection[int]) -> None: ...
+
+
+def add_reserve(pad_bytes: int) -> int:
+    """Return the stock that a link must hold per pad."""
+    return int(pad_bytes * (1 + RESERVE_FRACTION)) + RESERVE_BYTES
+
+
+def get_min_period_s(settings: RoundSettings) -> float:
+    """Return the period below which key is not what limits the rounds."""
+    return max(PACED_KEY_FRACTION * settings.interval_s, MIN_PERIOD_S)

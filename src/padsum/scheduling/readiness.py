@@ -1,93 +1,159 @@
-"""Whether to wait for hospitals that are training or reconnecting (journal/readiness.md)."""
+"""Whether to wait for hospitals that are training or reconnecting (journal/readiness.md).
 
+Two rules apply. A *quorum* bounds the rounds that a hospital misses after a failure: every round adds failures, so
+rounds that never wait become ever smaller. Above the quorum, a round waits if the updates gained are worth the time.
+"""
+
+import math
 from collections import defaultdict, deque
-from collections.abc import Set
+from collections.abc import Iterable, Set
 from dataclasses import dataclass
+from statistics import median
 
 import numpy as np
 
 # A wait is valued at contributors ** WAITING_EXPONENT per second of the cycle; 1 would count only updates.
 WAITING_EXPONENT = 1.2
+# Key accumulates during a wait. While key is the limit, later rounds therefore make up for most of a delay, up to a
+# gap of MAX_GAP_CYCLES.
+KEY_LIMITED_TIME_COST = 0.1
+MAX_GAP_CYCLES = 2.0
+# Every hospital downloads and applies each aggregate, however few updates it holds.
+ROUND_COST_S_PER_HOSPITAL = 0.003
+MAX_MISSED_ROUND_COUNT = 4
+# The quorum does not await the slowest of one round's dropouts, or the slowest of all hospitals.
+SLOW_DROPOUT_FRACTION = 0.2
+SLOW_HOSPITAL_FRACTION = 0.02
+# Rounds are at least this fraction of their mean interval apart. A burst would be followed by a long gap.
+MIN_SPACING_FRACTION = 0.6
 PRIOR_DELAY_S = 0.5
+# A new leader has no cycle to compare a delay with. It gives the hospitals time to connect.
+FIRST_CYCLE_S = 10.0
+AVERAGING_WEIGHT = 0.2
 # A longer outage says nothing about how soon the next failed hospital returns.
 MAX_RECOVERY_DELAY_S = 5.0
 MIN_GRACE_S = 0.25
 # A round that may miss the minimum would waste its key, so overdue hospitals get longer.
 UNSAFE_GRACE_S = 5.0
-UNSAFE_ROUND_VALUE = 0.25
-# However short the rounds are, one waits this long to reach this fraction of the hospitals that are about to be ready.
-# Otherwise a hospital that fails would always miss the next round too.
-SHORT_DELAY_S = 1.3
-MIN_READY_FRACTION = 0.92
 
 
-@dataclass(frozen=True)
+@dataclass
 class _Absence:
+    """`started_at` is the end of the round `round_id`, which is an estimate while that round is in flight."""
+
     started_at: float
-    is_failure: bool
+    round_id: int | None = None
+    is_failure: bool = False
 
 
 class ReadinessTracker:
-    """Learns how long each hospital takes from the end of a round until it is ready again."""
+    """Learns how long each hospital takes from the end of a round until it is ready again. That may be negative."""
 
     def __init__(self) -> None:
         self._absences: dict[int, _Absence] = {}
         self._training_delays: defaultdict[int, deque[float]] = defaultdict(lambda: deque(maxlen=2))
         self._recovery_delays: deque[float] = deque(maxlen=32)
-        self._observed_at = -np.inf
+        self._round_s = 0.0
+        self._dropout_counts: deque[int] = deque(maxlen=16)
+        self._opening_times: deque[float] = deque(maxlen=6)
+        self._observed_at = -math.inf
 
-    def record_round_end(self, contributor_ids: Set[int], now: float) -> None:
+    def record_open(self, round_id: int, contributor_ids: Iterable[int], now: float) -> None:
+        self._opening_times.append(now)
         for hospital_id in contributor_ids:
-            self._absences[hospital_id] = _Absence(now, is_failure=False)
+            self._absences[hospital_id] = _Absence(now + self._round_s, round_id)
+
+    def record_end(self, round_id: int, duration_s: float, now: float) -> None:
+        self._round_s += (AVERAGING_WEIGHT if self._round_s else 1) * (duration_s - self._round_s)
+        for absence in self._absences.values():
+            if absence.round_id == round_id:
+                absence.started_at = now
 
     def record_failures(self, failed_ids: Set[int]) -> None:
-        for hospital_id in failed_ids & self._absences.keys():
-            self._absences[hospital_id] = _Absence(self._absences[hospital_id].started_at, is_failure=True)
+        """Record one round's failures. An absence counts once, however many rounds it affects."""
+        self._dropout_counts.append(0)
+        for hospital_id in failed_ids:
+            absence = self._absences.get(hospital_id, _Absence(0))
+            self._dropout_counts[-1] += not absence.is_failure
+            absence.is_failure = True
 
-    def observe(self, member_ids: Set[int], ready_ids: Set[int], now: float) -> None:
+    def observe_ready(self, member_ids: Set[int], ready_ids: Set[int], now: float) -> None:
         for hospital_id in self._absences.keys() - member_ids:
             del self._absences[hospital_id]
         for hospital_id in self._absences.keys() & ready_ids:
             absence = self._absences.pop(hospital_id)
             delays = self._recovery_delays if absence.is_failure else self._training_delays[hospital_id]
-            # Nothing is observed during a round. Taking `now` would overstate the delay of a hospital that returned
-            # during one, so that it would never be waited for, and the estimate would never be corrected.
-            delays.append((max(self._observed_at, absence.started_at) + now) / 2 - absence.started_at)
+            # Nothing is observed while the leader cannot open a round. Taking `now` would overstate the delay, so that
+            # the hospital would never be awaited, and the estimate would never be corrected.
+            delays.append((self._observed_at + now) / 2 - absence.started_at)
         for hospital_id in member_ids - ready_ids - self._absences.keys():
-            self._absences[hospital_id] = _Absence(now, is_failure=False)
+            self._absences[hospital_id] = _Absence(now)
         self._observed_at = now
 
-    def _predict_arrivals(self, grace_s: float, now: float) -> list[tuple[float, int]]:
+    def choose_delay(
+        self, ready_count: int, safe_count: int, min_cycle_s: float, is_key_limited: bool, now: float
+    ) -> tuple[float, tuple[int, ...]]:
+        """Return the best time to wait, and the hospitals that it is expected to add.
+
+        A round of fewer than `safe_count` contributors may miss the minimum. Rounds are at least `min_cycle_s` apart.
+        """
+        recoveries_s = sorted(delay_s for delay_s in self._recovery_delays if delay_s <= MAX_RECOVERY_DELAY_S)
+        recovery_s = recoveries_s[3 * len(recoveries_s) // 4] if recoveries_s else PRIOR_DELAY_S
+        arrivals = self._predict_arrivals(recovery_s, UNSAFE_GRACE_S if ready_count < safe_count else MIN_GRACE_S, now)
+        if not arrivals:
+            return 0.0, ()
+        delays_s = np.array([0.0] + [delay_s for delay_s, _ in arrivals])
+        counts = ready_count + np.arange(len(delays_s))
+        time_cost = KEY_LIMITED_TIME_COST if is_key_limited else 1
+        cycle_s = (now - self._opening_times[0]) / len(self._opening_times) if self._opening_times else FIRST_CYCLE_S
+        cycle_s = max(cycle_s, min_cycle_s, 1e-3)
+        elapsed_s = now - self._opening_times[-1] if self._opening_times else 0
+        costs_s = np.maximum(time_cost * delays_s, delays_s - max(MAX_GAP_CYCLES * cycle_s - elapsed_s, 0))
+        values = counts**WAITING_EXPONENT / (cycle_s + costs_s)
+
+        # A hospital that always trains much longer than the others is not part of the quorum.
+        typical_s = median(map(self._get_training_delay, self._training_delays))
+        max_training_s = typical_s + max(typical_s, MIN_GRACE_S)
+        expected_count = ready_count + sum(self._get_training_delay(i) <= max_training_s for _, i in arrivals)
+        dropout_count = median(self._dropout_counts or [0])
+        absence_s = max(self._round_s + recovery_s, 0)
+        missed_count = choose_missed_round_count(expected_count, dropout_count, absence_s)
+        absent_count = (missed_count + SLOW_DROPOUT_FRACTION) * dropout_count
+        quorum = expected_count - int(max(absent_count, SLOW_HOSPITAL_FRACTION * expected_count))
+        values[counts < min(max(quorum, safe_count), counts[-1])] = 0
+        best = int(np.argmax(values))
+        if not best and dropout_count and missed_count > 1:
+            spacing_s = self._opening_times[-1] + MIN_SPACING_FRACTION * absence_s / (missed_count + 1) - now
+            if spacing_s > 0:
+                return spacing_s, tuple(sorted(hospital_id for _, hospital_id in arrivals))
+        return float(delays_s[best]), tuple(sorted(hospital_id for _, hospital_id in arrivals[:best]))
+
+    def _get_training_delay(self, hospital_id: int) -> float:
+        return min(self._training_delays[hospital_id], default=PRIOR_DELAY_S)
+
+    def _predict_arrivals(self, recovery_s: float, grace_s: float, now: float) -> list[tuple[float, int]]:
         """Return (seconds until ready, hospital ID), sorted. A hospital that is long overdue is not expected."""
-        recoveries = sorted(delay_s for delay_s in self._recovery_delays if delay_s <= MAX_RECOVERY_DELAY_S) or [
-            PRIOR_DELAY_S
-        ]
-        recovery_delay_s = recoveries[3 * len(recoveries) // 4]
         arrivals = []
         for hospital_id, absence in self._absences.items():
-            delay_s = min(self._training_delays[hospital_id], default=PRIOR_DELAY_S)
+            delay_s = self._get_training_delay(hospital_id)
             if absence.is_failure:
-                delay_s = max(delay_s, recovery_delay_s)
+                delay_s = max(delay_s, recovery_s)
             overdue_s = now - absence.started_at - delay_s
-            if overdue_s < grace_s + delay_s / 2:
+            if overdue_s < grace_s + max(delay_s, 0) / 2:
                 # The longer a hospital is overdue, the longer it is likely to take.
                 arrivals.append((max(-overdue_s, overdue_s / 2, 0.005), hospital_id))
         return sorted(arrivals)
 
-    def choose_delay(
-        self, ready_count: int, safe_count: int, elapsed_s: float, period_s: float, now: float
-    ) -> tuple[float, tuple[int, ...]]:
-        """Return the best time to wait, and the hospitals that it is expected to add.
 
-        `elapsed_s` is the time since the last round opened. Waiting is free until it reaches `period_s`, the cycle
-        that key or pacing imposes anyway. A round with fewer than `safe_count` contributors may miss the minimum.
-        """
-        arrivals = self._predict_arrivals(UNSAFE_GRACE_S if ready_count < safe_count else MIN_GRACE_S, now)
-        if not arrivals:
-            return 0.0, ()
-        delays = np.array([0.0] + [delay_s for delay_s, _ in arrivals])
-        counts = ready_count + np.arange(len(delays))
-        values = counts**WAITING_EXPONENT / np.maximum(elapsed_s + delays, max(period_s, 1e-3))
-        values[counts < MIN_READY_FRACTION * counts[delays <= SHORT_DELAY_S].max()] = 0
-        best = int(np.argmax(np.where(counts < safe_count, UNSAFE_ROUND_VALUE, 1) * values))
-        return float(delays[best]), tuple(sorted(hospital_id for _, hospital_id in arrivals[:best]))
+def choose_missed_round_count(hospital_count: int, dropout_count: float, absence_s: float) -> int:
+    """Return the further rounds that a dropout may miss, if it is back `absence_s` after its round opened.
+
+    If a dropout misses j further rounds, rounds have hospital_count - j * dropout_count contributors, and can open
+    every absence_s / (j + 1). The privacy noise of a sum does not depend on its size, so its signal-to-noise ratio grows
+    with the square of its size. The j with the highest ratio per second is chosen.
+    """
+    missed_counts = np.arange(1, MAX_MISSED_ROUND_COUNT + 1)
+    # Half of a round's own dropouts fail before they upload.
+    listed_counts = np.maximum(hospital_count - (missed_counts + 0.5) * dropout_count, 0)
+    values = listed_counts**2 / (absence_s / (missed_counts + 1) + ROUND_COST_S_PER_HOSPITAL * hospital_count)
+    return int(missed_counts[np.argmax(values)])

@@ -1,4 +1,4 @@
-"""The text that tells an operator why no round opens."""
+"""Tells an operator why no round opens, and why a hospital is in none."""
 
 import math
 from collections.abc import Collection
@@ -6,9 +6,12 @@ from collections.abc import Collection
 import numpy as np
 
 from padsum.formatting import MAX_NAMED_COUNT, format_bytes, format_ids, format_names
-from padsum.scheduling.decisions import Link, Wait, WaitCause
+from padsum.masking.policy import Policy
+from padsum.scheduling.decisions import ExcludedHospital, Link, Wait, WaitCause
+from padsum.scheduling.failures import FailureHistory
+from padsum.scheduling.network import STOCK_HORIZON_S, Network
 from padsum.scheduling.planner import Proposal
-from padsum.scheduling.stock import Network
+from padsum.scheduling.striped_planner import choose_largest_shape
 
 # An unpaced wait for key that is longer than this is reported as a shortage.
 SHORTAGE_PERIOD_S = 60.0
@@ -26,9 +29,10 @@ def explain_missing_hospitals(
 
 
 def explain_missing_key(network: Network, proposal: Proposal, interval_s: float, retry_at: float) -> Wait:
-    """Name the links that are furthest from paying for the round, and the sites that have mostly dead links."""
-    is_short = np.triu(network.stock_bytes < proposal.link_bytes, 1)
-    rows, columns = np.nonzero(is_short)
+    """Name the links that are furthest from holding the key of the round, and the sites that have mostly dead links."""
+    is_link = np.tri(*network.rates.shape, -1, dtype=bool)
+    is_short = is_link & (network.stock_bytes < proposal.link_bytes)
+    columns, rows = np.nonzero(is_short)
     rates = network.rates[is_short]
     delays = (proposal.link_bytes - network.stock_bytes[is_short]) / np.maximum(rates, 1e-9)
     if math.isfinite(proposal.period_s):
@@ -39,17 +43,49 @@ def explain_missing_key(network: Network, proposal: Proposal, interval_s: float,
         delays[slowest[rank]] = -1
     links: tuple[Link, ...] = tuple(zip(network.get_ids(rows[slowest]), network.get_ids(columns[slowest]), strict=True))
     names = [f"{low}-{high} ({format_bytes(rate)}/s)" for (low, high), rate in zip(links, rates[slowest], strict=True)]
-    count = len(network.hospital_ids)
     is_shortage = math.isinf(proposal.period_s) or proposal.period_s > max(interval_s, SHORTAGE_PERIOD_S)
     reason = (
-        f"{'key shortage' if is_shortage else 'waiting for key'}: {len(rows)} of {count * (count - 1) // 2} links "
+        f"{'key shortage' if is_shortage else 'waiting for key'}: {len(rows)} of {np.count_nonzero(is_link)} links "
         f"hold less than the {format_bytes(proposal.link_bytes)} that a round takes"
     )
-    if dead_count := int((rates == 0).sum()):
+    capacities = network.capacity_bytes[is_short]
+    full_sizes = capacities[(capacities > 0) & (capacities < proposal.link_bytes)]
+    is_key_expiring = is_shortage and len(full_sizes) > 0
+    if is_key_expiring:
+        reason += (
+            f"; {len(full_sizes)} of them have stopped growing, at about {format_bytes(float(np.median(full_sizes)))}. "
+            "Unless their devices have stopped, their key expires too early: raise key.lifetime_s, "
+            "or lower rounds.timeout_s or job.coordinate_fraction"
+        )
+    elif dead_count := int((rates == 0).sum()):
         reason += f", and {dead_count} of them generate no key or are quarantined"
     if names:
         reason += f"; slowest: {format_names(names, len(rows))}"
-    starved_ids = network.get_ids(2 * (network.rates > 0).sum(axis=1) < count - 1)
+    starved_ids = network.get_ids(2 * (network.supply > 0).sum(axis=1) < network.hub_count - 1)
     if starved_ids:
         reason += f"; most links are dead at {format_ids('hospital', starved_ids)}"
-    return Wait(reason, WaitCause.KEY_SHORTAGE if is_shortage else WaitCause.KEY, retry_at, links, starved_ids)
+    cause = WaitCause.KEY_SHORTAGE if is_shortage else WaitCause.KEY
+    return Wait(reason, cause, retry_at, links, starved_ids, is_key_expiring)
+
+
+def find_excluded_hospitals(
+    network: Network, policy: Policy, failures: FailureHistory, vector_bytes: int
+) -> list[ExcludedHospital]:
+    """Return the hospitals that, at every stripe count, have too few links that can accumulate a pad."""
+    holder_count, _, max_stripe_count = choose_largest_shape(network, network.hub_count, policy, failures)
+    if max_stripe_count < 1:
+        return []
+    stripe_counts = np.arange(1, max_stripe_count + 1)
+    # A link without a report is not known to be unusable.
+    stock_bytes = np.where(network.is_reported, network.project_stock(STOCK_HORIZON_S), np.inf)
+    usable_counts = np.array([(stock_bytes >= vector_bytes / count).sum(axis=1) for count in stripe_counts])
+    missing_counts = (stripe_counts + holder_count - max_stripe_count)[:, None] - usable_counts
+    excluded = []
+    for row in np.flatnonzero(missing_counts.min(axis=0) > 0).tolist():
+        index = missing_counts[:, row].argmin()
+        peer_ids = network.get_ids(np.flatnonzero(stock_bytes[row] < vector_bytes / stripe_counts[index]))
+        link_count = int(usable_counts[index, row]) - (row < network.hub_count)
+        excluded.append(
+            ExcludedHospital(int(network.hospital_ids[row]), link_count, int(missing_counts[index, row]), peer_ids)
+        )
+    return excluded

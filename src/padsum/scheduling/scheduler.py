@@ -2,22 +2,34 @@
 
 import math
 from collections.abc import Collection
+from dataclasses import dataclass, replace
+from functools import partial
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from padsum.formatting import format_ids
-from padsum.masking.layout import Layout, build_scheme, get_pad_bytes
+from padsum.masking.layout import Layout, build_scheme, compute_pad_bytes, get_pad_bytes
 from padsum.masking.policy import Policy
 from padsum.masking.task import Task
-from padsum.scheduling.decisions import Link, LinkStatus, RoundResult, Wait, WaitCause
+from padsum.scheduling.decisions import (
+    ExcludedHospital,
+    Link,
+    LinkStatus,
+    PadSizer,
+    PlannedRound,
+    RoundResult,
+    Wait,
+    WaitCause,
+)
 from padsum.scheduling.failures import FailureHistory
 from padsum.scheduling.graph_planner import GraphPlanner
-from padsum.scheduling.planner import LOOKAHEAD_ROTATIONS, Planner
+from padsum.scheduling.network import Network
+from padsum.scheduling.planner import Planner, Proposal, get_min_period_s
 from padsum.scheduling.readiness import ReadinessTracker
-from padsum.scheduling.reasons import explain_missing_hospitals, explain_missing_key
+from padsum.scheduling.reasons import explain_missing_hospitals, explain_missing_key, find_excluded_hospitals
 from padsum.scheduling.settings import RoundSettings
-from padsum.scheduling.stock import Network, StockTable
+from padsum.scheduling.stock import StockTable
 from padsum.scheduling.striped_planner import StripedPlanner
 
 IDLE_RETRY_S = 0.5
@@ -27,15 +39,30 @@ MIN_RETRY_S = 0.02
 UNSAFE_ROUND_RISK = 0.25
 # For this long after a saved round, a hospital without a new report or update is not named as missing.
 REPORT_GRACE_S = 1.0
+# Overlapping rounds suffer each other's failures, so they need more spares and more key. A round therefore overlaps
+# another only if the links hold the key of this many rounds, which shows that time is the limit.
+OVERLAP_STOCK_ROUNDS = 3
+
+
+@dataclass(frozen=True)
+class _ReservedRound:
+    layout: Layout
+    opened_at: float
+    is_overlapping: bool
 
 
 class Scheduler:
-    """The leader calls `decide` while no round is open, then `record_open` and `record_result` once for each round.
+    """The leader calls `plan_next_round` whenever it could open a round, and `reserve_round` if it takes the plan.
 
-    A layout is returned only if the measured stock, less the debits of later rounds, pays for all of its pads.
+    Each reserved round ends with `finish_round` or `cancel_round`, in any order. A round is planned only if the
+    measured stock, less the reservations that the measurement may miss, covers all of its pads.
     """
 
     def __init__(self, policy: Policy, settings: RoundSettings) -> None:
+        # The pad size of the next round. Hospitals buffer this much key from devices with small stores.
+        self.required_pad_bytes = 0
+        # The time in which the links generate the key of that round.
+        self.period_s = 0.0
         self._policy = policy
         self._settings = settings
         self._stock = StockTable()
@@ -46,59 +73,68 @@ class Scheduler:
             if settings.scheme == "striped"
             else GraphPlanner(policy, settings)
         )
-        self._open_layout: Layout | None = None
-        self._ready_ids: tuple[int, ...] = ()
+        self._active_rounds: dict[int, _ReservedRound] = {}
+        self._ended_rounds: dict[int, _ReservedRound] = {}
+        self._member_ids: set[int] = set()
+        self._ready_ids: set[int] = set()
+        self._blocked_links: Collection[Link] = ()
         self._opened_at = self._ended_at = -math.inf
-        self._first_decided_at = math.inf
-        self._period_s = self._rotation_s = 0.0
+        self._vector_bytes = 0
         self._key_wait: Wait | None = None
-        self._proposed_at = math.inf
-        self._waited_rotations = 0.0
+        self._overlap_wait: Wait | None = None
+        self._legacy_round_id = 0
 
     def observe_stock(
-        self, hospital_id: int, peer_ids: ArrayLike, stock_bytes: ArrayLike, rates: ArrayLike, now: float
+        self,
+        hospital_id: int,
+        peer_ids: ArrayLike,
+        stock_bytes: ArrayLike,
+        rates: ArrayLike,
+        now: float,
+        drawn_round_id: int | None = None,
+        max_age_s: float = 3.0,
     ) -> None:
-        """Record a report on all links to higher-numbered peers. It must be sampled after the last round ended."""
-        self._stock.record_report(hospital_id, peer_ids, stock_bytes, rates, now)
+        """Record a report on the links to higher-numbered peers, sampled after all draws up to `drawn_round_id`."""
+        if drawn_round_id is None:
+            drawn_round_id = self._legacy_round_id - len(self._active_rounds)
+        self._stock.record_report(hospital_id, peer_ids, stock_bytes, rates, now, drawn_round_id, max_age_s)
 
-    def decide(
+    def plan_next_round(
         self,
         now: float,
-        task: Task,
+        narrow_sizer: PadSizer,
+        wide_sizer: PadSizer,
         member_ids: Collection[int],
         live_ids: Collection[int],
         ready_ids: Collection[int],
         blocked_links: Collection[Link] = (),
-    ) -> Layout | Wait:
-        """Return the round to open now, or why none opens.
-
-        `live_ids` are connected and were heard from since the last round ended; `ready_ids` have an update for `task`.
-        """
-        self._first_decided_at = min(self._first_decided_at, now)
-        members = set(member_ids)
-        live = members.intersection(live_ids)
-        available_ids = self._stock.select_reporting(np.array(sorted(live), dtype=np.intp), now)
-        available = set(available_ids.tolist())
-        ready = available.intersection(ready_ids)
-        self._readiness.record_failures(self._failures.observe_live(live, now))
-        self._readiness.observe(members, ready, now)
+    ) -> PlannedRound | Wait:
+        """Return the round to open now, or why none opens. `live_ids` can hold, and `ready_ids` have an update."""
+        members = self._member_ids = set(member_ids)
+        self._blocked_links = blocked_links
+        available_ids = self._stock.select_reporting(members.intersection(live_ids), now)
+        available = set(available_ids)
+        ready = self._ready_ids = available.intersection(ready_ids)
+        self._readiness.observe_ready(members, ready, now)
 
         if wait := self._check_timers(now):
             return wait
         min_count = self._policy.min_participants
         if len(ready) < min_count:
-            if now < self._ended_at + REPORT_GRACE_S and not self._failures.consecutive_loss_count:
+            is_recent = bool(self._active_rounds) or now < self._ended_at + REPORT_GRACE_S
+            if is_recent and not self._failures.consecutive_loss_count:
                 return Wait("waiting for the hospitals' next updates", WaitCause.READINESS, now + IDLE_RETRY_S)
             return explain_missing_hospitals(
                 len(ready), min_count, members - available, available - ready, now + IDLE_RETRY_S
             )
-        if self._key_wait is not None and now < self._key_wait.retry_at:
-            return self._key_wait
-        if wait := self._check_readiness(len(ready), len(members), now):
+        wait = self._overlap_wait if self._active_rounds else self._key_wait
+        if wait is not None and now < wait.retry_at:
             return wait
-        self._ready_ids = tuple(sorted(ready))
-        is_ready = np.isin(available_ids, self._ready_ids)
-        return self._plan_round(self._stock.build_network(available_ids, is_ready, blocked_links, now), task, now)
+        if wait := self._check_readiness(now):
+            return wait
+        is_ready = np.array([hospital_id in ready for hospital_id in available_ids])
+        network = self._stock.build_network(available_ids, is_ready, blocked_links, now)
+        return self._plan_round(network, narrow_sizer, wide_sizer, now)
 
     def _check_timers(self, now: float) -> Wait | None:
         paced_at = self._opened_at + self._settings.interval_s
@@ -110,57 +146,116 @@ class Scheduler:
             return Wait(reason, WaitCause.BACKOFF, retry_at)
         return None
 
-    def _check_readiness(self, ready_count: int, member_count: int, now: float) -> Wait | None:
-        safe_count = self._failures.count_needed_senders(self._policy.min_participants, member_count, UNSAFE_ROUND_RISK)
-        if math.isinf(self._opened_at):
-            # A new leader has no cycle to compare the delay with; it gives the hospitals time to connect.
-            elapsed_s, period_s = now - self._first_decided_at, max(self._settings.interval_s, 1.0)
-        else:
-            elapsed_s, period_s = now - self._opened_at, self._period_s
-        delay_s, awaited_ids = self._readiness.choose_delay(ready_count, safe_count, elapsed_s, period_s, now)
+    def _check_readiness(self, now: float) -> Wait | None:
+        safe_count = self._failures.count_needed_senders(self._policy.min_participants, UNSAFE_ROUND_RISK)
+        delay_s, awaited_ids = self._readiness.choose_delay(
+            len(self._ready_ids), safe_count, self._settings.interval_s, self._key_wait is not None, now
+        )
         if not awaited_ids:
             return None
         reason = f"waiting {delay_s:.1f} s for {format_ids('hospital', awaited_ids)} to train or reconnect"
         return Wait(reason, WaitCause.READINESS, now + delay_s, hospital_ids=awaited_ids)
 
-    def _plan_round(self, network: Network, task: Task, now: float) -> Layout | Wait:
-        # The lookahead shrinks while the expected key does not arrive, for example because a slow link's key expires
-        # before it fills a pad. In the end only the measured stock counts, so a possible round always opens.
-        if now > self._proposed_at:
-            self._waited_rotations += (now - self._proposed_at) / self._rotation_s
-        proposal = self._planner.propose_round(network, task, max(LOOKAHEAD_ROTATIONS - self._waited_rotations, 0))
-        if math.isinf(proposal.period_s):
-            self._proposed_at, self._waited_rotations = math.inf, 0.0
-        else:
-            self._proposed_at, self._period_s = now, proposal.period_s
-            self._rotation_s = proposal.period_s * proposal.rotation_length
-        if proposal.layout is not None:
-            return proposal.layout
-        retry_s = min(
-            max(proposal.period_s * proposal.rotation_length / ATTEMPTS_PER_ROTATION, MIN_RETRY_S), IDLE_RETRY_S
-        )
-        self._key_wait = explain_missing_key(network, proposal, self._settings.interval_s, now + retry_s)
-        return self._key_wait
+    def _plan_round(
+        self, network: Network, narrow_sizer: PadSizer, wide_sizer: PadSizer, now: float
+    ) -> PlannedRound | Wait:
+        self._vector_bytes = narrow_sizer(len(self._ready_ids), 0, 1)
+        self._failures.is_overlapping = bool(self._active_rounds)
+        if self._active_rounds:
+            network = replace(network, stock_bytes=network.stock_bytes / OVERLAP_STOCK_ROUNDS)
+        proposal = self._propose_round(network, narrow_sizer)
+        if math.isfinite(proposal.period_s):
+            self.period_s = proposal.period_s
+        if (layout := proposal.layout) is None:
+            retry_s = proposal.period_s * proposal.rotation_length / ATTEMPTS_PER_ROTATION
+            retry_at = now + min(max(retry_s, MIN_RETRY_S), IDLE_RETRY_S)
+            if self._active_rounds:
+                self._overlap_wait = Wait("waiting for key or the end of the open round", WaitCause.KEY, retry_at)
+                return self._overlap_wait
+            self._key_wait = explain_missing_key(network, proposal, self._settings.interval_s, retry_at)
+            return self._key_wait
 
-    def record_open(self, layout: Layout, task: Task, now: float) -> None:
-        self._readiness.record_failures(self._failures.count_unheard_holders())
-        self._stock.debit_round(layout, get_pad_bytes(build_scheme(layout, task, self._policy)))
+        wide_layout = None
+        wide_period_s = proposal.period_s * wide_sizer(len(self._ready_ids), 0, 1) / self._vector_bytes
+        if wide_period_s <= get_min_period_s(self._settings):
+            wide_layout = self._planner.propose_round(network, wide_sizer).layout
+        if wide_layout is not None and len(wide_layout.contributor_ids) >= len(layout.contributor_ids):
+            layout = wide_layout
+        safe_count = len(layout.contributor_ids) - self._failures.bound_unlisted_count(len(layout.contributor_ids))
+        return PlannedRound(layout, max(safe_count, self._policy.min_participants), is_wide=layout is wide_layout)
+
+    def _propose_round(self, network: Network, sizer: PadSizer) -> Proposal:
+        proposal = self._planner.propose_round(network, sizer)
+        pads_per_link = 2 if self._settings.scheme == "striped" else 1
+        previous_pad_bytes = self.required_pad_bytes
+        self.required_pad_bytes = max(proposal.link_bytes // pads_per_link, proposal.preferred_pad_bytes)
+        if (
+            self.required_pad_bytes > previous_pad_bytes
+            and np.isfinite(network.capacity_bytes[network.rates > 0]).any()
+        ):
+            # A stock that stopped growing at the previous size may grow further now.
+            self._stock.reset_capacities()
+            capacity_bytes = np.full_like(network.rates, np.inf)
+            return self._planner.propose_round(replace(network, capacity_bytes=capacity_bytes), sizer)
+        return proposal
+
+    def reserve_round(self, round_id: int, layout: Layout, pad_bytes: int, now: float) -> None:
+        self._stock.reserve_round(round_id, layout, pad_bytes)
         self._planner.record_open(layout, self._ready_ids)
-        self._open_layout, self._opened_at = layout, now
-        self._key_wait, self._proposed_at, self._waited_rotations = None, math.inf, 0.0
+        self._readiness.record_open(round_id, layout.contributor_ids, now)
+        self._active_rounds[round_id] = _ReservedRound(layout, now, bool(self._active_rounds))
+        self._opened_at, self._key_wait, self._overlap_wait = now, None, None
 
-    def record_result(self, result: RoundResult, now: float) -> None:
-        """Record the end of the open round. A round that an earlier leader opened is ignored."""
-        layout, self._open_layout = self._open_layout, None
-        if layout is None:
+    def cancel_round(self, round_id: int) -> None:
+        """Release the reservation of a round whose plan no hospital received."""
+        if self._active_rounds.pop(round_id, None) is not None:
+            self._stock.cancel_round(round_id)
+            self._opened_at -= self._settings.interval_s
+
+    def end_round(self, round_id: int, now: float) -> None:
+        """Record that a round was saved or abandoned. A round that an earlier leader opened is ignored."""
+        if (active := self._active_rounds.pop(round_id, None)) is not None:
+            self._ended_rounds[round_id], self._ended_at = active, now
+            self._stock.end_round(round_id, now)
+            self._readiness.record_end(round_id, now - active.opened_at, now)
+
+    def finish_round(self, round_id: int, result: RoundResult, now: float) -> None:
+        """Record who failed in a round, which may be known only some time after `end_round`."""
+        self.end_round(round_id, now)
+        if (ended := self._ended_rounds.pop(round_id, None)) is None:
             return
-        self._stock.end_round(now)
         if not result.saved:
             # The round may have been lost with a key server, whose stock the earlier reports still show.
             self._stock.expire_reports()
-        self._readiness.record_round_end(set(layout.contributor_ids), now)
-        self._readiness.record_failures(self._failures.record_result(layout, result))
-        self._ended_at = now
+        self._readiness.record_failures(self._failures.record_result(ended.layout, result, ended.is_overlapping))
 
     def get_link_table(self, now: float) -> list[LinkStatus]:
         return self._stock.get_links(now)
+
+    def get_excluded_hospitals(self, now: float) -> list[ExcludedHospital]:
+        """Return the hospitals whose links suffice for no striped round, even with every other hospital connected."""
+        if self._settings.scheme != "striped" or not self._vector_bytes:
+            return []
+        member_ids = sorted(self._member_ids)
+        network = self._stock.build_network(member_ids, np.ones(len(member_ids), bool), self._blocked_links, now)
+        return find_excluded_hospitals(network, self._policy, self._failures, self._vector_bytes)
+
+    def decide(
+        self,
+        now: float,
+        task: Task,
+        member_ids: Collection[int],
+        live_ids: Collection[int],
+        ready_ids: Collection[int],
+        blocked_links: Collection[Link] = (),
+    ) -> Layout | Wait:
+        sizer = partial(compute_pad_bytes, task)
+        decision = self.plan_next_round(now, sizer, sizer, member_ids, live_ids, ready_ids, blocked_links)
+        return decision if isinstance(decision, Wait) else decision.layout
+
+    def record_open(self, layout: Layout, task: Task, now: float) -> None:
+        self._legacy_round_id += 1
+        self.reserve_round(self._legacy_round_id, layout, get_pad_bytes(build_scheme(layout, task, self._policy)), now)
+
+    def record_result(self, result: RoundResult, now: float) -> None:
+        self.finish_round(self._legacy_round_id, result, now)

@@ -5,17 +5,20 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from padsum.masking.layout import Layout, build_scheme, get_pad_bytes
+from padsum.masking.field import MAX_PRIME
+from padsum.masking.layout import Layout
 from padsum.masking.policy import Policy
-from padsum.masking.task import Task
-from padsum.scheduling.decisions import RoundResult, Wait
+from padsum.masking.spanning import SpanningRule
+from padsum.scheduling.decisions import PadSizer, PlannedRound, RoundResult, Wait
 from padsum.scheduling.failures import get_max_spare_count
+from padsum.scheduling.network import Floats, Mask, list_pads
 from padsum.scheduling.scheduler import Scheduler
 from padsum.scheduling.settings import RoundSettings
-from padsum.scheduling.stock import Floats, Mask, count_pads
 
 BEFORE_KEY_FETCH, AFTER_KEY_FETCH, AFTER_UPLOAD, DURING_UNMASK = PHASES = range(4)
 MIN_STEP_S = 0.01
+# Spanning groups are slightly harder to find in a small field, so the simulation takes one.
+SPANNING_PRIME = 89
 
 
 @dataclass(frozen=True)
@@ -39,6 +42,7 @@ class Environment:
     round_s: float = 0.3
     report_interval_s: float = 0.25
     dropouts: tuple[Dropouts, ...] = ()
+    hub_count: int | None = None
 
 
 @dataclass(frozen=True)
@@ -51,11 +55,11 @@ class SimulatedRound:
 
 @dataclass
 class Simulation:
-    """Raises if the scheduler opens a round that a link cannot pay for. `rates` may be changed between runs."""
+    """Raises if the scheduler opens a round whose key a link does not hold. `rates` may be changed between runs."""
 
     policy: Policy
     settings: RoundSettings
-    task: Task
+    sizer: PadSizer
     environment: Environment
     seed: int = 0
     now: float = 0.0
@@ -83,8 +87,10 @@ class Simulation:
             self._report_stock(is_live)
             live_ids = np.flatnonzero(is_live).tolist()
             ready_ids = np.flatnonzero(is_live & (self._ready_at <= self.now)).tolist()
-            decision = self.scheduler.decide(self.now, self.task, hospital_ids, live_ids, ready_ids)
-            if isinstance(decision, Layout):
+            decision = self.scheduler.plan_next_round(
+                self.now, self.sizer, self.sizer, hospital_ids, live_ids, ready_ids
+            )
+            if isinstance(decision, PlannedRound):
                 self._run_round(decision)
                 continue
             self.last_wait = decision
@@ -98,9 +104,10 @@ class Simulation:
     def _report_stock(self, is_live: Mask) -> None:
         is_due = self.now >= self._reported_at + self.environment.report_interval_s
         for hospital_id in np.flatnonzero(is_live & (is_due | (self.live_at > self._reported_at))).tolist():
-            peers = np.arange(hospital_id + 1, len(is_live))
+            is_hub = hospital_id < (self.environment.hub_count or len(is_live))
+            peers = np.arange(hospital_id + 1, len(is_live) * is_hub)
             stock_bytes, rates = self.stock_bytes[hospital_id, peers], self.rates[hospital_id, peers]
-            self.scheduler.observe_stock(hospital_id, peers, stock_bytes, rates, self.now)
+            self.scheduler.observe_stock(hospital_id, peers, stock_bytes, rates, self.now, len(self.rounds))
         if is_due:
             self._reported_at = self.now
 
@@ -115,9 +122,14 @@ class Simulation:
                 self.live_at[hospital_id] = self.now + self.environment.round_s / 2 + dropouts.duration_s
         return phases
 
-    def _run_round(self, layout: Layout) -> None:
-        self.scheduler.record_open(layout, self.task, self.now)
-        pad_sizes = count_pads(layout, len(self.rates)) * get_pad_bytes(build_scheme(layout, self.task, self.policy))
+    def _run_round(self, planned: PlannedRound) -> None:
+        layout, round_id = planned.layout, len(self.rounds) + 1
+        holder_count = len(layout.holder_ids) * (layout.scheme == "striped")
+        stripe_count = max(holder_count - layout.spare_count - layout.skip_limit - self.policy.collusion_threshold, 1)
+        pad_bytes = self.sizer(len(layout.contributor_ids), holder_count, stripe_count)
+        self.scheduler.reserve_round(round_id, layout, pad_bytes, self.now)
+        pad_sizes = np.zeros_like(self.rates)
+        pad_sizes[list_pads(layout)] = pad_bytes
         if (pad_sizes + pad_sizes.T > self.stock_bytes).any():
             raise RuntimeError(f"the round at now={self.now} needs more key than a link holds")
         phases = self._draw_failure_phases(layout)
@@ -128,22 +140,21 @@ class Simulation:
         if layout.scheme == "graph":
             listed_ids = tuple(i for i in listed_ids if phases.get(i) != AFTER_UPLOAD)
         failed_holder_ids = tuple(phases.keys() & set(layout.holder_ids))
-        saved = self._is_saved(layout, listed_ids, failed_holder_ids)
+        saved = len(listed_ids) >= planned.min_participants and self._can_unmask(layout, listed_ids, failed_holder_ids)
         self.rounds.append(SimulatedRound(self.now, layout, listed_ids if saved else (), float(pad_sizes.sum())))
         self._advance(self.environment.round_s)
         contributors = list(layout.contributor_ids)
         self._ready_at[contributors] = np.maximum(self.live_at, self.now)[contributors] + self._training_s[contributors]
         self._reported_at = -np.inf
-        self.scheduler.record_result(RoundResult(saved, listed_ids, failed_holder_ids), self.now)
+        self.scheduler.finish_round(round_id, RoundResult(saved, listed_ids, failed_holder_ids), self.now)
 
-    def _is_saved(self, layout: Layout, listed_ids: tuple[int, ...], failed_holder_ids: tuple[int, ...]) -> bool:
-        if len(listed_ids) < self.policy.min_participants:
+    def _can_unmask(self, layout: Layout, listed_ids: tuple[int, ...], failed_holder_ids: tuple[int, ...]) -> bool:
+        threshold = self.policy.collusion_threshold
+        if len(failed_holder_ids) > get_max_spare_count(len(layout.holder_ids), threshold):
             return False
-        scheme = build_scheme(layout, self.task, self.policy)
-        skips = {i: layout.skips.get(i, ()) for i in listed_ids}
-        if scheme.select_participants(skips, dict.fromkeys(layout.holder_ids, ()), len(skips)) is None:
-            return False
-        can_confirm = len(failed_holder_ids) <= get_max_spare_count(
-            len(layout.holder_ids), self.policy.collusion_threshold
-        )
-        return can_confirm and scheme.can_unmask(listed_ids, set(layout.holder_ids).difference(failed_holder_ids))
+        if layout.scheme == "graph":
+            return set(listed_ids).isdisjoint(failed_holder_ids)
+        prime = SPANNING_PRIME if len(layout.holder_ids) <= SPANNING_PRIME else MAX_PRIME
+        rule = SpanningRule((prime,), layout.holder_ids, layout.skip_limit, threshold)
+        has_groups = rule.find_groups({i: layout.skips.get(i, ()) for i in listed_ids}) is not None
+        return has_groups and len(failed_holder_ids) <= layout.spare_count

@@ -1,5 +1,6 @@
 """The leader's view of the key stock and rate of every link."""
 
+import math
 from collections.abc import Collection
 from dataclasses import dataclass
 
@@ -8,151 +9,180 @@ from numpy.typing import ArrayLike, NDArray
 
 from padsum.masking.layout import Layout
 from padsum.scheduling.decisions import Link, LinkStatus
+from padsum.scheduling.network import Floats, Indexes, Mask, Network, list_pads
 
-Floats = NDArray[np.float64]
-Mask = NDArray[np.bool_]
-Indexes = NDArray[np.intp]
-
-MAX_REPORT_AGE_S = 3.0
 # A shrinking pool is discounted for the report's age plus this time, within which the round draws its key.
 DRAW_DELAY_S = 1.0
 MIN_DECAY_INTERVAL_S = 0.2
-# Stock is valued as if it were spent evenly over this time, or over the time in which a typical link
-# generates STOCK_HORIZON_PADS pads, whichever is longer.
-STOCK_HORIZON_S = 180.0
-STOCK_HORIZON_PADS = 180
+# A link is full if it has grown at less than MIN_GROWTH_FRACTION of its rate for SATURATION_S, plus the time in which
+# that rate generates MAX_KEY_BYTES.
+MIN_GROWTH_FRACTION = 0.25
+SATURATION_S = 3.0
+MAX_KEY_BYTES = 1024
 
 
-@dataclass(frozen=True)
-class Network:
-    """The available hospitals and their links. Arrays are indexed by position in `hospital_ids`.
+@dataclass
+class _Reservation:
+    pad_counts: NDArray[np.uint8]  # lower hospital ID x higher hospital ID
+    pad_bytes: float
+    ended_at: float = math.inf
 
-    The matrices are symmetric with a zero diagonal. A blocked or unreported link has no stock and no rate.
-    """
-
-    hospital_ids: Indexes
-    is_ready: Mask
-    stock_bytes: Floats
-    rates: Floats
-
-    def compute_supply(self, pad_bytes: float) -> Floats:
-        """Return the bytes per second that each link can sustain in the medium term, stock included."""
-        positive_rates = self.rates[self.rates > 0]
-        horizon_s = STOCK_HORIZON_S
-        if positive_rates.size:
-            horizon_s = max(horizon_s, STOCK_HORIZON_PADS * pad_bytes / float(positive_rates.mean()))
-        return self.rates + self.stock_bytes / horizon_s
-
-    def get_ids(self, selection: Mask | Indexes) -> tuple[int, ...]:
-        return tuple(self.hospital_ids[selection].tolist())
+    def get_debits(self, hospital_id: int, peer_ids: Indexes) -> Floats:
+        """The last row and the last column of `pad_counts` are zero, and stand for all higher IDs."""
+        row = self.pad_counts[min(hospital_id, len(self.pad_counts) - 1)]
+        debits: Floats = row.take(peer_ids, mode="clip") * self.pad_bytes
+        return debits
 
 
-def count_pads(layout: Layout, size: int) -> Floats:
-    """Return a `size` x `size` matrix with the number of pads that hospital `row` draws for hospital `column`."""
-    counts = np.zeros((size, size))
-    if layout.scheme == "graph":
-        for sender_id, recipient_ids in layout.recipients.items():
-            counts[sender_id, list(recipient_ids)] = 1
-        return counts
-    counts[np.ix_(layout.contributor_ids, layout.holder_ids)] = 1
-    for sender_id, skipped_ids in layout.skips.items():
-        counts[sender_id, list(skipped_ids)] = 0
-    np.fill_diagonal(counts, 0)
-    return counts
+class _ReportedLinks:
+    """One hospital's links to higher-numbered peers."""
+
+    def __init__(self, peer_ids: Indexes) -> None:
+        self.peer_ids = peer_ids
+        self.reported_at = -math.inf
+        self.stock_bytes = np.zeros(len(peer_ids))
+        self.rates = np.zeros(len(peer_ids))
+        self.decay_rates = np.zeros(len(peer_ids))
+        self.capacity_bytes = np.full(len(peer_ids), np.inf)
+        # Whether `stock_bytes` is a measurement without debits, from which growth and decay can be derived.
+        self._is_measured = False
+        self._grown_at = np.zeros(len(peer_ids))
+        self._grown_to_bytes = np.zeros(len(peer_ids))
+
+    def subtract_debits(self, debits: Floats) -> None:
+        self.stock_bytes = np.maximum(self.stock_bytes - debits, 0)
+        self._is_measured = False
+
+    def reset_capacities(self) -> None:
+        self.capacity_bytes[:] = np.inf
+        self._is_measured = False
+
+    def record_report(self, stock_bytes: Floats, rates: Floats, debits: list[Floats], now: float) -> None:
+        """`debits` are those of the rounds that may have drawn their key before or after the sample."""
+        if debits:
+            stock_bytes = np.clip(self.stock_bytes, stock_bytes - sum(debits), stock_bytes)
+        if self._is_measured and not debits:
+            if now - self.reported_at >= MIN_DECAY_INTERVAL_S:
+                self.decay_rates = np.maximum(self.stock_bytes - stock_bytes, 0) / (now - self.reported_at)
+            elapsed_s = now - self._grown_at
+            has_grown = stock_bytes - self._grown_to_bytes > MIN_GROWTH_FRACTION * rates * elapsed_s
+            is_full = ~has_grown & (elapsed_s > SATURATION_S + MAX_KEY_BYTES / np.where(rates > 0, rates, np.inf))
+            self.capacity_bytes[has_grown & (stock_bytes > self.capacity_bytes)] = np.inf
+            self.capacity_bytes[is_full] = stock_bytes[is_full]
+            self._grown_at[has_grown], self._grown_to_bytes[has_grown] = now, stock_bytes[has_grown]
+        else:
+            self.decay_rates[:], self._grown_at[:], self._grown_to_bytes[:] = 0, now, stock_bytes
+            self.capacity_bytes[stock_bytes > self.capacity_bytes + MAX_KEY_BYTES] = np.inf
+        self.stock_bytes, self.rates, self.reported_at, self._is_measured = stock_bytes, rates, now, not debits
 
 
 class StockTable:
-    """Measured stock less debits. Row `i` holds hospital i's report on its links to higher-numbered hospitals."""
+    """Measured stock less reservations. The lower-numbered end reports a link. Size is linear in the links."""
 
     def __init__(self) -> None:
-        self._stock_bytes = np.zeros((0, 0))
-        self._rates = np.zeros((0, 0))
-        self._decay_rates = np.zeros((0, 0))
-        self._open_debits = np.zeros((0, 0))
-        self._is_known = np.zeros((0, 0), dtype=bool)
-        self._reported_at = np.zeros(0)
-        self._stale_at = np.zeros(0)
-        self._debited_at = -np.inf
-
-    def _grow(self, size: int) -> None:
-        extra = size - len(self._reported_at)
-        if extra > 0:
-            self._stock_bytes = np.pad(self._stock_bytes, (0, extra))
-            self._rates = np.pad(self._rates, (0, extra))
-            self._decay_rates = np.pad(self._decay_rates, (0, extra))
-            self._open_debits = np.pad(self._open_debits, (0, extra))
-            self._is_known = np.pad(self._is_known, (0, extra))
-            self._reported_at = np.pad(self._reported_at, (0, extra), constant_values=-np.inf)
-            self._stale_at = np.pad(self._stale_at, (0, extra), constant_values=-np.inf)
+        self._links_by_reporter: dict[int, _ReportedLinks] = {}
+        self._reported_at: dict[int, float] = {}
+        self._reservations: dict[int, _Reservation] = {}
+        self._pruned_round_id = -1
+        self._max_report_age_s = 0.0
 
     def record_report(
-        self, hospital_id: int, peer_ids: ArrayLike, stock_bytes: ArrayLike, rates: ArrayLike, now: float
+        self,
+        hospital_id: int,
+        peer_ids: ArrayLike,
+        stock_bytes: ArrayLike,
+        rates: ArrayLike,
+        now: float,
+        drawn_round_id: int,
+        max_age_s: float,
     ) -> None:
-        """Replace the hospital's row. A negative or non-finite value counts as zero."""
+        """Replace the hospital's links. A negative or non-finite value counts as zero."""
+        if drawn_round_id < self._pruned_round_id:
+            return
+        self._reported_at[hospital_id], self._max_report_age_s = now, max_age_s
         peers = np.asarray(peer_ids, dtype=np.intp)
-        values = np.array([stock_bytes, rates], dtype=np.float64)
-        values[~(np.isfinite(values) & (values > 0))] = 0
         is_higher = peers > hospital_id
-        peers, values = peers[is_higher], values[:, is_higher]
-        self._grow(int(peers.max(initial=hospital_id)) + 1)
+        if not is_higher.any():
+            self._links_by_reporter.pop(hospital_id, None)
+            return
+        peers, values = peers[is_higher], np.array([stock_bytes, rates], dtype=np.float64)[:, is_higher]
+        values[~(np.isfinite(values) & (values > 0))] = 0
+        links = self._links_by_reporter.get(hospital_id)
+        if links is None or not np.array_equal(links.peer_ids, peers):
+            links = self._links_by_reporter[hospital_id] = _ReportedLinks(peers)
+        debits = [
+            reservation.get_debits(hospital_id, peers)
+            for round_id, reservation in self._reservations.items()
+            if round_id > drawn_round_id
+        ]
+        links.record_report(values[0], values[1], debits, now)
 
-        # A report that arrives during a round may have been sampled before the round drew its key.
-        stock = np.maximum(values[0] - self._open_debits[hospital_id, peers], 0)
-        previous_at = self._reported_at[hospital_id]
-        if previous_at <= self._debited_at:
-            self._decay_rates[hospital_id] = 0
-        elif now - previous_at >= MIN_DECAY_INTERVAL_S:
-            loss = np.maximum(self._stock_bytes[hospital_id, peers] - stock, 0)
-            self._decay_rates[hospital_id, peers] = loss / (now - previous_at)
-        self._stock_bytes[hospital_id] = self._rates[hospital_id] = self._is_known[hospital_id] = 0
-        self._stock_bytes[hospital_id, peers] = stock
-        self._rates[hospital_id, peers] = values[1]
-        self._is_known[hospital_id, peers] = True
-        self._reported_at[hospital_id] = now
-        self._stale_at[hospital_id] = now + MAX_REPORT_AGE_S
-
-    def debit_round(self, layout: Layout, pad_bytes: int) -> None:
+    def reserve_round(self, round_id: int, layout: Layout, pad_bytes: int) -> None:
         """Debit both directions of every link that `layout` uses."""
-        self._grow(max(layout.member_ids) + 1)
-        counts = count_pads(layout, len(self._reported_at))
-        self._open_debits = np.triu(counts + counts.T) * pad_bytes
-        self._stock_bytes = np.maximum(self._stock_bytes - self._open_debits, 0)
-        self._debited_at = np.inf
+        sender_ids, recipient_ids = list_pads(layout)
+        lower_ids, higher_ids = np.minimum(sender_ids, recipient_ids), np.maximum(sender_ids, recipient_ids)
+        shape = lower_ids.max() + 2, higher_ids.max() + 2
+        pad_counts = np.bincount(lower_ids * shape[1] + higher_ids, minlength=math.prod(shape)).astype(np.uint8)
+        reservation = self._reservations[round_id] = _Reservation(pad_counts.reshape(shape), float(pad_bytes))
+        for hospital_id, links in self._links_by_reporter.items():
+            links.subtract_debits(reservation.get_debits(hospital_id, links.peer_ids))
 
-    def end_round(self, now: float) -> None:
-        self._open_debits[:] = 0
-        self._debited_at = now
+    def cancel_round(self, round_id: int) -> None:
+        """The next reports restore the stock."""
+        self._reservations.pop(round_id, None)
+
+    def end_round(self, round_id: int, now: float) -> None:
+        """The reservation remains for reports that are still in transit."""
+        self._reservations[round_id].ended_at = now
+        for earlier_id, reservation in sorted(self._reservations.items()):
+            if now < reservation.ended_at + self._max_report_age_s:
+                break
+            del self._reservations[earlier_id]
+            self._pruned_round_id = earlier_id
+
+    def reset_capacities(self) -> None:
+        for links in self._links_by_reporter.values():
+            links.reset_capacities()
 
     def expire_reports(self) -> None:
-        self._stale_at[:] = -np.inf
+        self._reported_at.clear()
 
-    def select_reporting(self, hospital_ids: Indexes, now: float) -> Indexes:
-        """Return those of the sorted `hospital_ids` whose report is fresh. The last one has no link to report."""
-        self._grow(int(hospital_ids.max(initial=0)) + 1)
-        is_fresh = self._stale_at[hospital_ids] >= now
-        is_fresh[-1:] = True
-        return hospital_ids[is_fresh]
+    def select_reporting(self, hospital_ids: Collection[int], now: float) -> list[int]:
+        """Return, sorted, the hospitals whose report is fresh. The highest-numbered one has no link to report."""
+        ordered_ids, oldest_at = sorted(hospital_ids), now - self._max_report_age_s
+        return [i for i in ordered_ids[:-1] if self._reported_at.get(i, -math.inf) >= oldest_at] + ordered_ids[-1:]
 
     def build_network(
-        self, hospital_ids: Indexes, is_ready: Mask, blocked_links: Collection[Link], now: float
+        self, hospital_ids: list[int], is_ready: Mask, blocked_links: Collection[Link], now: float
     ) -> Network:
-        """Return the links between `hospital_ids`, which `select_reporting` has returned for the same `now`."""
-        ages = np.clip(now - self._reported_at, 0, MAX_REPORT_AGE_S)[:, None]
-        stock = np.maximum(self._stock_bytes - self._decay_rates * (ages + DRAW_DELAY_S), 0)
-        rates = self._rates.copy()
+        """Return the links between the sorted `hospital_ids`."""
+        count = len(hospital_ids)
+        reports = {row: links for row, i in enumerate(hospital_ids) if (links := self._links_by_reporter.get(i))}
+        hub_count = max(reports, default=-1) + 1
+        hub_count += hub_count == count - 1
+        # Links to other hospitals go to an extra column, which is then dropped.
+        positions = np.full(max(hospital_ids, default=0) + 2, count)
+        positions[hospital_ids] = np.arange(count)
+        values = np.zeros((4, hub_count, count + 1))
+        for row, links in reports.items():
+            loss = links.decay_rates * (min(now - links.reported_at, self._max_report_age_s) + DRAW_DELAY_S)
+            columns = positions.take(links.peer_ids, mode="clip")
+            values[3, row, columns] = 1
+            values[:3, row, columns] = np.maximum(links.stock_bytes - loss, 0), links.rates, links.capacity_bytes
         for link in blocked_links:
-            if max(link) < len(stock):
-                stock[min(link), max(link)] = rates[min(link), max(link)] = 0
-        stock, rates = stock[hospital_ids][:, hospital_ids], rates[hospital_ids][:, hospital_ids]
-        return Network(hospital_ids, is_ready, stock + stock.T, rates + rates.T)
+            row, column = sorted(positions.take(link, mode="clip"))
+            if row < hub_count:
+                values[:3, row, column] = 0
+        matrices = values[:, :, :count].transpose(0, 2, 1).copy()
+        matrices[:, :hub_count] += values[:, :, :hub_count]
+        stock_bytes, rates, capacity_bytes, report_counts = matrices
+        return Network(np.array(hospital_ids, np.intp), is_ready, stock_bytes, rates, capacity_bytes, report_counts > 0)
 
     def get_links(self, now: float) -> list[LinkStatus]:
-        lower_ids, higher_ids = np.nonzero(self._is_known)
-        columns = zip(
-            zip(lower_ids.tolist(), higher_ids.tolist(), strict=True),
-            self._stock_bytes[self._is_known].tolist(),
-            self._rates[self._is_known].tolist(),
-            (now - self._reported_at[lower_ids]).tolist(),
-            strict=True,
-        )
-        return [LinkStatus(link, int(stock), rate, age_s) for link, stock, rate, age_s in columns]
+        return [
+            LinkStatus((hospital_id, peer_id), int(stock_bytes), rate, now - links.reported_at)
+            for hospital_id, links in sorted(self._links_by_reporter.items())
+            for peer_id, stock_bytes, rate in zip(
+                links.peer_ids.tolist(), links.stock_bytes.tolist(), links.rates.tolist(), strict=True
+            )
+        ]

@@ -1,0 +1,68 @@
+"""A snapshot of the links, as the planners see them."""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+from numpy.typing import NDArray
+
+from padsum.masking.layout import Layout
+
+Floats = NDArray[np.float64]
+Mask = NDArray[np.bool_]
+Indexes = NDArray[np.intp]
+
+# Stock that a link's rate does not explain is valued as if it were spent evenly over this time.
+STOCK_HORIZON_S = 900.0
+# Dropouts leave uneven stock on equal links. Adding it to the rates lets the planner spend it; the limit keeps the
+# ever-growing stock of fast links from distorting the comparison.
+SURPLUS_HORIZON_S = 60.0
+MAX_SURPLUS_FRACTION = 0.3
+
+
+@dataclass(frozen=True)
+class Network:
+    """Matrices have a row per hospital and a column per *hub*, both indexed by position in the sorted `hospital_ids`.
+
+    The hubs are the first hospitals, and every link touches one. Without `key.hub_count` all hospitals are hubs. The
+    block between the hubs is symmetric with a zero diagonal. A blocked or unreported link has no stock and no rate.
+    `capacity_bytes` is the level at which a link's stock was seen to stop growing, and otherwise infinite.
+    """
+
+    hospital_ids: Indexes
+    is_ready: Mask
+    stock_bytes: Floats
+    rates: Floats
+    capacity_bytes: Floats
+    is_reported: Mask
+
+    @property
+    def hub_count(self) -> int:
+        return int(self.rates.shape[1])
+
+    @cached_property
+    def supply(self) -> Floats:
+        """The bytes per second that each link sustains. A full pool or a stopped link may report no rate."""
+        surplus_rates = np.minimum(self.stock_bytes / SURPLUS_HORIZON_S, MAX_SURPLUS_FRACTION * self.rates)
+        return np.maximum(self.rates + surplus_rates, self.stock_bytes / STOCK_HORIZON_S)
+
+    def project_stock(self, duration_s: float) -> Floats:
+        return np.minimum(self.stock_bytes + self.rates * duration_s, np.maximum(self.capacity_bytes, self.stock_bytes))
+
+    def get_ids(self, selection: Mask | Indexes) -> tuple[int, ...]:
+        return tuple(self.hospital_ids[selection].tolist())
+
+
+def list_pads(layout: Layout) -> tuple[Indexes, Indexes]:
+    """Return the sender ID and the recipient ID of every pad of a round."""
+    if layout.scheme == "graph":
+        pairs = [(sender_id, peer_id) for sender_id, peer_ids in layout.recipients.items() for peer_id in peer_ids]
+        sender_ids, recipient_ids = np.array(pairs, dtype=np.intp).reshape(-1, 2).T
+        return sender_ids, recipient_ids
+    is_drawn = np.zeros((max(layout.contributor_ids) + 1, max(layout.holder_ids) + 1), dtype=bool)
+    is_drawn[np.ix_(layout.contributor_ids, layout.holder_ids)] = True
+    skipping_ids = np.repeat(np.array(list(layout.skips), dtype=np.intp), [len(ids) for ids in layout.skips.values()])
+    is_drawn[skipping_ids, [holder_id for ids in layout.skips.values() for holder_id in ids]] = False
+    np.fill_diagonal(is_drawn, False)
+    sender_ids, recipient_ids = np.nonzero(is_drawn)
+    return sender_ids, recipient_ids
