@@ -144,12 +144,12 @@ def test_spares_catch_up_with_more_dropouts_than_expected():
     assert sum(not simulated.participant_ids for simulated in simulation.rounds) == 1
 
 
-def test_fast_rounds_wait_for_dropouts_to_return():
+def test_dropouts_miss_at_most_one_fast_round():
     dropouts = (Dropouts(5, duration_s=0.2),)
     simulation = simulate(Environment(create_rates(rate=1e7), training_s=0.02, round_s=0.1, dropouts=dropouts), 15)
 
-    assert count_inclusions(simulation).sum() / len(simulation.rounds) >= 34
-    assert len(simulation.rounds) >= 40
+    assert count_inclusions(simulation).sum() / len(simulation.rounds) >= 32
+    assert len(simulation.rounds) >= 90
 
 
 def test_large_federation_rotates_a_subset_of_holders():
@@ -157,8 +157,8 @@ def test_large_federation_rotates_a_subset_of_holders():
 
     simulation = simulate(environment, 60)
 
-    assert get_updates_per_hour(simulation) >= 250_000
-    assert count_inclusions(simulation).sum() / len(simulation.rounds) >= 125
+    assert get_updates_per_hour(simulation) >= 330_000
+    assert count_inclusions(simulation).sum() / len(simulation.rounds) >= 120
     assert max(len(simulated.layout.holder_ids) for simulated in simulation.rounds) <= 64
 
 

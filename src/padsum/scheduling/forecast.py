@@ -82,8 +82,8 @@ class FluidModel:
         """Return the seconds per byte at which the senders' slacks, each rounded to a whole link, are enough."""
         sender_count = len(self._byte_times_s)
         sample = self._byte_times_s[:: max(sender_count // self._holder_count, 1)]
-        totals = slack.group_count * (self._holder_count - share_counts)
-        totals = totals / slack.compute_usable_fractions(np.clip(1.5 * totals, 1, sender_count))
+        min_totals = slack.group_count * (self._holder_count - share_counts)
+        totals = min_totals / slack.compute_usable_fractions(np.clip(1.5 * min_totals, 1, sender_count))
         ranks = np.ceil(totals * len(sample) / sender_count).astype(np.intp)
         times_s = np.zeros(len(share_counts))
         for index in np.flatnonzero(ranks):

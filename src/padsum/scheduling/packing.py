@@ -181,7 +181,7 @@ def _select_links(demand: Demand, can_send: Mask, priorities: Floats) -> Mask | 
     skip_limit = can_send.shape[1] - demand.share_count
     priorities = np.where(can_send, priorities, 0)
     order = np.argsort(-priorities, axis=1, kind="stable")
-    # The k-th further link of a sender adds 2k - 1 to the sum of the squared slacks, and so to the variance of the loss.
+    # The k-th further link of a sender adds 2k - 1 to the sum of the squared slacks, which sets the loss variance.
     square_steps = 2.0 * np.arange(skip_limit) + 1
     scores = (np.take_along_axis(priorities, order[:, demand.share_count :], axis=1) / square_steps).reshape(-1)
     ranking = np.argsort(-scores, kind="stable")[: np.count_nonzero(scores)]

@@ -21,9 +21,8 @@ MAX_GAP_CYCLES = 2.0
 # Every hospital downloads and applies each aggregate, however few updates it holds.
 ROUND_COST_S_PER_HOSPITAL = 0.003
 MAX_MISSED_ROUND_COUNT = 4
-# The quorum does not await the slowest of one round's dropouts, or the slowest of all hospitals.
-SLOW_DROPOUT_FRACTION = 0.2
-SLOW_HOSPITAL_FRACTION = 0.02
+# The quorum does not await the slowest hospitals.
+SLOW_HOSPITAL_FRACTION = 0.01
 # Rounds are at least this fraction of their mean interval apart. A burst would be followed by a long gap.
 MIN_SPACING_FRACTION = 0.6
 PRIOR_DELAY_S = 0.5
@@ -118,8 +117,8 @@ class ReadinessTracker:
         dropout_count = median(self._dropout_counts or [0])
         absence_s = max(self._round_s + recovery_s, 0)
         missed_count = choose_missed_round_count(expected_count, dropout_count, absence_s)
-        absent_count = (missed_count + SLOW_DROPOUT_FRACTION) * dropout_count
-        quorum = expected_count - int(max(absent_count, SLOW_HOSPITAL_FRACTION * expected_count))
+        slow_count = max(SLOW_HOSPITAL_FRACTION * expected_count, dropout_count > 1)
+        quorum = expected_count - int(missed_count * dropout_count + slow_count)
         values[counts < min(max(quorum, safe_count), counts[-1])] = 0
         best = int(np.argmax(values))
         if not best and dropout_count and missed_count > 1:
@@ -149,8 +148,8 @@ def choose_missed_round_count(hospital_count: int, dropout_count: float, absence
     """Return the further rounds that a dropout may miss, if it is back `absence_s` after its round opened.
 
     If a dropout misses j further rounds, rounds have hospital_count - j * dropout_count contributors, and can open
-    every absence_s / (j + 1). The privacy noise of a sum does not depend on its size, so its signal-to-noise ratio grows
-    with the square of its size. The j with the highest ratio per second is chosen.
+    every absence_s / (j + 1). The privacy noise of a sum does not depend on its size, so its signal-to-noise ratio
+    grows with the square of its size. The j with the highest ratio per second is chosen.
     """
     missed_counts = np.arange(1, MAX_MISSED_ROUND_COUNT + 1)
     # Half of a round's own dropouts fail before they upload.

@@ -30,7 +30,7 @@ def explain_missing_hospitals(
 
 def explain_missing_key(network: Network, proposal: Proposal, interval_s: float, retry_at: float) -> Wait:
     """Name the links that are furthest from holding the key of the round, and the sites that have mostly dead links."""
-    is_link = np.tri(*network.rates.shape, -1, dtype=bool)
+    is_link = np.tri(len(network.hospital_ids), network.hub_count, -1, dtype=bool)
     is_short = is_link & (network.stock_bytes < proposal.link_bytes)
     columns, rows = np.nonzero(is_short)
     rates = network.rates[is_short]

@@ -46,8 +46,8 @@ class _ReportedLinks:
         self.capacity_bytes = np.full(len(peer_ids), np.inf)
         # Whether `stock_bytes` is a measurement without debits, from which growth and decay can be derived.
         self._is_measured = False
-        self._grown_at = np.zeros(len(peer_ids))
-        self._grown_to_bytes = np.zeros(len(peer_ids))
+        self._baseline_at = np.zeros(len(peer_ids))
+        self._baseline_bytes = np.zeros(len(peer_ids))
 
     def subtract_debits(self, debits: Floats) -> None:
         self.stock_bytes = np.maximum(self.stock_bytes - debits, 0)
@@ -64,15 +64,15 @@ class _ReportedLinks:
         if self._is_measured and not debits:
             if now - self.reported_at >= MIN_DECAY_INTERVAL_S:
                 self.decay_rates = np.maximum(self.stock_bytes - stock_bytes, 0) / (now - self.reported_at)
-            elapsed_s = now - self._grown_at
-            has_grown = stock_bytes - self._grown_to_bytes > MIN_GROWTH_FRACTION * rates * elapsed_s
-            is_full = ~has_grown & (elapsed_s > SATURATION_S + MAX_KEY_BYTES / np.where(rates > 0, rates, np.inf))
-            self.capacity_bytes[has_grown & (stock_bytes > self.capacity_bytes)] = np.inf
+            elapsed_s = now - self._baseline_at
+            has_grown = (stock_bytes - self._baseline_bytes > MIN_GROWTH_FRACTION * rates * elapsed_s) | (rates == 0)
+            is_full = ~has_grown & (rates * (elapsed_s - SATURATION_S) > MAX_KEY_BYTES)
             self.capacity_bytes[is_full] = stock_bytes[is_full]
-            self._grown_at[has_grown], self._grown_to_bytes[has_grown] = now, stock_bytes[has_grown]
+            is_decided = has_grown | is_full
+            self._baseline_at[is_decided], self._baseline_bytes[is_decided] = now, stock_bytes[is_decided]
         else:
-            self.decay_rates[:], self._grown_at[:], self._grown_to_bytes[:] = 0, now, stock_bytes
-            self.capacity_bytes[stock_bytes > self.capacity_bytes + MAX_KEY_BYTES] = np.inf
+            self.decay_rates[:], self._baseline_at[:], self._baseline_bytes[:] = 0, now, stock_bytes
+        self.capacity_bytes[(stock_bytes > self.capacity_bytes + MAX_KEY_BYTES) | (rates == 0)] = np.inf
         self.stock_bytes, self.rates, self.reported_at, self._is_measured = stock_bytes, rates, now, not debits
 
 
