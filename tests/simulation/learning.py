@@ -32,6 +32,15 @@ class TinyModel:
     def serialize(self):
         return msgspec.msgpack.encode(self.steps)
 
+    def plan_encoding(self, honest_count):
+        return bytes([honest_count % 256])
+
+    def predict_deviation(self, encoding, participant_count):
+        return 0.0
+
+    def can_overlap(self, pending_count):
+        return len(self.steps) % EVALUATION_PERIOD + pending_count < EVALUATION_PERIOD - 1
+
     def apply_aggregate(self, total, summary):
         return TinyModel((*self.steps, (summary.round_id, tuple(total.tolist()))))
 
@@ -49,12 +58,18 @@ class Contributor:
     def check_job(self, model, closed_round_count):
         pass
 
+    def set_trust(self, authority_certificate, roster):
+        pass
+
+    def get_remaining_cost(self):
+        return 1.0
+
     def compute(self, model):
         length, bound = model.task.length, model.task.bound
         random_values = [self._generator.randint(-bound, bound) for _ in range(length)]
         return self._generator.choice([[0] * length, [bound] * length, *[random_values] * 3])
 
-    def encode(self, contribution, model):
+    def encode(self, contribution, model, encoding=b"", honest_count=None):
         self._checker.observe_update(self._process, contribution)
         return np.array(contribution)
 

@@ -5,6 +5,7 @@ from pathlib import Path
 
 from padsum.audit.history import find_history
 from padsum.config.nodes import load_hospital_config
+from padsum.coordinator.round_log import decode_record
 from padsum.datasets.dataset import Dataset, load_dataset
 from padsum.errors import PadsumError
 from padsum.learning.local_work import compute_values
@@ -13,7 +14,7 @@ from padsum.learning.simulation import SavedRound
 from padsum.protocol.aggregate import decode_aggregate
 from padsum.protocol.log import Body, JobChanged, RoundSaved
 from padsum.replication.blobs import BlobFiles
-from padsum.replication.segments import decode_record, read_frames
+from padsum.replication.segments import read_frames
 
 
 class RecordedJob:
@@ -52,7 +53,7 @@ class RecordedJob:
                 if next_model.digest != body.model_digest:
                     raise PadsumError(f"round_id={body.round_id} does not reproduce the committed model")
                 values = {index: compute_values(model, self.datasets[index], None) for index in body.participant_ids}
-                yield SavedRound(model, values, total, next_model)
+                yield SavedRound(model, values, total, body.summary.encoding, next_model)
                 model = next_model
 
     def _read_blob(self, digest: bytes) -> bytes:

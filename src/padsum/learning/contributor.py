@@ -7,37 +7,30 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
-from typing import Final
 
 import numpy as np
+from cryptography import x509
 from numpy.typing import NDArray
 
 from padsum.datasets.dataset import Dataset, load_dataset
 from padsum.errors import PadsumError
 from padsum.learning import encoding
+from padsum.learning.admission import JobRefusedError, JobVerifier, check_compatibility
 from padsum.learning.feedback import Feedback
 from padsum.learning.job import JobSpec
 from padsum.learning.local_work import compute_values
 from padsum.learning.model import GlobalModel
 from padsum.learning.optimizers import compute_staleness_weight
-from padsum.learning.privacy.accounting import compute_cost_limit
-from padsum.learning.privacy.ledger import PrivacyLedger
-from padsum.learning.privacy.noise import create_secret_generator
-from padsum.learning.progress import COST_TOLERANCE, SPLITS, JobProgress
+from padsum.learning.privacy.budget import HospitalBudget
+from padsum.learning.privacy.noise import NoiseSource
+from padsum.learning.quantizer import Quantizer
 from padsum.learning.settings import LearningSettings
 from padsum.learning.trainer import FloatArray, Trainer, TrainerContext
 from padsum.masking.policy import Policy
+from padsum.protocol.roster import Roster
 from padsum.storage import create_directory, write_durably
 
-LEDGER_NAME: Final = "privacy-ledger.json"
-FEEDBACK_NAME: Final = "feedback.msgpack"
-# One fsync covers up to 32 uploads, and a crash forfeits at most a thousandth of the budget or one round.
-_MAX_RESERVED_ROUNDS: Final = 32
-_RESERVED_ROUND_SHARE: Final = 0.001
-
-
-class JobRefusedError(PadsumError):
-    """This hospital takes no part in the job as it stands. The message names the setting."""
+FEEDBACK_NAME = "feedback.msgpack"
 
 
 @dataclass(eq=False)
@@ -72,49 +65,51 @@ class Contributor:
         self._given_trainer = trainer
         self._plugin: tuple[TrainerContext, Trainer] | None = None
         self._plugin_stack = ExitStack()
-        self._ledger = PrivacyLedger(data_directory and data_directory / LEDGER_NAME)
-        self._completed_checks: set[tuple[str, bool]] = set()  # Job ID, and whether the log's count was known.
+        self._verifier = JobVerifier(None)
+        self._budget = HospitalBudget(settings, data_directory)
         self._feedback_path = data_directory and data_directory / FEEDBACK_NAME
         self._feedback: Feedback | None = None
         self._feedback_lock = threading.Lock()
         self._pending_actions: dict[bool, Callable[[], None]] = {}
 
-    def check_job(self, model: GlobalModel, closed_round_count: int | None = None) -> None:
-        """Raise JobRefusedError unless this hospital can take part in the model's next round.
+    def set_trust(self, authority_certificate: x509.Certificate, roster: Roster) -> None:
+        """Accept only jobs signed by an operator of this authority. Only a simulation omits this call."""
+        self._verifier = JobVerifier((authority_certificate, roster))
 
-        `closed_round_count` is the log's count for the job. A restarted hospital cannot tell whether its ledger is
-        old, so it assumes that it took part in every one of those rounds.
-        """
-        progress = model.progress
-        self._check_compatibility(progress.job)
-        check_key = (progress.job_id, closed_round_count is not None)
-        if self._completed_checks.isdisjoint({check_key, (progress.job_id, True)}):
-            for split in SPLITS:
-                log_cost = progress.get_spent_cost(split, closed_round_count or 0)
-                self._ledger.raise_job_cost(split, progress.job_id, log_cost)
-            self._completed_checks.add(check_key)
-        # Without validation budget a hospital adds only noise to an evaluation, so that training goes on.
-        if progress.split == "train" and not progress.is_finished and (reason := self._find_budget_shortage(progress)):
+    def get_remaining_cost(self) -> float:
+        """Return what is left of the lifetime budget. It depends on the uploads alone, not on any record."""
+        return self._budget.get_remaining_cost()
+
+    def check_job(self, model: GlobalModel, closed_round_count: int | None = None) -> None:
+        """Raise JobRefusedError unless this hospital can take part. `closed_round_count` is the log's count."""
+        self._verifier.verify_model(model)
+        check_compatibility(model.job, self._settings, self._dataset, self._given_trainer)
+        self._budget.synchronize_ledger(model.progress, closed_round_count)
+        if not model.is_finished and (reason := self._budget.find_shortage(model.progress)):
             raise JobRefusedError(reason)
 
     def compute(self, model: GlobalModel) -> Contribution:
-        """Train or evaluate, and durably reserve the privacy cost. Raise PadsumError to skip this turn."""
+        """Train or evaluate, and durably reserve the privacy cost. Raise PadsumError to skip this round."""
         self.check_job(model)
         progress = model.progress
         values = compute_values(model, self._dataset, self._open_trainer(progress.job))
-        if progress.kind == "training" and (progress.job.block_count > 1 or progress.job.control_variates):
+        if progress.kind == "training" and progress.job.has_feedback:
             self._synchronize_feedback(model)
-        if progress.job.privacy.enabled:
-            round_count = 1 if progress.split == "validation" else int(progress.job.rounds * _RESERVED_ROUND_SHARE)
-            cost = progress.round_cost * (1 + COST_TOLERANCE)
-            reserved_cost = cost * min(max(round_count, 1), _MAX_RESERVED_ROUNDS)
-            self._ledger.reserve(progress.split, progress.job_id, cost, reserved_cost)
+        self._budget.reserve_round(progress)
         return Contribution(model.task.task_id, progress.training_count, values)
 
-    def encode(self, contribution: Contribution, model: GlobalModel) -> NDArray[np.int8]:
+    def encode(
+        self,
+        contribution: Contribution,
+        model: GlobalModel,
+        round_encoding: bytes = b"",
+        honest_count: int | None = None,
+        /,
+    ) -> NDArray[np.int8]:
         """Return the noisy integers for `model.task` and charge the budget. This does no I/O.
 
-        `model` is the plan's model, which may be newer than the one that `contribution` was computed on.
+        `model` may be newer than the version that `contribution` was computed on. `honest_count` is the plan's
+        `min_participants` less its `collusion_threshold`; the default is that of this hospital's own policy.
         """
         values, contribution.values = contribution.values, None
         if values is None:
@@ -124,17 +119,16 @@ class Contributor:
         self.check_job(model)
         self.settle(included=False)
         progress = model.progress
-        if progress.job.privacy.enabled:
-            if self._find_budget_shortage(progress):
-                values = np.zeros_like(values)
-            elif not self._ledger.charge(progress.split, progress.job_id, progress.round_cost):
-                raise PadsumError(f"round_cost={progress.round_cost:.3g} is not reserved; the update is computed again")
-        if progress.kind == "training":
-            weight = compute_staleness_weight(progress.training_count - contribution.training_count)
-            return self._encode_update((values * np.float32(weight)).astype(np.float32, copy=False), model)
-        statistic = encoding.build_statistic_encoding(progress)
-        spread_values = statistic.spread_values(values)
-        return statistic.quantizer.quantize(spread_values, self._honest_count, create_secret_generator())
+        quantizer = model.build_quantizer(round_encoding, honest_count or self._honest_count)
+        quantizer.check_step()
+        weight = self._budget.charge_upload(progress)
+        if progress.kind != "training":
+            values = encoding.build_statistic_layout(progress).spread_values(values)
+        else:
+            weight *= compute_staleness_weight(progress.training_count - contribution.training_count)
+            if progress.job.has_feedback:
+                return self._encode_with_feedback(np.multiply(values, weight, dtype=np.float32), model, quantizer)
+        return quantizer.quantize(values, NoiseSource(), weight)
 
     def settle(self, included: bool) -> None:
         """Report whether the last encoded vector is part of a saved round."""
@@ -147,46 +141,8 @@ class Contributor:
         self._plugin_stack.close()
         # Both files are safe as they are: the ledger overstates the cost, and feedback can be recomputed.
         with suppress(OSError):
-            self._ledger.flush()
+            self._budget.flush()
             self._save_feedback()
-
-    def _check_compatibility(self, job: JobSpec) -> None:
-        own_privacy = self._settings.privacy
-        if own_privacy.enabled and not job.privacy.enabled:
-            raise JobRefusedError("job.privacy.enabled=false, but this hospital has learning.privacy.enabled=true")
-        for name in ("epsilon", "delta"):
-            job_value, own_value = getattr(job.privacy, name), getattr(own_privacy, name)
-            if own_privacy.enabled and job_value > own_value:
-                raise JobRefusedError(f"job.privacy.{name}={job_value} exceeds this hospital's limit of {own_value}")
-        own_values: dict[str, object] = {} if self._given_trainer else {"trainer": self._settings.trainer}
-        if self._given_trainer and job.has_builtin_head:
-            own_values["trainer"] = type(self._given_trainer).__name__
-        if job.has_data:
-            if self._dataset is None:
-                raise JobRefusedError(
-                    f"the job needs features from backbone={job.backbone!r}; learning.data is not set"
-                    + (' (a trainer that reads its own data needs job.backbone="none")' if job.has_plugin else "")
-                )
-            own_values["backbone"] = self._dataset.backbone
-            own_values["feature_count"] = self._dataset.feature_count
-            own_values["labels"] = self._dataset.label_names
-        for name, own_value in own_values.items():
-            if getattr(job, name) != own_value:
-                raise JobRefusedError(f"job.{name}={getattr(job, name)!r} differs from this hospital's {own_value!r}")
-
-    def _find_budget_shortage(self, progress: JobProgress) -> str | None:
-        """Return the reason why this hospital cannot pay for the next round, if there is one."""
-        privacy, own_privacy = progress.job.privacy, self._settings.privacy
-        if not privacy.enabled:
-            return None
-        job_cost = self._ledger.get_job_cost(progress.split, progress.job_id) + progress.round_cost
-        if job_cost > compute_cost_limit(privacy.epsilon, privacy.delta):
-            return f"this hospital has spent the job's privacy budget of epsilon={privacy.epsilon}"
-        lifetime_cost = self._ledger.get_lifetime_cost(progress.split) + progress.round_cost
-        lifetime_epsilon = self._settings.lifetime_epsilon
-        if own_privacy.enabled and lifetime_cost > compute_cost_limit(lifetime_epsilon, own_privacy.delta):
-            return f"all jobs together have spent this hospital's learning.lifetime_epsilon={lifetime_epsilon}"
-        return None
 
     def _open_trainer(self, job: JobSpec) -> Trainer | None:
         if self._given_trainer or job.has_builtin_head:
@@ -213,11 +169,8 @@ class Contributor:
         if self._feedback_path is not None:
             feedback.load_state(self._feedback_path)
         # Stored blocks may have been sent after they were stored, so their updates are charged again.
-        cost = self._ledger.get_job_cost("train", progress.job_id) + max(feedback.update_counts) * feedback.round_cost
-        allowance = (progress.restore_round_count + 1) * progress.round_cost
-        if cost <= min(progress.get_spent_cost("train") + allowance, progress.budget):
-            self._ledger.raise_job_cost("train", progress.job_id, cost)
-        elif any(feedback.update_counts):
+        cost = max(feedback.update_counts) * feedback.round_cost
+        if cost and not self._budget.charge_reload(progress, cost):
             feedback = create_feedback()
         with self._feedback_lock:
             self._feedback = feedback
@@ -228,12 +181,9 @@ class Contributor:
                 data = self._feedback.serialize()
             write_durably(self._feedback_path, data)
 
-    def _encode_update(self, update: FloatArray, model: GlobalModel) -> NDArray[np.int8]:
+    def _encode_with_feedback(self, update: FloatArray, model: GlobalModel, quantizer: Quantizer) -> NDArray[np.int8]:
         progress, job = model.progress, model.job
-        quantizer = encoding.build_training_quantizer(progress)
-        quantize = partial(quantizer.quantize, honest_count=self._honest_count, generator=create_secret_generator())
-        if job.block_count == 1 and not job.control_variates:
-            return quantize(update)
+        quantize = partial(quantizer.quantize, source=NoiseSource())
         with self._feedback_lock:
             feedback = self._feedback
             if feedback is None or feedback.task_id != _get_feedback_id(model):
@@ -244,7 +194,7 @@ class Contributor:
                 self._pending_actions[True] = partial(feedback.record_sent_values, sent_values)
                 return symbols
             block = encoding.get_block(progress)
-            values = feedback.exchange_block(update, block, progress.round_cost)
+            values = feedback.exchange_block(update, block, progress.max_round_cost)
         if not job.privacy.enabled:
             self._pending_actions[False] = partial(feedback.restore_block, values, block)
         return quantize(np.pad(values, (0, math.ceil(len(update) / job.block_count) - len(values))))

@@ -1,49 +1,53 @@
 """The layout and scale of each kind of round. Both follow from public values only.
 
-Values are in units in which one record moves a built-in sum by at most 1. A plug-in's update has a norm of at most 1,
-so one record moves it by at most 2.
+Values are in units in which one patient moves a sum over patients by at most 1. A plug-in's whole update has a norm of
+at most 1, so any change of the records moves it by at most 2.
 """
 
 import math
 from dataclasses import dataclass
-from typing import Final
+from typing import Annotated, Final
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from padsum.errors import PadsumError
 from padsum.learning import evaluation, head
 from padsum.learning.job import JobSpec
+from padsum.learning.privacy.hospital_bound import get_max_norm
 from padsum.learning.progress import JobProgress
-from padsum.learning.quantizer import CLIP_SYMBOL_COUNT, INT8_BOUND, NOMINAL_LIMIT, Quantizer, get_min_step
+from padsum.learning.quantizer import CLIP_SYMBOL_COUNT, INT8_BOUND, Quantizer, get_shared_step, iterate_chunks
 from padsum.masking.task import IntegerVector, Task
 
 _STATISTIC_LENGTH: Final = 16_384
 _MIN_REPEAT_COUNT: Final = 4
-_VALIDATION_WEIGHT_SHARE: Final = 0.25
+_STATISTIC_LIMIT: Final = 50  # Below the quantizer's limit for every number of honest participants.
 _TARGET_CLIPPED_FRACTIONS: Final = {8: 0.001, 4: 0.01, 2: 0.1}
 _NOISELESS_TARGET_SCALE: Final = 0.01  # Without noise in the clip symbols, a lower target can be measured.
 _MAX_STEP_CHANGE: Final = 0.2
+_MIN_STEP: Final = 1e-12
+_MAX_STEP: Final = 1e12
+_IMPLAUSIBLE_DEVIATIONS: Final = 8
 
 
-def compute_record_weight(record_count: int, max_weight: float) -> float:
-    """Return the weight of each of a hospital's records, such that their total is at most `max_weight`.
+class RoundEncoding(msgspec.Struct, frozen=True, array_like=True):
+    """The leader's choices for one round. Hospitals derive the noise from the signed job and the plan's policy."""
 
-    The weight falls slowly enough that one more record, with the reweighting of the others, moves the sum by at most 1.
-    A hard cap would move it by 2.
-    """
-    return 1 - record_count / (4 * max_weight) if record_count <= 2 * max_weight else max_weight / record_count
+    step: Annotated[float, msgspec.Meta(ge=_MIN_STEP, le=_MAX_STEP)]
+    honest_count: Annotated[int, msgspec.Meta(ge=2)]
 
 
-def get_max_weight(progress: JobProgress) -> float:
-    return progress.job.max_hospital_weight * (_VALIDATION_WEIGHT_SHARE if progress.kind == "evaluation" else 1)
+def decode_encoding(data: bytes) -> RoundEncoding:
+    try:
+        return msgspec.msgpack.decode(data, type=RoundEncoding)
+    except msgspec.DecodeError as error:
+        raise PadsumError(f"the round's encoding is malformed: {error}") from error
 
 
 def get_trained_count(job: JobSpec) -> int:
     """Return the number of parameters that training rounds update."""
-    if not job.has_builtin_head:
-        return job.parameter_count
-    builtin_head = head.BuiltinHead(job)
-    return builtin_head.parameter_count - builtin_head.center_count
+    return head.get_parameter_count(job) - job.feature_count * job.has_center
 
 
 def get_block_length(job: JobSpec) -> int:
@@ -66,62 +70,128 @@ def build_task(progress: JobProgress) -> Task:
         return get_training_task(progress.job, task_id)
     if progress.kind == "evaluation":
         task_id += f".{progress.round_count}"
-    encoding = build_statistic_encoding(progress)
-    return Task(task_id, encoding.value_count * encoding.repeat_count, INT8_BOUND)
+    layout = build_statistic_layout(progress)
+    return Task(task_id, layout.value_count * layout.repeat_count, INT8_BOUND)
 
 
-def build_training_quantizer(progress: JobProgress) -> Quantizer:
+def get_noise_deviation(progress: JobProgress) -> float:
+    """Return the deviation that the honest participants' noise must have in the next sum."""
     job = progress.job
+    if not job.privacy.enabled:
+        return 0.0
     # A block carries the updates of `block_count` rounds (docs/training.md, "Quantization and compression").
-    deviation = progress.noise_multiplier * (1 if job.has_builtin_head else 2) * math.sqrt(job.block_count)
-    is_noise_shared = job.bits == 8 and not job.control_variates
-    step = progress.adaptive_step
-    if is_noise_shared and deviation:
-        step = max(step, get_min_step(deviation))
-    elif not step:
-        typical_norm = job.max_hospital_weight / 10 if job.has_builtin_head else 1
-        step = 2 * (deviation + typical_norm * job.block_count / math.sqrt(get_trained_count(job))) / job.bound
-    return Quantizer(step, job.bound, deviation, is_noise_shared, counts_clipping=True)
+    sensitivity = (1 if job.clips_patients else 2) * math.sqrt(job.block_count) if progress.kind == "training" else 1
+    return sensitivity / math.sqrt(progress.max_round_cost)
+
+
+def plan_encoding(progress: JobProgress, honest_count: int) -> RoundEncoding:
+    """Return the encoding of the next round, if every list has at least `honest_count` honest hospitals."""
+    job, deviation = progress.job, get_noise_deviation(progress)
+    max_norm = get_max_norm(job, progress.kind)
+    if progress.kind != "training":
+        layout = build_statistic_layout(progress)
+        max_value = max_norm * layout.max_value_share / math.sqrt(layout.repeat_count)
+        step = max(max_value / _STATISTIC_LIMIT, get_shared_step(deviation, honest_count))
+    elif deviation and job.can_share_noise:
+        step = max(progress.adaptive_step, get_shared_step(deviation, honest_count))
+    else:
+        typical_norm = max(max_norm / 10, 1)
+        typical_value = typical_norm * job.block_count / math.sqrt(get_trained_count(job))
+        step = progress.adaptive_step or 2 * (deviation + typical_value) / job.bound
+    return RoundEncoding(step, honest_count)
+
+
+def build_quantizer(progress: JobProgress, encoding: RoundEncoding) -> Quantizer:
+    deviation = get_noise_deviation(progress)
+    if progress.kind != "training":
+        return Quantizer(encoding.step, INT8_BOUND, deviation, encoding.honest_count, counts_clipping=False)
+    sharing_count = encoding.honest_count if progress.job.can_share_noise else 1
+    return Quantizer(encoding.step, progress.job.bound, deviation, sharing_count, counts_clipping=True)
 
 
 def adapt_step(quantizer: Quantizer, clipped_fraction: float, bits: int) -> float:
     """Return the next step, moved towards the one at which a target share of the values is clamped."""
     target = _TARGET_CLIPPED_FRACTIONS[bits] * (1 if quantizer.noise_deviation else _NOISELESS_TARGET_SCALE)
     relative_error = min(clipped_fraction / target - 1, 1)
-    return min(max(quantizer.step * (1 + _MAX_STEP_CHANGE * relative_error), 1e-12), 1e12)
+    return min(max(quantizer.step * (1 + _MAX_STEP_CHANGE * relative_error), _MIN_STEP), _MAX_STEP)
+
+
+def choose_adaptive_step(job: JobSpec, quantizer: Quantizer, total: IntegerVector, participant_count: int) -> float:
+    """Return the step that the values need after the training round with the sum `total`, or 0 if any step will do.
+
+    One faulty hospital can set the clip symbols, so the step grows only if the summed values are large too, and
+    never beyond the step at which no honest value is clamped.
+    """
+    max_step = get_max_norm(job, "training") * job.block_count / quantizer.limit
+    if quantizer.is_noise_shared and max_step <= get_shared_step(quantizer.noise_deviation, quantizer.sharing_count):
+        return 0.0
+    step = adapt_step(quantizer, quantizer.read_clipped_fraction(total, participant_count), job.bits)
+    if step <= quantizer.step:
+        return step
+    threshold = quantizer.limit / 2
+    if quantizer.is_noise_shared:
+        threshold = max(threshold, _IMPLAUSIBLE_DEVIATIONS * quantizer.get_sum_deviation(participant_count))
+    else:
+        max_step += 4 * quantizer.noise_deviation / quantizer.limit
+    values = total[:-CLIP_SYMBOL_COUNT]
+    is_confirmed = max(int(values.max()), -int(values.min())) > threshold
+    return max(min(step, max_step), quantizer.step) if is_confirmed else quantizer.step
+
+
+def compute_norm_ratio(
+    progress: JobProgress, quantizer: Quantizer, total: IntegerVector, participant_count: int
+) -> float:
+    """Return the norm of the summed values over a bound that honest sums exceed with probability below 1e-13."""
+    job = progress.job
+    is_training = progress.kind == "training"
+    if is_training and job.control_variates:
+        return 0.0
+    values = total[:-CLIP_SYMBOL_COUNT] if is_training else total
+    squared_norm = 0
+    for chunk in iterate_chunks(len(values)):
+        # Integer squares and their sums are exact in float64, so the order of summation does not matter.
+        part = values[chunk].astype(np.float64)
+        squared_norm += int(np.einsum("i,i", part, part))
+    signal = participant_count * get_max_norm(job, progress.kind) / quantizer.step
+    signal *= job.block_count if is_training else 1
+    # Stochastic rounding has a variance of up to 1/4.
+    variance = quantizer.noise_steps * quantizer.noise_steps + (1 / 12 if quantizer.is_noise_shared else 1 / 4)
+    deviation = math.sqrt(participant_count * variance)
+    noise = deviation * (math.sqrt(len(values)) + _IMPLAUSIBLE_DEVIATIONS)
+    return math.sqrt(squared_norm / (noise * noise + signal * (signal + 2 * _IMPLAUSIBLE_DEVIATIONS * deviation)))
 
 
 @dataclass(frozen=True)
-class StatisticEncoding:
-    """A short vector of sums, sent `repeat_count` times at a scale that keeps its norm, for range and precision."""
+class StatisticLayout:
+    """A short vector of sums, sent `repeat_count` times at a scale that keeps its norm, for range and precision.
+
+    `max_value_share` is the largest single value that needs no clamp, over the bound on the vector's norm.
+    """
 
     value_count: int
-    repeat_count: int
-    quantizer: Quantizer
+    max_value_share: float
+
+    @property
+    def repeat_count(self) -> int:
+        return max(_STATISTIC_LENGTH // self.value_count, _MIN_REPEAT_COUNT)
 
     def spread_values(self, values: NDArray[np.floating]) -> NDArray[np.floating]:
         return np.tile(values / math.sqrt(self.repeat_count), self.repeat_count)
 
-    def decode_total(self, total: IntegerVector) -> tuple[NDArray[np.float64], float]:
+    def decode_total(self, total: IntegerVector, step: float) -> tuple[NDArray[np.float64], float]:
         """Return the summed values and the deviation of their noise, which is measured between the repeats."""
         repeats = total.astype(np.int64).reshape(self.repeat_count, self.value_count)
         sums = repeats.sum(axis=0)
         scatter = int(np.square(repeats).sum()) * self.repeat_count - sum(value * value for value in sums.tolist())
         variance = max(scatter, 0) / (self.repeat_count * (self.repeat_count - 1) * self.value_count)
-        step = self.quantizer.step
         return sums * (step / math.sqrt(self.repeat_count)), math.sqrt(variance) * step
 
 
-def build_statistic_encoding(progress: JobProgress) -> StatisticEncoding:
-    """Return the encoding of a centering or evaluation round."""
-    label_count = len(progress.job.labels)
+def build_statistic_layout(progress: JobProgress) -> StatisticLayout:
+    """Return the layout of a centering or evaluation round."""
     if progress.kind == "centering":
-        value_count, max_record_value = progress.job.feature_count + 1, head.COUNT_WEIGHT
-    else:
-        value_count = evaluation.get_histogram_length(label_count)
-        max_record_value = evaluation.get_max_record_value(label_count)
-    repeat_count = max(_STATISTIC_LENGTH // value_count, _MIN_REPEAT_COUNT)
-    max_value = get_max_weight(progress) * max_record_value / math.sqrt(repeat_count)
-    step = max(max_value / NOMINAL_LIMIT, get_min_step(progress.noise_multiplier))
-    quantizer = Quantizer(step, INT8_BOUND, progress.noise_multiplier, is_noise_shared=True, counts_clipping=False)
-    return StatisticEncoding(value_count, repeat_count, quantizer)
+        # After a projection, the count has a larger share of the norm if the features cancel.
+        is_projected = progress.job.hospital_level != "off" and progress.format_version > 1
+        return StatisticLayout(progress.job.feature_count + 1, 1.0 if is_projected else head.COUNT_WEIGHT)
+    label_count = len(progress.job.labels)
+    return StatisticLayout(evaluation.get_histogram_length(label_count), evaluation.get_max_record_value(label_count))

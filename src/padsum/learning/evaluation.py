@@ -60,16 +60,22 @@ def get_max_record_value(label_count: int) -> float:
     return _COUNT_WEIGHT / math.sqrt(label_count)
 
 
-def build_histograms(scores: NDArray[np.floating], labels: NDArray[np.int8]) -> NDArray[np.float64]:
-    """Return the sum of the records' vectors, each of norm at most 1. A missing label adds nothing."""
+def build_histograms(
+    scores: NDArray[np.floating], labels: NDArray[np.int8], weights: NDArray[np.floating] | None = None
+) -> NDArray[np.float64]:
+    """Return the weighted sum of the records' vectors, each of norm at most 1.
+
+    A missing label adds nothing. A NaN counts as the highest score, since an error would reveal its record.
+    """
     label_count = labels.shape[1]
+    weights = np.ones(len(labels)) if weights is None else weights
     bin_indices = np.searchsorted(_THRESHOLDS, scores)
     rows = np.empty((label_count, 2, _ROW_LENGTH))
     for label_index, class_value in np.ndindex(label_count, 2):
-        selected = bin_indices[labels[:, label_index] == class_value, label_index]
-        cumulative_counts = np.bincount(selected, minlength=_ROW_LENGTH).cumsum()
-        rows[label_index, class_value, :-1] = (2 * cumulative_counts[:-1] - len(selected)) * _THRESHOLD_WEIGHT
-        rows[label_index, class_value, -1] = len(selected) * _COUNT_WEIGHT
+        is_selected = labels[:, label_index] == class_value
+        counts = np.bincount(bin_indices[is_selected, label_index], weights[is_selected], _ROW_LENGTH).cumsum()
+        rows[label_index, class_value, :-1] = (2 * counts[:-1] - counts[-1]) * _THRESHOLD_WEIGHT
+        rows[label_index, class_value, -1] = counts[-1] * _COUNT_WEIGHT
     return rows.ravel() / math.sqrt(label_count)
 
 

@@ -18,9 +18,11 @@ from padsum.learning.trainer import MISSING_LABEL, Examples, FloatArray
 COUNT_WEIGHT: Final = 0.3
 FEATURE_WEIGHT: Final = math.sqrt(1 - COUNT_WEIGHT**2)
 _BIAS_INPUT: Final = 0.3
+_MAX_INPUT_NORM: Final = math.hypot(1, _BIAS_INPUT)
+_BIAS_POWER = 1.0
 _NEGATIVE_SLOPE: Final = 0.5
 _INITIAL_DEVIATION: Final = 0.1
-_BATCH_SIZE: Final = 1024
+_BATCH_SIZE: Final = 512
 
 
 class BuiltinHead:
@@ -29,6 +31,8 @@ class BuiltinHead:
     def __init__(self, job: JobSpec) -> None:
         self.center_count = job.feature_count
         self._label_count = len(job.labels)
+        # With several labels, a hospital's mean input mostly reflects the prevalences of the other labels.
+        self._local_centering = 0.0 if job.hospital_level == "off" else 1 - 1 / self._label_count
         self._units_per_label = max(round(job.parameter_count / ((job.feature_count + 1) * self._label_count)), 1)
         self._matrix_shape = (job.feature_count + 1, self._label_count * self._units_per_label)
         self.parameter_count = self.center_count + math.prod(self._matrix_shape)
@@ -51,27 +55,41 @@ class BuiltinHead:
         """Return probabilities with shape (len(features), label_count). In float32, confident scores would tie."""
         return _apply_sigmoid(self.compute_logits(parameters, features).astype(np.float64))
 
-    def sum_unit_features(self, examples: Examples) -> NDArray[np.float64]:
-        """Return the sum of the records' centering vectors."""
+    def sum_unit_features(self, examples: Examples, weights: FloatArray) -> NDArray[np.float64]:
+        """Return the weighted sum of the records' centering vectors."""
         total = np.zeros(self.center_count + 1)
         for rows in _iterate_batches(len(examples)):
-            total[:-1] += _normalize_rows(examples.features[rows]).sum(axis=0, dtype=np.float64) * FEATURE_WEIGHT
-        total[-1] = len(examples) * COUNT_WEIGHT
+            total[:-1] += weights[rows] @ _normalize_rows(examples.features[rows]) * FEATURE_WEIGHT
+        total[-1] = weights.sum(dtype=np.float64) * COUNT_WEIGHT
         return total
 
-    def sum_clipped_gradients(self, parameters: FloatArray, examples: Examples, clip_norm: float) -> FloatArray:
-        """Return the sum of the records' negative loss gradients, each clipped to `clip_norm` and divided by it."""
+    def sum_clipped_gradients(
+        self, parameters: FloatArray, examples: Examples, weights: FloatArray, clip_norm: float
+    ) -> FloatArray:
+        """Return the weighted sum of the records' negative loss gradients, clipped to `clip_norm` and divided by it.
+
+        The axes of the result are the input, the label and the label's unit.
+        """
         total = np.zeros(self._matrix_shape, np.float32)
+        input_sum = np.zeros(self.center_count + 1, np.float32)
         for rows in _iterate_batches(len(examples)):
-            inputs, slopes, logits = self._run_forward(parameters, examples.features[rows])
+            inputs, unit_errors, logits = self._run_forward(parameters, examples.features[rows])
             labels = examples.labels[rows]
             errors = np.where(labels == MISSING_LABEL, np.float32(0), labels - _apply_sigmoid(logits))
-            unit_errors = (slopes * errors[:, :, None]).reshape(len(inputs), -1)
-            # A record's gradient is the outer product of these two rows, so its norm is the product of theirs.
-            norms = np.linalg.norm(inputs, axis=1) * np.linalg.norm(unit_errors, axis=1)
-            unit_errors /= np.maximum(norms, clip_norm)[:, None]
+            unit_errors *= errors[:, :, None]
+            unit_errors = unit_errors.reshape(len(inputs), -1)
+            # A record's gradient is the outer product of two rows, so its norm is the product of theirs.
+            norms = _MAX_INPUT_NORM * _compute_row_norms(unit_errors)
+            unit_errors *= (weights[rows] / np.maximum(norms, clip_norm))[:, None]
             total += inputs.T @ unit_errors
-        return total.ravel()
+            input_sum += weights[rows] @ inputs
+        if share := self._local_centering:
+            # Without the product of the mean input and the summed errors, a surplus of positive cases does not use up
+            # the hospital's norm bound. One patient moves the result by at most 1 + 3 * share (docs/privacy.md).
+            total[:-1] -= np.outer(input_sum[:-1] * (share / _BIAS_INPUT / float(weights.sum())), total[-1])
+            total[-1] *= (1 - share) ** _BIAS_POWER
+            total /= 1 + 3 * share
+        return total.reshape(len(total), self._label_count, -1)
 
     def project_onto_mean_unit(self, updates: FloatArray) -> FloatArray:
         """Return each row's coordinates in the subspace where a label's units change alike, as they mostly do."""
@@ -97,8 +115,13 @@ def _iterate_batches(row_count: int) -> Iterator[slice]:
     return (slice(start, start + _BATCH_SIZE) for start in range(0, row_count, _BATCH_SIZE))
 
 
+def _compute_row_norms(rows: FloatArray) -> FloatArray:
+    norms: FloatArray = np.sqrt(np.einsum("ij,ij->i", rows, rows))
+    return norms
+
+
 def _normalize_rows(rows: FloatArray) -> FloatArray:
-    normalized: FloatArray = rows / np.maximum(np.linalg.norm(rows, axis=1, keepdims=True), np.float32(1e-12))
+    normalized: FloatArray = rows / np.maximum(_compute_row_norms(rows), np.float32(1e-12))[:, None]
     return normalized
 
 

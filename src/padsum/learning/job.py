@@ -1,36 +1,54 @@
 """The specification of a training job, which the round log commits as part of the model."""
 
 import math
-from typing import Final, Literal
+from typing import Final, Literal, get_args
 
 import msgspec
 
+from padsum.datasets.dataset import MAX_FEATURE_COUNT, MAX_LABEL_COUNT
+from padsum.datasets.policy import LabelPolicy
 from padsum.errors import ConfigError, check_range
 
 BUILTIN_TRAINER: Final = "builtin"
 NO_BACKBONE: Final = "none"
-MAX_PARAMETER_COUNT: Final = 4_000_000
+MAX_PARAMETER_COUNT: Final = 32_000_000
 MAX_ROUNDS: Final = 100_000_000
-MAX_FEATURE_COUNT: Final = 16_384
-MAX_LABEL_COUNT: Final = 256
 MAX_EPSILON: Final = 500
 _DEFAULT_CLIP_NORM: Final = 0.5
 
+HospitalLevel = Literal["off", "label", "vector"]  # From the weakest to the strongest.
 OptimizerName = Literal["fedavg", "momentum", "adam"]
 
 
 class PrivacySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Record-level differential privacy over all rounds of one job."""
+    """Patient-level differential privacy over all rounds of one job."""
 
     # False gains under 0.01 of AUC with the built-in head, and lets any member estimate a hospital's update from the
     # sums. Use it only for public data (journal/leakage-defence.md).
     enabled: bool = True
     epsilon: float = 8.0
     delta: float = 1e-5
+    # "vector" gives a whole hospital the patient's epsilon, and costs much AUC with several labels: choose it if that
+    # proof is required. "off" gains a little AUC and reveals each hospital's prevalences; choose it where those are
+    # public anyway (journal/hospital-statistics.md).
+    hospital_level: HospitalLevel = "label"
 
     def __post_init__(self) -> None:
         check_range("privacy.epsilon", self.epsilon, 0.01, MAX_EPSILON)
         check_range("privacy.delta", self.delta, 1e-12, 1e-2)
+
+    def find_weaker_key(self, other: "PrivacySettings") -> str | None:
+        """Return a key in which these settings promise less than `other`, if there is one."""
+        if not other.enabled:
+            return None
+        levels = get_args(HospitalLevel)
+        comparisons = {
+            "enabled": not self.enabled,
+            "epsilon": self.epsilon > other.epsilon,
+            "delta": self.delta > other.delta,
+            "hospital_level": levels.index(self.hospital_level) < levels.index(other.hospital_level),
+        }
+        return next((name for name, is_weaker in comparisons.items() if is_weaker), None)
 
 
 class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -71,6 +89,9 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     control_variates: bool = False
 
     privacy: PrivacySettings = PrivacySettings()
+    label_policy: LabelPolicy | None = None
+    # Start and end indexes of parameters that must stay positive, such as the variances of batch normalization.
+    positive_ranges: tuple[tuple[int, int], ...] = ()
 
     def __post_init__(self) -> None:
         check_range("job.rounds", self.rounds, 1, MAX_ROUNDS)
@@ -83,6 +104,8 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             check_range("job.learning_rate", self.learning_rate, 1e-9, 1e4)
         if self.evaluation_interval is not None and self.evaluation_interval != 0:
             check_range("job.evaluation_interval", self.evaluation_interval, 2, MAX_ROUNDS)
+        if not all(0 <= start < end for start, end in self.positive_ranges):
+            raise ConfigError(f"job.positive_ranges={list(self.positive_ranges)} needs 0 <= start < end in each range")
         if self.control_variates and self.block_count > 1:
             raise ConfigError(
                 f"job.control_variates=true cannot be combined with coordinate_fraction={self.coordinate_fraction}"
@@ -113,6 +136,29 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def has_builtin_head(self) -> bool:
         return self.trainer == BUILTIN_TRAINER
+
+    @property
+    def has_center(self) -> bool:
+        """Whether the first `feature_count` parameters are the feature center, which a centering round estimates."""
+        return self.has_builtin_head
+
+    @property
+    def clips_patients(self) -> bool:
+        """Whether a hospital sends a sum of clipped per-patient gradients, instead of one clipped update."""
+        return self.has_builtin_head
+
+    @property
+    def hospital_level(self) -> HospitalLevel:
+        return self.privacy.hospital_level if self.privacy.enabled else "off"
+
+    @property
+    def can_share_noise(self) -> bool:
+        return self.bits == 8 and not self.control_variates
+
+    @property
+    def has_feedback(self) -> bool:
+        """Whether an upload depends on the outcome of the hospital's previous one."""
+        return self.block_count > 1 or self.control_variates
 
     @property
     def has_plugin(self) -> bool:

@@ -96,7 +96,7 @@ class LeakageProbe:
         ]
 
     def _decode_values(self, symbols: NDArray[np.integer], model: GlobalModel) -> FloatArray:
-        step = encoding.build_training_quantizer(model.progress).step
+        step = model.build_quantizer().step
         return symbols[: self._value_count].astype(np.float32) * np.float32(step)
 
     def _iterate_windows(self) -> Iterator[tuple[int, int]]:

@@ -1,5 +1,6 @@
 """The computation on a hospital's own records. Every result has the sensitivity that `encoding` assumes."""
 
+import logging
 import math
 import secrets
 
@@ -9,35 +10,78 @@ from numpy.typing import NDArray
 from padsum.datasets.dataset import Dataset
 from padsum.errors import PadsumError
 from padsum.learning import encoding
-from padsum.learning.evaluation import build_histograms, get_histogram_length
+from padsum.learning.evaluation import build_histograms
 from padsum.learning.head import BuiltinHead
 from padsum.learning.model import GlobalModel
+from padsum.learning.privacy.hospital_bound import limit_values
 from padsum.learning.trainer import Examples, FloatArray, PredictionUnsupportedError, Trainer, TrainerError
 
 _NO_EXAMPLES = Examples(np.empty((0, 0), np.float32), np.empty((0, 0), np.int8))
 
+logger = logging.getLogger(__name__)
+
 
 class NonFiniteUpdateError(PadsumError):
-    """The local result has a NaN or an infinite value, so the hospital skips its turn."""
+    """The local result has a NaN or an infinite value."""
 
 
 def compute_values(model: GlobalModel, dataset: Dataset | None, trainer: Trainer | None) -> NDArray[np.floating]:
-    """Return this hospital's exact values for the model's next round. `trainer` is None for the built-in head."""
-    kind = model.progress.kind
+    """Return this hospital's exact values for the model's next round. `trainer` is None for the built-in head.
+
+    A failure can depend on one patient, so with privacy it gives zeros, and only this hospital's log shows it.
+    """
     examples = _NO_EXAMPLES if dataset is None else dataset.splits[model.progress.split]
-    values: NDArray[np.floating]
-    if kind == "training" and trainer is not None:
-        return _compute_clipped_update(model, examples, trainer)
+    try:
+        if model.progress.kind == "training" and trainer is not None:
+            return _compute_clipped_update(model, examples, trainer)
+        return _sum_patients(model, examples, trainer) if len(examples) else _create_zeros(model)
+    except PredictionUnsupportedError:
+        return _create_zeros(model)
+    except Exception as error:
+        if not model.job.privacy.enabled:
+            raise
+        logger.error(
+            "the %s computation failed, so this hospital sends only noise: %s",
+            model.progress.kind,
+            error,
+            exc_info=not isinstance(error, PadsumError),
+        )
+        return _create_zeros(model)
+
+
+def compute_row_weights(examples: Examples) -> tuple[FloatArray, int]:
+    """Return a weight per row, such that each patient's rows add up to 1, and the number of patients."""
+    if examples.patient_indices is None:
+        return np.ones(len(examples), np.float32), len(examples)
+    _, inverse, counts = np.unique(examples.patient_indices, return_inverse=True, return_counts=True)
+    return (1 / counts).astype(np.float32)[inverse], len(counts)
+
+
+def _create_zeros(model: GlobalModel) -> FloatArray:
+    if model.progress.kind == "training":
+        return np.zeros(encoding.get_trained_count(model.job), np.float32)
+    return np.zeros(encoding.build_statistic_layout(model.progress).value_count, np.float32)
+
+
+def _sum_patients(model: GlobalModel, examples: Examples, trainer: Trainer | None) -> NDArray[np.floating]:
+    """Each image has a vector of norm at most 1, and a patient's vector is the mean over the patient's images."""
+    job, kind = model.job, model.progress.kind
+    weights, patient_count = compute_row_weights(examples)
+    groups: NDArray[np.floating]
     if kind == "training":
-        values = BuiltinHead(model.job).sum_clipped_gradients(model.parameters, examples, model.job.get_clip_norm())
+        head = BuiltinHead(job)
+        groups = head.sum_clipped_gradients(model.parameters, examples, weights, job.get_clip_norm())
     elif kind == "centering":
-        values = BuiltinHead(model.job).sum_unit_features(examples)
+        groups = BuiltinHead(job).sum_unit_features(examples, weights).reshape(1, 1, -1)
     else:
-        values = _compute_histograms(model, examples, trainer)
-    if not np.isfinite(values).all():
+        scores = (trainer or BuiltinHead(job)).predict(model.parameters.copy(), examples.features)
+        if scores.shape != examples.labels.shape:
+            raise TrainerError(f"predict returned shape={scores.shape}; expected {examples.labels.shape}")
+        groups = build_histograms(scores, examples.labels, weights).reshape(1, 2 * len(job.labels), -1)
+    if not np.isfinite(groups).all():
         raise NonFiniteUpdateError(f"the {kind} result has NaN or infinite values; check the data set's features")
-    values *= encoding.compute_record_weight(len(examples), encoding.get_max_weight(model.progress))
-    return values
+    limit_values(groups, job, kind, patient_count)
+    return groups.ravel()
 
 
 def _compute_clipped_update(model: GlobalModel, examples: Examples, trainer: Trainer) -> FloatArray:
@@ -51,16 +95,3 @@ def _compute_clipped_update(model: GlobalModel, examples: Examples, trainer: Tra
         raise NonFiniteUpdateError("the trainer returned NaN or infinite parameters")
     update *= np.float32(1 / max(norm, model.job.get_clip_norm()))
     return update
-
-
-def _compute_histograms(model: GlobalModel, examples: Examples, trainer: Trainer | None) -> NDArray[np.float64]:
-    empty_histograms = np.zeros(get_histogram_length(len(model.job.labels)))
-    if not len(examples):
-        return empty_histograms
-    try:
-        scores = (trainer or BuiltinHead(model.job)).predict(model.parameters.copy(), examples.features)
-    except PredictionUnsupportedError:
-        return empty_histograms
-    if scores.shape != examples.labels.shape or not np.isfinite(scores).all():
-        raise TrainerError(f"predict returned shape={scores.shape}; expected finite {examples.labels.shape}")
-    return build_histograms(scores, examples.labels)

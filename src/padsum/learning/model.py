@@ -1,9 +1,8 @@
 """The global model: one immutable version of a job's parameters, optimizer state and progress."""
 
 import hashlib
-import math
 import secrets
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from functools import cached_property
 from typing import Final
 
@@ -12,21 +11,29 @@ import numpy as np
 from msgspec.structs import replace
 
 from padsum.errors import ConfigError, PadsumError, check_format_version
-from padsum.learning import encoding, head, optimizers
-from padsum.learning.evaluation import Evaluation, compute_label_results
-from padsum.learning.feedback import CONTROL_RATE, CONTROL_RETENTION
+from padsum.learning import encoding, format1, head, rounds
 from padsum.learning.job import JobSpec
-from padsum.learning.optimizers import MAX_MAGNITUDE
+from padsum.learning.optimizers import MAX_MAGNITUDE, get_state_names
 from padsum.learning.privacy.accounting import calibrate_budget
-from padsum.learning.progress import JobProgress
+from padsum.learning.progress import FORMAT_VERSION, SPLITS, JobProgress
+from padsum.learning.quantizer import Quantizer
+from padsum.learning.signed_job import JobStatement, SignedJob, sign_statement
 from padsum.learning.trainer import FloatArray
+from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 from padsum.masking.task import IntegerVector, Task
 from padsum.protocol.model import RoundSummary
+from padsum.protocol.operators import OperatorSigner
 
-FORMAT_VERSION: Final = 1
-MAX_STORED_EVALUATIONS: Final = 200
-FIXED_FIELDS: Final = ("backbone", "feature_count", "labels", "trainer", "parameter_count", "control_variates")
-_SIGNIFICANT_DEVIATIONS: Final = 2
+FIXED_FIELDS: Final = (
+    "backbone",
+    "feature_count",
+    "labels",
+    "label_policy",
+    "trainer",
+    "parameter_count",
+    "control_variates",
+)
+_BIN32_TAG: Final = b"\xc6"  # MessagePack's type byte for binary data of 65,536 bytes or more.
 
 
 class ModelError(PadsumError):
@@ -43,7 +50,7 @@ class _StoredModel(_Versioned, frozen=True):
 
 
 class GlobalModel:
-    """Implements protocol.task.Model. Versions share the read-only arrays that a round leaves unchanged."""
+    """Implements protocol.model.Model. Versions share the read-only arrays that a round leaves unchanged."""
 
     def __init__(self, progress: JobProgress, arrays: Mapping[str, FloatArray]) -> None:
         self.progress = progress
@@ -78,11 +85,36 @@ class GlobalModel:
 
     @cached_property
     def digest(self) -> bytes:
-        return hashlib.sha256(self.serialize()).digest()
+        hasher = hashlib.sha256()
+        for part in self._iterate_parts():
+            hasher.update(part)
+        return hasher.digest()
 
     def serialize(self) -> bytes:
-        arrays = {name: array.astype("<f4", copy=False).data.cast("B") for name, array in self._arrays.items()}
-        return msgspec.msgpack.encode(_StoredModel(FORMAT_VERSION, self.progress, arrays))
+        return b"".join(self._iterate_parts())
+
+    def plan_encoding(self, honest_count: int) -> bytes:
+        return msgspec.msgpack.encode(encoding.plan_encoding(self.progress, honest_count))
+
+    def build_quantizer(self, round_encoding: bytes = b"", honest_count: int | None = None) -> Quantizer:
+        """Return the next round's quantizer. A hospital passes its own `honest_count`, which replaces the leader's."""
+        planned = encoding.decode_encoding(round_encoding or self.plan_encoding(MIN_HONEST_PARTICIPANTS))
+        return encoding.build_quantizer(
+            self.progress, replace(planned, honest_count=honest_count or planned.honest_count)
+        )
+
+    def predict_deviation(self, round_encoding: bytes, participant_count: int, /) -> float:
+        quantizer = self.build_quantizer(round_encoding)
+        is_known = self.progress.kind == "training" and quantizer.is_noise_shared
+        return quantizer.get_sum_deviation(participant_count) if is_known else 0.0
+
+    def can_overlap(self, pending_count: int) -> bool:
+        base = self.progress
+        versions = (
+            replace(base, round_count=base.round_count + count, training_count=base.training_count + count)
+            for count in range(pending_count + 1)
+        )
+        return not self.job.has_feedback and all(item.kind == "training" and not item.is_finished for item in versions)
 
     def apply_aggregate(self, total: IntegerVector, summary: RoundSummary) -> "GlobalModel":
         """Return the next version. Any integers give finite parameters, and the same bits on every machine."""
@@ -91,129 +123,122 @@ class GlobalModel:
                 f"an aggregate with shape={total.shape} and participant_count={summary.participant_count} "
                 f"does not fit a task with length={self.task.length}"
             )
-        progress = self.progress.record_round(summary)
-        match self.progress.kind:
-            case "centering":
-                return self._apply_centering(progress, total, summary)
-            case "training":
-                return self._apply_training(progress, total, summary)
-            case "evaluation":
-                return self._apply_evaluation(progress, total, summary)
+        if self.progress.format_version == 1:
+            progress, arrays = format1.apply_round(self.progress, self._arrays, total, summary)
+        else:
+            quantizer = self.build_quantizer(summary.encoding)
+            progress, arrays = rounds.apply_round(self.progress, self._arrays, total, summary, quantizer)
+        return GlobalModel(progress, {**self._arrays, **arrays})
 
-    def update_job(self, job: JobSpec) -> "GlobalModel":
-        """Return this version under the changed `job`. Spent privacy budget stays spent."""
-        job = _normalize_job(job)
-        for name in FIXED_FIELDS:
-            if getattr(job, name) != getattr(self.job, name):
-                raise ConfigError(
-                    f"job.{name}={getattr(job, name)!r} differs from {getattr(self.job, name)!r}; start a new job"
-                )
-        if job.privacy.enabled != self.job.privacy.enabled:
-            raise ConfigError(f"job.privacy.enabled={job.privacy.enabled} cannot change; start a new job")
-        if job.rounds <= self.round_count:
-            raise ConfigError(f"job.rounds={job.rounds} does not exceed the {self.round_count} rounds already saved")
-        budget = _get_budget(job)
-        if job.privacy.enabled and budget <= max(self.progress.spent_costs.values(), default=0):
-            raise ConfigError(f"job.privacy.epsilon={job.privacy.epsilon} is already spent")
-        progress = replace(self.progress, job=job, budget=budget, revision=self.progress.revision + 1)
-        if (job.bits, job.block_count) != (self.job.bits, self.job.block_count):
+    def update_job(self, update: SignedJob | JobSpec) -> "GlobalModel":
+        """Return this version under the changed job. Spent privacy budget stays spent.
+
+        `update` is the result of `sign_update`. A plain JobSpec gives an unsigned job, which suits simulations only.
+        """
+        signed_job = update if isinstance(update, SignedJob) else sign_update(self.progress, update, None)
+        statement = signed_job.decode_statement()
+        job, revision = statement.job, self.progress.revision + 1
+        if (statement.job_id, statement.revision) != (self.progress.job_id, revision):
+            raise ConfigError(
+                f"the update is for job_id={statement.job_id} and revision={statement.revision}, not "
+                f"job_id={self.progress.job_id} and revision={revision}; the job has changed meanwhile"
+            )
+        _check_update(self.progress, job)
+        progress = replace(
+            self.progress,
+            job=job,
+            budget=calibrate_budget(job.privacy),
+            revision=revision,
+            signed_job=signed_job,
+            format_version=FORMAT_VERSION,
+        )
+        if (job.bits, job.block_count) != (self.job.bits, self.job.block_count) or job.privacy.enabled:
             progress = replace(progress, adaptive_step=0.0)
         state = _create_state(job)
         kept_names = {"parameters", "best_parameters", *state}
         return GlobalModel(progress, state | {name: self._arrays[name] for name in kept_names & set(self._arrays)})
 
-    def _apply_centering(self, progress: JobProgress, total: IntegerVector, summary: RoundSummary) -> "GlobalModel":
-        values, deviation = encoding.build_statistic_encoding(self.progress).decode_total(total)
-        # A weight below the noise would amplify it, so tiny data sets get a shrunken center and smaller steps.
-        weight = max(float(values[-1]) / head.COUNT_WEIGHT, 3 * deviation / head.COUNT_WEIGHT, 1.0)
-        total_weight = progress.centering_weight + weight
-        parameters = self.parameters.copy()
-        center = parameters[: len(values) - 1]
-        center_sum = center.astype(np.float64) * progress.centering_weight + values[:-1] / head.FEATURE_WEIGHT
-        center[:] = np.clip(center_sum / total_weight, -1, 1)
-        update_count = progress.centering_update_count + summary.participant_count
-        progress = replace(progress, centering_weight=total_weight, centering_update_count=update_count)
-        return GlobalModel(progress, self._arrays | {"parameters": parameters})
-
-    def _apply_training(self, progress: JobProgress, total: IntegerVector, summary: RoundSummary) -> "GlobalModel":
-        job, block = self.job, encoding.get_block(self.progress)
-        quantizer = encoding.build_training_quantizer(self.progress)
-        arrays = {name: self._arrays[name].copy() for name in ("parameters", *_get_state_names(job))}
-        trained = arrays["parameters"][-encoding.get_trained_count(job) :][block]
-        direction = total[: len(trained)].astype(np.float32)
-        direction *= np.float32(quantizer.step)
-        np.clip(direction, -MAX_MAGNITUDE, MAX_MAGNITUDE, out=direction)
-        if job.control_variates:
-            control = arrays["control"]
-            next_control = control * np.float32(CONTROL_RETENTION) + direction * np.float32(CONTROL_RATE)
-            direction += control
-            np.clip(next_control, -MAX_MAGNITUDE, MAX_MAGNITUDE, out=control)
-        if job.has_builtin_head:
-            # The mean record weight per hospital is known from the centering rounds, so no later round reveals counts.
-            scale = progress.centering_update_count / max(progress.centering_weight, 1.0)
-        else:
-            scale = job.get_clip_norm()
-        direction *= np.float32(min(scale / summary.participant_count, 1e6))
-        np.clip(direction, -MAX_MAGNITUDE, MAX_MAGNITUDE, out=direction)
-        state = {name: arrays[name][block] for name in optimizers.STATE_NAMES[job.optimizer]}
-        trained += optimizers.compute_step(self.progress, direction, state)
-        np.clip(trained, -MAX_MAGNITUDE, MAX_MAGNITUDE, out=trained)
-        clipped_fraction = quantizer.read_clipped_fraction(total, summary.participant_count)
-        adaptive_step = encoding.adapt_step(quantizer, clipped_fraction, job.bits)
-        progress = replace(progress, clipped_fraction=clipped_fraction, adaptive_step=adaptive_step)
-        return GlobalModel(progress, self._arrays | arrays)
-
-    def _apply_evaluation(self, progress: JobProgress, total: IntegerVector, summary: RoundSummary) -> "GlobalModel":
-        results = compute_label_results(*encoding.build_statistic_encoding(self.progress).decode_total(total))
-        evaluation = Evaluation(
-            summary.round_id, progress.round_count, summary.participant_count, progress.clipped_fraction, results
-        )
-        progress = replace(progress, evaluations=(*progress.evaluations, evaluation)[-MAX_STORED_EVALUATIONS:])
-        # The highest of several noisy scores is mostly luck, so a later version wins unless it is significantly worse.
-        margin = _SIGNIFICANT_DEVIATIONS * math.sqrt(2) * evaluation.standard_error
-        if evaluation.mean_auc is None or evaluation.mean_auc < progress.highest_auc - margin:
-            return GlobalModel(progress, self._arrays)
-        highest_auc = max(progress.highest_auc, evaluation.mean_auc)
-        progress = replace(progress, best_evaluation=evaluation, highest_auc=highest_auc)
-        return GlobalModel(progress, self._arrays | {"best_parameters": self.parameters})
+    def _iterate_parts(self) -> Iterator[bytes | memoryview]:
+        """Yield the MessagePack encoding of a _StoredModel, without a copy of any large array."""
+        version = self.progress.format_version
+        progress = format1.select_fields(self.progress) if version == 1 else self.progress
+        # The last byte is the header of the empty map `arrays`, whose low bits hold the entry count.
+        header = msgspec.msgpack.encode(_StoredModel(version, progress, {}))
+        yield header[:-1] + bytes([header[-1] + len(self._arrays)])
+        for name, array in self._arrays.items():
+            data = array.astype("<f4", copy=False).data.cast("B")
+            yield msgspec.msgpack.encode(name)
+            if len(data) < 1 << 16:
+                yield msgspec.msgpack.encode(data)
+            else:
+                yield _BIN32_TAG + len(data).to_bytes(4, "big")
+                yield data
 
 
-def create_model(job: JobSpec, initial_parameters: FloatArray | None = None) -> GlobalModel:
-    """Return the first version of a new job. With privacy, the first call takes about a second to load SciPy.
+def create_model(
+    job: JobSpec,
+    initial_parameters: FloatArray | None = None,
+    signer: OperatorSigner | None = None,
+    previous: JobProgress | None = None,
+) -> GlobalModel:
+    """Return the first version of a new job. `previous` is the federation's last job, if it has had one.
 
-    A plug-in job needs `initial_parameters`; a plain vector starts from zeros without them.
+    A plug-in job needs `initial_parameters`; a plain vector starts from zeros without them. Without `signer`, only
+    simulated hospitals accept the job.
     """
-    if job.has_builtin_head:
-        parameters = head.BuiltinHead(job).get_initial_parameters()
-        if initial_parameters is not None and initial_parameters.shape != parameters.shape:
-            raise ConfigError(f"the initial parameters have shape={initial_parameters.shape}, not {parameters.shape}")
-    elif initial_parameters is not None:
-        job = replace(job, parameter_count=initial_parameters.size)
-    elif job.has_plugin:
-        raise ConfigError(f"job.trainer={job.trainer!r} needs initial parameters; start it with `padsum job start`")
+    if initial_parameters is None:
+        parameters = _create_default_parameters(job)
     else:
-        parameters = np.zeros(job.parameter_count, np.float32)
-    if initial_parameters is not None:
+        if not job.has_builtin_head:
+            job = replace(job, parameter_count=initial_parameters.size)
+        elif initial_parameters.shape != (expected_shape := (head.get_parameter_count(job),)):
+            raise ConfigError(f"the initial parameters have shape={initial_parameters.shape}, not {expected_shape}")
         parameters = np.array(initial_parameters, np.float32).ravel()
         if not _is_bounded(parameters):
             raise ConfigError(f"the initial parameters are not all finite and within +-{MAX_MAGNITUDE:g}")
-    job = _normalize_job(job)
-    progress = JobProgress(job, secrets.token_hex(8), _get_budget(job))
-    return GlobalModel(progress, _create_state(job) | {"parameters": parameters})
+    earlier_costs = {}
+    if previous is not None:
+        earlier_costs = _get_statement(previous).earlier_costs
+        if any(previous.spent_costs.values()):
+            earlier_costs[previous.job_id] = {split: previous.get_spent_cost(split) for split in SPLITS}
+    statement = JobStatement(secrets.token_hex(8), 0, job, compute_parameter_digest(parameters), earlier_costs)
+    return _build_first_version(sign_statement(statement, signer), parameters)
+
+
+def create_signed_model(signed_job: SignedJob) -> GlobalModel:
+    """Return the first version of a job that was signed with the default initial parameters."""
+    statement = signed_job.decode_statement()
+    parameters = _create_default_parameters(statement.job)
+    if compute_parameter_digest(parameters) != statement.parameter_digest:
+        raise ConfigError(f"job_id={statement.job_id} was signed with other initial parameters; use `padsum job start`")
+    return _build_first_version(signed_job, parameters)
+
+
+def sign_update(progress: JobProgress, job: JobSpec, signer: OperatorSigner | None) -> SignedJob:
+    """Return the next revision of the job of `progress`, with the settings `job`, which may be unchanged."""
+    _check_update(progress, job)
+    return sign_statement(replace(_get_statement(progress), revision=progress.revision + 1, job=job), signer)
+
+
+def compute_parameter_digest(parameters: FloatArray) -> bytes:
+    return hashlib.sha256(parameters.astype("<f4", copy=False).data).digest()
 
 
 def load_model(data: bytes) -> GlobalModel:
     """Return the model that `data` serializes. Raise ModelError if it is malformed."""
     try:
         version = msgspec.msgpack.decode(data, type=_Versioned).format_version
-        check_format_version("model", version, FORMAT_VERSION, ModelError)
+        if version != 1:
+            check_format_version("model", version, FORMAT_VERSION, ModelError)
         stored = msgspec.msgpack.decode(data, type=_StoredModel)
         arrays = {name: np.frombuffer(view, "<f4").astype(np.float32) for name, view in stored.arrays.items()}
     except (msgspec.DecodeError, ConfigError, ValueError) as error:
         raise ModelError(f"the model is malformed: {error}") from error
     job = stored.progress.job
+    if job.privacy.enabled and stored.progress.budget < 1e-12:
+        raise ModelError(f"the model is malformed: a private job has budget={stored.progress.budget}")
     parameter_count = head.get_parameter_count(job)
-    expected_lengths = dict.fromkeys(_get_state_names(job), encoding.get_trained_count(job))
+    expected_lengths = dict.fromkeys(get_state_names(job), encoding.get_trained_count(job))
     expected_lengths["parameters"] = parameter_count
     if stored.progress.best_evaluation is not None:
         expected_lengths["best_parameters"] = parameter_count
@@ -222,25 +247,50 @@ def load_model(data: bytes) -> GlobalModel:
         raise ModelError(f"the model has array lengths {lengths}; its job needs {expected_lengths}")
     if not all(_is_bounded(array, is_squared=name == "second_moment") for name, array in arrays.items()):
         raise ModelError("the model has non-finite or out-of-range values")
-    return GlobalModel(stored.progress, arrays)
+    return GlobalModel(replace(stored.progress, format_version=version), arrays)
+
+
+def _check_update(progress: JobProgress, job: JobSpec) -> None:
+    for name in FIXED_FIELDS:
+        if getattr(job, name) != getattr(progress.job, name):
+            raise ConfigError(
+                f"job.{name}={getattr(job, name)!r} differs from {getattr(progress.job, name)!r}; start a new job"
+            )
+    for name in ("enabled",) if progress.format_version == 1 else ("enabled", "hospital_level"):
+        if getattr(job.privacy, name) != getattr(progress.job.privacy, name):
+            raise ConfigError(f"job.privacy.{name}={getattr(job.privacy, name)!r} cannot change; start a new job")
+    if job.rounds <= progress.round_count:
+        raise ConfigError(f"job.rounds={job.rounds} does not exceed the {progress.round_count} rounds already saved")
+    if job.privacy.enabled and calibrate_budget(job.privacy) <= max(progress.spent_costs.values(), default=0):
+        raise ConfigError(f"job.privacy.epsilon={job.privacy.epsilon} is already spent")
+
+
+def _get_statement(progress: JobProgress) -> JobStatement:
+    if progress.signed_job is None:
+        return JobStatement(progress.job_id, progress.revision, progress.job, b"", {})
+    return progress.signed_job.decode_statement()
+
+
+def _create_default_parameters(job: JobSpec) -> FloatArray:
+    if job.has_builtin_head:
+        return head.BuiltinHead(job).get_initial_parameters()
+    if job.has_plugin:
+        raise ConfigError(f"job.trainer={job.trainer!r} needs initial parameters; start it with `padsum job start`")
+    return np.zeros(job.parameter_count, np.float32)
+
+
+def _build_first_version(signed_job: SignedJob, parameters: FloatArray) -> GlobalModel:
+    # Decoding normalizes the job (an int in a float field becomes a float), so that digests agree after loading.
+    statement = signed_job.decode_statement()
+    job = statement.job
+    progress = JobProgress(job, statement.job_id, calibrate_budget(job.privacy), signed_job=signed_job)
+    return GlobalModel(progress, _create_state(job) | {"parameters": parameters})
 
 
 def _is_bounded(array: FloatArray, is_squared: bool = False) -> bool:
-    return bool(np.abs(array).max() <= 2 * MAX_MAGNITUDE ** (2 if is_squared else 1))
-
-
-def _normalize_job(job: JobSpec) -> JobSpec:
-    """Return `job` as it is after loading (an int in a float field becomes a float), so that digests agree."""
-    return msgspec.msgpack.decode(msgspec.msgpack.encode(job), type=JobSpec)
-
-
-def _get_budget(job: JobSpec) -> float:
-    return calibrate_budget(job.privacy) if job.privacy.enabled else 0.0
-
-
-def _get_state_names(job: JobSpec) -> tuple[str, ...]:
-    return optimizers.STATE_NAMES[job.optimizer] + (("control",) if job.control_variates else ())
+    limit = 2 * MAX_MAGNITUDE ** (2 if is_squared else 1)
+    return bool(array.min() >= -limit and array.max() <= limit)
 
 
 def _create_state(job: JobSpec) -> dict[str, FloatArray]:
-    return {name: np.zeros(encoding.get_trained_count(job), np.float32) for name in _get_state_names(job)}
+    return {name: np.zeros(encoding.get_trained_count(job), np.float32) for name in get_state_names(job)}

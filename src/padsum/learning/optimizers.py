@@ -6,7 +6,10 @@ from typing import Final
 
 import numpy as np
 
+from padsum.learning.job import JobSpec
+from padsum.learning.privacy.hospital_bound import get_max_norm
 from padsum.learning.progress import JobProgress
+from padsum.learning.quantizer import Quantizer
 from padsum.learning.trainer import FloatArray
 
 MAX_MAGNITUDE: Final = 1e9  # Directions and parameters are clamped to it, so no square or product overflows.
@@ -20,12 +23,31 @@ _SECOND_MOMENT_ROUNDS: Final = 100
 # Keeps Adam from inflating tiny directions. The built-in head's value is about the default noise in a direction.
 _BUILTIN_ADAM_OFFSET: Final = 0.005
 _PLUGIN_ADAM_OFFSET: Final = 1e-6
+# A hospital's projected sum stands for a mean gradient of this norm, so that the same learning rates apply.
+_PROJECTED_GRADIENT_NORM = 0.025
+_MOMENT_SHARE = 20
+
+
+def get_state_names(job: JobSpec) -> tuple[str, ...]:
+    return STATE_NAMES[job.optimizer] + (("control",) if job.control_variates else ())
+
+
+def get_direction_scale(progress: JobProgress, quantizer: Quantizer, participant_count: int) -> float:
+    """Return the factor from the participants' summed values to the descent direction."""
+    job = progress.job
+    if not job.clips_patients:
+        return job.get_clip_norm() / participant_count
+    if job.hospital_level == "off":
+        # The mean weight per hospital is known from the centering round, so no later round reveals counts.
+        return progress.centering_update_count / max(progress.centering_weight, 1.0) / participant_count
+    norm = _PROJECTED_GRADIENT_NORM * math.sqrt(math.sqrt(len(job.labels)))
+    return norm / get_max_norm(job, "training") / participant_count
 
 
 def get_learning_rate(progress: JobProgress) -> float:
     """Return the next round's rate. The built-in head's rate falls linearly to 0, which averages out the noise."""
     job = progress.job
-    if not job.has_builtin_head:
+    if not job.clips_patients:
         # Adam ignores the scale that `clip_norm` sets, so its rate must limit the noise that the parameters collect.
         return job.learning_rate or (min(0.05 / math.sqrt(job.rounds), 0.003) if job.optimizer == "adam" else 1.0)
     # Under a fixed privacy budget the best sum of all rates is about constant, whatever the number of rounds.
@@ -44,7 +66,10 @@ def compute_step(progress: JobProgress, direction: FloatArray, state: Mapping[st
         return direction * rate
     visit_count = progress.training_count // job.block_count + 1
     first_moment = state["first_moment"]
-    first_moment += (direction - first_moment) * np.float32(min(job.block_count / _FIRST_MOMENT_ROUNDS, 1))
+    moment_rounds: float = _FIRST_MOMENT_ROUNDS
+    if progress.format_version > 1 and job.hospital_level != "off":
+        moment_rounds = min(moment_rounds, job.rounds / _MOMENT_SHARE)
+    first_moment += (direction - first_moment) * np.float32(min(job.block_count / moment_rounds, 1))
     if job.optimizer == "momentum":
         return first_moment * rate
     # A plain mean over the first visits takes the role of Adam's bias correction.
@@ -52,11 +77,11 @@ def compute_step(progress: JobProgress, direction: FloatArray, state: Mapping[st
     second_weight = max(min(job.block_count / _SECOND_MOMENT_ROUNDS, 1), 1 / visit_count)
     second_moment += (direction * direction - second_moment) * np.float32(second_weight)
     step = first_moment * np.float32(rate * math.sqrt(job.block_count))
-    offset = _BUILTIN_ADAM_OFFSET if job.has_builtin_head else _PLUGIN_ADAM_OFFSET
+    offset = _BUILTIN_ADAM_OFFSET if job.clips_patients else _PLUGIN_ADAM_OFFSET
     step /= np.sqrt(np.abs(second_moment)) + np.float32(offset)
     return step
 
 
 def compute_staleness_weight(lag: int) -> float:
     """Return the weight of an update that was computed `lag` training rounds ago (journal/stale-updates.md)."""
-    return 1 / math.sqrt(1 + max(lag - 1, 0))
+    return 1 / math.sqrt(1 + max(lag - 2, 0))

@@ -1,32 +1,28 @@
 """Everything in a model version except its arrays: the round schedule, the privacy budget and the evaluations."""
 
 import math
-from typing import Annotated, Final, Literal
+from typing import Final, Literal
 
 import msgspec
 from msgspec.structs import replace
 
 from padsum.learning.evaluation import Evaluation
 from padsum.learning.job import JobSpec
+from padsum.learning.signed_job import Amount, Count, JobId, SignedJob, Split
 from padsum.protocol.model import RoundSummary
 
 RoundKind = Literal["centering", "training", "evaluation"]
-Split = Literal["train", "validation"]
-Count = Annotated[int, msgspec.Meta(ge=0)]
-Amount = Annotated[float, msgspec.Meta(ge=0, le=1e30)]
 
+FORMAT_VERSION: Final = 2
 SPLITS: Final[tuple[Split, ...]] = ("train", "validation")
-# Within one job revision, a later round costs no more than an earlier one, but for this relative rounding error.
-COST_TOLERANCE: Final = 1e-6
-_CENTERING_SHARE: Final = 0.015
+COST_TOLERANCE: Final = 1e-6  # Exceeds the relative rounding error of a sum of costs.
+# A hospital's later uploads on one version have falling weights, so all of them cost less than 6 rounds together.
+FULL_WEIGHT_ATTEMPT_COUNT: Final = 3
+_MAX_CHARGED_ATTEMPT_COUNT: Final = 6
+CENTERING_SHARE: Final = 0.015
+_CENTERING_ATTEMPT_COUNT: Final = 3
 _DEFAULT_EVALUATION_COUNT: Final = 10
 _MIN_DEFAULT_EVALUATION_INTERVAL: Final = 10
-_SPARE_EVALUATION_COUNT: Final = 2
-_MIN_SPARE_ROUND_COUNT: Final = 5
-_SPARE_ROUND_SHARE: Final = 0.02
-_MIN_ROUND_COST: Final = 1e-18  # Keeps the noise finite once the budget is spent.
-# Round IDs also jump after a log recovery, so a gap is evidence of only so many unclosed rounds.
-_MAX_UNCLOSED_ROUND_COUNT: Final = 8
 
 
 def get_evaluation_interval(job: JobSpec) -> int:
@@ -38,14 +34,44 @@ def get_evaluation_interval(job: JobSpec) -> int:
     return max(math.ceil(job.rounds / _DEFAULT_EVALUATION_COUNT), _MIN_DEFAULT_EVALUATION_INTERVAL)
 
 
+def count_releases(job: JobSpec, split: Split, round_count: int) -> int:
+    """Return how many of the job's last `round_count` rounds use the records of `split`."""
+    interval = get_evaluation_interval(job)
+    evaluation_count = math.ceil(round_count / interval) if interval else 0
+    return evaluation_count if split == "validation" else round_count - evaluation_count
+
+
+class RejectedSums(msgspec.Struct, frozen=True):
+    """Saved sums that honest hospitals cannot have produced, and that were not applied.
+
+    `norm_ratio` is the latest one's norm over the largest honest norm. `suspect_ids` are the hospitals that the latest
+    rejected sums have in common.
+    """
+
+    count: Count
+    last_round_id: int
+    norm_ratio: float
+    suspect_ids: tuple[int, ...]
+
+    def format_problem(self) -> str:
+        suspects = ", ".join(f"hospital-{hospital_id}" for hospital_id in self.suspect_ids)
+        return (
+            f"{self.count} saved sums were not applied to the model: that of round_id={self.last_round_id} has "
+            f"{self.norm_ratio:.2f} times the largest norm that honest updates can have"
+            + (f"; the latest ones all include {suspects}" if 0 < len(self.suspect_ids) <= 5 else "")
+        )
+
+
 class JobProgress(msgspec.Struct, frozen=True):
     """`budget` and `spent_costs` are in the units of privacy.accounting; `budget` is 0 without privacy.
 
-    Training and validation records are disjoint, so each split has the whole budget. `revision` counts job updates.
+    The splits have disjoint patients, so each has the whole budget. `revision` counts job updates.
+    `clipped_fraction` is None where it cannot be published. With `format_version=1`, the job has no signature, and
+    its rounds follow `format1`.
     """
 
     job: JobSpec
-    job_id: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{1,32}$")]
+    job_id: JobId
     budget: Amount
     revision: Count = 0
     round_count: Count = 0
@@ -61,6 +87,9 @@ class JobProgress(msgspec.Struct, frozen=True):
     evaluations: tuple[Evaluation, ...] = ()
     best_evaluation: Evaluation | None = None
     highest_auc: float = 0.0
+    rejected_sums: RejectedSums | None = None
+    signed_job: SignedJob | None = None
+    format_version: int = FORMAT_VERSION
 
     @property
     def is_finished(self) -> bool:
@@ -85,46 +114,51 @@ class JobProgress(msgspec.Struct, frozen=True):
         return "validation" if self.kind == "evaluation" else "train"
 
     @property
-    def round_cost(self) -> float:
-        """The privacy cost of the next round: the remaining budget, spread over the remaining and a few spare rounds.
-
-        An abandoned round therefore raises the later noise slightly, and the budget always lasts to the job's end.
-        """
-        if not self.job.privacy.enabled:
-            return 0.0
-        interval = get_evaluation_interval(self.job)
-        evaluation_count = math.ceil(self.remaining_round_count / interval) if interval else 0
-        if self.split == "validation":
-            release_count = evaluation_count + _SPARE_EVALUATION_COUNT
-        else:
-            spare_count = _MIN_SPARE_ROUND_COUNT + int(self.job.rounds * _SPARE_ROUND_SHARE)
-            release_count = self.remaining_round_count - evaluation_count + spare_count + self.restore_round_count
-        return max((self.budget - self.get_spent_cost(self.split)) / release_count, _MIN_ROUND_COST)
+    def max_round_cost(self) -> float:
+        """The cost of the next round at full weight. It depends only on the round's kind and the signed settings."""
+        if self.kind == "centering":
+            return self.budget * CENTERING_SHARE
+        return self.budget / (count_releases(self.job, self.split, self.job.rounds) + 1)
 
     @property
-    def restore_round_count(self) -> int:
-        """The spare rounds that pay for reloading error feedback after a restart."""
-        return 2 * self.job.block_count if self.job.block_count > 1 else 0
+    def round_cost(self) -> float:
+        """The cost of the next round for a hospital that has taken part in every round."""
+        return self.compute_round_cost(self.get_spent_cost(self.split))
 
     @property
     def noise_multiplier(self) -> float:
-        """The standard deviation of the noise in the next sum, over its sensitivity. It is 0 without privacy."""
-        return 1 / math.sqrt(self.round_cost) if self.job.privacy.enabled else 0.0
+        """The deviation of the noise in the next sum, over its sensitivity at `round_cost`. It is 0 without privacy."""
+        return 1 / math.sqrt(max(self.round_cost, 1e-18)) if self.job.privacy.enabled else 0.0
+
+    def compute_round_cost(self, spent_cost: float) -> float:
+        """Return the next round's cost after `spent_cost`: the rest, spread over the remaining rounds and one more.
+
+        The noise is fixed, so a hospital reaches a cost below `max_round_cost` by scaling its values down. No number of
+        abandoned rounds exhausts the budget.
+        """
+        if self.kind == "centering":
+            share = (_CENTERING_ATTEMPT_COUNT * self.max_round_cost - spent_cost) / 2
+        else:
+            release_count = max(count_releases(self.job, self.split, self.remaining_round_count), 1)
+            share = (self.budget - spent_cost) / (release_count + 1)
+        return min(max(share, 0.0), self.max_round_cost)
 
     def get_spent_cost(self, split: Split, closed_round_count: int = 0) -> float:
         """Return the cost so far, with the rounds closed since this version if `closed_round_count` is higher."""
-        pending_count = max(closed_round_count - self.closed_round_count, 0) if split == self.split else 0
-        return self.spent_costs.get(split, 0.0) + (pending_count * self.round_cost if pending_count else 0.0)
+        cost = min(self.spent_costs.get(split, 0.0), self.budget)
+        if split == self.split:
+            for _ in range(min(closed_round_count - self.closed_round_count, _MAX_CHARGED_ATTEMPT_COUNT)):
+                cost += self.compute_round_cost(cost)
+        return cost
 
     def record_round(self, summary: RoundSummary) -> "JobProgress":
         """Count a saved round, and charge it and every round attempted since the previous one."""
         attempt_count = max(summary.closed_round_count - self.closed_round_count, 1)
         if self.last_round_id is not None:
-            unclosed_count = summary.round_id - self.last_round_id - attempt_count
-            attempt_count += min(max(unclosed_count, 0), _MAX_UNCLOSED_ROUND_COUNT)
-        # Hospitals stop at the budget on their own, so a long series of attempts cannot have cost more than all of it.
-        spent_cost = self.get_spent_cost(self.split) + attempt_count * self.round_cost
-        spent_cost = min(spent_cost, self.budget)
+            attempt_count = max(attempt_count, summary.round_id - self.last_round_id)
+        return self.count_round(summary, self.get_spent_cost(self.split, self.closed_round_count + attempt_count))
+
+    def count_round(self, summary: RoundSummary, spent_cost: float) -> "JobProgress":
         return replace(
             self,
             round_count=self.round_count + 1,
@@ -136,5 +170,11 @@ class JobProgress(msgspec.Struct, frozen=True):
         )
 
     def _needs_centering(self) -> bool:
-        planned_count = max(round(self.job.rounds * _CENTERING_SHARE), 1)
-        return self.job.has_builtin_head and not self.training_count and self.centering_count < planned_count
+        if not self.job.has_center or self.training_count:
+            return False
+        if self.format_version == 1:
+            return self.centering_count < max(round(self.job.rounds * CENTERING_SHARE), 1)
+        # With hospital-level noise on the whole vector, the error of the center would exceed its norm.
+        if self.job.hospital_level == "vector":
+            return False
+        return not self.centering_update_count and self.centering_count < _CENTERING_ATTEMPT_COUNT

@@ -1,99 +1,139 @@
 """Noise and rounding: from real values to the integers that a hospital masks, and back from their sum.
 
-docs/training.md proves that the sum of the outputs is private. All arithmetic here is in units of the public step.
+docs/privacy.md proves that the sum of the outputs is private. All arithmetic here is in units of the public step.
 """
 
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
+from padsum.errors import PadsumError
+from padsum.learning.privacy.noise import NoiseSource
 from padsum.masking.task import IntegerVector
 
 INT8_BOUND: Final = 127
 CLIP_SYMBOL_COUNT: Final = 4
-# With shared noise, the step is chosen so that each of 10 honest hospitals adds a deviation of 4.5 steps.
-_NOMINAL_NOISE_STEPS: Final = 4.5
-_MIN_NOISE_STEPS: Final = 3.0  # Less would let the sum depend on the fractional parts of the single values.
-_TAIL_DEVIATIONS: Final = 10  # The distance from the clamped values to the bound, which the noise must never cross.
-NOMINAL_LIMIT: Final = INT8_BOUND - _TAIL_DEVIATIONS * _NOMINAL_NOISE_STEPS
+# The distance from the clamped values to the bound, which the shared noise must never cross.
+TAIL_DEVIATIONS: Final = 10
 _MAX_CLIP_SYMBOL: Final = 24  # Within the limit for every policy, which has at least 2 honest participants.
 _MAX_CLIPPED_FRACTION: Final = 0.25
+_CHUNK_LENGTH: Final = 30_000  # Temporary arrays stay in the cache, and below the allocator's mmap threshold.
 
 
-def get_min_step(noise_deviation: float) -> float:
-    """Return the smallest step for a sum that needs `noise_deviation`, shared between the hospitals."""
-    return noise_deviation / math.sqrt(MIN_HONEST_PARTICIPANTS) / _NOMINAL_NOISE_STEPS
+def iterate_chunks(length: int) -> Iterator[slice]:
+    return (slice(start, min(start + _CHUNK_LENGTH, length)) for start in range(0, length, _CHUNK_LENGTH))
+
+
+def get_min_noise_steps(honest_count: int) -> float:
+    """Return the least deviation of one hospital's noise at which a sum hides the values' fractional parts."""
+    return 4.5
+
+
+def get_shared_step(noise_deviation: float, honest_count: int) -> float:
+    """Return the coarsest step at which `honest_count` hospitals together add no more than `noise_deviation`."""
+    return noise_deviation / math.sqrt(honest_count) / get_min_noise_steps(honest_count)
 
 
 @dataclass(frozen=True)
 class Quantizer:
     """`noise_deviation` is what every sum must contain, in the units of the values; 0 turns the noise off.
 
-    With `is_noise_shared`, the honest participants supply it together, which needs `bound=127` and
-    `step >= get_min_step(noise_deviation)`. Otherwise each hospital adds all of it, and the rest is post-processing.
-    With `counts_clipping`, CLIP_SYMBOL_COUNT symbols follow the values.
+    `sharing_count` honest participants supply it together, which needs `bound=127`. With `sharing_count=1`, each
+    hospital adds all of it, and the rest is post-processing. With `counts_clipping`, CLIP_SYMBOL_COUNT symbols follow
+    the values.
     """
 
     step: float
     bound: int
     noise_deviation: float
-    is_noise_shared: bool
+    sharing_count: int
     counts_clipping: bool
+
+    @property
+    def is_noise_shared(self) -> bool:
+        return self.noise_deviation > 0 and self.sharing_count > 1
+
+    @property
+    def noise_steps(self) -> float:
+        """The deviation of one hospital's noise."""
+        share = self.noise_deviation / self.step / math.sqrt(self.sharing_count)
+        return max(share, get_min_noise_steps(self.sharing_count)) if self.is_noise_shared else share
+
+    @property
+    def limit(self) -> float:
+        """The magnitude to which values are clamped."""
+        return self.bound - TAIL_DEVIATIONS * self.noise_steps * self.is_noise_shared
+
+    def check_step(self) -> None:
+        if self.is_noise_shared and self.limit < _MAX_CLIP_SYMBOL:
+            raise PadsumError(f"step={self.step:g} is too small for shared noise of {self.noise_steps:.3g} steps")
+
+    def get_sum_deviation(self, participant_count: int) -> float:
+        """Return the deviation of the noise and the rounding error in a sum."""
+        return math.sqrt(participant_count * (self.noise_steps * self.noise_steps + 1 / 12))
 
     def quantize(
         self,
         values: NDArray[np.floating],
-        honest_count: int,
-        generator: np.random.Generator,
+        source: NoiseSource,
+        weight: float = 1.0,
         offset: NDArray[np.float32] | None = None,
     ) -> NDArray[np.int8]:
-        """Return the noisy integers for `values - offset`. Shared noise allows no `offset`."""
-        symbols = np.empty(len(values) + CLIP_SYMBOL_COUNT * self.counts_clipping)
-        scaled = symbols[: len(values)]
-        np.multiply(values, 1 / self.step, out=scaled)
-        noise_steps = self.noise_deviation / self.step
-        if self.noise_deviation and self.is_noise_shared:
-            noise_steps = max(noise_steps / math.sqrt(honest_count), _MIN_NOISE_STEPS)
-            limit = self.bound - _TAIL_DEVIATIONS * noise_steps
-            if limit < _MAX_CLIP_SYMBOL or offset is not None:
-                raise ValueError(f"shared noise of {noise_steps} steps needs a larger step and no offset")
-            self._clamp_values(symbols, len(values), limit)
-            noise = generator.standard_normal(len(symbols))
-            noise *= noise_steps
-            symbols += noise
-            np.rint(symbols, out=symbols)
-        else:
-            if self.noise_deviation:
-                scaled += generator.standard_normal(len(values)) * noise_steps
+        """Return the noisy integers for `weight * values - offset`. Shared noise allows no `offset`."""
+        self.check_step()
+        if self.is_noise_shared and offset is not None:
+            raise ValueError("shared noise allows no offset")
+        noise_steps, limit = self.noise_steps, self.limit
+        symbols = np.empty(len(values) + CLIP_SYMBOL_COUNT * self.counts_clipping, np.int8)
+        squared_excess = 0.0
+        for chunk in iterate_chunks(len(values)):
+            scaled = np.multiply(values[chunk], weight / self.step, dtype=np.float32)
+            if noise_steps and not self.is_noise_shared:
+                scaled += source.draw_normal(len(scaled), noise_steps)
             if offset is not None:
-                scaled -= offset / self.step
-            self._clamp_values(symbols, len(values), self.bound)
-            symbols += generator.random(len(symbols), np.float32)
-            np.floor(symbols, out=symbols)
-        return np.clip(symbols, -self.bound, self.bound, out=symbols).astype(np.int8)
+                scaled -= offset[chunk] / np.float32(self.step)
+            squared_excess += self._clamp_values(scaled, limit, len(values))
+            symbols[chunk] = self._round_values(scaled, noise_steps, source)
+        if self.counts_clipping:
+            level = min(math.sqrt(squared_excess / CLIP_SYMBOL_COUNT), self._full_scale)
+            clip_values = np.full(CLIP_SYMBOL_COUNT, level, np.float32)
+            symbols[len(values) :] = self._round_values(clip_values, noise_steps, source)
+        return symbols
 
     def read_clipped_fraction(self, total: IntegerVector, participant_count: int) -> float:
         """Return the share of clamped values: the square of the participants' mean square root of it."""
         mean_symbol = sum(total[-CLIP_SYMBOL_COUNT:].tolist()) / (CLIP_SYMBOL_COUNT * participant_count)
-        root = min(max(mean_symbol / min(self.bound, _MAX_CLIP_SYMBOL), 0.0), 1.0)
+        root = min(max(mean_symbol / self._full_scale, 0.0), 1.0)
         return root * root * _MAX_CLIPPED_FRACTION
 
-    def _clamp_values(self, symbols: NDArray[np.float64], value_count: int, limit: float) -> None:
-        """Clamp the values to `limit`, and fill in the clip symbols without raising the sensitivity.
+    @property
+    def _full_scale(self) -> int:
+        return min(self.bound, _MAX_CLIP_SYMBOL)
+
+    def _clamp_values(self, values: NDArray[np.float32], limit: float, value_count: int) -> float:
+        """Clamp `values` to `limit` in place, and return the squared norm of the excess for the clip symbols.
 
         A clamp is firmly non-expansive, so the clamped values and the norm of the excess together move no more than
         the input does. Capping each excess at `ramp` turns that norm into the square root of a count.
         """
-        values = symbols[:value_count]
-        symbols[value_count:] = 0
         if values.min() >= -limit and values.max() <= limit:
-            return
-        full_scale = min(self.bound, _MAX_CLIP_SYMBOL)
-        ramp = full_scale * math.sqrt(CLIP_SYMBOL_COUNT / (_MAX_CLIPPED_FRACTION * value_count))
+            return 0.0
+        ramp = self._full_scale * math.sqrt(CLIP_SYMBOL_COUNT / (_MAX_CLIPPED_FRACTION * value_count))
         excess = np.clip(np.abs(values) - limit, 0, ramp)
-        symbols[value_count:] = min(math.sqrt(excess @ excess / CLIP_SYMBOL_COUNT), full_scale)
         np.clip(values, -limit, limit, out=values)
+        return float(excess @ excess)
+
+    def _round_values(
+        self, values: NDArray[np.float32], noise_steps: float, source: NoiseSource
+    ) -> NDArray[np.float32]:
+        if self.is_noise_shared:
+            values += source.draw_normal(len(values), noise_steps)
+            np.rint(values, out=values)
+        else:
+            values += source.draw_uniform(len(values))
+            np.floor(values, out=values)
+        return np.clip(values, -self.bound, self.bound, out=values)

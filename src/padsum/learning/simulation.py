@@ -1,12 +1,13 @@
 """A federation in one process: the real model and contributors, with a plain sum in the role of the masked one."""
 
+from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.datasets.dataset import Dataset
+from padsum.datasets.dataset import Dataset, assume_one_image_per_patient
 from padsum.learning.contributor import Contribution, Contributor
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
@@ -21,13 +22,16 @@ class Participation:
     """Who takes part. `dropout_count` random hospitals miss each round.
 
     `join_rounds[hospital_id]` is a late hospital's first round. `delays[hospital_id]` is the number of rounds that
-    a slow hospital needs for one update.
+    a slow hospital needs for one update. `pending_count` earlier rounds are unfinished when an update is computed.
+    The plan's `min_participants` is `margin_count` below the real number of participants.
     """
 
     dropout_count: int = 5
     join_rounds: Mapping[int, int] = field(default_factory=dict)
     delays: Mapping[int, int] = field(default_factory=dict)
     seed: int = 0
+    pending_count: int = 0
+    margin_count: int = 3
 
 
 @dataclass(frozen=True)
@@ -37,6 +41,7 @@ class SavedRound:
     base_model: GlobalModel
     exact_values: dict[int, NDArray[np.floating]]
     total: IntegerVector
+    encoding: bytes
     model: GlobalModel
 
 
@@ -44,7 +49,10 @@ def create_contributors(job: JobSpec, datasets: Sequence[Dataset]) -> list[Contr
     """Return one hospital per data set, which accepts `job`, has the default policy and stores nothing."""
     settings = LearningSettings(privacy=job.privacy, lifetime_epsilon=job.privacy.epsilon)
     policy = create_policy(len(datasets))
-    return [Contributor(settings, policy, None, index, dataset) for index, dataset in enumerate(datasets)]
+    return [
+        Contributor(settings, policy, None, index, assume_one_image_per_patient(dataset))
+        for index, dataset in enumerate(datasets)
+    ]
 
 
 def simulate_rounds(
@@ -53,10 +61,12 @@ def simulate_rounds(
     """Run the model's job to its end. Between rounds, the caller may use `contributors` for abandoned rounds."""
     generator = np.random.default_rng(participation.seed)
     slow_contributions: dict[int, tuple[int, Contribution]] = {}
+    policy = create_policy(len(contributors))
+    versions: deque[GlobalModel] = deque(maxlen=participation.pending_count + 1)
 
     def get_contribution(hospital_id: int, is_absent: bool) -> Contribution | None:
         if not (delay := participation.delays.get(hospital_id, 0)):
-            return None if is_absent else contributors[hospital_id].compute(model)
+            return None if is_absent else contributors[hospital_id].compute(versions[0])
         if model.progress.kind != "training":
             return None
         if hospital_id not in slow_contributions:
@@ -67,17 +77,25 @@ def simulate_rounds(
 
     while not model.is_finished:
         absent_ids = generator.choice(len(contributors), participation.dropout_count, replace=False)
-        exact_values = {}
+        versions.append(model)
+        while len(versions) > 1 and not versions[0].can_overlap(len(versions) - 1):
+            versions.popleft()
+        contributions = {
+            hospital_id: contribution
+            for hospital_id in range(len(contributors))
+            if model.round_count >= participation.join_rounds.get(hospital_id, 0)
+            and (contribution := get_contribution(hospital_id, hospital_id in absent_ids))
+        }
+        exact_values = {key: item.values for key, item in contributions.items() if item.values is not None}
+        min_participants = max(len(contributions) - participation.margin_count, policy.min_participants)
+        honest_count = min_participants - policy.collusion_threshold
+        encoding = model.plan_encoding(honest_count)
         total = np.zeros(model.task.length, np.int32)
-        for hospital_id, contributor in enumerate(contributors):
-            if model.round_count < participation.join_rounds.get(hospital_id, 0):
-                continue
-            contribution = get_contribution(hospital_id, hospital_id in absent_ids)
-            if contribution is not None and contribution.values is not None:
-                exact_values[hospital_id] = contribution.values
-                total += contributor.encode(contribution, model)
-                contributor.settle(included=True)
+        for hospital_id, contribution in contributions.items():
+            total += contributors[hospital_id].encode(contribution, model, encoding, honest_count)
+            contributors[hospital_id].settle(included=True)
         round_id = model.round_count + 1
-        next_model = model.apply_aggregate(total, RoundSummary(round_id, len(exact_values), round_id))
-        yield SavedRound(model, exact_values, total, next_model)
+        summary = RoundSummary(round_id, len(contributions), round_id, encoding, tuple(contributions))
+        next_model = model.apply_aggregate(total, summary)
+        yield SavedRound(model, exact_values, total, encoding, next_model)
         model = next_model

@@ -8,11 +8,16 @@ from padsum.masking.task import IntegerVector, Task
 
 
 class RoundSummary(msgspec.Struct, frozen=True):
-    """Public facts of a saved round. `closed_round_count` covers the job, this round and abandoned ones included."""
+    """Public facts of a saved round. `closed_round_count` covers the job, this round and abandoned ones included.
+
+    `encoding` is the plan's result of `Model.plan_encoding`. It is empty for the rounds of a model of format 1.
+    """
 
     round_id: int
     participant_count: int
     closed_round_count: int
+    encoding: bytes = b""
+    participant_ids: tuple[int, ...] = ()
 
 
 class Model(Protocol):
@@ -29,6 +34,15 @@ class Model(Protocol):
     def is_finished(self) -> bool: ...
 
     def serialize(self) -> bytes: ...
+
+    def plan_encoding(self, honest_count: int) -> bytes:
+        """Return the scale of a round whose list will have at least `honest_count` honest hospitals."""
+
+    def predict_deviation(self, encoding: bytes, participant_count: int, /) -> float:
+        """Return the deviation of the noise in each value of the sum, or 0 if that says little of its range."""
+
+    def can_overlap(self, pending_count: int) -> bool:
+        """Return whether a round for `task` stays valid, whichever of `pending_count` earlier rounds are saved."""
 
     def apply_aggregate(self, total: IntegerVector, summary: RoundSummary) -> Self:
         """Return the next version. The result is the same on every machine."""

@@ -1,1 +1,1 @@
-"""Record-level differential privacy: accounting, secret noise and the durable budget of a hospital."""
+"""Differential privacy: accounting, secret noise and the durable budget of a hospital."""

@@ -1,8 +1,7 @@
 """Conversion between (epsilon, delta) and the additive cost of Gaussian releases.
 
 A release with noise multiplier z costs 1 / z**2. Releases with a total cost c, even adaptively chosen ones, are
-as private as one release with noise multiplier c**-0.5. dp-accounting calibrates new jobs. It loads SciPy (80 MB),
-which would slow a running daemon for seconds, so checks and status reports evaluate the privacy profile directly.
+as private as one release with noise multiplier c**-0.5.
 """
 
 import math
@@ -10,18 +9,39 @@ from collections.abc import Callable
 from functools import lru_cache
 
 from padsum.learning.job import MAX_EPSILON, PrivacySettings
-from padsum.learning.progress import SPLITS, JobProgress
+from padsum.learning.progress import COST_TOLERANCE, SPLITS, JobProgress
+from padsum.learning.settings import LearningSettings
 
-_CALIBRATION_MARGIN = 1e-6  # Exceeds the tolerance of both root finders, so that a hospital accepts the whole budget.
+# Both cover the terms that rounding adds to epsilon and delta (docs/privacy.md), and COST_TOLERANCE.
+_EPSILON_MARGIN = 1e-4
+_RELATIVE_MARGIN = 1e-4
 _BISECTION_STEP_COUNT = 60
 
 
-@lru_cache(maxsize=16)
 def calibrate_budget(privacy: PrivacySettings) -> float:
-    """Return the total cost that a job with the settings `privacy` may spend."""
-    from dp_accounting import get_sigma_gaussian  # type: ignore[import-untyped]
+    """Return the total cost that a job with the settings `privacy` may spend, which is 0 without privacy."""
+    if not privacy.enabled:
+        return 0.0
+    limit = compute_cost_limit(privacy.epsilon - _EPSILON_MARGIN, privacy.delta * (1 - _RELATIVE_MARGIN))
+    return limit * (1 - 2 * COST_TOLERANCE)
 
-    return (1 - _CALIBRATION_MARGIN) / float(get_sigma_gaussian(privacy.epsilon, privacy.delta)) ** 2
+
+def compute_lifetime_limit(settings: LearningSettings) -> float:
+    """Return the cost that a hospital allows for all jobs together."""
+    privacy = settings.privacy
+    return compute_cost_limit(settings.lifetime_epsilon, privacy.delta) if privacy.enabled else math.inf
+
+
+def describe_lifetime_shortage(progress: JobProgress, remaining_cost: float) -> str | None:
+    """Return a message if the job's budget exceeds `remaining_cost`, which is left of a lifetime budget."""
+    if progress.budget <= max(remaining_cost, 0.0):
+        return None
+    privacy = progress.job.privacy
+    epsilon = math.floor(compute_epsilon(remaining_cost, privacy.delta) * 100) / 100
+    return (
+        f"job.privacy.epsilon={privacy.epsilon:g} exceeds what earlier jobs have left of learning.lifetime_epsilon, "
+        f"which covers one job of epsilon={epsilon:g}"
+    )
 
 
 def compute_epsilon(cost: float, delta: float) -> float:
@@ -32,7 +52,7 @@ def compute_epsilon(cost: float, delta: float) -> float:
 
 
 def compute_spent_epsilon(progress: JobProgress, closed_round_count: int = 0) -> float:
-    """Return the job's record-level epsilon so far, which is infinite without privacy.
+    """Return the job's patient-level epsilon so far, which is infinite without privacy.
 
     `closed_round_count` is the log's count for the job, which may include rounds closed after this version.
     """

@@ -7,7 +7,7 @@ from typing import Final
 import msgspec
 
 from padsum.errors import PadsumError, check_format_version
-from padsum.learning.progress import Split
+from padsum.learning.signed_job import Split
 from padsum.storage import write_durably
 
 FORMAT_VERSION: Final = 1

@@ -1,0 +1,104 @@
+"""Whether a hospital accepts a job: the operator's signature, and the hospital's own settings and data."""
+
+import msgspec
+from cryptography import x509
+
+from padsum.datasets.dataset import DataError, Dataset, check_patients
+from padsum.datasets.policy import describe_policy_difference
+from padsum.errors import PadsumError
+from padsum.learning.job import JobSpec
+from padsum.learning.model import GlobalModel, compute_parameter_digest
+from padsum.learning.privacy.accounting import calibrate_budget
+from padsum.learning.progress import COST_TOLERANCE, FORMAT_VERSION, JobProgress
+from padsum.learning.settings import LearningSettings
+from padsum.learning.signed_job import JobStatement
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.operators import verify_operator_signature
+from padsum.protocol.roster import Roster
+
+Trust = tuple[x509.Certificate, Roster]  # The authority's certificate, and the roster that lists revoked keys.
+
+
+class JobRefusedError(PadsumError):
+    """This hospital takes no part in the job as it stands. The message names the setting."""
+
+
+def verify_progress(progress: JobProgress, trust: Trust | None) -> JobStatement:
+    """Return the signed statement, if `progress` has its ID, revision, settings and budget.
+
+    With `trust=None` the signature itself is not checked.
+    """
+    signed_job = progress.signed_job
+    unsigned_error = JobRefusedError("no operator has signed the job; sign it with `padsum job update`")
+    if signed_job is None or progress.format_version != FORMAT_VERSION:
+        raise unsigned_error
+    if trust is not None:
+        if signed_job.signature is None:
+            raise unsigned_error
+        try:
+            verify_operator_signature(signed_job.signature, "job", signed_job.content, *trust)
+        except ProtocolError as error:
+            raise JobRefusedError(str(error)) from error
+    statement = signed_job.decode_statement()
+    for name in ("job_id", "revision", "job"):
+        # Encodings are compared, because a trainer option may be NaN.
+        if msgspec.msgpack.encode(getattr(progress, name)) != msgspec.msgpack.encode(getattr(statement, name)):
+            raise JobRefusedError(f"the model's {name} differs from the one that the operator has signed")
+    if progress.budget > calibrate_budget(progress.job.privacy) * (1 + COST_TOLERANCE):
+        raise JobRefusedError(f"the model's budget={progress.budget:g} exceeds that of the signed privacy settings")
+    return statement
+
+
+class JobVerifier:
+    """Verifies each model version, and each signature once per roster."""
+
+    def __init__(self, trust: Trust | None) -> None:
+        self._trust = trust
+        self._verified_progress: JobProgress | None = None
+
+    def verify_model(self, model: GlobalModel) -> None:
+        progress, verified = model.progress, self._verified_progress
+        if progress is verified and progress.round_count:
+            return
+        is_signature_known = verified is not None and verified.signed_job == progress.signed_job
+        signed_digest = verify_progress(progress, None if is_signature_known else self._trust).parameter_digest
+        if signed_digest and not progress.round_count and compute_parameter_digest(model.parameters) != signed_digest:
+            raise JobRefusedError("the model's initial parameters differ from those that the operator has signed")
+        self._verified_progress = progress
+
+
+def check_compatibility(
+    job: JobSpec, settings: LearningSettings, dataset: Dataset | None, trainer: object | None
+) -> None:
+    """`trainer` is the object that replaces `settings.trainer`, if there is one."""
+    if name := job.privacy.find_weaker_key(settings.privacy):
+        job_value, own_value = (
+            msgspec.json.encode(getattr(item, name)).decode() for item in (job.privacy, settings.privacy)
+        )
+        raise JobRefusedError(
+            f"job.privacy.{name}={job_value} is weaker than this hospital's learning.privacy.{name}={own_value}"
+        )
+    own_values: dict[str, object] = {} if trainer else {"trainer": settings.trainer}
+    if trainer and job.has_builtin_head:
+        own_values["trainer"] = type(trainer).__name__
+    if job.has_data:
+        if dataset is None:
+            raise JobRefusedError(
+                f"the job needs features from backbone={job.backbone!r}; learning.data is not set"
+                + (' (a trainer that reads its own data needs job.backbone="none")' if job.has_plugin else "")
+            )
+        own_values["backbone"] = dataset.backbone
+        own_values["feature_count"] = dataset.feature_count
+        own_values["labels"] = dataset.label_names
+    for name, value in own_values.items():
+        if getattr(job, name) != value:
+            raise JobRefusedError(f"job.{name}={getattr(job, name)!r} differs from this hospital's {value!r}")
+    if dataset is None or not job.has_data:
+        return
+    if job.label_policy and (difference := describe_policy_difference(dataset.label_policy, job.label_policy)):
+        raise JobRefusedError(difference)
+    if job.privacy.enabled:
+        try:
+            check_patients(dataset, "learning.data")
+        except DataError as error:
+            raise JobRefusedError(str(error)) from error

@@ -1,0 +1,95 @@
+"""A hospital's own accounting: how much of each job's budget and of its lifetime budget an upload may spend."""
+
+import logging
+import math
+from pathlib import Path
+from typing import Final
+
+from padsum.errors import PadsumError
+from padsum.learning.privacy.accounting import compute_lifetime_limit, describe_lifetime_shortage
+from padsum.learning.privacy.ledger import PrivacyLedger
+from padsum.learning.progress import COST_TOLERANCE, FULL_WEIGHT_ATTEMPT_COUNT, SPLITS, JobProgress
+from padsum.learning.settings import LearningSettings
+
+LEDGER_NAME: Final = "privacy-ledger.json"
+# One fsync covers up to 32 uploads, and a crash forfeits at most a thousandth of the budget or one round.
+_MAX_RESERVED_ROUNDS: Final = 32
+_RESERVED_ROUND_SHARE: Final = 0.001
+
+logger = logging.getLogger(__name__)
+
+
+class HospitalBudget:
+    """Every `progress` must be verified against its signed job. Only `reserve_round` and `flush` write to disk."""
+
+    def __init__(self, settings: LearningSettings, data_directory: Path | None) -> None:
+        self._settings = settings
+        self._ledger = PrivacyLedger(data_directory and data_directory / LEDGER_NAME)
+        self._synchronized_jobs: dict[str, bool] = {}  # By job ID, whether the log's count was known.
+        self._attempted_version: tuple[str, int] | None = None
+        self._attempt_count = 0
+
+    def synchronize_ledger(self, progress: JobProgress, closed_round_count: int | None) -> None:
+        """Assume participation in every round that this process has not seen, since the ledger may be old or lost."""
+        job_id, has_count = progress.job_id, closed_round_count is not None
+        if job_id in self._synchronized_jobs and (self._synchronized_jobs[job_id] or not has_count):
+            return
+        earlier_costs = {} if progress.signed_job is None else progress.signed_job.decode_statement().earlier_costs
+        costs_by_job = {key: costs for key, costs in earlier_costs.items() if key not in self._synchronized_jobs}
+        costs_by_job[job_id] = {split: progress.get_spent_cost(split, closed_round_count or 0) for split in SPLITS}
+        for key, costs in costs_by_job.items():
+            if costs.get("train") and not self._ledger.get_job_cost("train", key):
+                logger.warning("the privacy ledger lacks job_id=%s; all of its rounds so far are charged", key)
+            for split, cost in costs.items():
+                self._ledger.raise_job_cost(split, key, cost)
+        self._synchronized_jobs[job_id] = has_count
+
+    def get_remaining_cost(self) -> float:
+        """Return what is left of `learning.lifetime_epsilon`, which is infinite if this hospital sets no limit."""
+        spent_cost = max(self._ledger.get_lifetime_cost(split) for split in SPLITS)
+        return max(compute_lifetime_limit(self._settings) - spent_cost, 0.0)
+
+    def find_shortage(self, progress: JobProgress) -> str | None:
+        """Return a message if the lifetime budget does not cover the whole job."""
+        other_cost = max(
+            self._ledger.get_lifetime_cost(split) - self._ledger.get_job_cost(split, progress.job_id)
+            for split in SPLITS
+        )
+        return describe_lifetime_shortage(progress, compute_lifetime_limit(self._settings) - other_cost)
+
+    def reserve_round(self, progress: JobProgress) -> None:
+        """Durably reserve the cost of the next upload, and of some later ones in a long job."""
+        if not progress.job.privacy.enabled:
+            return
+        round_count = int(progress.job.rounds * _RESERVED_ROUND_SHARE) if progress.kind == "training" else 1
+        round_count = min(max(round_count, 1), _MAX_RESERVED_ROUNDS)
+        cost = progress.max_round_cost * (1 + COST_TOLERANCE)
+        rest = max(progress.budget - self._ledger.get_job_cost(progress.split, progress.job_id), 0.0)
+        self._ledger.reserve(progress.split, progress.job_id, min(cost, rest), min(cost * round_count, rest))
+
+    def charge_upload(self, progress: JobProgress) -> float:
+        """Charge one upload, and return the weight by which its values must be scaled to cost no more."""
+        if not progress.job.privacy.enabled:
+            return 1.0
+        version = progress.job_id, progress.round_count
+        attempt_count = self._attempt_count + 1 if version == self._attempted_version else 1
+        cost = progress.compute_round_cost(self._ledger.get_job_cost(progress.split, progress.job_id))
+        if progress.kind != "centering":
+            cost *= min(FULL_WEIGHT_ATTEMPT_COUNT / attempt_count, 1) ** 2
+        if not self._ledger.charge(progress.split, progress.job_id, cost):
+            raise PadsumError(f"round_cost={cost:.3g} is not reserved; the update is computed again")
+        self._attempted_version, self._attempt_count = version, attempt_count
+        return math.sqrt(cost / progress.max_round_cost)
+
+    def charge_reload(self, progress: JobProgress, cost: float) -> bool:
+        """Charge `cost` for stored error feedback and return True, unless later rounds would lose too much weight."""
+        total_cost = self._ledger.get_job_cost("train", progress.job_id) + cost
+        allowance = (2 * progress.job.block_count + 1) * progress.max_round_cost
+        spent_cost = progress.get_spent_cost("train")
+        if total_cost > spent_cost + min(allowance, (progress.budget - spent_cost) / 2):
+            return False
+        self._ledger.raise_job_cost("train", progress.job_id, total_cost)
+        return True
+
+    def flush(self) -> None:
+        self._ledger.flush()

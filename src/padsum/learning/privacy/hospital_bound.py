@@ -1,0 +1,58 @@
+"""The bound on a whole hospital's values, which hides its size and prevalences. See journal/hospital-statistics.md.
+
+Norms are in units of one patient's sensitivity. A projection onto a ball is non-expansive, so it keeps that.
+"""
+
+import math
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from padsum.learning.job import JobSpec
+from padsum.learning.progress import RoundKind
+
+_LABEL_NORM = 1.3
+_CENTERING_NORM = 20.0
+_CLASS_NORM: Final = 8.0
+_VALIDATION_WEIGHT_SHARE: Final = 0.25
+
+
+def compute_patient_weight(patient_count: int, max_weight: float) -> float:
+    """Return the weight of each of a hospital's patients, such that their total is at most `max_weight`.
+
+    The weight falls slowly enough that one more patient, with the reweighting of the others, moves the sum by at most
+    1. A hard cap would move it by 2.
+    """
+    return 1 - patient_count / (4 * max_weight) if patient_count <= 2 * max_weight else max_weight / patient_count
+
+
+def get_max_weight(job: JobSpec, kind: RoundKind) -> float:
+    return job.max_hospital_weight * (_VALIDATION_WEIGHT_SHARE if kind == "evaluation" else 1)
+
+
+def get_max_norm(job: JobSpec, kind: RoundKind) -> float:
+    """Return the largest norm of an honest hospital's values in a round of `kind`."""
+    if kind == "training" and not job.clips_patients:
+        return 1.0
+    if job.hospital_level == "off":
+        return get_max_weight(job, kind)
+    if job.hospital_level == "vector":
+        return 1.0
+    if kind == "centering":
+        return _CENTERING_NORM
+    return math.sqrt(len(job.labels)) * (_LABEL_NORM if kind == "training" else math.sqrt(2) * _CLASS_NORM)
+
+
+def limit_values(groups: NDArray[np.floating], job: JobSpec, kind: RoundKind, patient_count: int) -> None:
+    """Scale a hospital's sum over its patients, in place, to a norm of at most `get_max_norm`.
+
+    `groups` is a view of the sum with three axes. Each index of the middle one, such as a label, gets an equal share of
+    the squared norm.
+    """
+    if job.hospital_level == "off":
+        groups *= compute_patient_weight(patient_count, get_max_weight(job, kind))
+        return
+    radius = get_max_norm(job, kind) / math.sqrt(groups.shape[1])
+    norms = np.sqrt(np.einsum("igj,igj->ig", groups, groups).sum(axis=0, dtype=np.float64))
+    groups *= (radius / np.maximum(norms, radius)).astype(groups.dtype)[:, None]

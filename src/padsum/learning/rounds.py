@@ -1,0 +1,118 @@
+"""How the sum of each kind of round changes a model. Any integers give finite values, with the same bits everywhere."""
+
+import math
+from collections.abc import Mapping
+from typing import Final, TypeAlias
+
+import numpy as np
+from msgspec.structs import replace
+
+from padsum.learning import encoding, head, optimizers
+from padsum.learning.evaluation import Evaluation, compute_label_results
+from padsum.learning.feedback import CONTROL_RATE, CONTROL_RETENTION
+from padsum.learning.optimizers import MAX_MAGNITUDE
+from padsum.learning.progress import JobProgress, RejectedSums
+from padsum.learning.quantizer import Quantizer, iterate_chunks
+from padsum.learning.trainer import FloatArray
+from padsum.masking.task import IntegerVector
+from padsum.protocol.model import RoundSummary
+
+Arrays: TypeAlias = Mapping[str, FloatArray]
+RoundResult: TypeAlias = tuple[JobProgress, Arrays]  # The next progress, and the arrays that have changed.
+
+MAX_STORED_EVALUATIONS: Final = 200
+_SIGNIFICANT_DEVIATIONS: Final = 2
+
+
+def apply_round(
+    base: JobProgress, arrays: Arrays, total: IntegerVector, summary: RoundSummary, quantizer: Quantizer
+) -> RoundResult:
+    progress, participant_count = base.record_round(summary), summary.participant_count
+    if (norm_ratio := encoding.compute_norm_ratio(base, quantizer, total, participant_count)) > 1:
+        return _reject_sum(progress, summary, norm_ratio), {}
+    match base.kind:
+        case "centering":
+            return apply_centering(base, progress, arrays, total, summary, quantizer.step)
+        case "training":
+            progress = replace(
+                progress,
+                clipped_fraction=quantizer.read_clipped_fraction(total, participant_count),
+                adaptive_step=encoding.choose_adaptive_step(base.job, quantizer, total, participant_count),
+            )
+            scale = optimizers.get_direction_scale(base, quantizer, participant_count)
+            return progress, apply_training(base, arrays, total, quantizer.step, scale)
+        case "evaluation":
+            progress = record_evaluation(base, progress, total, summary, quantizer.step)
+            evaluation = progress.evaluations[-1]
+            return choose_best(progress, arrays, evaluation.mean_auc, evaluation.standard_error)
+
+
+def apply_centering(
+    base: JobProgress, progress: JobProgress, arrays: Arrays, total: IntegerVector, summary: RoundSummary, step: float
+) -> RoundResult:
+    values, deviation = encoding.build_statistic_layout(base).decode_total(total, step)
+    # A weight below the noise would amplify it, so tiny data sets get a shrunken center and smaller steps.
+    weight = max(float(values[-1]) / head.COUNT_WEIGHT, 3 * deviation / head.COUNT_WEIGHT, 1.0)
+    total_weight = progress.centering_weight + weight
+    feature_sum = values[:-1]
+    if base.format_version > 1:
+        # The James-Stein estimate: a sum that is mostly noise gives a center near 0.
+        squared_norm = math.fsum(value * value for value in feature_sum.tolist())
+        feature_sum *= max(1 - len(feature_sum) * deviation * deviation / max(squared_norm, 1e-30), 0.0)
+    parameters = arrays["parameters"].copy()
+    center = parameters[: len(feature_sum)]
+    center_sum = center.astype(np.float64) * progress.centering_weight + feature_sum / head.FEATURE_WEIGHT
+    center[:] = np.clip(center_sum / total_weight, -1, 1)
+    update_count = progress.centering_update_count + summary.participant_count
+    progress = replace(progress, centering_weight=total_weight, centering_update_count=update_count)
+    return progress, {"parameters": parameters}
+
+
+def apply_training(base: JobProgress, arrays: Arrays, total: IntegerVector, step: float, scale: float) -> Arrays:
+    """Take one optimizer step in the direction `total * step * scale`."""
+    job, block = base.job, encoding.get_block(base)
+    changed = {name: arrays[name].copy() for name in ("parameters", *optimizers.get_state_names(job))}
+    trained = changed["parameters"][-encoding.get_trained_count(job) :][block]
+    for chunk in iterate_chunks(len(trained)):
+        direction = total[chunk].astype(np.float32)
+        direction *= np.float32(step)
+        np.clip(direction, -MAX_MAGNITUDE, MAX_MAGNITUDE, out=direction)
+        if job.control_variates:
+            control = changed["control"][chunk]
+            next_control = control * np.float32(CONTROL_RETENTION) + direction * np.float32(CONTROL_RATE)
+            direction += control
+            np.clip(next_control, -MAX_MAGNITUDE, MAX_MAGNITUDE, out=control)
+        direction *= np.float32(min(scale, 1e6))
+        np.clip(direction, -MAX_MAGNITUDE, MAX_MAGNITUDE, out=direction)
+        state = {name: changed[name][block][chunk] for name in optimizers.STATE_NAMES[job.optimizer]}
+        parameters = trained[chunk]
+        parameters += optimizers.compute_step(base, direction, state)
+        np.clip(parameters, -MAX_MAGNITUDE, MAX_MAGNITUDE, out=parameters)
+    for start, end in job.positive_ranges:
+        positives = changed["parameters"][start:end]
+        np.maximum(positives, arrays["parameters"][start:end] * np.float32(0.5), out=positives)
+    return changed
+
+
+def record_evaluation(
+    base: JobProgress, progress: JobProgress, total: IntegerVector, summary: RoundSummary, step: float
+) -> JobProgress:
+    results = compute_label_results(*encoding.build_statistic_layout(base).decode_total(total, step))
+    evaluation = Evaluation(
+        summary.round_id, progress.round_count, summary.participant_count, progress.clipped_fraction, results
+    )
+    return replace(progress, evaluations=(*progress.evaluations, evaluation)[-MAX_STORED_EVALUATIONS:])
+
+
+def choose_best(progress: JobProgress, arrays: Arrays, auc: float | None, standard_error: float) -> RoundResult:
+    """The highest of several noisy scores is mostly luck, so the latest version wins unless significantly worse."""
+    if auc is None or auc < progress.highest_auc - _SIGNIFICANT_DEVIATIONS * math.sqrt(2) * standard_error:
+        return progress, {}
+    progress = replace(progress, best_evaluation=progress.evaluations[-1], highest_auc=max(progress.highest_auc, auc))
+    return progress, {"best_parameters": arrays["parameters"]}
+
+
+def _reject_sum(progress: JobProgress, summary: RoundSummary, norm_ratio: float) -> JobProgress:
+    earlier = progress.rejected_sums or RejectedSums(0, 0, 0.0, ())
+    suspect_ids = tuple(sorted(set(earlier.suspect_ids) & set(summary.participant_ids))) or summary.participant_ids
+    return replace(progress, rejected_sums=RejectedSums(earlier.count + 1, summary.round_id, norm_ratio, suspect_ids))
