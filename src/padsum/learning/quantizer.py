@@ -18,7 +18,9 @@ from padsum.masking.task import IntegerVector
 INT8_BOUND: Final = 127
 CLIP_SYMBOL_COUNT: Final = 4
 # The distance from the clamped values to the bound, which the shared noise must never cross.
-TAIL_DEVIATIONS: Final = 10
+TAIL_DEVIATIONS: Final = 35
+# The bound on the relative difference between a sum's distribution and one that depends only on the sum of the values.
+ALIASING_ERROR: Final = 2.0**-60
 _MAX_CLIP_SYMBOL: Final = 24  # Within the limit for every policy, which has at least 2 honest participants.
 _MAX_CLIPPED_FRACTION: Final = 0.25
 _CHUNK_LENGTH: Final = 30_000  # Temporary arrays stay in the cache, and below the allocator's mmap threshold.
@@ -29,8 +31,13 @@ def iterate_chunks(length: int) -> Iterator[slice]:
 
 
 def get_min_noise_steps(honest_count: int) -> float:
-    """Return the least deviation of one hospital's noise at which a sum hides the values' fractional parts."""
-    return 4.5
+    """Return the least deviation of one hospital's noise at which a sum hides the values' fractional parts.
+
+    The aliasing error is below `4 * honest_count * exp(-2 * pi**2 * steps**2 * (1 - 1 / honest_count))`. Rounding up
+    makes the result independent of the last bits of the logarithm.
+    """
+    variance = math.log(4 * honest_count / ALIASING_ERROR) / (2 * math.pi * math.pi * (1 - 1 / honest_count))
+    return math.ceil(100 * math.sqrt(variance)) / 100
 
 
 def get_shared_step(noise_deviation: float, honest_count: int) -> float:
