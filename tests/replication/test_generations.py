@@ -7,10 +7,10 @@ import socket
 import pytest
 from msgspec.structs import replace
 
-from padsum.replication import election
 from padsum.replication.errors import ReplicationError, StorageUnavailableError
+from padsum.replication.machine import leader
+from padsum.replication.machine.recovery import RECOVERY_JUMP
 from padsum.replication.messages import ForceRecovery
-from padsum.replication.recovery import RECOVERY_JUMP
 from tests.support.replicas import HOSPITAL_IDS, close_round
 from tests.support.waiting import wait_until_async
 
@@ -18,8 +18,8 @@ from tests.support.waiting import wait_until_async
 @pytest.fixture
 def no_exclusion(monkeypatch):
     """Replicas fail in such quick succession that no leader records an absence."""
-    monkeypatch.setattr(election, "DOWN_EXCLUSION_DELAY_S", 1e9)
-    monkeypatch.setattr(election, "SILENT_EXCLUSION_DELAY_S", 1e9)
+    monkeypatch.setattr(leader, "DOWN_EXCLUSION_DELAY_S", 1e9)
+    monkeypatch.setattr(leader, "SILENT_EXCLUSION_DELAY_S", 1e9)
 
 
 @pytest.fixture
@@ -113,7 +113,9 @@ async def test_restart_recovers_without_replica_that_is_gone(cluster):
     await cluster.wait_until_healthy()
     a, b, c = await cluster.save_rounds(1)
     await cluster.stop(c)
-    await wait_until_async(lambda: cluster.replicas[b].state.excluded_ids == (c,), "the absence was recorded")
+    await wait_until_async(
+        lambda: cluster.replicas[b]._store.snapshots[0].excluded_ids == (c,), "the absence was recorded"
+    )
     restore_disk = cluster.copy_disk(a)
     await cluster.save_rounds(3)
 
@@ -221,12 +223,12 @@ async def test_proposers_that_cannot_hear_each_other_take_turns(cluster, no_excl
     await cluster.save_rounds(1)
     await cluster.wait_until_healthy()
     for source_id, target_id in ((0, 1), (1, 0)):
-        peer = cluster.replicas[source_id]._node.peers.by_id[target_id]
+        peer = cluster.replicas[source_id]._peers.by_id[target_id]
         for client in (peer.control, peer.transfer):
             client.address = cluster.configs[target_id].dashboard_address  # Reserved, and nothing listens there.
             client.close()
     for replica in cluster.replicas.values():
-        replica._node.etcd.kill()
+        replica._etcd.kill()
 
     await cluster.save_rounds(2)
 

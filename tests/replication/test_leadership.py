@@ -1,39 +1,16 @@
 import asyncio
-import errno
-import os
 
 import pytest
 
 from padsum.events import BlobsReplicated, BlobWritten
 from padsum.protocol.errors import LogError
 from padsum.protocol.log import RoundAbandoned
-from padsum.replication import blobs, segments, store
 from padsum.replication.errors import LeadershipLostError, StorageUnavailableError
-from padsum.replication.etcd.client import build_get
-from padsum.replication.etcd.log import KEPT_RECORD_COUNT, EtcdTerm
+from padsum.replication.etcd.log import acquire_term
+from padsum.replication.machine.effects import AcquireTerm
+from padsum.replication.records import LogPosition
 from tests.support.replicas import close_round, save_round
 from tests.support.waiting import wait_until_async
-
-
-@pytest.fixture
-def full_directories(monkeypatch):
-    """Writes below the directories in this set fail."""
-    directories = set()
-
-    def patch_function(module, name):
-        write = getattr(module, name)
-
-        def write_unless_full(path, *arguments):
-            if directories.intersection(path.parents):
-                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
-            write(path, *arguments)
-
-        monkeypatch.setattr(module, name, write_unless_full)
-
-    for module in (blobs, segments, store):
-        patch_function(module, "write_durably")
-    patch_function(segments, "append_durably")
-    return directories
 
 
 async def test_commit_follows_majority_fsync_and_leaves_nothing_behind(cluster):
@@ -49,12 +26,8 @@ async def test_commit_follows_majority_fsync_and_leaves_nothing_behind(cluster):
         lambda: not list(cluster.directory.glob("*/data/replica/masked-sums/*")), "masked sums were deleted"
     )
 
-    leader_id, leadership = await cluster.find_leader()
-    keys = [f"/padsum/log/{index:012d}" for index in range(1, cluster.replicas[leader_id].state.index + 1)]
-    stored = await cluster.replicas[leader_id]._node.etcd.client.run_transaction([], [*map(build_get, keys)], [], 60)
-    assert list(stored.values) == keys[-KEPT_RECORD_COUNT:]
-
-    with pytest.raises(LogError, match="round_id=99 is not active"):
+    _, leadership = await cluster.find_leader()
+    with pytest.raises(LogError, match="round_id=99"):
         await leadership.commit(RoundAbandoned(99, "test"))
     await asyncio.gather(*(leadership.confirm() for _ in range(200)))
 
@@ -78,8 +51,8 @@ async def test_etcd_fences_leader_that_has_not_heard_of_later_term(cluster, oper
     await cluster.wait_until_healthy()
     leader_id, leadership = await cluster.find_leader()
     closed_entry = await close_round(cluster.replicas[leader_id], leadership)
-    node = cluster.replicas[(leader_id + 1) % 3]._node
-    await EtcdTerm(node.etcd, leadership.term + 1, node.replica_id).acquire(leadership.generation, 60)
+    etcd = cluster.replicas[(leader_id + 1) % 3]._etcd
+    await acquire_term(etcd, AcquireTerm(leadership.term + 1, ("other", 0), LogPosition()), 60)
 
     with pytest.raises(LeadershipLostError):
         await (leadership.confirm() if operation == "confirm" else save_round(cluster.replicas[leader_id], leadership))
@@ -89,7 +62,8 @@ async def test_etcd_fences_leader_that_has_not_heard_of_later_term(cluster, oper
     await cluster.assert_no_loss()
 
 
-async def test_full_disks_stop_rounds_only_without_writable_majority(cluster, full_directories):
+async def test_full_disks_stop_rounds_only_without_writable_majority(cluster):
+    full_directories = cluster.full_directories
     await cluster.wait_until_healthy()
     first_id, *_ = await cluster.save_rounds(1)
     full_directories.add(cluster.get_directory(first_id))
@@ -113,5 +87,5 @@ async def test_killed_etcd_members_are_replaced(cluster):
     await cluster.wait_until_healthy()
     for count in (1, 3):
         for key in (await cluster.save_rounds(1))[:count]:
-            cluster.replicas[key]._node.etcd._process.kill()
+            cluster.replicas[key]._etcd._process.kill()
         await cluster.assert_no_loss()

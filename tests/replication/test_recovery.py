@@ -4,67 +4,68 @@ from itertools import combinations, product
 
 import pytest
 
-from padsum.replication.recovery import Ballot, LogSummary, RecoveryPlan, WitnessEvidence, decide_recovery, get_majority
+from padsum.replication.machine.recovery import Evidence, RecoveryWait, decide_recovery, get_majority, select_source
+from padsum.replication.messages import LocalState, Report
+from padsum.replication.records import Ballot, LogPosition
 
+THREE_IDS = frozenset(range(3))
 STATES = ("absent", "running", "restarted", "old disk", "empty disk")
 
 
-def build_summary(replica_id, state="restarted", has_write=False, excluded_ids=(), **fields):
+def build_report(replica_id, state="restarted", has_write=False, excluded_ids=(), **fields):
     index = 0 if state == "empty disk" else 2 if has_write and state != "old disk" else 1
-    return LogSummary(
-        replica_id=replica_id,
-        is_trusted=state == "running",
-        has_state=index > 0,
+    local = LocalState(
+        promised_generation=min(index, 1),
         last_ballot=Ballot(1, 1, index),
-        last_index=index,
-        excluded_id_sets=(excluded_ids if index else (),),
-        **fields,
+        last=LogPosition(index),
+        **{"excluded_id_sets": (excluded_ids if index else (),)} | fields,
     )
+    return Report(replica_id=replica_id, incarnation=("", 0), is_trusted=state == "running", local=local)
 
 
 @pytest.mark.parametrize(("replica_count", "excluded_ids"), [(3, ()), (3, (2,)), (5, ()), (5, (4,)), (5, (3, 4))])
 def test_recovery_never_loses_majority_write_and_proceeds_when_all_voters_are_present(replica_count, excluded_ids):
-    replica_ids, majority = range(replica_count), get_majority(replica_count)
+    replica_ids, majority = frozenset(range(replica_count)), get_majority(replica_count)
     voter_ids = [key for key in replica_ids if key not in excluded_ids]
     for writer_ids, states in product(combinations(voter_ids, majority), product(STATES, repeat=replica_count)):
         if sum(state.endswith("disk") for state in states) > replica_count - majority:
             continue
-        summaries = {
-            key: build_summary(key, state, key in writer_ids, excluded_ids)
+        reports = {
+            key: build_report(key, state, key in writer_ids, excluded_ids)
             for key, state in enumerate(states)
             if state != "absent"
         }
 
-        decision = decide_recovery(replica_ids, list(summaries.values()))
+        decision = decide_recovery(replica_ids, list(reports.values()))
 
-        if isinstance(decision, RecoveryPlan):
-            assert summaries[decision.source_id].last_index == 2, (writer_ids, states)
+        if not isinstance(decision, RecoveryWait):
+            assert select_source(reports.values()).local.last.index == 2, (writer_ids, states)
         else:
-            assert not summaries.keys() >= set(voter_ids), (writer_ids, states)
+            assert not reports.keys() >= set(voter_ids), (writer_ids, states)
 
 
 @pytest.mark.parametrize(
     ("evidence", "expected_basis"),
     [
         (None, None),
-        (WitnessEvidence(collusion_threshold=2, silent_ids=(5, 6)), "witnesses"),
-        (WitnessEvidence(collusion_threshold=2, silent_ids=(5, 6, 7)), None),
-        (WitnessEvidence(collusion_threshold=2, silent_ids=(), unresolved_round_id=9), None),
+        (Evidence(), "witnesses"),
+        (Evidence(doubt=" and round 9 may have been saved"), None),
+        (Evidence(conflict="a hospital holds another entry"), None),
     ],
 )
 def test_witnesses_and_force_replace_absent_replica(evidence, expected_basis):
-    summaries = [build_summary(0), build_summary(1, "running")]
+    reports = [build_report(0), build_report(1, "running")]
 
-    assert getattr(decide_recovery(range(3), summaries, evidence), "basis", None) == expected_basis
-    assert decide_recovery(range(3), summaries, evidence, is_forced=True).basis == (expected_basis or "forced")
+    assert isinstance(decide_recovery(THREE_IDS, reports, evidence), RecoveryWait) == (expected_basis is None)
+    assert decide_recovery(THREE_IDS, reports, evidence, is_forced=True) == (expected_basis or "forced")
 
 
 def test_force_needs_writable_majority():
-    assert "coordinators 1, 2" in decide_recovery(range(3), [build_summary(0)], is_forced=True).reason
-    summaries = [build_summary(0), build_summary(1, is_writable=False)]
-    assert "disk space at coordinator 1" in decide_recovery(range(3), summaries, is_forced=True).reason
+    assert "coordinators 1, 2" in decide_recovery(THREE_IDS, [build_report(0)], is_forced=True).reason
+    reports = [build_report(0), build_report(1, is_writable=False)]
+    assert "disk space at coordinator 1" in decide_recovery(THREE_IDS, reports, is_forced=True).reason
 
 
 def test_uncommitted_exclusion_does_not_count():
-    proposer = LogSummary(replica_id=0, is_trusted=False, last_index=9, excluded_id_sets=((), (2,)))
-    assert decide_recovery(range(3), [proposer, LogSummary(replica_id=1, is_trusted=True)]).needs_witnesses
+    proposer = build_report(0, has_write=True, excluded_id_sets=((), (2,)))
+    assert decide_recovery(THREE_IDS, [proposer, build_report(1, "running")]).needs_witnesses

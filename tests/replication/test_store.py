@@ -2,13 +2,13 @@ import os
 
 import pytest
 
+from padsum.coordinator.round_log import RoundStore
 from padsum.protocol.log import JobChanged, TermStarted, create_entry
 from padsum.protocol.signing import Signer, compute_digest, generate_signing_key
 from padsum.replication import segments
 from padsum.replication.errors import FormatVersionError, ReplicationError
-from padsum.replication.recovery import Ballot
-from padsum.replication.segments import Record, Versioned, encode_frame
-from padsum.replication.store import ReplicaStore
+from padsum.replication.records import Ballot, Record
+from padsum.replication.segments import Versioned, encode_frame
 from padsum.replication.transfer import copy_log, read_batch
 
 pytestmark = pytest.mark.usefixtures("short_segments")
@@ -34,7 +34,7 @@ class LocalSource:
 
 
 async def test_write_cut_at_any_byte_leaves_log_that_opens_and_grows(tmp_path):
-    async with ReplicaStore(tmp_path) as store:
+    async with RoundStore(tmp_path) as store:
         await append_entries(store, 10)
         records = await store.read_records(1, 10)
     path = store.segments.get_path(9)
@@ -42,10 +42,10 @@ async def test_write_cut_at_any_byte_leaves_log_that_opens_and_grows(tmp_path):
     for size_bytes in [*range(0, len(data), 29), len(data)]:
         # A file system can also have extended the file with zeros.
         path.write_bytes(data[:size_bytes] + bytes(size_bytes % 2 * 4096))
-        async with ReplicaStore(tmp_path) as store:
+        async with RoundStore(tmp_path) as store:
             last_indexes.append(store.head_state.index)
             await append_entries(store, 1, term=2)
-        async with ReplicaStore(tmp_path) as store:
+        async with RoundStore(tmp_path) as store:
             *kept, appended = await store.read_records(1, 20)
             assert kept == records[: last_indexes[-1]]
             assert appended.entry.term == 2
@@ -54,13 +54,13 @@ async def test_write_cut_at_any_byte_leaves_log_that_opens_and_grows(tmp_path):
 
 
 async def test_open_reads_only_last_segments(tmp_path, monkeypatch):
-    async with ReplicaStore(tmp_path) as store:
+    async with RoundStore(tmp_path) as store:
         await append_entries(store, 81)
         expected_state = store.head_state
     names, read_frames = set(), segments.read_frames
     monkeypatch.setattr(segments, "read_frames", lambda path: names.add(path.name) or read_frames(path))
 
-    async with ReplicaStore(tmp_path) as store:
+    async with RoundStore(tmp_path) as store:
         assert (store.head_state, store.state.index) == (expected_state, 80)
 
     assert names == {"000000000073.log", "000000000081.log"}
@@ -68,7 +68,7 @@ async def test_open_reads_only_last_segments(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize("common_count", [0, 1, 7, 8, 9, 19, 20])
 async def test_copy_replaces_divergent_entries(tmp_path, common_count):
-    async with ReplicaStore(tmp_path / "source") as source, ReplicaStore(tmp_path / "target") as target:
+    async with RoundStore(tmp_path / "source") as source, RoundStore(tmp_path / "target") as target:
         for store in (source, target):
             await append_entries(store, common_count)
         await append_entries(target, 20 - common_count, term=2)
@@ -76,12 +76,12 @@ async def test_copy_replaces_divergent_entries(tmp_path, common_count):
 
         await copy_log(target, LocalSource(source), 25, source.head_state.head_hash, None)
 
-        async with ReplicaStore(tmp_path / "target") as reopened:
+        async with RoundStore(tmp_path / "target") as reopened:
             assert await reopened.read_records(1, 30) == await source.read_records(1, 30)
 
 
 async def test_blob_with_wrong_content_is_refused(tmp_path):
-    async with ReplicaStore(tmp_path) as store:
+    async with RoundStore(tmp_path) as store:
         digest = compute_digest(b"model")
         record = build_record(store.state, body=JobChanged("running", digest, True))
         with pytest.raises(ReplicationError, match="another digest"):
@@ -94,4 +94,4 @@ async def test_unknown_format_version_is_refused(tmp_path, name):
     os.mkdir(tmp_path / "log")
     (tmp_path / name).write_bytes(encode_frame(Versioned(2)))
     with pytest.raises(FormatVersionError, match="format_version=2"):
-        await ReplicaStore(tmp_path).open()
+        await RoundStore(tmp_path).open()

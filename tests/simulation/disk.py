@@ -3,7 +3,8 @@
 import errno
 import fnmatch
 import io
-from types import SimpleNamespace
+
+from padsum.replication.disk import Disk as ReplicaDisk
 
 
 class Disk:
@@ -106,5 +107,15 @@ STORAGE_FUNCTIONS = {
 }
 
 
-def get_disk_usage(path):
-    return SimpleNamespace(free=path.disk.free_bytes)
+# The small counts make a short run cross segments and read old records from them.
+REPLICA_DISK = ReplicaDisk(
+    write_durably=write_durably,
+    append_durably=STORAGE_FUNCTIONS["append_durably"],
+    create_directory=STORAGE_FUNCTIONS["create_directory"],
+    sync_directory=STORAGE_FUNCTIONS["sync_directory"],
+    read_uncached=DiskPath.read_bytes,
+    get_free_bytes=lambda path: path.disk.free_bytes,
+    segment_entry_count=8,
+    cached_record_count=6,
+    probe_bytes=1,
+)

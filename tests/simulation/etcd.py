@@ -43,8 +43,6 @@ class Cluster:
             key = request["key"]
             if kind == "request_put":
                 self.values[key] = base64.b64decode(request["value"])
-            elif kind == "request_delete_range":
-                self.values.pop(key, None)
             elif key in self.values:
                 values[base64.b64decode(key).decode()] = self.values[key]
         return TransactionResult(is_success, values)
@@ -63,6 +61,8 @@ def _create_member(timeline, peer_url, *, is_learner):
 
 class EtcdServer:
     """Replaces EtcdProcess. It keeps running while its coordinator is paused."""
+
+    version = "3.7.0"
 
     def __init__(self, simulation, process):
         self._simulation, self._timeline, self.process = simulation, simulation.timeline, process
@@ -85,21 +85,19 @@ class EtcdServer:
             raise EtcdError("etcd is not running")
         return EtcdClient(self._simulation, self.process, self._cluster, self._member)
 
-    async def start(self, name, peer_urls, token, require_current):
-        require_current()
+    async def start(self, name, peer_urls, *, is_bootstrap):
         await self.stop()
-        require_current()
         if not self.process.is_alive or self.process.machine.disk.free_bytes == 0:
             return
         clusters, url = self._simulation.etcd_clusters, peer_urls[name]
-        if token is not None:
+        if is_bootstrap:
             clusters.append(Cluster([_create_member(self._timeline, url, is_learner=False)]))
-        for cluster in clusters[-1:] if token else clusters:
-            if token or any(member.name in peer_urls for member in cluster.members):
+        for cluster in clusters[-1:] if is_bootstrap else clusters:
+            if is_bootstrap or any(member.name in peer_urls for member in cluster.members):
                 for member in cluster.members:
                     if member.peer_url == url and not member.name:
                         member.name, member.server = name, self
-                        self._cluster, self._member, self.is_voter = cluster, member, token is not None
+                        self._cluster, self._member, self.is_voter = cluster, member, is_bootstrap
                         self.process.call_later(0.1, self._report_status, member)
                         return
 
@@ -183,7 +181,8 @@ class EtcdClient:
                 outcome = operation(cluster)
             except EtcdError as error:
                 outcome = error
-            if timeline.generator.random() >= self._simulation.etcd_loss_probability:
+            is_lost = timeline.generator.random() < self._simulation.etcd_loss_probability
+            if not is_lost and not machine.drops_etcd_reply():
                 timeline.schedule(timeline.now + machine.latency_s, self.process, set_outcome, outcome)
 
         if timeline.generator.random() >= self._simulation.etcd_loss_probability:

@@ -15,7 +15,7 @@ from tests.simulation.keys import SHARD_COUNT
 from tests.simulation.machines import AUTHORITY_KEY, HospitalMachine
 
 # Most faults wait for one of these messages, so that they hit a round in a specific step.
-TRIGGERS = ("Open", "Upload", "Manifests", "Close", "Confirm", "Unmask", "Response", "Publish", "Hello", "Prepare")
+TRIGGERS = ("Open", "Upload", "Manifests", "Close", "Confirm", "Unmask", "Response", "Publish", "Hello", "Append")
 DURATIONS_S = (0.05, 0.3, 1.0, 2.5, 4.0)
 WEIGHTS = {
     "hospital_crash": 3,

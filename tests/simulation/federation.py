@@ -151,8 +151,8 @@ class Simulation:
             return
         self._last_frame = frame
         if sender.machine.role == recipient.machine.role:
-            if b"Prepare" in frame[:24]:
-                self.faults.handle_trigger("Prepare", sender)
+            if b"Append" in frame[:24]:
+                self.faults.handle_trigger("Append", sender)
         else:
             message = decode_frame(frame)
             self.checker.observe_message(sender, recipient, message)

@@ -7,8 +7,10 @@ from padsum import events
 from padsum.coordinator.daemon import Coordinator
 from padsum.hospital.daemon import run_hospital
 from padsum.protocol.signing import Signer
+from padsum.replication.environment import Environment
 from padsum.transport.tls import Address
-from tests.simulation.disk import Disk, DiskPath
+from tests.simulation.disk import REPLICA_DISK, Disk, DiskPath
+from tests.simulation.etcd import EtcdServer
 from tests.simulation.learning import Contributor
 from tests.simulation.loop import Process
 
@@ -97,6 +99,19 @@ class CoordinatorMachine(Machine):
         """The LeaderTerm, while this machine believes that it leads."""
         return self.coordinator._hospitals.term if self.process.is_alive and self.coordinator else None
 
+    @property
+    def replica_machine(self):
+        return self.coordinator._replica._machine
+
+    def is_committing(self, body_type):
+        """Return whether the current etcd transaction commits an entry of `body_type`."""
+        records = getattr(self.replica_machine.context.operations.get("etcd"), "records", ())
+        return any(isinstance(record.entry.body, body_type) for record in records)
+
+    def drops_etcd_reply(self):
+        """A test replaces this. It is called when one of this machine's etcd requests has taken effect."""
+        return False
+
     def start(self):
         if self.process is None or not self.process.is_alive:
             self.replica_state = self.coordinator = None
@@ -115,7 +130,18 @@ class CoordinatorMachine(Machine):
             rounds=self.simulation.settings,
             job="tiny",
         )
-        self.coordinator = Coordinator(config, observer)
+        simulation, generator = self.simulation, self.simulation.generator
+        environment = Environment(
+            disk=REPLICA_DISK,
+            create_etcd=lambda _: EtcdServer(simulation, process),
+            create_client_context=lambda _: None,
+            create_token=lambda: generator.randbytes(8).hex(),
+            get_wall_time=lambda: generator.uniform(0, 4e9),
+            get_busy_time=lambda: 0.0,
+            # Polling takes most of a seed's CPU time. All timeouts keep their values.
+            **({} if simulation.is_long else {"tick_s": 0.4, "report_interval_s": 0.6}),
+        )
+        self.coordinator = Coordinator(config, observer, environment)
         await self.coordinator.run()
 
     async def handle_operator_request(self, request):

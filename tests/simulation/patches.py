@@ -16,19 +16,11 @@ import padsum.hospital.daemon  # noqa: F401
 from padsum.masking.coder import RoundCoder
 from padsum.masking.pad import consume_pads
 from tests.simulation import learning
-from tests.simulation.disk import STORAGE_FUNCTIONS, get_disk_usage
-from tests.simulation.etcd import EtcdServer
+from tests.simulation.disk import STORAGE_FUNCTIONS
 from tests.simulation.keys import KeyClient
 
 # Polling takes most of a seed's CPU time, so it is slower here. All timeouts keep their values.
 POLLING_INTERVALS_S = {
-    "replication.election.TICK_S": 0.4,
-    "replication.etcd.membership.TICK_S": 0.4,
-    "replication.following.TICK_S": 0.4,
-    "replication.generations.TICK_S": 0.2,
-    "replication.peers.REPORT_INTERVAL_S": 0.6,
-    "replication.peers.STALL_TICK_S": 0.4,
-    "replication.scrubber.TICK_S": 1.0,
     "coordinator.hospitals.BEACON_CHECK_INTERVAL_S": 0.5,
     "hospital.dialer.MIN_RETRY_S": 0.4,
     "protocol.leader.sessions.MIN_REPORT_INTERVAL_S": 0.8,
@@ -59,7 +51,6 @@ class HashKey:
 def _find_importers(name):
     prefixes = (
         "padsum.coordinator.",
-        "padsum.replication.",
         "padsum.dashboard.",
         "padsum.operations.maintenance",
         "padsum.operations.client",
@@ -125,16 +116,8 @@ def _build_replacements(simulation):
         "protocol.hospital.round.RoundCoder": ObservedCoder,
         "protocol.signing.Ed25519PrivateKey": SimpleNamespace(from_private_bytes=HashKey),
         "protocol.signing.Ed25519PublicKey": SimpleNamespace(from_public_bytes=HashKey),
-        "replication.node.EtcdProcess": lambda config: EtcdServer(simulation, timeline.process),
-        "replication.store.shutil": SimpleNamespace(disk_usage=get_disk_usage),
-        "replication.store.PROBE_BYTES": 1,
-        "replication.peers._get_busy_time": lambda: 0.0,
         "coordinator.daemon.serve_dashboard": _do_nothing,
-        # No fault corrupts a file in place, so the periodic rereading would find nothing.
-        "replication.scrubber.scrub_files": _do_nothing,
         # Small limits, so that a short run crosses segments and checkpoints and needs snapshots.
-        "replication.segments.SEGMENT_ENTRY_COUNT": 8,
-        "replication.store.CACHED_RECORD_COUNT": 6,
         "protocol.leader.rounds.CHECKPOINT_PERIOD": 3,
         "protocol.history.MAX_STEP_COUNT": 2,
     }

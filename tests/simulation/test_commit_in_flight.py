@@ -6,8 +6,8 @@ import pytest
 
 from padsum.coordinator.requests import GetModel
 from padsum.protocol.log import RoundSaved
-from padsum.replication.errors import LeadershipLostError
-from padsum.replication.etcd.log import EtcdTerm
+from padsum.replication import driver
+from padsum.transport.rpc import NotLeaderError
 from tests.simulation.loop import ViolationError
 from tests.simulation.test_planted_bugs import BUGS, edit_function
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy
@@ -22,16 +22,17 @@ def run_sequence(monkeypatch, restart_files=None):
     """
     [simulation] = create_simulations("striped", 1)
     checker, hospital = simulation.checker, simulation.hospitals[0]
-    append, observe_message = EtcdTerm.append, checker.observe_message
+    advance_head, observe_message = driver.advance_head, checker.observe_message
     round_ids, offered_ids, replies = [], [], []
 
     def run_faults(simulation):
         leader, *followers = run_until_healthy(simulation)
 
-        async def append_with_late_reply(self, record, timeout_s):
-            await append(self, record, timeout_s)
-            if isinstance(record.entry.body, RoundSaved) and not round_ids:
-                round_ids.append(record.entry.body.round_id)
+        async def advance_with_late_reply(etcd, request, timeout_s):
+            await advance_head(etcd, request, timeout_s)
+            bodies = [record.entry.body for record in request.records if isinstance(record.entry.body, RoundSaved)]
+            if bodies and not round_ids:
+                round_ids.append(bodies[0].round_id)
                 await asyncio.sleep(2 * PAUSE_S)
 
         def record_welcome(sender, recipient, message):
@@ -40,11 +41,11 @@ def run_sequence(monkeypatch, restart_files=None):
             observe_message(sender, recipient, message)
 
         async def request_model():
-            with pytest.raises(LeadershipLostError):
+            with pytest.raises(NotLeaderError):
                 await leader.handle_operator_request(GetModel(None))
             replies.append("refused")
 
-        monkeypatch.setattr(EtcdTerm, "append", append_with_late_reply)
+        monkeypatch.setattr(driver, "advance_head", advance_with_late_reply)
         run_until(simulation, lambda: round_ids)
         leader.process.pause(PAUSE_S)
         simulation.network.add_partition([leader], followers)

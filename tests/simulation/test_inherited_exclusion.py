@@ -1,43 +1,34 @@
 """A leader is elected with the vote of a replica that its inherited log excludes."""
 
-import asyncio
-
 from padsum.protocol.log import VotersChanged
-from padsum.replication.etcd.log import EtcdTerm
-from padsum.replication.generations import Generations
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy
 
 
-def test_voter_that_missed_the_installation_joins_before_the_first_commit(monkeypatch):
-    [simulation] = create_simulations("striped", 1)
-    append, install = EtcdTerm.append, Generations._install
-    exclusions, failed_generations = [], []
-
+def test_voter_that_missed_the_installation_joins_before_the_first_commit():
     def run_faults(simulation):
-        leader, _, excluded = run_until_healthy(simulation)
-
-        async def append_without_reply_to_exclusion(self, record, timeout_s):
-            await append(self, record, timeout_s)
-            if isinstance(record.entry.body, VotersChanged) and not exclusions:
-                exclusions.append(record.entry.body.excluded_ids)
-                await asyncio.Event().wait()
-
-        async def install_except_at_old_leader(self, source_id, request):
-            if self._node.replica_id == leader.node_id and not failed_generations:
-                failed_generations.append(request.generation.number)
-                self._node.stop_voting()
-            else:
-                await install(self, source_id, request)
-
-        monkeypatch.setattr(EtcdTerm, "append", append_without_reply_to_exclusion)
-        monkeypatch.setattr(Generations, "_install", install_except_at_old_leader)
+        leader, voter, excluded = run_until_healthy(simulation)
+        leader.drops_etcd_reply = lambda: leader.is_committing(VotersChanged)
         excluded.stop()
-        run_until(simulation, lambda: exclusions)
+        run_until(simulation, leader.drops_etcd_reply)
         leader.stop()
-        saved_count = len(simulation.checker.saved_rounds)
+        del leader.drops_etcd_reply
+        saved_count, old_number = len(simulation.checker.saved_rounds), get_report(voter).generation_number
         excluded.start()
         leader.start()
+        simulation.timeline.run_until(simulation.timeline.now + 0.001)
+        machines = simulation.coordinators
+        run_until(simulation, lambda: any(get_report(machine).generation_number > old_number for machine in machines))
+        generation = max(map(get_report, machines), key=lambda report: report.generation_number).generation
+        assert get_report(voter).local.excluded_id_sets[-2:] == ((), (excluded.node_id,))
+        restarted = voter if generation.bootstrap_replica_id == leader.node_id else leader
+        restarted.stop()
+        restarted.start()
         run_until(simulation, lambda: len(simulation.checker.saved_rounds) > saved_count)
+        assert get_report(excluded).generation == generation
 
-    simulation.run(run_faults)
-    assert len(exclusions) == len(failed_generations) == 1
+    for simulation in create_simulations("striped"):
+        simulation.run(run_faults)
+
+
+def get_report(machine):
+    return machine.replica_machine.view.own

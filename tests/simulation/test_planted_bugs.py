@@ -68,9 +68,9 @@ BUGS = {
         ("partition", "slow_machine"),
         [
             (
-                "replication.leadership.Leadership._write_to_majority",
-                "await peer.call(request, type(None))",
-                "self._start_task(peer.call(request, type(None)))",
+                "replication.machine.leader._get_quorum_value",
+                "[-view.majority]",
+                "[-1]",
             )
         ],
     ),
@@ -78,8 +78,8 @@ BUGS = {
         "P3",
         ("stale_majority",),
         [
-            ("replication.recovery.has_complete_log", "sum(not summary.is_trusted for summary in present)", "0"),
-            ("replication.witnesses.Witnesses.observe", "get_monotonic_time(), entry", "0.0, None"),
+            ("replication.machine.recovery.has_complete_log", "sum(not report.is_trusted for report in present)", "0"),
+            ("coordinator.witnesses.Witnesses.observe_entry", "get_monotonic_time(), entry", "0.0, None"),
         ],
     ),
     "welcome_without_the_rounds_of_this_term": Bug(

@@ -4,8 +4,8 @@ import itertools
 
 import pytest
 
+from padsum.replication.machine.recovery import RECOVERY_JUMP
 from padsum.replication.messages import ForceRecovery
-from padsum.replication.recovery import RECOVERY_JUMP
 from tests.simulation.federation import Simulation
 
 
@@ -44,6 +44,8 @@ def test_new_leader_finishes_a_closed_round_without_new_key(scheme, message_type
     def run_faults(simulation):
         leader, *_ = run_until_healthy(simulation)
         run_until_sent(simulation, message_type)
+        while max(simulation.checker.rounds) in simulation.checker.saved_rounds:
+            run_until_sent(simulation, message_type)
         leader.stop()
         round_id, key_count = max(simulation.checker.rounds), len(simulation.key_service.keys)
         assert round_id not in simulation.checker.saved_rounds

@@ -10,14 +10,14 @@ import msgspec
 from padsum.audit.log import AuditLog
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import load_coordinator_config
+from padsum.coordinator.replica import RoundReplica
 from padsum.launcher.daemon import run_daemon
 from padsum.replication.errors import ReplicationError
-from padsum.replication.replica import Replica
 from tests.support.replicas import save_round, serve_replica
 
 
 async def run_replica(config, size_bytes, interval_s):
-    replica = Replica(config, AuditLog(config.audit_directory))
+    replica = RoundReplica(config, AuditLog(config.audit_directory))
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(serve_replica(replica, config))
         with (config.bundle_directory / "saved.jsonl").open("ab", buffering=0) as output:

@@ -1,12 +1,16 @@
 """Replicas with real etcd members, sockets and disks, in the test's own event loop."""
 
 import asyncio
+import errno
 import os
 import shutil
 import time
+from functools import partial
 
+from padsum import storage
 from padsum.config.federation import Federation
 from padsum.config.nodes import load_coordinator_config
+from padsum.coordinator.replica import RoundReplica
 from padsum.masking.layout import Layout
 from padsum.masking.policy import Policy
 from padsum.masking.task import Task
@@ -14,9 +18,10 @@ from padsum.operations.provision import provision_federation
 from padsum.protocol.log import JobChanged, RoundAbandoned, RoundClosed, RoundOpened, RoundSaved
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.signing import compute_digest
+from padsum.replication.disk import Disk
+from padsum.replication.environment import Environment
 from padsum.replication.errors import ReplicationError
 from padsum.replication.messages import MaintenanceRequest
-from padsum.replication.replica import Replica
 from padsum.transport.connection import serve_connections
 from padsum.transport.rpc import serve_requests
 from padsum.transport.tls import create_server_context
@@ -24,6 +29,8 @@ from tests.support.events import EventList
 from tests.support.waiting import WAIT_TIMEOUT_S, wait_until_async
 
 HOSPITAL_IDS = tuple(range(11))
+# Format version 1, which has no checksums, with one byte per value.
+AGGREGATE_HEADER = b"PSAG\x01\x01\0\0"
 
 
 def build_opening(round_id, term=1):
@@ -49,7 +56,7 @@ async def close_round(replica, leadership, size_bytes=2000):
 async def save_round(replica, leadership, size_bytes=2000, has_checkpoint=False):
     closed = (await close_round(replica, leadership, size_bytes)).body
     # As in a real round, the aggregate follows from the stored masked sum.
-    aggregate, model = (await replica.read_blob(closed.masked_sum_digest))[::-1], os.urandom(100)
+    aggregate, model = AGGREGATE_HEADER + await replica.read_blob(closed.masked_sum_digest), os.urandom(100)
     body = RoundSaved(
         closed.round_id, HOSPITAL_IDS, 1, compute_digest(aggregate), compute_digest(model), has_checkpoint
     )
@@ -78,12 +85,23 @@ class ReplicaCluster:
         self.replicas = {}
         self.events = {}
         self.saved_entries = []
+        # Writes below these directories fail.
+        self.full_directories = set()
         self._tasks = {}
 
+    def _write_unless_full(self, write, path, *arguments):
+        if self.full_directories.intersection(path.parents):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        write(path, *arguments)
+
     def start(self, *replica_ids):
+        disk = Disk(
+            write_durably=partial(self._write_unless_full, storage.write_durably),
+            append_durably=partial(self._write_unless_full, storage.append_durably),
+        )
         for key in replica_ids or range(len(self.configs)):
             self.events[key] = EventList()
-            self.replicas[key] = Replica(self.configs[key], self.events[key])
+            self.replicas[key] = RoundReplica(self.configs[key], self.events[key], Environment(disk=disk))
             self._tasks[key] = asyncio.create_task(serve_replica(self.replicas[key], self.configs[key]))
 
     async def stop(self, *replica_ids):

@@ -20,6 +20,7 @@ from padsum.learning.model import create_model
 from padsum.protocol.leader.machine import Leader
 from padsum.protocol.log import JobChanged, RosterChanged, RoundClosed
 from padsum.protocol.roster import Roster
+from padsum.replication.environment import Environment
 from padsum.replication.errors import LeadershipLostError, ReplicationError
 from padsum.storage import lock_directory
 from padsum.tasks import unwrap_task_errors
@@ -32,10 +33,10 @@ logger = logging.getLogger(__name__)
 
 
 class Coordinator:
-    def __init__(self, config: CoordinatorConfig, observer: Observer) -> None:
+    def __init__(self, config: CoordinatorConfig, observer: Observer, environment: Environment | None = None) -> None:
         self._config = config
         self._observer = observer
-        self._replica = RoundReplica(config, observer)
+        self._replica = RoundReplica(config, observer, environment)
         self._models = ModelStore(self._replica)
         self._hospitals = HospitalConnections(self._replica, self._get_roster, observer)
         self._operators = OperatorService(config, self._replica, self._models, lambda: self._hospitals.term)
@@ -45,6 +46,7 @@ class Coordinator:
         context = create_server_context(self._config.credentials)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._replica.run())
+            tasks.create_task(self._operators.run())
             tasks.create_task(self._hospitals.send_beacons())
             tasks.create_task(serve_dashboard(self._config, self._snapshots, self._operators))
             tasks.create_task(

@@ -1,7 +1,191 @@
-"""This coordinator's replica of the round log."""
+"""This coordinator's replica of the round log: signed entries, the hospitals as witnesses, and maintenance."""
 
+import asyncio
+import contextlib
+from collections.abc import Callable, Iterable
+
+from msgspec.structs import replace
+
+from padsum.config.nodes import CoordinatorConfig
+from padsum.coordinator.round_log import RoundLogFormat
+from padsum.coordinator.witnesses import Witnesses, describe_conflict
+from padsum.events import Observer
+from padsum.protocol import log
+from padsum.protocol.log import Body, Entry, LogState
+from padsum.replication import messages
+from padsum.replication.environment import Environment
+from padsum.replication.errors import ReplicationError, RestartRequestedError, StorageUnavailableError
 from padsum.replication.leadership import Leadership
+from padsum.replication.machine.effects import ControlEntry, ProposeVoters
+from padsum.replication.machine.recovery import Evidence
+from padsum.replication.records import LogPosition
 from padsum.replication.replica import Replica
+from padsum.replication.transfer import serve_fetch
+from padsum.tasks import unwrap_task_errors
 
-RoundReplica = Replica
-RoundLeadership = Leadership
+IDLE_CONFIRMATION_INTERVAL_S = 2.0
+HANDOVER_TIMEOUT_S = 10.0
+READ_BATCH_COUNT = 256
+
+
+class RoundLeadership:
+    """A term that commits nothing while a hospital holds an entry which the log lacks."""
+
+    def __init__(
+        self,
+        leadership: Leadership[Entry, LogState],
+        witnesses: Witnesses,
+        create_entry: Callable[[Body, int, LogState], Entry],
+    ) -> None:
+        self.term = leadership.term
+        self.confirm_term, self.run_in_term = leadership.confirm_term, leadership.run_in_term
+        self.resign, self.wait_until_lost = leadership.resign, leadership.wait_until_lost
+        # Once `is_handing_over` is set, no further round is opened.
+        self.is_handing_over = self.has_active_rounds = False
+        self.conflict: str | None = None
+        self._leadership, self._witnesses, self._create_entry = leadership, witnesses, create_entry
+        # Keeps concurrent commits in the order of their calls.
+        self._lock = asyncio.Lock()
+
+    @property
+    def is_lost(self) -> bool:
+        return self._leadership.is_lost
+
+    def get_storage_problem(self) -> str:
+        """Return why an entry with blobs would be refused now, or an empty string."""
+        return self.conflict or self._leadership.find_storage_problem(has_blobs=True) or ""
+
+    async def commit(self, body: Body, blobs: Iterable[bytes] = ()) -> Entry:
+        """See `Leadership.propose_entry`. A LogError leaves the log unchanged."""
+        async with self._lock:
+            if not isinstance(body, log.ReplicationBody):
+                await self.require_no_conflict()
+            future = self._leadership.propose_entry(lambda state: self._create_entry(body, self.term, state), blobs)
+        return await future
+
+    async def confirm(self) -> None:
+        """Return only if this replica was the leader at some time after the call, with a complete log."""
+        await self.require_no_conflict()
+        await self.confirm_term()
+
+    async def require_no_conflict(self) -> None:
+        if conflict := describe_conflict(await self._witnesses.find_unknown_entries()):
+            # An entry of a later leader is no conflict. In that case the confirmation ends this term.
+            await self.confirm_term()
+        self.conflict = conflict
+        if conflict:
+            raise StorageUnavailableError(conflict)
+
+
+class RoundReplica(Replica[Entry, LogState]):
+    def __init__(self, config: CoordinatorConfig, observer: Observer, environment: Environment | None = None) -> None:
+        super().__init__(config, RoundLogFormat(), observer, environment or Environment())
+        self._signer = config.load_signer()
+        self._witnesses = Witnesses(config, self._store)
+        self._term: RoundLeadership | None = None
+        self._restart_requested = asyncio.Event()
+
+    async def run(self) -> None:
+        """Replicate until cancelled, or until an operator's request raises RestartRequestedError."""
+        with unwrap_task_errors():
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(super().run())
+                tasks.create_task(self._wait_for_restart())
+                while True:
+                    leadership = await self.wait_for_leadership()
+                    await asyncio.sleep(IDLE_CONFIRMATION_INTERVAL_S)
+                    with contextlib.suppress(ReplicationError):
+                        await leadership.confirm()
+
+    async def wait_for_leadership(self) -> RoundLeadership:
+        """Return once this replica leads and `state` includes all earlier terms."""
+        await self._polled.wait_until(lambda: self._leadership is not None and self._leadership.is_ready)
+        return self._get_term()
+
+    def observe_witness(self, hospital_id: int, entry: Entry | None) -> None:
+        """Note the latest entry on the disk of a hospital of the roster. Its signature is checked later."""
+        self._witnesses.observe_entry(hospital_id, entry)
+
+    async def handle_operator_request(self, request: messages.MaintenanceRequest) -> object:
+        await self._polled.wait_until(lambda: self._is_running)
+        match request:
+            case messages.GetReplicationStatus():
+                is_confirmed, status = await self.confirm_leadership(), self.get_status()
+                is_doubtful = status.leader_id == status.coordinator_id and not is_confirmed
+                return replace(status, leader_id=None) if is_doubtful else status
+            case messages.GetLogPosition(index):
+                return await self._get_log_position(index)
+            case messages.FetchRecords() | messages.FetchBlob():
+                return await serve_fetch(self._store, request)
+            case messages.PruneAggregates(before_round_id):
+                await self._prune_aggregates(before_round_id)
+                return self.state.pruned_round_id
+            case messages.RestartCoordinator():
+                self._restart_requested.set()
+            case messages.ForceRecovery():
+                self._machine.permit_force()
+        return None
+
+    def _create_entry(self, body: Body, term: int, state: LogState) -> Entry:
+        wall_time = self._environment.get_wall_time()
+        return log.create_entry(state, body, term, self._config.coordinator_id, wall_time, self._signer)
+
+    def _create_control_entry(self, request: ControlEntry, term: int, state: LogState) -> Entry:
+        body: Body = log.TermStarted()
+        if isinstance(request, ProposeVoters):
+            body = log.VotersChanged(request.excluded_ids)
+        elif request.recovery is not None:
+            body = log.LogRecovered(request.recovery.id_floor, request.recovery.basis == "forced")
+        return self._create_entry(body, term, state)
+
+    async def _collect_evidence(self, since: float) -> Evidence:
+        return await self._witnesses.collect_evidence(since)
+
+    def _get_conflict(self) -> str | None:
+        return None if self._term is None or self._term.is_lost else self._term.conflict
+
+    def _get_term(self) -> RoundLeadership:
+        if self._term is None or self._term.is_lost:
+            self._term = RoundLeadership(self._get_leadership(), self._witnesses, self._create_entry)
+        return self._term
+
+    async def _get_log_position(self, index: int | None) -> LogPosition:
+        """By default, return the last entry that neither opens nor closes a round."""
+        await self._get_term().confirm_term()
+        if index is None:
+            index = self.state.index
+            while isinstance((await self.read_entries(index, 1))[0].body, log.RoundOpened | log.RoundClosed):
+                index -= 1
+        if not (entries := await self.read_entries(index, 1)):
+            raise ReplicationError(f"index={index} is past the end of the log, {self.state.index}")
+        return LogPosition(index, entries[0].entry_hash)
+
+    async def _prune_aggregates(self, before_round_id: int) -> None:
+        """Prune up to the latest checkpoint that is not after `before_round_id`."""
+        leadership, end_index = self._get_term(), self.state.checkpoint.entry_index + 1
+        while end_index > (lowest_index := self.state.pruned_index + 1):
+            first_index = max(end_index - READ_BATCH_COUNT, lowest_index)
+            for entry in reversed(await self.read_entries(first_index, end_index - first_index)):
+                body = entry.body
+                if isinstance(body, log.RoundSaved) and body.has_checkpoint and body.round_id <= before_round_id:
+                    await leadership.commit(log.AggregatesPruned(entry.index, body.round_id))
+                    return
+            end_index = first_index
+
+    async def _wait_for_restart(self) -> None:
+        """A leader resigns between two rounds, because a change of leader costs an open round its key."""
+        await self._restart_requested.wait()
+        if (leadership := self._term) is not None and not leadership.is_lost:
+            leadership.is_handing_over = True
+            await self._wait_for_handover(lambda: not (leadership.has_active_rounds or self._store.head_state.plan))
+            leadership.resign("an operator has asked for a restart")
+            # While this replica's etcd member still runs, the next leader starts without an etcd election.
+            await self._wait_for_handover(
+                lambda: self.leader_id is not None and not (self._etcd.status and self._etcd.status.is_leader)
+            )
+        raise RestartRequestedError("an operator has asked for a restart")
+
+    async def _wait_for_handover(self, condition: Callable[[], bool]) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(HANDOVER_TIMEOUT_S):
+                await self._polled.wait_until(condition)

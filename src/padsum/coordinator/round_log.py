@@ -1,7 +1,54 @@
 """The round log as an application of the replicated log."""
 
-from padsum.replication import segments
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+import msgspec
+
+from padsum.protocol import log
+from padsum.protocol.aggregate import verify_aggregate
+from padsum.protocol.log import Entry, LogState
+from padsum.replication.records import Record
 from padsum.replication.store import ReplicaStore
 
-RoundStore = ReplicaStore
-decode_record = segments.decode_record
+decode_record = msgspec.msgpack.Decoder(Record[Entry]).decode
+
+
+class RoundLogFormat:
+    entry_type = Entry
+    initial_state = LogState()
+
+    def apply_entry(self, state: LogState, entry: Entry) -> LogState:
+        return log.apply_entry(state, entry)
+
+    def verify_blobs(self, state: LogState, entry: Entry, blobs: Mapping[bytes, bytes]) -> None:
+        if isinstance(body := entry.body, log.RoundSaved):
+            verify_aggregate(blobs[body.aggregate_digest], body.round_id, body.participant_ids)
+
+    def get_blob_digests(self, entry: Entry) -> tuple[bytes, ...]:
+        return log.get_blob_digests(entry.body)
+
+    def is_transient(self, entry: Entry) -> bool:
+        return isinstance(entry.body, log.RoundClosed)
+
+    def get_active_entries(self, state: LogState) -> Sequence[Entry]:
+        return state.closed_entries
+
+    def get_excluded_ids(self, entry: Entry) -> tuple[int, ...] | None:
+        if isinstance(entry.body, log.LogRecovered) and entry.body.is_forced:
+            return ()
+        return entry.body.excluded_ids if isinstance(entry.body, log.VotersChanged) else None
+
+
+class RoundStore(ReplicaStore[Entry, LogState]):
+    """The files of a round log outside a running replica. It keeps no masked sums: a leader abandons such a round."""
+
+    def __init__(self, directory: Path) -> None:
+        super().__init__(directory, RoundLogFormat())
+
+    def get_needed_digests(self, entry: Entry) -> tuple[bytes, ...]:
+        return () if self.log_format.is_transient(entry) else super().get_needed_digests(entry)
+
+    async def write_blob(self, entry: Entry, digest: bytes, data: bytes) -> None:
+        if not self.log_format.is_transient(entry):
+            await super().write_blob(entry, digest, data)

@@ -1,97 +1,159 @@
-"""Requests between replicas and from operators, with their replies."""
+"""What replicas tell each other, and the requests of operators with their replies."""
 
-from typing import Annotated
+from typing import Annotated, Generic, Literal
 
 from msgspec import Meta, Struct
 
-from padsum.replication.recovery import LogSummary, RecoveryBasis
-from padsum.replication.segments import Record
+from padsum.replication.records import Ballot, EntryT, Record
+from padsum.replication.records import LogPosition as LogPosition
 
 MAX_FETCHED_RECORD_COUNT = 256
+# A batch of records ends with the one that takes its blobs past this size.
+BATCH_BLOB_BYTES = 4 * 2**20
 
 Index = Annotated[int, Meta(ge=1, le=10**12 - 1)]
+RecoveryBasis = Literal["quorum", "witnesses", "forced"]
+# The random ID of a process, and the number of promises that it has withdrawn.
+Incarnation = tuple[str, int]
 
 
 class Request(Struct, frozen=True, tag=True):
     pass
 
 
-class Generation(Struct, frozen=True, kw_only=True):
-    """One etcd cluster, which continues the log from entry `base_index`. `token` is random."""
+class Proposal(Struct, frozen=True, order=True):
+    """Asks all replicas to promise that they stop voting in the generations below `number`."""
 
     number: int
-    token: str
+    proposer_id: int
+    incarnation: Incarnation
+    is_forced: bool
+
+
+class Generation(Struct, frozen=True):
+    """One etcd cluster, which continues the proposer's log from `base`. Only `members` vote without an admission."""
+
+    proposal: Proposal
     basis: RecoveryBasis
-    base_index: int
-    base_hash: bytes
+    base: LogPosition
     base_term: int
-    # Set unless `basis` is "quorum". The first leader commits it as a LogRecovered entry.
-    round_id_floor: int | None
-
-
-class Report(Request, frozen=True, kw_only=True):
-    """A replica's heartbeat, and the reply to one.
-
-    `generation` is the number of the generation in which it votes, or 0. `leader_id` is a leader that it can hear.
-    `incarnation` changes when it restarts or withdraws a promise; `sequence` orders the reports of one incarnation.
-    """
-
-    summary: LogSummary
-    incarnation: str
-    sequence: int
-    generation: int
-    promised_generation: int
-    installing_generation: int
-    term: int
-    leader_id: int | None
-    commit_index: int
-    commit_hash: bytes
-    pruned_index: int
-    is_etcd_running: bool
-    # Set while its etcd member votes and answers.
-    etcd_member_id: str | None
-    etcd_size_bytes: int
-    is_candidate: bool
-    has_space: bool
-    free_bytes: int
-    damaged_file_count: int
-    stall_s: float
-    problem: str | None
-    waiting_for: str | None
+    # Unless `basis` is "quorum", the first entry makes the application skip its IDs up to this one.
+    id_floor: int
+    members: tuple[Incarnation, ...]
+    bootstrap_replica_id: int
 
     @property
-    def replica_id(self) -> int:
-        return self.summary.replica_id
+    def number(self) -> int:
+        return self.proposal.number
+
+
+class LocalState(Struct, frozen=True, kw_only=True):
+    """A replica's disk and etcd member. `promised_generation` is 0 only on an empty disk."""
+
+    promised_generation: int = 0
+    last_ballot: Ballot = Ballot()
+    last: LogPosition = LogPosition()
+    committed: LogPosition = LogPosition()
+    # The replicas that are no voters, after the last committed entry and after each later one.
+    excluded_id_sets: tuple[tuple[int, ...], ...] = ((),)
+    is_writable: bool = True
+    has_space: bool = True
+    is_etcd_running: bool = False
+    # Set while the etcd member votes and answers.
+    etcd_member_id: str | None = None
+
+    def can_write(self, has_blobs: bool) -> bool:
+        return self.has_space if has_blobs else self.is_writable
+
+
+class Report(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """The state of a replica's machine. It holds every request and answer, so a lost report needs no retry."""
+
+    replica_id: int
+    incarnation: Incarnation
+    local: LocalState = LocalState()
+    # This process has caught up, and so holds every committed entry that the replica has ever acknowledged.
+    is_trusted: bool = False
+    # The generation in which it votes. Within that and `term`, `local.last_ballot` is its acknowledgement.
+    generation: Generation | None = None
+    term: int = 0
+    # A leader of that generation which it hears.
+    leader_id: int | None = None
+    is_candidate: bool = False
+    proposal: Proposal | None = None
+    promise: Proposal | None = None
+    promised_generation: int = 0
+    # The promise is on disk if that is possible, and the log no longer changes.
+    is_fenced: bool = False
+    installing: Generation | None = None
+    # A report that has `(incarnation, probe)` in `echoes` was built after that replica had reached `probe`.
+    probe: int = 0
+    echoes: tuple[tuple[Incarnation, int], ...] = ()
+    # From a leader: how far each of these processes must copy the log before it may vote.
+    admissions: tuple[tuple[Incarnation, LogPosition], ...] = ()
+    waiting_for: str | None = None
+
+    @property
+    def generation_number(self) -> int:
+        return 0 if self.generation is None else self.generation.proposal.number
 
     @property
     def is_leader(self) -> bool:
         return self.leader_id == self.replica_id
 
-
-class Prepare(Request, frozen=True):
-    """Asks for an fsync of `record`, its blobs and all earlier entries. The reply is None."""
-
-    record: Record
-    blobs: dict[bytes, bytes]
+    @property
+    def is_voter(self) -> bool:
+        return self.generation is not None and self.replica_id not in self.local.excluded_id_sets[0]
 
 
-class ConfirmTerm(Request, frozen=True):
-    """Succeeds if the receiver votes in `generation` and knows of no later term."""
+class ReplicaStatus(Struct, frozen=True, kw_only=True):
+    """`state` is leader, follower, joining, recovering, disk full or unreachable."""
 
-    generation: int
-    term: int
+    coordinator_id: int
+    state: str
+    commit_index: int = 0
+    is_voter: bool = False
+    free_bytes: int = 0
+    etcd_size_bytes: int = 0
+    etcd_version: str = ""
+    damaged_file_count: int = 0
+    incarnation: str = ""
+    # Why its disk or its etcd member fails.
+    problem: str | None = None
+
+
+class Heartbeat(Request, frozen=True):
+    """Also the reply to a Heartbeat or an Append. `sequence` orders those of one process."""
+
+    report: Report
+    sequence: int
+    stall_s: float
+    pruned_index: int
+    status: ReplicaStatus
+
+
+class Append(Request, Generic[EntryT], frozen=True):
+    """Asks for an fsync of the leader's log up to `parent`, then of `blobs` and `records`. It ends in `ballot`."""
+
+    ballot: Ballot
+    parent: LogPosition
+    records: tuple[Record[EntryT], ...] = ()
+    blobs: tuple[bytes, ...] = ()
 
 
 class FetchRecords(Request, frozen=True):
+    """The receiver refuses unless its log contains `target`, so the records are known to lead there."""
+
     first_index: Index
     count: Annotated[int, Meta(ge=1, le=MAX_FETCHED_RECORD_COUNT)]
     with_blobs: bool = True
+    target: LogPosition = LogPosition()
 
 
-class RecordBatch(Struct, frozen=True):
+class RecordBatch(Struct, Generic[EntryT], frozen=True):
     """`missing_digests` are needed, but damaged at the sender. Other omitted blobs have been released."""
 
-    records: list[Record]
+    records: list[Record[EntryT]]
     blobs: dict[bytes, bytes]
     missing_digests: list[bytes]
 
@@ -104,16 +166,7 @@ class FetchSegment(Request, frozen=True):
     first_index: Index
 
 
-class Join(Request, frozen=True):
-    """Asks the leader for a log position that covers every write which the sender may have acknowledged."""
-
-
-class JoinReply(Struct, frozen=True):
-    generation: Generation
-    term: int
-    index: int
-    entry_hash: bytes
-    commit_index: int
+FetchRequest = FetchRecords | FetchBlob | FetchSegment
 
 
 class AddEtcdLearner(Request, frozen=True):
@@ -127,52 +180,26 @@ class PromoteEtcdLearner(Request, frozen=True):
     generation: int
 
 
-class Promise(Request, frozen=True):
-    """Asks the receiver to stop voting in generations below `number`. The reply is its Report after that."""
-
-    number: int
-    token: str
-    proposer_id: int
-    is_forced: bool
-
-
-class Install(Request, frozen=True):
-    """Starts `generation` from the sender's log. `incarnations` names its members. The reply is a Report."""
-
-    generation: Generation
-    incarnations: dict[int, str]
-    # The member that starts the etcd cluster.
-    founder_id: int
-
-
-PeerRequest = (
-    Report
-    | Prepare
-    | ConfirmTerm
-    | FetchRecords
-    | FetchBlob
-    | FetchSegment
-    | Join
-    | AddEtcdLearner
-    | PromoteEtcdLearner
-    | Promise
-    | Install
-)
-
-
 class GetReplicationStatus(Request, frozen=True):
     """The reply is a ReplicationStatus."""
+
+
+class ReplicationStatus(Struct, frozen=True, kw_only=True):
+    """As `coordinator_id` sees it. `waiting_for` is set while nothing can be committed."""
+
+    coordinator_id: int
+    leader_id: int | None
+    generation: int
+    term: int
+    commit_index: int
+    waiting_for: str | None
+    replicas: tuple[ReplicaStatus, ...]
 
 
 class GetLogPosition(Request, frozen=True):
     """For the leader: the LogPosition of a committed entry, by default of the last one outside an active round."""
 
     index: Index | None = None
-
-
-class LogPosition(Struct, frozen=True):
-    index: int
-    entry_hash: bytes
 
 
 class PruneAggregates(Request, frozen=True):
@@ -198,30 +225,3 @@ MaintenanceRequest = (
     | RestartCoordinator
     | ForceRecovery
 )
-
-
-class ReplicaStatus(Struct, frozen=True, kw_only=True):
-    """`state` is leader, follower, joining, recovering, disk full or unreachable."""
-
-    coordinator_id: int
-    state: str
-    commit_index: int = 0
-    is_voter: bool = False
-    free_bytes: int = 0
-    etcd_size_bytes: int = 0
-    damaged_file_count: int = 0
-    incarnation: str = ""
-    # Why its disk or its etcd member fails.
-    problem: str | None = None
-
-
-class ReplicationStatus(Struct, frozen=True, kw_only=True):
-    """As `coordinator_id` sees it. `waiting_for` is set while replication keeps rounds from running."""
-
-    coordinator_id: int
-    leader_id: int | None
-    generation: int
-    term: int
-    commit_index: int
-    waiting_for: str | None
-    replicas: tuple[ReplicaStatus, ...]

@@ -1,16 +1,12 @@
-"""Releases old aggregates behind a checkpoint. Each replica deletes its files once the entry is committed."""
+"""Deletes the blobs that a committed entry has released."""
 
 import asyncio
 import functools
 import logging
 
-from padsum.protocol.log import AggregatesPruned, RoundClosed, RoundSaved, get_blob_digests
 from padsum.replication.errors import ReplicationError
-from padsum.replication.leadership import Leadership
-from padsum.replication.node import Node
-from padsum.replication.store import ReplicaStore
+from padsum.replication.store import AnyStore
 
-READ_BATCH_COUNT = 256
 DELETE_BATCH_COUNT = 128
 # The digests of this many entries are held in memory during a prune.
 PRUNE_BATCH_COUNT = 300_000
@@ -19,22 +15,7 @@ RETRY_INTERVAL_S = 10.0
 logger = logging.getLogger(__name__)
 
 
-async def prune_aggregates(store: ReplicaStore, leadership: Leadership, before_round_id: int) -> int:
-    """Prune up to the latest checkpoint that is not after `before_round_id`, and return `state.pruned_round_id`."""
-    end_index = store.state.checkpoint.entry_index + 1
-    while end_index > (lowest_index := store.state.pruned_index + 1):
-        first_index = max(end_index - READ_BATCH_COUNT, lowest_index)
-        for record in reversed(await store.read_records(first_index, end_index - first_index)):
-            body = record.entry.body
-            if isinstance(body, RoundSaved) and body.has_checkpoint and body.round_id <= before_round_id:
-                await leadership.commit(AggregatesPruned(record.entry.index, body.round_id))
-                return store.state.pruned_round_id
-        end_index = first_index
-    return store.state.pruned_round_id
-
-
-async def delete_pruned_blobs(node: Node) -> None:
-    store = node.store
+async def delete_pruned_blobs(store: AnyStore) -> None:
     while True:
         await store.changed.wait_until(lambda: store.progress.pruned_index < store.pruned_index)
         try:
@@ -44,13 +25,13 @@ async def delete_pruned_blobs(node: Node) -> None:
             await asyncio.sleep(RETRY_INTERVAL_S)
 
 
-async def _delete_batch(store: ReplicaStore, end_index: int) -> None:
+async def _delete_batch(store: AnyStore, end_index: int) -> None:
     """Delete the blobs of the entries before `end_index`, except those that a kept entry names too."""
     digests = {
         digest
         async for entry in store.iterate_entries(store.progress.pruned_index, end_index)
-        if not isinstance(entry.body, RoundClosed)
-        for digest in get_blob_digests(entry.body)
+        if not store.log_format.is_transient(entry)
+        for digest in store.log_format.get_blob_digests(entry)
     }
     scanned_index = store.pruned_index
 
@@ -58,7 +39,7 @@ async def _delete_batch(store: ReplicaStore, end_index: int) -> None:
         nonlocal scanned_index
         first_index, scanned_index = scanned_index, store.state.index + 1
         async for entry in store.iterate_entries(first_index, store.head_state.index + 1):
-            digests.difference_update(get_blob_digests(entry.body))
+            digests.difference_update(store.log_format.get_blob_digests(entry))
 
     await keep_named_blobs()
     while digests:

@@ -4,14 +4,14 @@ import asyncio
 import contextlib
 import functools
 import logging
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
 from padsum.errors import PadsumError
-from padsum.replication import segments
 from padsum.replication.errors import DamagedLogError, ReplicationError
 from padsum.replication.messages import FetchSegment
-from padsum.replication.node import Node
-from padsum.replication.store import ReplicaStore
+from padsum.replication.peers import PeerSet
+from padsum.replication.store import AnyStore
+from padsum.storage import remove_temporary_files
 
 TICK_S = 0.25
 MIN_PASS_INTERVAL_S = 10.0
@@ -24,15 +24,15 @@ SEGMENT_COST_BYTES = 2**20
 logger = logging.getLogger(__name__)
 
 
-async def get_segment_end(store: ReplicaStore, first_index: int) -> tuple[int, bytes]:
+async def get_segment_end(store: AnyStore, first_index: int) -> tuple[int, bytes]:
     """Return the index and the hash at which a segment must end, without reading that segment."""
-    last_index = first_index + segments.SEGMENT_ENTRY_COUNT - 1
+    last_index = first_index + store.segments.entry_count - 1
     if last_index >= store.head_state.index:
         return store.head_state.index, store.head_state.head_hash
     return last_index, await store.run(lambda: store.segments.read_final_hash(first_index))
 
 
-async def verify_segment(store: ReplicaStore, first_index: int) -> AsyncIterator[int]:
+async def verify_segment(store: AnyStore, first_index: int) -> AsyncIterator[int]:
     """Record in `store` the damage in one segment and in its blobs, and yield the size of each intact blob."""
     with contextlib.suppress(DamagedLogError):
         last_index, last_hash = await get_segment_end(store, first_index)
@@ -46,19 +46,17 @@ async def verify_segment(store: ReplicaStore, first_index: int) -> AsyncIterator
                     store.damaged_blobs[digest] = entry
 
 
-def list_segments(store: ReplicaStore) -> range:
+def list_segments(store: AnyStore) -> range:
     """Return the first index of each segment, the newest first."""
-    return range(segments.get_segment_start(store.head_state.index), 0, -segments.SEGMENT_ENTRY_COUNT)
+    return range(store.segments.get_start(store.head_state.index), 0, -store.segments.entry_count)
 
 
-async def scrub_files(node: Node) -> None:
+async def scrub_files(store: AnyStore) -> None:
     """Verify all files in repeated passes."""
-    store = node.store
-    await store.changed.wait_until(lambda: node.is_trusted)
     with contextlib.suppress(ReplicationError):
-        for prefix in range(256):
+        for directory in await store.run(store.blobs.list_directories):
             async with store.lock:
-                await store.run_write(functools.partial(store.blobs.remove_temporary_files, prefix))
+                await store.run_write(functools.partial(remove_temporary_files, directory))
     while True:
         total_bytes = 0
         for first_index in list_segments(store):
@@ -70,16 +68,15 @@ async def scrub_files(node: Node) -> None:
         await asyncio.sleep(max(total_bytes / AVERAGE_BYTES_PER_S, MIN_PASS_INTERVAL_S))
 
 
-async def repair_files(node: Node) -> None:
+async def repair_files(store: AnyStore, peers: PeerSet) -> None:
     """Replace what readers and `scrub_files` have found damaged."""
-    store = node.store
     while True:
         await asyncio.sleep(TICK_S)
         with contextlib.suppress(ReplicationError):
             for first_index in sorted(store.damaged_segments, reverse=True):
-                await _repair_segment(node, first_index)
+                await _repair_segment(store, peers, first_index)
             for digest, entry in list(store.damaged_blobs.items()):
-                if (data := await node.fetch_blob(digest)) is not None:
+                if (data := await peers.fetch_blob(digest)) is not None:
                     async with store.lock:
                         await store.write_blob(entry, digest, data)
                     logger.warning("repaired blob %s from a peer", digest.hex())
@@ -87,8 +84,7 @@ async def repair_files(node: Node) -> None:
             await asyncio.sleep(4 * TICK_S)
 
 
-async def _repair_segment(node: Node, first_index: int) -> None:
-    store = node.store
+async def _repair_segment(store: AnyStore, peers: PeerSet, first_index: int) -> None:
 
     async def get_expected_end() -> tuple[int, int, bytes]:
         return first_index, *await get_segment_end(store, first_index)
@@ -100,7 +96,7 @@ async def _repair_segment(node: Node, first_index: int) -> None:
                 await store.run(functools.partial(store.segments.verify_segment, *await get_expected_end()))
             store.damaged_segments.discard(first_index)
             return
-        for peer in node.get_live_peers():
+        for peer in peers.get_live_peers():
             with contextlib.suppress(PadsumError):
                 data = await peer.call(FetchSegment(first_index), bytes)
                 await store.run_write(
@@ -111,17 +107,13 @@ async def _repair_segment(node: Node, first_index: int) -> None:
                 return
 
 
-async def watch_disk(node: Node) -> None:
-    """Monitor the free space, and delete the masked sums of the rounds that have ended."""
-    store, cleaned_index = node.store, 0
+async def watch_disk(store: AnyStore, is_caught_up: Callable[[], bool], interval_s: float) -> None:
+    """Monitor the free space, and delete the transient blobs that are no longer needed."""
+    cleaned_index = 0
     while True:
-        had_space = store.has_space
         await store.probe_disk()
-        if store.has_space != had_space:
-            node.announce()
-        if store.state.index != cleaned_index and node.is_trusted:
+        if (index := store.state.index) != cleaned_index and is_caught_up():
             with contextlib.suppress(ReplicationError):
-                index = store.state.index
-                await store.delete_masked_sums()
+                await store.delete_transient_blobs()
                 cleaned_index = index
-        await asyncio.sleep(TICK_S)
+        await asyncio.sleep(interval_s)

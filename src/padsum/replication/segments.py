@@ -4,31 +4,25 @@ A file is a sequence of frames: payload length and CRC-32 as big-endian 32-bit i
 The first payload is a SegmentHeader and the others are Records. All functions block.
 """
 
+import itertools
 import struct
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from pathlib import Path
+from typing import Any, Generic
 
 import msgspec
 
-from padsum.errors import check_format_version
-from padsum.protocol.errors import LogError
-from padsum.protocol.log import Entry, LogState, apply_entry
+from padsum.errors import PadsumError, check_format_version
+from padsum.protocol.log import Entry
+from padsum.replication.disk import Disk
 from padsum.replication.errors import DamagedLogError, FormatVersionError
-from padsum.replication.recovery import Ballot
-from padsum.storage import append_durably, create_directory, remove_temporary_files, sync_directory, write_durably
+from padsum.replication.records import EntryT, LogFormat, Record, Snapshot, StateT, bind_entry_type
+from padsum.storage import remove_temporary_files
 
 FORMAT_VERSION = 1
 SEGMENT_ENTRY_COUNT = 512
 FRAME_HEADER = struct.Struct(">II")
-
-
-class Record(msgspec.Struct, frozen=True):
-    """A proposed entry. The entries up to `commit_index` were committed when it was proposed."""
-
-    entry: Entry
-    ballot: Ballot
-    commit_index: int
 
 
 class Versioned(msgspec.Struct, frozen=True):
@@ -36,10 +30,16 @@ class Versioned(msgspec.Struct, frozen=True):
 
 
 class SegmentHeader(Versioned, frozen=True):
-    state: LogState
+    """`state` is one map with the fields of the application's state and those of _Voters."""
+
+    state: msgspec.Raw
 
 
-decode_record = msgspec.msgpack.Decoder(Record).decode
+class _Voters(msgspec.Struct):
+    excluded_ids: tuple[int, ...] = ()
+
+
+decode_record = msgspec.msgpack.Decoder(Record[Entry]).decode
 
 
 def encode_frame(value: object) -> bytes:
@@ -75,31 +75,29 @@ def read_frames(path: Path) -> list[memoryview]:
     return payloads
 
 
-def get_segment_start(index: int) -> int:
-    """Return the index of the first entry in the segment of entry `index`."""
-    return (index - 1) // SEGMENT_ENTRY_COUNT * SEGMENT_ENTRY_COUNT + 1
-
-
 def _get_size(payloads: Sequence[memoryview]) -> int:
     return sum(FRAME_HEADER.size + len(payload) for payload in payloads)
 
 
-def _decode_state(payload: memoryview) -> LogState:
-    return msgspec.msgpack.decode(payload, type=SegmentHeader).state
-
-
-class SegmentFiles:
+class SegmentFiles(Generic[EntryT, StateT]):
     """One thread at a time may call `open` or a method that writes. Reads of committed entries may overlap."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, log_format: LogFormat[EntryT, StateT], disk: Disk) -> None:
         self.directory = directory
+        self.entry_count = disk.segment_entry_count or SEGMENT_ENTRY_COUNT
+        self._log_format, self._disk = log_format, disk
+        self._decode_record = msgspec.msgpack.Decoder(bind_entry_type(Record, log_format.entry_type)).decode
         # (index of the last entry, size of its file), unless the last write has failed.
         self._end: tuple[int, int] | None = None
 
     def get_path(self, first_index: int) -> Path:
         return self.directory / f"{first_index:012d}.log"
 
-    def open(self) -> tuple[LogState, list[Record]]:
+    def get_start(self, index: int) -> int:
+        """Return the index of the first entry in the segment of entry `index`."""
+        return (index - 1) // self.entry_count * self.entry_count + 1
+
+    def open(self) -> tuple[Snapshot[StateT], list[Record[EntryT]]]:
         """Return a committed state and the records after it. The time does not depend on the log's length.
 
         The log ends before a damaged record of its last segments, which the next write removes.
@@ -109,76 +107,69 @@ class SegmentFiles:
             payloads = read_frames(self.get_path(first_index))
             if len(payloads) < 2:
                 continue
-            last = decode_record(payloads[-1])
+            last = self._decode_record(payloads[-1])
             try:
                 count = last.entry.index - last.commit_index
                 return self.read_state(last.commit_index), self.read_records(last.commit_index + 1, count)
             except DamagedLogError:
                 continue
-        return LogState(), []
+        return Snapshot(self._log_format.initial_state), []
 
-    def read_records(self, first_index: int, count: int) -> list[Record]:
-        records: list[Record] = []
+    def read_records(self, first_index: int, count: int) -> list[Record[EntryT]]:
+        records: list[Record[EntryT]] = []
         while len(records) < count:
             index = first_index + len(records)
-            start = get_segment_start(index)
-            end = min(first_index + count, start + SEGMENT_ENTRY_COUNT)
-            records += map(decode_record, self._read_segment(start, end - start)[1 + index - start :])
+            start = self.get_start(index)
+            end = min(first_index + count, start + self.entry_count)
+            records += map(self._decode_record, self._read_segment(start, end - start)[1 + index - start :])
         return records
 
-    def read_state(self, index: int) -> LogState:
+    def read_state(self, index: int) -> Snapshot[StateT]:
         """Return the state after entry `index`."""
         if index == 0:
-            return LogState()
-        start = get_segment_start(index)
-        return _replay_segment(start, self._read_segment(start, index + 1 - start))
+            return Snapshot(self._log_format.initial_state)
+        start = self.get_start(index)
+        return self._replay_segment(start, self._read_segment(start, index + 1 - start))
 
     def read_final_hash(self, first_index: int) -> bytes:
         """Return the hash of the last entry of a full segment, as the next segment's header states it."""
-        return _decode_state(self._read_segment(first_index + SEGMENT_ENTRY_COUNT, 0)[0]).head_hash
+        return self._decode_header(self._read_segment(first_index + self.entry_count, 0)[0]).state.head_hash
 
-    def write(self, state: LogState, records: Sequence[Record]) -> None:
-        """Durably replace the entries after `state` with `records`."""
-        end, self._end = self._end, None
-        if end is None or end[0] != state.index:
-            end = state.index, self._remove_segments_after(state.index)
-        offset = end[1]
-        for group in _group_by_segment(records):
-            index = group[0].entry.index
-            path = self.get_path(get_segment_start(index))
+    def write(self, snapshots: Sequence[Snapshot[StateT]], records: Sequence[Record[EntryT]]) -> None:
+        """Durably replace the entries from `records` on. Each of `snapshots` precedes the record of its index."""
+        end, self._end, parent_index = self._end, None, snapshots[0].state.index
+        offset = end[1] if end is not None and end[0] == parent_index else self._remove_segments_after(parent_index)
+        for start, group in itertools.groupby(records, lambda record: self.get_start(record.entry.index)):
             data = b"".join(map(encode_frame, group))
-            if index == get_segment_start(index):
-                data, offset = encode_frame(SegmentHeader(FORMAT_VERSION, state)) + data, 0
-                create_directory(self.directory)
-                write_durably(path, data)
+            if start > parent_index:
+                data, offset = _encode_header(snapshots[start - parent_index - 1]) + data, 0
+                self._disk.create_directory(self.directory)
+                self._disk.write_durably(self.get_path(start), data)
             else:
-                append_durably(path, offset, data)
+                self._disk.append_durably(self.get_path(start), offset, data)
             offset += len(data)
-            if group[-1] is not records[-1]:
-                for record in group:
-                    state = apply_entry(state, record.entry)
         self._end = records[-1].entry.index, offset
 
     def verify_segment(self, first_index: int, last_index: int, last_hash: bytes) -> None:
         """Raise DamagedLogError unless the segment's hash chain leads to `last_hash` at `last_index`."""
         payloads = self._read_segment(first_index, last_index + 1 - first_index)
-        if _replay_segment(first_index, payloads).head_hash != last_hash:
+        if self._replay_segment(first_index, payloads).state.head_hash != last_hash:
             raise DamagedLogError(first_index)
 
     def replace_segment(self, first_index: int, last_index: int, last_hash: bytes, data: bytes) -> None:
         """Store a peer's copy of a segment, up to `last_index`. Raise DamagedLogError if it differs from this log."""
         payloads = split_frames(data)[: last_index + 2 - first_index]
-        if not payloads or _replay_segment(first_index, payloads).head_hash != last_hash:
+        if not payloads or self._replay_segment(first_index, payloads).state.head_hash != last_hash:
             raise DamagedLogError(first_index)
         self._end = None
-        create_directory(self.directory)
-        write_durably(self.get_path(first_index), data[: _get_size(payloads)])
+        self._disk.create_directory(self.directory)
+        self._disk.write_durably(self.get_path(first_index), data[: _get_size(payloads)])
 
-    def rewrite_segment(self, records: Sequence[Record]) -> None:
+    def rewrite_segment(self, records: Sequence[Record[Any]]) -> None:
         """Replace one segment with `records`, which start at its first index. The previous segment must be intact."""
-        first, last = records[0].entry, records[-1].entry
-        header = SegmentHeader(FORMAT_VERSION, self.read_state(first.index - 1))
-        self.replace_segment(first.index, last.index, last.entry_hash, b"".join(map(encode_frame, (header, *records))))
+        first, last = (self._decode_record(msgspec.msgpack.encode(records[index])).entry for index in (0, -1))
+        data = _encode_header(self.read_state(first.index - 1)) + b"".join(map(encode_frame, records))
+        self.replace_segment(first.index, last.index, last.entry_hash, data)
 
     def _list_segments(self) -> list[int]:
         return sorted(int(path.stem) for path in self.directory.glob("[0-9]" * 12 + ".log"))
@@ -195,24 +186,25 @@ class SegmentFiles:
         for first_index in reversed(self._list_segments()):
             if first_index > index:
                 self.get_path(first_index).unlink()
-                sync_directory(self.directory)
-        start = get_segment_start(index + 1)
+                self._disk.sync_directory(self.directory)
+        start = self.get_start(index + 1)
         return 0 if start > index else _get_size(self._read_segment(start, index + 1 - start))
 
+    def _decode_header(self, payload: memoryview) -> Snapshot[StateT]:
+        data = msgspec.msgpack.decode(payload, type=SegmentHeader).state
+        state = msgspec.msgpack.decode(data, type=type(self._log_format.initial_state))
+        return Snapshot(state, msgspec.msgpack.decode(data, type=_Voters).excluded_ids)
 
-def _replay_segment(first_index: int, payloads: Sequence[memoryview]) -> LogState:
-    try:
-        state = _decode_state(payloads[0])
-        for payload in payloads[1:]:
-            state = apply_entry(state, decode_record(payload).entry)
-    except (LogError, msgspec.DecodeError) as error:
-        raise DamagedLogError(first_index) from error
-    return state
+    def _replay_segment(self, first_index: int, payloads: Sequence[memoryview]) -> Snapshot[StateT]:
+        try:
+            snapshot = self._decode_header(payloads[0])
+            for payload in payloads[1:]:
+                snapshot = snapshot.apply_entry(self._log_format, self._decode_record(payload).entry)
+        except (PadsumError, msgspec.DecodeError) as error:
+            raise DamagedLogError(first_index) from error
+        return snapshot
 
 
-def _group_by_segment(records: Sequence[Record]) -> Iterator[Sequence[Record]]:
-    while records:
-        index = records[0].entry.index
-        count = get_segment_start(index) + SEGMENT_ENTRY_COUNT - index
-        yield records[:count]
-        records = records[count:]
+def _encode_header(snapshot: Snapshot[Any]) -> bytes:
+    state = msgspec.structs.asdict(snapshot.state) | {"excluded_ids": snapshot.excluded_ids}
+    return encode_frame(SegmentHeader(FORMAT_VERSION, msgspec.Raw(msgspec.msgpack.encode(state))))

@@ -3,39 +3,32 @@
 import asyncio
 import contextlib
 import logging
-import shutil
+import operator
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import Any, Generic, Self, TypeVar
 
 import msgspec
 
 from padsum.clock import get_monotonic_time
 from padsum.events import BlobWritten, Observer
-from padsum.protocol.log import Entry, LogState, RoundClosed, RoundSaved, apply_entry, get_blob_digests
-from padsum.protocol.signing import compute_digest
-from padsum.replication.blobs import BlobFiles
+from padsum.replication.blobs import BlobFiles, has_digest
+from padsum.replication.disk import LOCAL_DISK, Disk
 from padsum.replication.errors import DamagedLogError, DiskWriteError, ReplicationError
-from padsum.replication.recovery import Ballot
-from padsum.replication.segments import (
-    FORMAT_VERSION,
-    Record,
-    SegmentFiles,
-    Versioned,
-    encode_frame,
-    read_frames,
-)
-from padsum.storage import create_directory, remove_temporary_files, write_durably
+from padsum.replication.records import Ballot, EntryT, LogFormat, Record, Snapshot, StateT
+from padsum.replication.segments import FORMAT_VERSION, SegmentFiles, Versioned, encode_frame, read_frames
+from padsum.storage import remove_temporary_files
 from padsum.tasks import Notifier
 
 REPLICA_DIRECTORY_NAME = "replica"
-CACHED_RECORD_COUNT = 64
 READ_BATCH_COUNT = 128
 # Blobs are refused below this much free space. The rest lets etcd allocate a 64 MB log file and a prune be committed.
 RESERVED_BYTES = 96 * 2**20
-PROBE_BYTES = 2**20
+# A write counts as failed after this long, plus the time for its blob at the minimum rate.
 WRITE_TIMEOUT_S = 20.0
+MIN_WRITE_BYTES_PER_S = 1e6
 
 Result = TypeVar("Result")
 logger = logging.getLogger(__name__)
@@ -48,51 +41,55 @@ class Progress(Versioned, frozen=True):
     pruned_index: int = 0
 
 
-class ReplicaStore:
-    """`state` is committed. `pending` holds the later records with the state after each, and may be replaced.
+class ReplicaStore(Generic[EntryT, StateT]):
+    """`snapshots` follow the last committed entry and each later one. Those later ones may be replaced.
 
-    A caller of `append` or `run_write` holds `lock`.
+    A caller of `append`, `truncate` or `run_write` holds `lock`.
     """
 
-    def __init__(self, directory: Path, observer: Observer | None = None) -> None:
-        self.directory = directory
-        self.segments = SegmentFiles(directory / "log")
-        self.blobs = BlobFiles(directory)
+    def __init__(
+        self,
+        directory: Path,
+        log_format: LogFormat[EntryT, StateT],
+        observer: Observer | None = None,
+        disk: Disk = LOCAL_DISK,
+    ) -> None:
+        self.directory, self.log_format, self._disk = directory, log_format, disk
+        self.segments = SegmentFiles(directory / "log", log_format, disk)
+        self.blobs = BlobFiles(directory, log_format.is_transient, disk)
         self.lock = asyncio.Lock()
         self.changed = Notifier()
-        self.state = LogState()
-        self.pending: list[tuple[Record, LogState]] = []
+        self.snapshots = [Snapshot(log_format.initial_state)]
         self.progress = Progress(FORMAT_VERSION)
-        # A replica with a full disk cannot catch up to the AggregatesPruned entry before it has deleted blobs.
-        self.leader_pruned_index = 0
+        self._leader_pruned_index = 0
         self._write_error: str | None = None
-        self._write_start_times: list[float] = []
+        self._write_deadlines: list[float] = []
         self.free_bytes = RESERVED_BYTES
         # What a reader has found damaged and the scrubber has not yet repaired.
         self.damaged_segments: set[int] = set()
-        self.damaged_blobs: dict[bytes, Entry] = {}
+        self.damaged_blobs: dict[bytes, EntryT] = {}
         self._observer = observer
-        self._cache: dict[int, Record] = {}
+        # The uncommitted records and the latest committed ones, by index.
+        self._records: dict[int, Record[EntryT]] = {}
         # The thread pool is not shared, so that no computation can delay a commit.
         self._executor = ThreadPoolExecutor(4, "replica-store")
 
     @property
-    def head_state(self) -> LogState:
-        return self.pending[-1][1] if self.pending else self.state
+    def state(self) -> StateT:
+        return self.snapshots[0].state
+
+    @property
+    def head_state(self) -> StateT:
+        return self.snapshots[-1].state
 
     @property
     def last_ballot(self) -> Ballot:
-        record = self.pending[-1][0] if self.pending else self._cache.get(self.state.index)
-        return Ballot() if record is None else record.ballot
-
-    @property
-    def excluded_id_sets(self) -> tuple[tuple[int, ...], ...]:
-        return (self.state.excluded_ids, *(state.excluded_ids for _, state in self.pending))
+        return record.ballot if (record := self._records.get(self.head_state.index)) else Ballot()
 
     @property
     def write_error(self) -> str | None:
-        if self._write_start_times and get_monotonic_time() - self._write_start_times[0] > WRITE_TIMEOUT_S:
-            return f"a write to {self.directory} has not ended in {WRITE_TIMEOUT_S:g} s"
+        if self._write_deadlines and get_monotonic_time() > min(self._write_deadlines):
+            return f"a write to {self.directory} has not ended in over {WRITE_TIMEOUT_S:g} s"
         return self._write_error
 
     @property
@@ -102,19 +99,27 @@ class ReplicaStore:
     @property
     def pruned_index(self) -> int:
         """The blobs of the entries before this index are released."""
-        return max(self.state.pruned_index, min(self.leader_pruned_index, self.state.index + 1))
+        return max(self.state.pruned_index, min(self._leader_pruned_index, self.state.index + 1))
 
-    def get_needed_digests(self, entry: Entry) -> tuple[bytes, ...]:
+    def set_leader_pruned_index(self, index: int) -> None:
+        """A replica with a full disk cannot catch up to the entry of a prune before it has deleted blobs."""
+        if index != self._leader_pruned_index:
+            self._leader_pruned_index = index
+            self.changed.notify()
+
+    def get_needed_digests(self, entry: EntryT) -> tuple[bytes, ...]:
         """Return the blobs of `entry` that this replica must hold."""
-        closed_entry = self.state.closed_entry
-        is_active = entry.index > self.state.index or (closed_entry is not None and closed_entry.index == entry.index)
-        if not is_active and (isinstance(entry.body, RoundClosed) or entry.index < self.pruned_index):
-            return ()
-        return get_blob_digests(entry.body)
+        log_format = self.log_format
+        is_active = entry.index > self.state.index or entry in log_format.get_active_entries(self.state)
+        is_released = not is_active and (log_format.is_transient(entry) or entry.index < self.pruned_index)
+        return () if is_released else log_format.get_blob_digests(entry)
 
-    def get_state(self, index: int) -> LogState:
-        """Return the state after the last committed entry or a pending one."""
-        return self.state if index == self.state.index else self.pending[index - self.state.index - 1][1]
+    def list_blob_digests(self, records: Sequence[Record[EntryT]]) -> tuple[bytes, ...]:
+        return tuple(digest for record in records for digest in self.log_format.get_blob_digests(record.entry))
+
+    def get_snapshot(self, index: int) -> Snapshot[StateT]:
+        """`index` is that of the last committed entry or of a later one."""
+        return self.snapshots[index - self.state.index]
 
     async def __aenter__(self) -> Self:
         await self.open()
@@ -125,9 +130,9 @@ class ReplicaStore:
 
     async def open(self) -> None:
         """Load the end of the log. This needs no free disk space."""
-        self.state, records = await self.run(self.segments.open)
-        self.pending = _apply_records(self.state, records)
-        self._cache = {record.entry.index: record for record in await self.read_records(self.state.index, 1)}
+        snapshot, records = await self.run(self.segments.open)
+        self.snapshots = self._apply_records(snapshot, records)
+        self._records = {item.entry.index: item for item in (*await self.read_records(self.state.index, 1), *records)}
         if payloads := await self.run(lambda: read_frames(self.directory / "progress")):
             self.progress = msgspec.msgpack.decode(payloads[0], type=Progress)
         await self.run(lambda: remove_temporary_files(self.directory))
@@ -150,8 +155,9 @@ class ReplicaStore:
             future.exception()
             raise
 
-    async def run_write(self, function: Callable[[], None]) -> None:
-        self._write_start_times.append(started_at := get_monotonic_time())
+    async def run_write(self, function: Callable[[], None], size_bytes: int = 0) -> None:
+        deadline = get_monotonic_time() + WRITE_TIMEOUT_S + size_bytes / MIN_WRITE_BYTES_PER_S
+        self._write_deadlines.append(deadline)
         try:
             await self.run(function)
         except OSError as error:
@@ -160,73 +166,94 @@ class ReplicaStore:
             self._write_error = f"cannot write to {self.directory}: {error}"
             raise DiskWriteError(self._write_error) from error
         finally:
-            self._write_start_times.remove(started_at)
+            self._write_deadlines.remove(deadline)
 
     async def probe_disk(self) -> None:
         """Refresh `free_bytes`, and clear `write_error` if a write succeeds again."""
-
-        def write_probe() -> None:
-            create_directory(self.directory)
-            write_durably(self.directory / "probe", bytes(PROBE_BYTES))
-            (self.directory / "probe").unlink()
-
         with contextlib.suppress(DiskWriteError, OSError):
             if self._write_error is not None or not self.directory.exists():
-                await self.run_write(write_probe)
+                await self._write_file(self.directory / "probe", bytes(self._disk.probe_bytes))
+                await self.run_write((self.directory / "probe").unlink)
                 self._write_error = None
-            self.free_bytes = (await self.run(lambda: shutil.disk_usage(self.directory))).free
+            self.free_bytes = await self.run(lambda: self._disk.get_free_bytes(self.directory))
 
     async def save_progress(self, **changes: int) -> None:
         progress = msgspec.structs.replace(self.progress, **changes)
-        await self.run_write(lambda: write_durably(self.directory / "progress", encode_frame(progress)))
+        await self._write_file(self.directory / "progress", encode_frame(progress))
         self.progress = progress
 
-    async def append(self, records: Sequence[Record], blobs: Mapping[bytes, bytes]) -> None:
-        """Durably store `blobs`, then `records`, which replace all entries from the first one's index on."""
+    async def append(
+        self, records: Sequence[Record[EntryT]], blobs: Mapping[bytes, bytes], *, is_proposal: bool = False
+    ) -> None:
+        """Durably store `blobs`, then `records`, which replace the entries from the first different one on.
+
+        The application verifies the blobs of a proposal first.
+        """
         parent_index = records[0].entry.index - 1
         if parent_index > self.head_state.index:
             raise ReplicationError(f"index={parent_index + 1} does not extend last_index={self.head_state.index}")
-        parent = await self._read_state(parent_index)
-        applied = _apply_records(parent, records)
+        snapshots = self._apply_records(await self._read_snapshot(parent_index), records)
         if blobs and not self.has_space:
             raise DiskWriteError(self.write_error or f"{self.directory} has only free_bytes={self.free_bytes}")
-        for record in records:
-            for digest in get_blob_digests(record.entry.body):
-                if digest in blobs:
-                    await self.write_blob(record.entry, digest, blobs[digest])
-        await self._truncate(parent)
-        await self.run_write(lambda: self.segments.write(parent, records))
-        self.pending += applied
+        for snapshot, record in zip(snapshots, records, strict=False):
+            digests = self.log_format.get_blob_digests(record.entry)
+            if is_proposal and digests:
+                if not blobs.keys() >= set(digests):
+                    raise ReplicationError(f"the proposal of index={record.entry.index} lacks a blob")
+                await self.run(partial(self.log_format.verify_blobs, snapshot.state, record.entry, blobs))
+            for digest in filter(blobs.__contains__, digests):
+                await self.write_blob(record.entry, digest, blobs[digest])
+        # A crash during the rewriting of an equal record would lose an acknowledged one.
+        equal_count = sum(map(operator.eq, await self.read_records(parent_index + 1, len(records)), records))
+        if equal_count < len(records):
+            await self.truncate(parent_index + equal_count)
+            await self.run_write(lambda: self.segments.write(snapshots[equal_count:], records[equal_count:]))
+            self.snapshots += snapshots[equal_count + 1 :]
+            self._records |= {record.entry.index: record for record in records[equal_count:]}
         self.commit(records[-1].commit_index)
 
-    async def write_blob(self, entry: Entry, digest: bytes, data: bytes) -> None:
+    async def truncate(self, index: int) -> None:
+        """Forget the entries after `index`. The next write removes them from the segments."""
+        if not (removed := await self.read_records(index + 1, self.head_state.index - index)):
+            return
+        kept = [record for record in removed if not self.log_format.is_transient(record.entry)]
+        if index < self.state.index or self.list_blob_digests(kept):
+            # These records may have been committed, so they are archived. Their blobs stay too.
+            path = self.directory / "replaced" / f"{index + 1:012d}-{removed[0].entry.entry_hash.hex()[:16]}.log"
+            await self._write_file(path, b"".join(map(encode_frame, (Versioned(FORMAT_VERSION), *removed))))
+        if index < self.state.index:
+            logger.error("a recovery has dropped the committed entries %d..%d", index + 1, self.state.index)
+            records = {record.entry.index: record for record in await self.read_records(index, 1)}
+            self.snapshots, self._records = [await self._read_snapshot(index)], records
+        del self.snapshots[index + 1 - self.state.index :]
+
+    async def write_blob(self, entry: EntryT, digest: bytes, data: bytes) -> None:
         def write_verified() -> None:
-            if compute_digest(data) != digest:
+            if not has_digest(data, digest):
                 raise ReplicationError(f"the content of blob {digest.hex()} has another digest")
             self.blobs.write(entry, digest, data)
 
-        await self.run_write(write_verified)
+        await self.run_write(write_verified, len(data))
         self.damaged_blobs.pop(digest, None)
         if self._observer is not None:
             self._observer.record(BlobWritten(digest))
 
     def commit(self, index: int) -> None:
         """Mark the entries up to `index` as committed. The caller knows that they equal the leader's."""
-        while self.pending and self.pending[0][0].entry.index <= index:
-            record, self.state = self.pending.pop(0)
-            self._cache[self.state.index] = record
-            self._cache.pop(self.state.index - CACHED_RECORD_COUNT, None)
+        while len(self.snapshots) > 1 and self.state.index < index:
+            del self.snapshots[0]
+            self._records.pop(self.state.index - self._disk.cached_record_count, None)
         self.changed.notify()
 
-    async def read_records(self, first_index: int, count: int) -> list[Record]:
+    async def read_records(self, first_index: int, count: int) -> list[Record[EntryT]]:
         """Return up to `count` records, the pending ones included."""
         indexes = range(max(first_index, 1), min(first_index + count, self.head_state.index + 1))
-        recent = self._cache | {record.entry.index: record for record, _ in self.pending}
-        uncached = [index for index in indexes if index not in recent]
-        older = await self.run(lambda: self.segments.read_records(uncached[0], len(uncached))) if uncached else []
-        return older + [recent[index] for index in indexes if index in recent]
+        recent = [self._records[index] for index in indexes if index in self._records]
+        if len(recent) == len(indexes):
+            return recent
+        return await self.run(lambda: self.segments.read_records(indexes[0], len(indexes) - len(recent))) + recent
 
-    async def iterate_entries(self, first_index: int, end_index: int) -> AsyncIterator[Entry]:
+    async def iterate_entries(self, first_index: int, end_index: int) -> AsyncIterator[EntryT]:
         """Yield the entries from `first_index` up to, and not including, `end_index`."""
         for index in range(max(first_index, 1), end_index, READ_BATCH_COUNT):
             for record in await self.read_records(index, min(READ_BATCH_COUNT, end_index - index)):
@@ -240,50 +267,34 @@ class ReplicaStore:
     async def read_blob(self, digest: bytes) -> bytes | None:
         return await self.run(lambda: self.blobs.read(digest))
 
-    async def delete_masked_sums(self) -> None:
-        """Delete the masked sums of the rounds that have ended."""
+    async def delete_transient_blobs(self) -> None:
+        """Delete those of the committed entries that are no longer active."""
         async with self.lock:
-            entries = [self.state.closed_entry, *(record.entry for record, _ in self.pending)]
-            bodies = [entry.body for entry in entries if entry is not None]
-            kept_digests = [body.masked_sum_digest for body in bodies if isinstance(body, RoundClosed)]
-            await self.run_write(lambda: self.blobs.delete_masked_sums(kept_digests))
+            log_format = self.log_format
+            entries = [entry for snapshot in self.snapshots for entry in log_format.get_active_entries(snapshot.state)]
+            kept_digests = [digest for entry in entries for digest in log_format.get_blob_digests(entry)]
+            await self.run_write(lambda: self.blobs.delete_transient_blobs(kept_digests))
         self.damaged_blobs = {
             digest: entry for digest, entry in self.damaged_blobs.items() if self.get_needed_digests(entry)
         }
 
-    async def _read_state(self, index: int) -> LogState:
+    async def _read_snapshot(self, index: int) -> Snapshot[StateT]:
         if index < self.state.index:
             return await self.run(lambda: self.segments.read_state(index))
-        return self.get_state(index)
+        return self.get_snapshot(index)
 
-    async def _truncate(self, parent: LogState) -> None:
-        """Forget the entries after `parent`. The next write removes them from the segments."""
-        if parent.index == self.head_state.index:
-            return
-        removed = await self.read_records(parent.index + 1, self.head_state.index - parent.index)
-        if parent.index < self.state.index or any(isinstance(record.entry.body, RoundSaved) for record in removed):
-            await self._archive_records(removed)
-        if parent.index < self.state.index:
-            logger.error("a recovery has dropped the committed entries %d..%d", parent.index + 1, self.state.index)
-            cache = {record.entry.index: record for record in await self.read_records(parent.index, 1)}
-            self.state, self._cache = parent, cache
-        self.pending = [item for item in self.pending if item[0].entry.index <= parent.index]
+    async def _write_file(self, path: Path, data: bytes) -> None:
+        def write_file() -> None:
+            self._disk.create_directory(path.parent)
+            self._disk.write_durably(path, data)
 
-    async def _archive_records(self, records: Sequence[Record]) -> None:
-        """Keep replaced records that may name saved rounds. Their blobs stay too."""
-        first = records[0].entry
-        path = self.directory / "replaced" / f"{first.index:012d}-{first.entry_hash.hex()[:16]}.log"
+        await self.run_write(write_file)
 
-        def write_archive() -> None:
-            create_directory(path.parent)
-            write_durably(path, b"".join(map(encode_frame, (Versioned(FORMAT_VERSION), *records))))
-
-        await self.run_write(write_archive)
+    def _apply_records(self, parent: Snapshot[StateT], records: Sequence[Record[EntryT]]) -> list[Snapshot[StateT]]:
+        snapshots = [parent]
+        for record in records:
+            snapshots.append(snapshots[-1].apply_entry(self.log_format, record.entry))
+        return snapshots
 
 
-def _apply_records(state: LogState, records: Sequence[Record]) -> list[tuple[Record, LogState]]:
-    applied = []
-    for record in records:
-        state = apply_entry(state, record.entry)
-        applied.append((record, state))
-    return applied
+AnyStore = ReplicaStore[Any, Any]

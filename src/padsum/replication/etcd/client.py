@@ -60,10 +60,6 @@ def build_put(key: str, value: bytes) -> Json:
     return {"request_put": {"key": _encode(key), "value": _encode(value)}}
 
 
-def build_delete(key: str) -> Json:
-    return {"request_delete_range": {"key": _encode(key)}}
-
-
 def _parse_members(reply: Json) -> list[EtcdMember]:
     return [
         EtcdMember(member["ID"], member.get("name", ""), member["peerURLs"][0], member.get("isLearner", False))

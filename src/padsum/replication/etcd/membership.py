@@ -1,108 +1,153 @@
-"""Keeps one etcd member per replica in the leader's etcd cluster. A new member joins as a learner."""
+"""Keeps one etcd member per replica in the cluster of its generation. A new member joins as a learner."""
 
 import asyncio
 import contextlib
 import logging
-import secrets
 
 from padsum.clock import get_monotonic_time
+from padsum.config.nodes import CoordinatorConfig
 from padsum.errors import PadsumError
+from padsum.replication.environment import Environment
 from padsum.replication.errors import EtcdError
-from padsum.replication.messages import AddEtcdLearner, PromoteEtcdLearner, Report
-from padsum.replication.node import Node
+from padsum.replication.etcd.process import EtcdProcess
+from padsum.replication.machine.recovery import get_majority
+from padsum.replication.machine.replica import ReplicaMachine
+from padsum.replication.messages import AddEtcdLearner, Generation, PromoteEtcdLearner
+from padsum.replication.peers import PeerSet
+from padsum.tasks import Notifier
 
-TICK_S = 0.1
 RETRY_INTERVAL_S = 0.25
 # etcd admits one learner at a time. One that has not been promoted after this long yields to the next.
 LEARNER_TIMEOUT_S = 20.0
-MAX_ETCD_RESTART_DELAY_S = 10.0
-ETCD_TRANSFER_INTERVAL_S = 2.0
+MAX_RESTART_DELAY_S = 10.0
+LEADERSHIP_TRANSFER_INTERVAL_S = 2.0
+QUORUM_CHECK_INTERVAL_S = 0.4
+# A single failed check can rest on a report from before a member's start.
+QUORUM_FAILURE_COUNT = 3
 
 logger = logging.getLogger(__name__)
 
 
-async def follow_etcd(node: Node) -> None:
-    """Replace this replica's etcd member when it has none, and keep the etcd leader at the coordinator leader."""
-    delay_s = RETRY_INTERVAL_S
-    while True:
-        await node.changed.wait(TICK_S)
-        leader = node.find_leader()
-        if leader is None or leader.generation != node.generation_number:
-            continue
-        if node.etcd.is_running and node.etcd.is_voter:
-            delay_s = RETRY_INTERVAL_S
-            if node.etcd.status and node.etcd.status.is_leader and leader.etcd_member_id:
-                # A transaction through an etcd follower costs a second round trip.
-                with contextlib.suppress(EtcdError):
-                    await node.etcd.client.transfer_leadership(leader.etcd_member_id)
-                await asyncio.sleep(ETCD_TRANSFER_INTERVAL_S)
-        elif node.store.write_error is None:
-            try:
-                await _join_etcd(node, leader)
-            except (PadsumError, OSError) as error:
-                logger.info("cannot join etcd: %s", error)
-                await asyncio.sleep(delay_s)
-                delay_s = min(delay_s * 1.5, MAX_ETCD_RESTART_DELAY_S)
-
-
-async def _join_etcd(node: Node, leader: Report) -> None:
-    require_epoch = node.create_epoch_guard()
-    await node.etcd.stop()
-    name = f"{node.config.name}-{secrets.token_hex(4)}"
-    request = AddEtcdLearner(leader.generation, name)
-    peer_urls = await node.peers.by_id[leader.replica_id].call(request, dict[str, str])
-    await node.etcd.start(name, peer_urls, None, require_epoch)
-    # A learner that catches up from a snapshot may answer only after etcd's request timeout of 6.2 s (journal/soak.md).
-    deadline = get_monotonic_time() + LEARNER_TIMEOUT_S
-    while node.etcd.is_running and get_monotonic_time() < deadline:
-        await asyncio.sleep(TICK_S)
-        require_epoch()
-        if node.etcd.status is not None and (current := node.find_leader()) is not None:
-            with contextlib.suppress(PadsumError):
-                await node.peers.by_id[current.replica_id].call(PromoteEtcdLearner(leader.generation), type(None))
-                require_epoch()
-                node.etcd.is_voter = True
-                node.announce()
-                return
-    raise EtcdError(node.etcd.failure or f"the etcd learner was not promoted in {LEARNER_TIMEOUT_S:g} s")
-
-
 class EtcdMembership:
-    """The leader's side of `follow_etcd`."""
-
-    def __init__(self, node: Node) -> None:
-        self._node = node
+    def __init__(
+        self,
+        config: CoordinatorConfig,
+        environment: Environment,
+        etcd: EtcdProcess,
+        peers: PeerSet,
+        machine: ReplicaMachine,
+    ) -> None:
+        self._config, self._environment = config, environment
+        self._etcd, self._peers, self._machine = etcd, peers, machine
+        self._urls = {peer.coordinator_id: f"https://{peer.etcd_peer_address}" for peer in config.peers}
+        self._request: tuple[Generation, bool] | None = None
+        self._requested = Notifier()
+        self._task: asyncio.Task[None] | None = None
         self._lock = asyncio.Lock()
         self._learner_added_at = -LEARNER_TIMEOUT_S
 
-    async def add_learner(self, replica_id: int, name: str) -> dict[str, str]:
-        url = self._node.etcd_urls[replica_id]
+    def set_generation(self, generation: Generation | None, is_bootstrap: bool) -> None:
+        self._etcd.kill()
+        if self._task is not None:
+            self._task.cancel()
+        self._request = None if generation is None else (generation, is_bootstrap)
+        self._requested.notify()
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._etcd.watch())
+            while True:
+                if self._request is not None:
+                    self._task, self._request = tasks.create_task(self._keep_member(*self._request)), None
+                await self._requested.wait()
+
+    async def handle_request(self, replica_id: int, request: AddEtcdLearner | PromoteEtcdLearner) -> object:
+        """The leader's side of `_join_cluster`. `client` fails once this generation's member has ended."""
+        own, client, url = self._machine.view.own, self._etcd.client, self._urls[replica_id]
+        if not own.is_leader or own.generation_number != request.generation:
+            raise EtcdError(f"{self._config.name} does not lead generation={request.generation}")
+        if isinstance(request, PromoteEtcdLearner):
+            member = next((member for member in await client.list_members() if member.peer_url == url), None)
+            if member is None:
+                raise EtcdError(f"coordinator-{replica_id} has no etcd member")
+            if member.is_learner:
+                await client.promote_learner(member.member_id)
+            return None
         async with self._lock:
             while await self._remove_obsolete_members(url):
-                await asyncio.sleep(TICK_S / 2)
-            members = await self._node.etcd.client.add_learner(url)
+                await asyncio.sleep(self._environment.tick_s / 2)
+            members = await client.add_learner(url)
             self._learner_added_at = get_monotonic_time()
-        return {name if item.peer_url == url else item.name or item.member_id: item.peer_url for item in members}
+        return {
+            request.name if item.peer_url == url else item.name or item.member_id: item.peer_url for item in members
+        }
 
-    async def promote_learner(self, replica_id: int) -> None:
-        client, url = self._node.etcd.client, self._node.etcd_urls[replica_id]
-        member = next((member for member in await client.list_members() if member.peer_url == url), None)
-        if member is None:
-            raise EtcdError(f"coordinator-{replica_id} has no etcd member")
-        if member.is_learner:
-            await client.promote_learner(member.member_id)
+    async def _keep_member(self, generation: Generation, is_bootstrap: bool) -> None:
+        """Replace this replica's member when it has none, and keep the etcd leader at the coordinator leader."""
+        logger.warning("voting in generation %d (basis: %s)", generation.number, generation.basis)
+        etcd, delay_s, failure_count = self._etcd, RETRY_INTERVAL_S, 0
+        while True:
+            own, interval_s = self._machine.view.own, self._environment.tick_s
+            leader = None if own.leader_id is None else self._peers.heartbeats.get(own.leader_id)
+            try:
+                if is_bootstrap:
+                    name, is_bootstrap = self._create_name(), False
+                    await etcd.start(name, {name: self._urls[own.replica_id]}, is_bootstrap=True)
+                elif own.is_leader:
+                    interval_s = QUORUM_CHECK_INTERVAL_S
+                    failure_count = 0 if await self._may_have_quorum() else failure_count + 1
+                    if failure_count >= QUORUM_FAILURE_COUNT:
+                        self._machine.resign("its etcd cluster has lost its quorum")
+                elif leader is not None and etcd.is_running and etcd.is_voter:
+                    delay_s = RETRY_INTERVAL_S
+                    if etcd.status and etcd.status.is_leader and leader.report.local.etcd_member_id:
+                        # A transaction through an etcd follower costs a second round trip.
+                        interval_s = LEADERSHIP_TRANSFER_INTERVAL_S
+                        await etcd.client.transfer_leadership(leader.report.local.etcd_member_id)
+                elif leader is not None and own.local.is_writable:
+                    await self._join_cluster(generation.number, leader.report.replica_id)
+            except (PadsumError, OSError) as error:
+                logger.info("cannot maintain the etcd member: %s", error)
+                interval_s, delay_s = max(interval_s, delay_s), min(delay_s * 1.5, MAX_RESTART_DELAY_S)
+            await asyncio.sleep(interval_s)
+
+    def _create_name(self) -> str:
+        return f"{self._config.name}-{self._environment.create_token()}"
+
+    async def _join_cluster(self, generation: int, leader_id: int) -> None:
+        etcd, name = self._etcd, self._create_name()
+        await etcd.stop()
+        peer_urls = await self._peers.by_id[leader_id].call(AddEtcdLearner(generation, name), dict[str, str])
+        await etcd.start(name, peer_urls, is_bootstrap=False)
+        # A learner that catches up from a snapshot may answer only after etcd's request timeout of 6.2 s.
+        deadline = get_monotonic_time() + LEARNER_TIMEOUT_S
+        while etcd.is_running and get_monotonic_time() < deadline:
+            await asyncio.sleep(self._environment.tick_s)
+            if etcd.status is not None and (current_id := self._machine.view.own.leader_id) is not None:
+                with contextlib.suppress(PadsumError):
+                    await self._peers.by_id[current_id].call(PromoteEtcdLearner(generation), type(None))
+                    etcd.is_voter = True
+                    return
+        raise EtcdError(etcd.failure or f"the etcd learner was not promoted in {LEARNER_TIMEOUT_S:g} s")
+
+    async def _may_have_quorum(self) -> bool:
+        """Return False, without waiting for a transaction's timeout, if most members are known to have ended."""
+        view = self._machine.view
+        ended_ids = view.down_ids | {report.replica_id for report in view.reports if not report.local.is_etcd_running}
+        if not ended_ids:
+            return True
+        voter_urls = {member.peer_url for member in await self._etcd.client.list_members() if not member.is_learner}
+        return len(voter_urls.difference(map(self._urls.get, ended_ids))) >= get_majority(len(voter_urls))
 
     async def _remove_obsolete_members(self, replaced_url: str) -> bool:
         """Return whether another learner remains, which must be promoted first."""
-        node, has_learner = self._node, False
-        running_urls = {
-            node.etcd_urls[report.replica_id] for report in node.get_all_reports() if report.is_etcd_running
-        }
-        for member in await node.etcd.client.list_members():
-            timeout_s = LEARNER_TIMEOUT_S if member.peer_url in running_urls else node.peers.failure_timeout_s
+        view, client, has_learner = self._machine.view, self._etcd.client, False
+        running_urls = {self._urls[report.replica_id] for report in view.reports if report.local.is_etcd_running}
+        for member in await client.list_members():
+            timeout_s = LEARNER_TIMEOUT_S if member.peer_url in running_urls else view.failure_timeout_s
             is_abandoned = member.is_learner and get_monotonic_time() - self._learner_added_at > timeout_s
-            if is_abandoned or member.peer_url == replaced_url or member.peer_url not in node.etcd_urls.values():
-                await node.etcd.client.remove_member(member.member_id)
+            if is_abandoned or member.peer_url == replaced_url or member.peer_url not in self._urls.values():
+                await client.remove_member(member.member_id)
             else:
                 has_learner |= member.is_learner
         return has_learner

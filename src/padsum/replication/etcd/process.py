@@ -9,14 +9,16 @@ import re
 import shutil
 import signal
 import subprocess
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 
 from padsum.clock import get_monotonic_time
-from padsum.config.nodes import CoordinatorConfig
+from padsum.config.nodes import CoordinatorConfig, read_latest_roster
 from padsum.replication.errors import EtcdError
 from padsum.replication.etcd.client import EtcdClient, EtcdStatus
 from padsum.replication.etcd.installation import find_etcd
 from padsum.replication.etcd.versions import get_version_flags, read_etcd_version
+from padsum.storage import write_durably
+from padsum.transport.pem import build_revocation_list
 from padsum.transport.tls import create_client_context
 
 # The election timeout is 7 round trips of 80 ms. An etcd election does not end the coordinator's term.
@@ -78,18 +80,12 @@ class EtcdProcess:
             raise EtcdError("etcd is not running")
         return self._client
 
-    async def start(
-        self, name: str, peer_urls: Mapping[str, str], token: str | None, require_current: Callable[[], None]
-    ) -> None:
-        """Start an empty member: of a new cluster with `token`, or else as a learner of a running one.
-
-        `require_current` raises if the replica has meanwhile left that generation.
-        """
-        require_current()
+    async def start(self, name: str, peer_urls: Mapping[str, str], *, is_bootstrap: bool) -> None:
+        """Start an empty member: of a new cluster, or else as a learner of a running one. `name` is unique."""
         await self.stop()
         async with self._lock:
-            await asyncio.to_thread(shutil.rmtree, self._directory, ignore_errors=True)
-            require_current()
+            revoked_serials = read_latest_roster(self._config).roster.revoked_etcd_serials or ()
+            write_durably(self._config.etcd_crl_path, build_revocation_list(revoked_serials))
             context = create_client_context(self._config.etcd_credentials)
             self._client = EtcdClient(f"https://{self._config.etcd.client_listen_address}", context)
             prctl, parent_id = ctypes.CDLL(None).prctl, os.getpid()
@@ -101,7 +97,7 @@ class EtcdProcess:
 
             # The signal follows the death of the forking thread, so the fork must happen on the event loop's thread.
             self._process = subprocess.Popen(
-                self._build_command(name, peer_urls, token),
+                self._build_command(name, peer_urls, is_bootstrap),
                 stdin=subprocess.DEVNULL,
                 stderr=subprocess.PIPE,
                 # etcd refuses to start if a variable repeats a flag. More threads only add scheduling overhead.
@@ -112,7 +108,7 @@ class EtcdProcess:
             )
             assert self._process.stderr is not None
             os.set_blocking(self._process.stderr.fileno(), False)
-            self.is_voter, self._answered_at = token is not None, get_monotonic_time()
+            self.is_voter, self._answered_at = is_bootstrap, get_monotonic_time()
 
     def kill(self) -> None:
         """End the member at once. Its data is never read again, so it needs no clean shutdown."""
@@ -153,7 +149,7 @@ class EtcdProcess:
             is_starting = self.is_running and self.status is None
             await asyncio.sleep(STARTUP_STATUS_INTERVAL_S if is_starting else STATUS_INTERVAL_S)
 
-    def _build_command(self, name: str, peer_urls: Mapping[str, str], token: str | None) -> list[str]:
+    def _build_command(self, name: str, peer_urls: Mapping[str, str], is_bootstrap: bool) -> list[str]:
         settings, credentials = self._config.etcd, self._config.etcd_credentials
         options = {
             "name": name,
@@ -163,8 +159,8 @@ class EtcdProcess:
             "listen-client-urls": f"https://{settings.client_listen_address}",
             "advertise-client-urls": f"https://{settings.client_listen_address}",
             "initial-cluster": ",".join(f"{member_name}={url}" for member_name, url in peer_urls.items()),
-            "initial-cluster-state": "existing" if token is None else "new",
-            "initial-cluster-token": token or "unused",
+            "initial-cluster-state": "new" if is_bootstrap else "existing",
+            "initial-cluster-token": name,
             "heartbeat-interval": HEARTBEAT_INTERVAL_MS,
             "election-timeout": ELECTION_TIMEOUT_MS,
             "pre-vote": "true",
@@ -175,7 +171,8 @@ class EtcdProcess:
             "auto-compaction-retention": "30s",
             "snapshot-count": 2000,
             "max-wals": 2,
-            "max-request-bytes": 8 * 2**20,
+            "peer-crl-file": self._config.etcd_crl_path,
+            "client-crl-file": self._config.etcd_crl_path,
             "enable-grpc-gateway": "true",
             "logger": "zap",
             "log-level": "fatal",

@@ -1,0 +1,222 @@
+"""Runs a ReplicaMachine on the store, the peers' connections and etcd."""
+
+import asyncio
+import itertools
+import logging
+from abc import ABC, abstractmethod
+from functools import partial
+from typing import Any, Generic
+
+from msgspec.structs import replace
+
+from padsum.clock import get_monotonic_time
+from padsum.config.nodes import CoordinatorConfig
+from padsum.errors import PadsumError
+from padsum.events import BlobsReplicated, Observer, ReplicaStateChanged
+from padsum.replication.environment import Environment
+from padsum.replication.errors import ReplicationError
+from padsum.replication.etcd.log import acquire_term, advance_head
+from padsum.replication.etcd.membership import EtcdMembership
+from padsum.replication.leadership import Leadership
+from padsum.replication.machine import effects
+from padsum.replication.machine.context import Observation
+from padsum.replication.machine.recovery import Evidence
+from padsum.replication.machine.replica import ReplicaMachine
+from padsum.replication.messages import Heartbeat, LocalState, ReplicaStatus
+from padsum.replication.peers import PeerSet
+from padsum.replication.records import EntryT, LogFormat, StateT
+from padsum.replication.store import REPLICA_DIRECTORY_NAME, ReplicaStore
+from padsum.replication.transfer import copy_log
+from padsum.tasks import Notifier
+
+logger = logging.getLogger(__name__)
+
+
+class Driver(ABC, Generic[EntryT, StateT]):
+    """Create it inside the event loop, while holding the lock on `config.data_directory`."""
+
+    def __init__(
+        self,
+        config: CoordinatorConfig,
+        log_format: LogFormat[EntryT, StateT],
+        observer: Observer,
+        environment: Environment,
+    ) -> None:
+        self._config, self._observer, self._environment = config, observer, environment
+        replica_ids = frozenset(peer.coordinator_id for peer in config.peers)
+        self._machine = ReplicaMachine(config.coordinator_id, replica_ids, environment.create_token())
+        directory = config.data_directory / REPLICA_DIRECTORY_NAME
+        self._store: ReplicaStore[EntryT, StateT] = ReplicaStore(directory, log_format, observer, environment.disk)
+        self._peers = PeerSet(config, environment, self._poll)
+        self._etcd = environment.create_etcd(config)
+        self._membership = EtcdMembership(config, environment, self._etcd, self._peers, self._machine)
+        self._leadership: Leadership[EntryT, StateT] | None = None
+        # An unexpected error of an operation, which ends the process.
+        self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._tasks_by_slot: dict[effects.Slot, asyncio.Task[Any]] = {}
+        self._is_running = False
+        self._polled = Notifier()
+        self._heartbeat_sequence = itertools.count()
+        self._broadcast_state: object = None
+        self._state_event: ReplicaStateChanged | None = None
+
+    @abstractmethod
+    def _create_control_entry(self, request: effects.ControlEntry, term: int, state: StateT) -> EntryT: ...
+
+    @abstractmethod
+    async def _collect_evidence(self, since: float) -> Evidence: ...
+
+    @abstractmethod
+    def _get_conflict(self) -> str | None:
+        """Return why the application commits nothing although this replica leads."""
+
+    def _poll(self) -> None:
+        if not self._is_running:
+            return
+        machine, peers, store = self._machine, self._peers, self._store
+        local = LocalState(
+            promised_generation=max(store.progress.promised_generation, store.last_ballot.generation),
+            last_ballot=store.last_ballot,
+            last=store.snapshots[-1].position,
+            committed=store.snapshots[0].position,
+            excluded_id_sets=tuple([snapshot.excluded_ids for snapshot in store.snapshots]),
+            is_writable=store.write_error is None,
+            has_space=store.has_space,
+            is_etcd_running=self._etcd.is_running,
+            etcd_member_id=self._etcd.voter_id,
+        )
+        observation = Observation(local, peers.get_reports(), peers.get_down_ids(), peers.failure_timeout_s)
+        for effect in machine.poll(observation, get_monotonic_time()):
+            self._execute_effect(effect)
+        if self._leadership is not None:
+            self._leadership.complete_requests()
+        if store.state.index != local.committed.index:
+            self._poll()
+            return
+        if (leader := machine.find_leader(observation.peers)) is not None:
+            store.set_leader_pruned_index(peers.heartbeats[leader.replica_id].pruned_index)
+        self._broadcast_changes()
+        self._polled.notify()
+
+    def _execute_effect(self, effect: effects.Effect) -> None:
+        match effect:
+            case effects.MarkCommitted(position):
+                if any(snapshot.position == position for snapshot in self._store.snapshots):
+                    self._store.commit(position.index)
+            case effects.CancelOperation(slot):
+                self._tasks_by_slot[slot].cancel()
+            case effects.RunEtcd(generation, is_bootstrap):
+                self._membership.set_generation(generation, is_bootstrap)
+            case effects.ProposeFirstEntry() | effects.ProposeVoters() if (role := self._machine.leader) is not None:
+                self._leadership = self._leadership or Leadership(self._machine, role, self._store, self._poll)
+                self._leadership.propose_entry(partial(self._create_control_entry, effect, role.term), ())
+            case effects.WithdrawEntries(reason) if self._leadership is not None:
+                self._leadership.handle_withdrawal(reason)
+            case effects.EndTerm(reason):
+                logger.warning("the term has ended: %s", reason)
+                if self._leadership is not None:
+                    self._leadership.handle_end(reason)
+                self._leadership = None
+            case _ if isinstance(effect, effects.Operation):
+                task = self._tasks_by_slot[effect.slot] = asyncio.create_task(self._run_operation(effect))
+                task.add_done_callback(partial(self._end_operation, effect))
+
+    async def _run_operation(self, operation: effects.Operation) -> object:
+        store, timeout_s = self._store, self._peers.failure_timeout_s
+        match operation:
+            case effects.WriteLog():
+                await self._write_log(operation)
+            case effects.SavePromise(generation):
+                async with store.lock:
+                    await store.save_progress(promised_generation=generation)
+            case effects.SendAppend(replica_id, request):
+                heartbeat = await self._peers.by_id[replica_id].call(request, Heartbeat)
+                self._peers.receive_heartbeat(replica_id, heartbeat)
+                if heartbeat.report.local.last_ballot < request.ballot:
+                    raise ReplicationError(f"coordinator-{replica_id} has not stored {request.ballot}")
+            case effects.AcquireTerm():
+                return await acquire_term(self._etcd, operation, timeout_s)
+            case effects.AdvanceHead(records=records):
+                if digests := store.list_blob_digests(records):
+                    self._observer.record(BlobsReplicated(digests, operation.replica_ids))
+                await advance_head(self._etcd, operation, 2 * timeout_s)
+            case effects.CollectEvidence(since):
+                return await self._collect_evidence(since)
+        return None
+
+    async def _write_log(self, operation: effects.WriteLog) -> None:
+        store, parent = self._store, operation.parent
+        error: PadsumError = ReplicationError(f"no reachable coordinator has the log up to index={parent.index}")
+        async with store.lock:
+            for source in map(self._peers.by_id.__getitem__, operation.source_ids):
+                try:
+                    await copy_log(store, source, parent.index, parent.entry_hash, self._peers.fetch_blob)
+                except PadsumError as copy_error:
+                    error = copy_error
+            if not await store.contains(parent.index, parent.entry_hash):
+                raise error
+            if store.progress.promised_generation < operation.generation:
+                await store.save_progress(promised_generation=operation.generation)
+            if operation.records:
+                blobs = dict(zip(store.list_blob_digests(operation.records), operation.blobs, strict=False))
+                await store.append(operation.records, blobs, is_proposal=True)
+            else:
+                await store.truncate(parent.index)
+
+    def _end_operation(self, operation: effects.Operation, task: asyncio.Task[object]) -> None:
+        del self._tasks_by_slot[operation.slot]
+        error = ReplicationError("cancelled") if task.cancelled() else task.exception()
+        if error is None:
+            self._machine.handle_success(operation.slot, task.result())
+        elif isinstance(error, PadsumError):
+            logger.info("%s has failed: %s", type(operation).__name__, error)
+            self._machine.handle_failure(operation.slot, str(error))
+        elif not self._failure.done():
+            self._failure.set_exception(error)
+        self._poll()
+
+    def _broadcast_changes(self) -> None:
+        """Send the report at once, unless only its log positions and echoes have changed. Those go out in replies."""
+        own = self._machine.view.own
+        local = own.local.is_writable, own.local.has_space, own.local.is_etcd_running, own.local.etcd_member_id
+        if (state := (replace(own, local=LocalState(), echoes=()), local)) != self._broadcast_state:
+            self._broadcast_state = state
+            self._peers.broadcast_heartbeat()
+        detail = self._get_waiting_reason() or f"generation {own.generation_number}, term {own.term}"
+        if (event := ReplicaStateChanged(self._get_state_name(), detail)) != self._state_event:
+            logger.info("replica state: %s (%s)", event.state, event.detail)
+            self._state_event = event
+            self._observer.record(event)
+
+    def _get_waiting_reason(self) -> str | None:
+        own = self._machine.view.own
+        if own.is_leader:
+            return self._get_conflict() or own.waiting_for
+        return own.waiting_for and ((own.generation and self._etcd.failure) or own.waiting_for)
+
+    def _get_state_name(self) -> str:
+        view = self._machine.view
+        if not view.own.local.has_space:
+            return "disk full"
+        if view.own.is_leader:
+            return "leader"
+        if view.own.is_voter and view.own.local.etcd_member_id is not None:
+            return "follower"
+        return "joining" if self._machine.find_leader(view.reports) else "recovering"
+
+    def _build_heartbeat(self) -> Heartbeat:
+        own, store, etcd = self._machine.view.own, self._store, self._etcd
+        status = ReplicaStatus(
+            coordinator_id=own.replica_id,
+            state=self._get_state_name(),
+            commit_index=store.state.index,
+            is_voter=own.is_voter,
+            free_bytes=store.free_bytes,
+            etcd_size_bytes=etcd.status.database_size_bytes if etcd.status else 0,
+            etcd_version=etcd.version,
+            damaged_file_count=len(store.damaged_blobs) + len(store.damaged_segments),
+            incarnation=own.incarnation[0],
+            problem=store.write_error or etcd.failure,
+        )
+        report = replace(own, waiting_for=self._get_waiting_reason())
+        return Heartbeat(report, next(self._heartbeat_sequence), self._peers.stall_s, store.state.pruned_index, status)

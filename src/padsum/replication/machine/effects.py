@@ -1,0 +1,107 @@
+"""What the machine asks of its driver.
+
+An operation runs in the background, one per `slot` at a time. The driver always reports its end, also after a
+cancellation. The other effects take place before the next poll.
+"""
+
+from typing import Any, ClassVar
+
+from msgspec import Struct
+
+from padsum.replication.messages import Append, Generation, Incarnation
+from padsum.replication.records import LogPosition, Record
+
+Slot = str | int
+
+
+class WriteLog(Struct, frozen=True):
+    """Make the log end in `parent`, copied from any of `source_ids`, then in `records`. Store `generation` too."""
+
+    slot: ClassVar[Slot] = "disk"
+    generation: int
+    source_ids: tuple[int, ...]
+    parent: LogPosition
+    records: tuple[Record[Any], ...] = ()
+    blobs: tuple[bytes, ...] = ()
+
+
+class SavePromise(Struct, frozen=True):
+    slot: ClassVar[Slot] = "disk"
+    generation: int
+
+
+class SendAppend(Struct, frozen=True):
+    """Ends once the replica `slot` has answered with its report."""
+
+    slot: int
+    request: Append[Any]
+
+
+class AcquireTerm(Struct, frozen=True):
+    """Fence all lower terms in etcd. The result is etcd's term and, if `holder` has it, the head of the log."""
+
+    slot: ClassVar[Slot] = "etcd"
+    term: int
+    holder: Incarnation
+    base: LogPosition
+
+
+class AdvanceHead(Struct, frozen=True):
+    """Write `head` to etcd if `holder` still has `term`. This commits `records`, which `replica_ids` have stored."""
+
+    slot: ClassVar[Slot] = "etcd"
+    term: int
+    holder: Incarnation
+    head: LogPosition
+    records: tuple[Record[Any], ...]
+    replica_ids: tuple[int, ...]
+    probe: int
+
+
+class CollectEvidence(Struct, frozen=True):
+    """The result is the Evidence in the witnesses' statements from the time `since` on."""
+
+    slot: ClassVar[Slot] = "witnesses"
+    since: float
+
+
+class CancelOperation(Struct, frozen=True):
+    slot: Slot
+
+
+class RunEtcd(Struct, frozen=True):
+    """End the etcd member. With `generation`, keep a new one in its cluster, which `is_bootstrap` creates."""
+
+    generation: Generation | None
+    is_bootstrap: bool = False
+
+
+class ProposeFirstEntry(Struct, frozen=True):
+    """Propose an entry that records the possible loss in `recovery`, or else one without effect."""
+
+    recovery: Generation | None
+
+
+class ProposeVoters(Struct, frozen=True):
+    excluded_ids: tuple[int, ...]
+
+
+class MarkCommitted(Struct, frozen=True):
+    """Has no effect unless the log contains `position`."""
+
+    position: LogPosition
+
+
+class WithdrawEntries(Struct, frozen=True):
+    """This term will commit none of the entries that are proposed and not yet committed."""
+
+    reason: str
+
+
+class EndTerm(Struct, frozen=True):
+    reason: str
+
+
+Operation = WriteLog | SavePromise | SendAppend | AcquireTerm | AdvanceHead | CollectEvidence
+ControlEntry = ProposeFirstEntry | ProposeVoters
+Effect = Operation | ControlEntry | CancelOperation | RunEtcd | MarkCommitted | WithdrawEntries | EndTerm

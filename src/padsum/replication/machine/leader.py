@@ -1,0 +1,204 @@
+"""The role of the replica that holds a term: it commits entries, admits replicas and keeps the voters current."""
+
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+from padsum.formatting import format_ids
+from padsum.replication.machine import effects
+from padsum.replication.machine.context import Context, View
+from padsum.replication.machine.effects import AdvanceHead, Operation, SendAppend, WriteLog
+from padsum.replication.messages import BATCH_BLOB_BYTES, Append, Generation, Incarnation, Report
+from padsum.replication.records import Ballot, LogPosition, Record
+
+# An excluded replica cannot stand in for a failed voter. That costs nothing if its process has ended, since it could
+# not prove that its disk is current. A silent one may only be partitioned, and gets a longer delay.
+DOWN_EXCLUSION_DELAY_S = 2.0
+SILENT_EXCLUSION_DELAY_S = 60.0
+# A commit has no timeout, as its blobs may be large. A replica counts as absent after this many failed appends.
+MAX_ATTEMPT_COUNT = 10
+
+
+class LeaderRole:
+    """`head` is the last entry in etcd. An inherited one counts as committed only once an entry of this term is."""
+
+    def __init__(self, context: Context, generation: Generation, term: int, head: LogPosition) -> None:
+        self._context = context
+        self._generation = generation
+        self.term = term
+        self.head = head
+        self.admissions: dict[Incarnation, LogPosition] = {}
+        # This replica was the leader at some time after it had reached this probe.
+        self.confirmed_probe = self._etcd_probe = context.probe
+        self._has_log = False
+        self._pending: list[tuple[Record[Any], tuple[bytes, ...]]] = []
+        self._sequence = self._head_sequence = self._control_sequence = 0
+        # For each process that is to be admitted: `_sequence` and a new probe, from when it was first heard.
+        self._joins: dict[Incarnation, tuple[int, int]] = {}
+        # How often each replica has been sent the oldest pending record.
+        self._attempt_counts: dict[int, int] = {}
+
+    @property
+    def is_ready(self) -> bool:
+        return self._head_sequence > 0
+
+    def propose_entry(self, entry: Any, blobs: tuple[bytes, ...], commit_index: int) -> None:
+        """`entry` follows the last pending one, or else `head`."""
+        self._sequence += 1
+        self._pending.append((Record(entry, self._get_ballot(self._sequence), commit_index), blobs))
+
+    def handle_success(self, operation: Operation) -> None:
+        if isinstance(operation, WriteLog):
+            self._has_log = True
+        elif isinstance(operation, AdvanceHead):
+            self._etcd_probe = operation.probe
+            if operation.records:
+                self.head, self._head_sequence = operation.head, operation.records[-1].ballot.sequence
+                del self._pending[: len(operation.records)]
+                self._context.effects.append(effects.MarkCommitted(self.head))
+                self._attempt_counts.clear()
+
+    def poll(self, view: View) -> str | None:
+        """Return the reason, if the term must end."""
+        context, local = self._context, view.own.local
+        members = [report for report in view.reports if report.generation == self._generation]
+        voters = self._get_voters(view)
+        responsive_count = sum(self._attempt_counts.get(item.replica_id, 0) <= MAX_ATTEMPT_COUNT for item in voters)
+        if view.own.term != self.term:
+            return "a later term has started"
+        if local.etcd_member_id is None:
+            return "its etcd member has stopped"
+        if not local.can_write(has_blobs=sum(report.local.has_space for report in voters) >= view.majority):
+            return "its disk is full or failing"
+        if responsive_count < view.majority and context.has_lasted("no majority", view.failure_timeout_s / 2):
+            return "no majority of the coordinators answers"
+        if not self._has_log:
+            source_ids = tuple(report.replica_id for report in view.reports if report is not view.own)
+            context.start_operation(WriteLog(self._generation.number, source_ids, self.head))
+            return None
+        self._advance_head(view, voters)
+        for report in members:
+            self._send_records(view, report)
+        # etcd fences the terms of one generation, and the majority fences older generations.
+        self.confirmed_probe = min(self._etcd_probe, _get_quorum_value(view, map(view.get_echo, members)))
+        self._admit_replicas(view)
+        # An inherited entry can exclude a replica that elected this leader. The missing voters must then join before
+        # the first commit starts, because an admission waits for the commit in progress, which would wait for them.
+        can_commit = sum(report.local.is_writable for report in voters) >= view.majority
+        if can_commit and self._is_resolved(self._control_sequence) and (entry := self._plan_entry(view, members)):
+            self._control_sequence = self._sequence + 1
+            context.effects.append(entry)
+        return None
+
+    def find_storage_problem(self, view: View, has_blobs: bool) -> str | None:
+        voters = self._get_voters(view)
+        full_ids = [report.replica_id for report in voters if not report.local.can_write(has_blobs)]
+        if not full_ids or len(voters) - len(full_ids) >= view.majority:
+            return None
+        return (
+            f"waiting for disk space at {format_ids('coordinator', full_ids)}: {view.majority} coordinators must be "
+            "able to write; `padsum prune` deletes old aggregates"
+        )
+
+    def _get_ballot(self, sequence: int) -> Ballot:
+        return Ballot(self._generation.number, self.term, sequence)
+
+    def _get_voters(self, view: View) -> list[Report]:
+        """Return the live replicas whose writes count, whether or not the uncommitted entries take effect."""
+        local, generation = view.own.local, self._generation
+        is_reset = generation.basis == "forced" and local.committed.index <= generation.base.index
+        voter_ids = view.replica_ids if is_reset else view.replica_ids.difference(*local.excluded_id_sets)
+        return [report for report in view.reports if report.replica_id in voter_ids and report.generation == generation]
+
+    def _get_acknowledged_sequence(self, report: Report) -> int:
+        ballot = report.local.last_ballot
+        return ballot.sequence if ballot == self._get_ballot(ballot.sequence) else 0
+
+    def _is_resolved(self, sequence: int) -> bool:
+        """Return whether each entry up to `sequence` has been proposed, and is committed or withdrawn."""
+        return sequence < self._pending[0][0].ballot.sequence if self._pending else sequence <= self._sequence
+
+    def _advance_head(self, view: View, voters: Sequence[Report]) -> None:
+        """Commit all that a majority and this replica have stored, in one transaction."""
+        context = self._context
+        if not context.is_idle(AdvanceHead.slot):
+            return
+        sequences = {report.replica_id: self._get_acknowledged_sequence(report) for report in voters}
+        sequence = min(_get_quorum_value(view, sequences.values()), self._get_acknowledged_sequence(view.own))
+        records = tuple(record for record, _ in self._pending if record.ballot.sequence <= sequence)
+        has_blobs = any(blobs for _, blobs in self._pending)
+        if self._pending and not records and (problem := self.find_storage_problem(view, has_blobs)):
+            self._pending.clear()
+            self._attempt_counts.clear()
+            context.effects.append(effects.WithdrawEntries(problem))
+        if records or context.probe > self._etcd_probe:
+            head, holder = records[-1].position if records else self.head, view.own.incarnation
+            replica_ids = tuple(sorted(key for key, value in sequences.items() if value >= sequence))
+            context.start_operation(AdvanceHead(self.term, holder, head, records, replica_ids, context.probe))
+
+    def _send_records(self, view: View, report: Report) -> None:
+        """Send the pending records that a replica lacks. It fetches the committed ones itself."""
+        context, acknowledged = self._context, self._get_acknowledged_sequence(report)
+        if not (report.local.is_writable and context.is_idle(report.replica_id)):
+            return
+        records: tuple[Record[Any], ...] = ()
+        blobs: tuple[bytes, ...] = ()
+        for record, record_blobs in self._pending:
+            if record.ballot.sequence > acknowledged:
+                if sum(map(len, blobs)) >= BATCH_BLOB_BYTES or not report.local.can_write(bool(record_blobs)):
+                    break
+                records, blobs = (*records, record), blobs + record_blobs
+        if records:
+            parent = LogPosition(records[0].entry.index - 1, records[0].entry.previous_hash)
+            if report is view.own:
+                context.start_operation(WriteLog(self._generation.number, (), parent, records, blobs))
+                return
+            if records[0] == self._pending[0][0]:
+                self._attempt_counts[report.replica_id] = self._attempt_counts.get(report.replica_id, 0) + 1
+            request = Append(records[-1].ballot, parent, records, blobs)
+        elif acknowledged < self._head_sequence:
+            request = Append(self._get_ballot(self._head_sequence), self.head)
+        else:
+            return
+        context.start_operation(SendAppend(report.replica_id, request))
+
+    def _admit_replicas(self, view: View) -> None:
+        """An admission follows every commit that can count an acknowledgement of the replica's earlier processes.
+
+        It also needs a majority without that replica, which may have forgotten a promise.
+        """
+        self._joins = {
+            report.incarnation: self._joins.get(report.incarnation) or (self._sequence, self._context.raise_probe())
+            for report in view.reports
+            if self._generation not in (report.generation, report.installing)
+        }
+        self.admissions = {
+            incarnation: self.admissions.get(incarnation, self.head)
+            for incarnation, (sequence, probe) in self._joins.items()
+            if self._may_admit(sequence, probe)
+        }
+
+    def _may_admit(self, sequence: int, probe: int) -> bool:
+        return self._is_resolved(sequence) and probe <= self.confirmed_probe
+
+    def _plan_entry(self, view: View, members: Sequence[Report]) -> effects.ControlEntry | None:
+        """An exclusion records that commits no longer reach a replica, so that the others can recover without it."""
+        if not self.is_ready:
+            is_unrecorded = self._generation.basis != "quorum" and self.head == self._generation.base
+            return effects.ProposeFirstEntry(self._generation if is_unrecorded else None)
+        absent_ids = {
+            replica_id
+            for replica_id in view.replica_ids - {report.replica_id for report in view.reports}
+            if self._context.has_lasted(
+                replica_id, DOWN_EXCLUSION_DELAY_S if replica_id in view.down_ids else SILENT_EXCLUSION_DELAY_S
+            )
+        }
+        excluded_ids = set(view.own.local.excluded_id_sets[0])
+        returned_ids = excluded_ids & {report.replica_id for report in members}
+        next_ids = excluded_ids - returned_ids if returned_ids else excluded_ids | absent_ids
+        is_permitted = view.own.local.committed == self.head and len(view.replica_ids - next_ids) >= view.majority
+        return effects.ProposeVoters(tuple(sorted(next_ids))) if is_permitted and next_ids != excluded_ids else None
+
+
+def _get_quorum_value(view: View, values: Iterable[int]) -> int:
+    """Return the highest value that a majority of all replicas has reached, or 0."""
+    return sorted([*values, *[0] * view.majority])[-view.majority]

@@ -1,0 +1,93 @@
+"""The role of the replica with the newest log while no leader can be elected: it starts a new generation.
+
+It collects promises, as in the first phase of Paxos, and `decide_recovery` says whether they prove its log complete.
+"""
+
+from collections.abc import Sequence
+
+from padsum.replication.machine.context import Context, View
+from padsum.replication.machine.effects import CollectEvidence
+from padsum.replication.machine.recovery import (
+    RECOVERY_JUMP,
+    Evidence,
+    RecoveryWait,
+    decide_recovery,
+    has_complete_log,
+    select_source,
+)
+from padsum.replication.messages import Generation, Incarnation, Proposal, RecoveryBasis, Report
+
+# A recovery that relies on excluded voters, witnesses or force first gives the witnesses this long to contradict it.
+WITNESS_DELAY_S = 2.0
+MAX_BOOTSTRAP_LAG = 8
+
+
+class Proposer:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self.proposal: Proposal | None = None
+        self.wait = RecoveryWait("the coordinators are recovering the log")
+        self.evidence: Evidence | None = None
+        self._needs_jump = False
+        self._fenced_incarnations: tuple[Incarnation, ...] = ()
+        self._fenced_at = 0.0
+        self._probe = 0
+
+    def poll(self, view: View, reports: Sequence[Report], is_forced: bool) -> Generation | None:
+        """Ask `reports` for promises. Return the new generation once they suffice."""
+        context, proposal = self._context, self.proposal
+        if (
+            proposal is None
+            or proposal.is_forced != is_forced
+            or any(item.promised_generation >= proposal.number and item.promise != proposal for item in reports)
+        ):
+            number = max(report.promised_generation for report in reports) + (RECOVERY_JUMP if self._needs_jump else 1)
+            self.proposal = Proposal(number, view.own.replica_id, view.own.incarnation, is_forced)
+            self._fenced_incarnations = ()
+            return None
+        fenced = [report for report in reports if report.promise == proposal and report.is_fenced]
+        if (incarnations := tuple(report.incarnation for report in fenced)) != self._fenced_incarnations:
+            self._fenced_incarnations, self._fenced_at, self._probe = incarnations, context.now, context.raise_probe()
+            self.evidence = None
+            context.cancel_operations(CollectEvidence.slot)
+        if len(fenced) < len(reports) and not context.has_lasted("promises", view.failure_timeout_s):
+            return None
+        if not (fenced and select_source(fenced) is view.own and self._have_promises_overlapped(view, fenced)):
+            return None
+        is_certain = not is_forced and has_complete_log(view.replica_ids, view.replica_ids, fenced)
+        has_waited = is_certain or context.has_lasted("witnesses", WITNESS_DELAY_S)
+        if (evidence := self.evidence) is None:
+            context.start_operation(CollectEvidence(self._fenced_at))
+            return None
+        self.evidence = None
+        decision = decide_recovery(view.replica_ids, fenced, evidence, is_forced=is_forced)
+        if isinstance(decision, RecoveryWait):
+            self.wait = decision
+        elif decision != "quorum" and not self._needs_jump:
+            # An absent replica may know of a higher generation, which the others have forgotten.
+            self.proposal, self._needs_jump = None, True
+        elif has_waited:
+            return _build_generation(proposal, decision, fenced, evidence)
+        else:
+            self.wait = RecoveryWait("the coordinators are comparing their log with the hospitals", True)
+        context.delay_retry(CollectEvidence.slot)
+        return None
+
+    def _have_promises_overlapped(self, view: View, fenced: Sequence[Report]) -> bool:
+        """A replica can forget its promise. Once all have held at one time, the old generation can admit nobody."""
+        return all(view.get_echo(report) >= self._probe for report in fenced)
+
+
+def _build_generation(
+    proposal: Proposal, basis: RecoveryBasis, fenced: Sequence[Report], evidence: Evidence
+) -> Generation:
+    base_term, id_floor = max(max(report.term, report.local.last_ballot.term) for report in fenced), 0
+    if basis != "quorum":
+        base_term, id_floor = max(base_term, evidence.max_term) + RECOVERY_JUMP, evidence.max_id + RECOVERY_JUMP
+    members = [report for report in fenced if report.local.is_writable]
+    # The bootstrap replica has little to copy. It rotates, so that one whose etcd cannot start blocks nobody.
+    min_index = max(report.local.last.index for report in members) - MAX_BOOTSTRAP_LAG
+    bootstrap_ids = sorted(report.replica_id for report in members if report.local.last.index >= min_index)
+    bootstrap_id = bootstrap_ids[(proposal.number - 1) % len(bootstrap_ids)]
+    base, incarnations = select_source(fenced).local.last, tuple(report.incarnation for report in members)
+    return Generation(proposal, basis, base, base_term, id_floor, incarnations, bootstrap_id)

@@ -1,0 +1,301 @@
+"""The state machine of one replica. Nothing in it survives a restart, so a new process starts without a vote."""
+
+from typing import Any
+
+from msgspec import Struct
+
+from padsum.replication.machine import effects
+from padsum.replication.machine.context import Context, Observation, View
+from padsum.replication.machine.effects import AcquireTerm, CollectEvidence, Effect, SavePromise, Slot, WriteLog
+from padsum.replication.machine.leader import LeaderRole
+from padsum.replication.machine.proposer import Proposer
+from padsum.replication.machine.recovery import RecoveryWait, decide_recovery, get_majority, select_source
+from padsum.replication.messages import Append, Generation, Proposal, Report
+from padsum.replication.records import LogPosition
+
+# Each candidate waits this long for every candidate with a newer log or a lower ID.
+CANDIDATE_SPACING_S = 0.8
+# A replica that has resigned leaves the next election to the others.
+CANDIDACY_DELAY_S = 1.5
+# A generation whose etcd members run, but which elects no leader for this many failure timeouts, is replaced.
+ELECTION_TIMEOUT_FACTOR = 4
+# Two proposers that cannot hear each other would preempt each other for ever, so each gets a turn of this length.
+PROPOSER_TURN_S = 10.0
+FORCE_DURATION_S = 20.0
+
+
+class CatchUp(Struct, frozen=True):
+    """The replica votes in `generation` once its log equals that of `source_id` up to `position`."""
+
+    generation: Generation
+    term: int
+    source_id: int
+    position: LogPosition
+    is_installation: bool
+
+
+class ReplicaMachine:
+    """Call `poll` after each input, and a few times a second. Send `view.own` to the peers as often."""
+
+    def __init__(self, replica_id: int, replica_ids: frozenset[int], process_id: str) -> None:
+        self._replica_id, self._replica_ids = replica_id, replica_ids
+        self.context = Context()
+        self.leader: LeaderRole | None = None
+        self.proposer: Proposer | None = None
+        # The leader's request, until it is stored or refused.
+        self.append: Append[Any] | None = None
+        self._append_sender_id = replica_id
+        # The end of the log that this process had to copy before it could vote.
+        self.join_index = 0
+        self._incarnation = process_id, 0
+        self._is_trusted = False
+        self._generation: Generation | None = None
+        self._term = 0
+        self._promise: Proposal | None = None
+        # This incarnation never votes in a generation below this one.
+        self._min_generation = 0
+        self._catch_up: CatchUp | None = None
+        self._waiting_for: str | None = "starting"
+        self.view = self._build_view(Observation())
+
+    def poll(self, observation: Observation, now: float) -> list[Effect]:
+        self.context.begin_poll(now)
+        for report in observation.peers:
+            self._observe_term(report.generation_number, report.term)
+        # A step ends at a change of role, so that none acts on an outdated view.
+        self.view, previous = self._build_view(observation), None
+        while self.view.own != previous:
+            self._run_step(self.view)
+            self.view, previous = self._build_view(observation), self.view.own
+        leader = self.find_leader(observation.peers) if self.view.own.leader_id is not None else None
+        if leader is not None and leader.local.committed.index > observation.local.committed.index:
+            self.context.effects.append(effects.MarkCommitted(leader.local.committed))
+        return self.context.end_poll()
+
+    def handle_append(self, sender_id: int, request: Append[Any]) -> None:
+        self._observe_term(request.ballot.generation, request.ballot.term)
+        self.append, self._append_sender_id = request, sender_id
+
+    def handle_success(self, slot: Slot, result: Any = None) -> None:
+        match operation := self.context.operations.pop(slot):
+            case AcquireTerm() if self._generation is not None:
+                term, head = result
+                self._term = max(self._term, term)
+                if head is not None:
+                    self.leader = LeaderRole(self.context, self._generation, term, head)
+                    self.context.cancel_operations(WriteLog.slot)
+                else:
+                    # Wait for the new leader's report, so that the next campaign does not depose it.
+                    self.context.start_timer(slot, CANDIDATE_SPACING_S)
+            case CollectEvidence() if self.proposer is not None:
+                self.proposer.evidence = result
+            case WriteLog() if self._catch_up is not None:
+                self._start_voting(self._catch_up)
+            case _ if operation is not None and self.leader is not None:
+                self.leader.handle_success(operation)
+
+    def handle_failure(self, slot: Slot, reason: str) -> None:
+        """The operation may or may not have taken effect."""
+        if (operation := self.context.operations.pop(slot)) is not None:
+            self.context.delay_retry(slot)
+        if isinstance(operation, WriteLog):
+            self.append = self._catch_up = None
+        if isinstance(operation, WriteLog | effects.AdvanceHead):
+            self.resign(reason)
+
+    def resign(self, reason: str) -> None:
+        if self.leader is not None:
+            self.leader = None
+            self.context.cancel_operations(*self.context.operations)
+            self.context.start_timer("resigned", CANDIDACY_DELAY_S)
+            self.context.effects.append(effects.EndTerm(reason))
+
+    def permit_force(self) -> None:
+        """Permit, for FORCE_DURATION_S, a generation that may lack committed entries."""
+        self.context.start_timer("force", FORCE_DURATION_S)
+
+    def find_leader(self, reports: tuple[Report, ...]) -> Report | None:
+        """Return the report of a leader, unless this replica knows of a later term or generation."""
+        leaders = [report for report in reports if report.is_leader]
+        leader = max(leaders, key=lambda report: (report.generation_number, report.term), default=None)
+        known = (self._generation.number, self._term) if self._generation else (0, 0)
+        return leader if leader and (leader.generation_number, leader.term) >= known else None
+
+    def _observe_term(self, generation_number: int, term: int) -> None:
+        if self._generation is not None and generation_number == self._generation.number:
+            self._term = max(self._term, term)
+
+    def _build_view(self, observation: Observation) -> View:
+        context, local, peers, catch_up = self.context, observation.local, observation.peers, self._catch_up
+        leader = self.find_leader(peers)
+        leader_id = leader.replica_id if leader and leader.generation == self._generation else None
+        is_stored = local.promised_generation >= self._min_generation or not local.is_writable
+        own = Report(
+            replica_id=self._replica_id,
+            incarnation=self._incarnation,
+            local=local,
+            is_trusted=self._is_trusted,
+            generation=self._generation,
+            term=self._term,
+            leader_id=self._replica_id if self.leader else leader_id,
+            is_candidate=local.is_writable and local.etcd_member_id is not None and "resigned" not in context.timers,
+            proposal=self.proposer.proposal if self.proposer else None,
+            promise=self._promise,
+            promised_generation=max(local.promised_generation, self._min_generation),
+            is_fenced=self._promise is not None and is_stored and WriteLog.slot not in context.operations,
+            installing=catch_up.generation if catch_up and catch_up.is_installation else None,
+            probe=context.probe if self.leader or self.proposer else 0,
+            echoes=tuple([(report.incarnation, report.probe) for report in peers if report.probe]),
+            admissions=tuple(self.leader.admissions.items()) if self.leader else (),
+            waiting_for=self._waiting_for,
+        )
+        majority, timeout_s = get_majority(len(self._replica_ids)), observation.failure_timeout_s
+        return View(self._replica_ids, majority, own, (own, *peers), observation.down_ids, timeout_s)
+
+    def _run_step(self, view: View) -> None:
+        self._is_trusted = self._is_trusted or self._has_proven_log(view)
+        leader = self.find_leader(view.reports)
+        is_installing = any(report.installing for report in view.reports)
+        is_stalled = leader is None and not is_installing and not self._may_elect(view)
+        if self._install_generation(view) or self._make_promise(view, is_stalled):
+            return
+        if is_stalled or ("force" in self.context.timers and not is_installing):
+            self._waiting_for = self._recover_log(view)
+        else:
+            self._stop_proposing()
+            activity = "copying the newest log" if is_installing else "electing a leader"
+            self._waiting_for = None if leader else f"the coordinators are {activity}"
+        self._store_append(view)
+        if self.leader is not None:
+            self._waiting_for = self.leader.find_storage_problem(view, has_blobs=True)
+            if (reason := self.leader.poll(view)) is not None:
+                self.resign(reason)
+        elif (catch_up := self._catch_up) is not None:
+            source_ids = () if catch_up.source_id == self._replica_id else (catch_up.source_id,)
+            self.context.start_operation(WriteLog(catch_up.generation.number, source_ids, catch_up.position))
+        elif leader is not None and leader.generation is not None and leader.generation != self._generation:
+            self._join_generation(view, leader, leader.generation)
+        elif leader is None and self._generation is not None:
+            self._run_campaign(view, self._generation)
+        if self._promise and view.own.local.is_writable and view.own.local.promised_generation < self._min_generation:
+            self.context.start_operation(SavePromise(self._min_generation))
+
+    def _has_proven_log(self, view: View) -> bool:
+        """A generation that may lack entries proves nothing until its first entry, which accounts for them."""
+        generation, ballot = self._generation, view.own.local.last_ballot
+        return generation is not None and (generation.basis == "quorum" or ballot.generation == generation.number)
+
+    def _start_voting(self, catch_up: CatchUp) -> None:
+        generation = catch_up.generation
+        self._generation, self._term, self.join_index = generation, catch_up.term, catch_up.position.index
+        self._catch_up = None
+        # The others join as learners. Members that bootstrap together would wait 1 s for each other in turn.
+        is_bootstrap = catch_up.is_installation and generation.bootstrap_replica_id == self._replica_id
+        self.context.effects.append(effects.RunEtcd(generation, is_bootstrap))
+        if catch_up.is_installation:
+            self.context.start_timer("installed", self.view.failure_timeout_s)
+
+    def _stop_voting(self, min_generation: int, catch_up: CatchUp | None = None) -> None:
+        self.resign("a later generation has started")
+        self.context.cancel_operations(*self.context.operations)
+        if self._generation is not None:
+            self.context.effects.append(effects.RunEtcd(None))
+        self._generation, self._promise, self._min_generation, self._catch_up = None, None, min_generation, catch_up
+
+    def _store_append(self, view: View) -> None:
+        if (request := self.append) is None:
+            return
+        ballot, last_ballot = request.ballot, view.own.local.last_ballot
+        is_current = (ballot.generation, ballot.term) == (view.own.generation_number, self._term)
+        if self._generation is not None and self.leader is None and is_current and ballot > last_ballot:
+            source_ids = (self._append_sender_id,)
+            write = WriteLog(ballot.generation, source_ids, request.parent, request.records, request.blobs)
+            self.context.start_operation(write)
+        else:
+            self.append = None
+
+    def _join_generation(self, view: View, leader: Report, generation: Generation) -> None:
+        if generation.number < self._min_generation:
+            if self._promise is None or all(report.proposal != self._promise for report in view.reports):
+                # To a proposer this looks like a restart. The leader admits it only if no majority has promised.
+                self._incarnation = self._incarnation[0], self._incarnation[1] + 1
+                self._stop_voting(generation.number)
+        elif (position := dict(leader.admissions).get(self._incarnation)) and view.own.local.is_writable:
+            self._stop_voting(generation.number, CatchUp(generation, leader.term, leader.replica_id, position, False))
+        elif self._generation is not None:
+            self._stop_voting(generation.number)
+
+    def _run_campaign(self, view: View, generation: Generation) -> None:
+        """Take the next term if a majority of the voters hears no leader, and no better candidate has done so."""
+        reports = [report for report in view.reports if report.generation == generation and report.leader_id is None]
+        excluded_ids = () if generation.basis == "forced" else view.own.local.excluded_id_sets[0]
+        if view.own.is_candidate and sum(item.replica_id not in excluded_ids for item in reports) >= view.majority:
+            # Indexes are left out: followers differ by the entries in flight, and would not agree on the ranks.
+            reports.sort(key=lambda item: (not item.local.has_space, -item.local.last_ballot.term, item.replica_id))
+            rank = [report.replica_id for report in reports if report.is_candidate].index(self._replica_id)
+            if self.context.has_lasted(("leaderless", self._term), rank * CANDIDATE_SPACING_S):
+                self.context.start_operation(AcquireTerm(self._term + 1, self._incarnation, generation.base))
+
+    def _may_elect(self, view: View) -> bool:
+        """Return whether an existing generation may still elect a leader."""
+        is_leaderless = sum(report.leader_id is None for report in view.reports) >= view.majority
+        if is_leaderless and self.context.has_lasted("election", ELECTION_TIMEOUT_FACTOR * view.failure_timeout_s):
+            return False
+        for number in {report.generation_number for report in view.reports} - {0}:
+            members = [report.local for report in view.reports if report.generation_number == number]
+            # Until its first entry, a generation's etcd cluster has only the bootstrap member.
+            is_new = all(local.last_ballot.generation != number for local in members)
+            is_bootstrapped = is_new and any(local.is_etcd_running for local in members)
+            if sum(is_bootstrapped or local.etcd_member_id is not None for local in members) >= view.majority:
+                return True
+        # The peers' reports may predate the installation. Acting on them would replace each generation at once.
+        return "installed" in self.context.timers
+
+    def _make_promise(self, view: View, is_stalled: bool) -> bool:
+        proposals = [report.proposal for report in view.reports if report.proposal is not None]
+        proposer_id = self._promise.proposer_id if self._promise else None
+        if "turn" in self.context.timers:
+            proposals = [proposal for proposal in proposals if proposal.proposer_id == proposer_id] or proposals
+        proposal = max((item for item in proposals if is_stalled or item.is_forced), default=None)
+        if proposal is None or proposal.number <= view.own.promised_generation:
+            return False
+        if proposal.proposer_id != proposer_id:
+            self.context.start_timer("turn", PROPOSER_TURN_S)
+        self._stop_voting(proposal.number)
+        self._promise = proposal
+        return True
+
+    def _install_generation(self, view: View) -> bool:
+        for report in view.reports if self._promise else ():
+            generation = report.installing or report.generation
+            if generation and generation.proposal == self._promise and self._incarnation in generation.members:
+                self._start_installation(generation)
+                return True
+        return False
+
+    def _start_installation(self, generation: Generation) -> None:
+        catch_up = CatchUp(generation, generation.base_term, generation.proposal.proposer_id, generation.base, True)
+        self._stop_proposing()
+        self._stop_voting(generation.number, catch_up)
+        for name in ("force", "turn", "resigned"):
+            self.context.timers.pop(name, None)
+
+    def _recover_log(self, view: View) -> str:
+        """Propose a generation if this replica has the newest log. Return what the recovery waits for."""
+        is_forced = "force" in self.context.timers
+        reports = [report for report in view.reports if is_forced or report.leader_id is None]
+        decision = decide_recovery(view.replica_ids, reports, is_forced=is_forced)
+        if isinstance(decision, RecoveryWait) and not decision.needs_witnesses:
+            self._stop_proposing()
+            return decision.reason
+        if (source := select_source(reports)) is not view.own:
+            self._stop_proposing()
+            return source.waiting_for or f"coordinator {source.replica_id} is recovering the log"
+        proposer = self.proposer = self.proposer or Proposer(self.context)
+        if (generation := proposer.poll(view, reports, is_forced)) is not None:
+            self._start_installation(generation)
+        return proposer.wait.reason
+
+    def _stop_proposing(self) -> None:
+        self.proposer = None
+        self.context.cancel_operations(CollectEvidence.slot)

@@ -1,0 +1,102 @@
+"""The records of the log, and what replication needs to know about an application's entries."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any, Generic, Protocol, TypeVar
+
+from msgspec import Struct
+
+
+class ChainedEntry(Protocol):
+    """`index` counts from 1, and `entry_hash` covers `previous_hash`."""
+
+    @property
+    def index(self) -> int: ...
+    @property
+    def previous_hash(self) -> bytes: ...
+    @property
+    def entry_hash(self) -> bytes: ...
+
+
+class ChainedState(Protocol):
+    """The result of the entries up to `index`. The blobs of the entries before `pruned_index` are released."""
+
+    @property
+    def index(self) -> int: ...
+    @property
+    def head_hash(self) -> bytes: ...
+    @property
+    def pruned_index(self) -> int: ...
+
+
+EntryT = TypeVar("EntryT", bound=ChainedEntry)
+StateT = TypeVar("StateT", bound=ChainedState)
+
+
+class LogFormat(Protocol[EntryT, StateT]):
+    """An application's pure functions. Its entries and states are msgspec structs that encode as maps."""
+
+    entry_type: type[EntryT]
+    initial_state: StateT
+
+    def apply_entry(self, state: StateT, entry: EntryT) -> StateT:
+        """Raise a PadsumError if `entry` cannot follow `state`."""
+
+    def verify_blobs(self, state: StateT, entry: EntryT, blobs: Mapping[bytes, bytes]) -> None:
+        """Raise a PadsumError if the new `entry`, which follows `state`, must not be acknowledged with `blobs`."""
+
+    def get_blob_digests(self, entry: EntryT) -> tuple[bytes, ...]:
+        """Return the SHA-256 digests of the blobs that must be on disk before `entry`."""
+
+    def is_transient(self, entry: EntryT) -> bool:
+        """Return whether the blobs of `entry` are needed only while it is among `get_active_entries`."""
+
+    def get_active_entries(self, state: StateT) -> Sequence[EntryT]: ...
+
+    def get_excluded_ids(self, entry: EntryT) -> tuple[int, ...] | None:
+        """Return the replicas that are no voters after `entry`, or None if it does not change them."""
+
+
+def bind_entry_type(generic_type: Any, entry_type: type) -> Any:
+    """Return the type with which msgspec decodes a struct that contains entries."""
+    return generic_type[entry_type]
+
+
+class LogPosition(Struct, frozen=True):
+    index: int = 0
+    entry_hash: bytes = b""
+
+
+class Ballot(Struct, frozen=True, order=True, array_like=True):
+    """Orders all proposed entries. `sequence` counts those of a term, the withdrawn ones included."""
+
+    generation: int = 0
+    term: int = 0
+    sequence: int = 0
+
+
+class Record(Struct, Generic[EntryT], frozen=True):
+    """A proposed entry. The entries up to `commit_index` were committed when it was proposed."""
+
+    entry: EntryT
+    ballot: Ballot
+    commit_index: int
+
+    @property
+    def position(self) -> LogPosition:
+        return LogPosition(self.entry.index, self.entry.entry_hash)
+
+
+class Snapshot(Struct, Generic[StateT], frozen=True):
+    """The application's state after an entry, and the replicas whose writes no longer count towards a majority."""
+
+    state: StateT
+    excluded_ids: tuple[int, ...] = ()
+
+    @property
+    def position(self) -> LogPosition:
+        return LogPosition(self.state.index, self.state.head_hash)
+
+    def apply_entry(self, log_format: LogFormat[EntryT, StateT], entry: EntryT) -> "Snapshot[StateT]":
+        changed_ids = log_format.get_excluded_ids(entry)
+        excluded_ids = self.excluded_ids if changed_ids is None else changed_ids
+        return Snapshot(log_format.apply_entry(self.state, entry), excluded_ids)
