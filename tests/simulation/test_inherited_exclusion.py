@@ -11,17 +11,20 @@ def test_voter_that_missed_the_installation_joins_before_the_first_commit():
         excluded.stop()
         run_until(simulation, leader.drops_etcd_reply)
         leader.stop()
-        del leader.drops_etcd_reply
+        for machine in (machines := simulation.coordinators):
+            machine.drops_etcd_reply = lambda: True
         saved_count, old_number = len(simulation.checker.saved_rounds), get_report(voter).generation_number
         excluded.start()
         leader.start()
         simulation.timeline.run_until(simulation.timeline.now + 0.001)
-        machines = simulation.coordinators
-        run_until(simulation, lambda: any(get_report(machine).generation_number > old_number for machine in machines))
-        generation = max(map(get_report, machines), key=lambda report: report.generation_number).generation
+        run_until(simulation, lambda: all(get_report(machine).generation_number > old_number for machine in machines))
+        generation = get_report(voter).generation
         assert get_report(voter).local.excluded_id_sets[-2:] == ((), (excluded.node_id,))
         restarted = voter if generation.bootstrap_replica_id == leader.node_id else leader
         restarted.stop()
+        for machine in machines:
+            del machine.drops_etcd_reply
+        run_until(simulation, lambda: get_report(excluded).leader_id is not None)
         restarted.start()
         run_until(simulation, lambda: len(simulation.checker.saved_rounds) > saved_count)
         assert get_report(excluded).generation == generation
