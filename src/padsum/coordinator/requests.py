@@ -9,7 +9,8 @@ from padsum.protocol.log import JobStatus, RoundSaved
 from padsum.protocol.roster import SignedRoster
 from padsum.transport.rpc import RemoteError
 
-MAX_OPERATOR_FRAME_BYTES = 64 * 2**20
+# The initial model of 32 million parameters has up to 512 MB with its optimizer state.
+MAX_OPERATOR_FRAME_BYTES = 2**30
 MAX_ROUND_COUNT = 1000
 
 

@@ -1,0 +1,78 @@
+"""Times the job list and the search for a round or an earlier job's model in a long synthetic log."""
+
+import argparse
+import asyncio
+import tempfile
+import time
+from pathlib import Path
+
+from padsum.coordinator.archive import Archive
+from padsum.coordinator.log_reader import bisect_saved_rounds
+from padsum.coordinator.round_log import RoundStore
+from padsum.learning.job import JobSpec
+from padsum.learning.model import create_model
+from padsum.masking.layout import Layout
+from padsum.masking.policy import Policy
+from padsum.masking.task import Task
+from padsum.operations.backup_files import BackupLog, BackupManifest, write_manifest
+from padsum.protocol.log import Entry, JobChanged, RoundClosed, RoundOpened, RoundSaved
+from padsum.protocol.plan import RoundPlan
+from padsum.replication.recovery import Ballot
+from padsum.replication.segments import Record
+
+JOB_COUNT = 20
+HOSPITAL_IDS = tuple(range(40))
+DIGEST = bytes(32)
+
+
+def iterate_bodies(model, round_ids):
+    layout, nonces = Layout("striped", HOSPITAL_IDS, HOSPITAL_IDS), dict.fromkeys(HOSPITAL_IDS, bytes(16))
+    yield JobChanged("running", model.digest, True)
+    for round_id in round_ids:
+        yield RoundOpened(RoundPlan(round_id, 1, 1, DIGEST, Task("test", 1, 1), Policy(4, 14), layout, nonces, 25.0))
+        yield RoundClosed(round_id, DIGEST, HOSPITAL_IDS, DIGEST)
+        yield RoundSaved(round_id, HOSPITAL_IDS, 1, DIGEST, DIGEST, False)
+    yield JobChanged("stopped", model.digest, False)
+
+
+async def write_backup(directory, round_count):
+    job_round_count = round_count // JOB_COUNT
+    async with RoundStore(directory) as store:
+        for first_round_id in range(1, round_count, job_round_count):
+            model, records = create_model(JobSpec(rounds=job_round_count)), []
+            index, entry_hash = store.head_state.index, store.head_state.head_hash
+            for body in iterate_bodies(model, range(first_round_id, first_round_id + job_round_count)):
+                entry = Entry(index + 1, entry_hash, 1, 0, time.time(), body, bytes(64))
+                records.append(Record(entry, Ballot(), index))
+                index, entry_hash = entry.index, entry.entry_hash
+            await store.append(records, {model.digest: model.serialize()})
+    write_manifest(
+        directory,
+        BackupManifest(1, federation_name="test", authority_public_key=DIGEST, index=index, entry_hash=entry_hash),
+    )
+
+
+async def time_operation(description, operation):
+    started_at = time.process_time()
+    result = await operation
+    print(f"{description}: {1000 * (time.process_time() - started_at):.0f} ms of CPU time")
+    return result
+
+
+async def run_benchmark(directory, round_count):
+    await write_backup(directory, round_count)
+    log = BackupLog(directory)
+    await time_operation("build the job index", Archive(log, directory).job_index.save_file(min_entry_count=1))
+    jobs = await time_operation("list the jobs", Archive(log, directory).list_jobs())
+    assert sum(job.round_count for job in jobs) == round_count
+    progress = await time_operation("load the third job", Archive(log, directory).get_progress(3))
+    assert progress.job_id == jobs[2].job_id
+    _, saved = await time_operation("find round 777", bisect_saved_rounds(log, lambda _, body: body.round_id >= 777))
+    assert saved.round_id == 777
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rounds", type=int, default=100_000, help="A multiple of 1,000.")
+    with tempfile.TemporaryDirectory() as directory_name:
+        asyncio.run(run_benchmark(Path(directory_name), parser.parse_args().rounds))
