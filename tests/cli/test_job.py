@@ -2,8 +2,8 @@ from pathlib import Path
 
 import pytest
 
-from padsum.cli.job import build_job
 from padsum.errors import ConfigError
+from padsum.operations.jobs import build_job
 
 
 def test_federation_file_gives_its_job_table():

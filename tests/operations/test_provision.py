@@ -179,3 +179,14 @@ def test_trainer_options_are_not_read_or_written_as_addresses(tmp_path, options)
     table = {"hospital_count": 12, "job": {"trainer": "plugin:create_trainer", "trainer_options": options}}
     provision_federation(parse_federation(table, "test federation"), tmp_path / "federation")
     assert load_coordinator_config(tmp_path / "federation" / "coordinator-0").job.trainer_options == options
+
+
+def test_added_hospital_needs_a_key_device_exactly_if_its_peers_have_one(directory, tmp_path):
+    table = {"hospital": [{"key_device": [{"address": "127.0.0.1:9"}]}] * 12}
+    provision_federation(federation := parse_federation(table, "test"), tmp_path / "devices")
+    with pytest.raises(ConfigError, match="has no key_device for that link"):
+        add_hospital(load_authority(directory), federation.hospitals[0])
+    authority = load_authority(tmp_path / "devices")
+    with pytest.raises(ConfigError, match="hospital 12, which has no key_device"):
+        add_hospital(authority, HospitalSpec())
+    assert [add_hospital(authority, federation.hospitals[0]).hospital_id for _ in range(2)] == [12, 13]

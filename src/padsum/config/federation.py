@@ -8,6 +8,7 @@ from typing import Annotated, Any
 from msgspec import Meta, Struct, field
 
 from padsum.config.address import Address, is_loopback
+from padsum.config.key_devices import check_key_devices
 from padsum.config.keys import Duration, KeyDevice, KeySettings, KeyShard, KeySupply, compute_shard_boundaries
 from padsum.config.nodes import DEFAULT_MAX_STALENESS_S, RetentionDays
 from padsum.config.toml import convert_table, merge_tables, read_table
@@ -193,7 +194,9 @@ def load_federation(path: Path) -> Federation:
 
 def check_resolved_federation(federation: Federation) -> None:
     _check_addresses(federation)
-    _check_key_devices(federation)
+    devices_by_hospital = dict(enumerate(spec.key_devices for spec in federation.hospitals))
+    for hospital_id in filter(devices_by_hospital.get, devices_by_hospital):
+        check_key_devices(hospital_id, devices_by_hospital, federation.key.hub_count)
 
 
 def _check_addresses(federation: Federation) -> None:
@@ -211,24 +214,6 @@ def _check_addresses(federation: Federation) -> None:
             f'address = "{remote_addresses[0]}" is remote, but other servers have a loopback address or none; '
             "set address in every [[coordinator]] and [[key_server]] table, or key_server_count = 0 with key devices"
         )
-
-
-def _check_key_devices(federation: Federation) -> None:
-    """Refuse a link whose ends would draw from a real device and from a simulated key server: it has no shared key."""
-    hospitals = federation.hospitals
-    for hospital_id, spec in enumerate(hospitals):
-        for device in spec.key_devices:
-            key = f"hospital[{hospital_id}].key_device"
-            if any(peer_id == hospital_id or peer_id >= len(hospitals) for peer_id in device.peer_ids):
-                raise ConfigError(f"{key}.peer_ids = {list(device.peer_ids)}: expected the IDs of other hospitals")
-            for peer_id in device.peer_ids or range(len(hospitals)):
-                peer_devices = hospitals[peer_id].key_devices
-                has_device = any(not other.peer_ids or hospital_id in other.peer_ids for other in peer_devices)
-                if device.standard_only and not has_device:
-                    raise ConfigError(
-                        f'{key}.address = "{device.address}" serves the link to hospital {peer_id}, '
-                        "which has no key_device for that link"
-                    )
 
 
 def _reject_duplicates(key: str, values: list[str]) -> None:

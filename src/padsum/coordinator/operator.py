@@ -150,6 +150,8 @@ class OperatorService:
         match request:
             case requests.GetRounds(count, before_index):
                 return await self.archive.get_rounds(count, before_index)
+            case requests.GetRoster():
+                return self.rosters.signed_roster.roster
             case requests.ListJobs():
                 return await self.archive.list_jobs()
             case requests.GetModel(None, None):

@@ -57,6 +57,10 @@ class GetProgress(BaseRequest, frozen=True):
     job_number: int | None = None
 
 
+class GetRoster(BaseRequest, frozen=True):
+    """Replies with the latest Roster."""
+
+
 class ListJobs(BaseRequest, frozen=True):
     """Replies with a JobInfo for every job, the oldest first."""
 
@@ -97,7 +101,7 @@ class ChangeRoster(BaseRequest, frozen=True):
     signed_roster: SignedRoster
 
 
-ArchiveRequest = GetRounds | GetModel | GetProgress | GetAggregate | ListJobs
+ArchiveRequest = GetRounds | GetModel | GetProgress | GetAggregate | GetRoster | ListJobs
 LeaderRequest = ArchiveRequest | StartJob | UpdateJob | SetJobStatus | ChangeRoster
 
 

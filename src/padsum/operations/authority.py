@@ -11,7 +11,7 @@ import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from padsum.config.federation import Federation, load_federation
+from padsum.config.federation import Federation, HospitalSpec, load_federation
 from padsum.config.nodes import (
     DASHBOARD_TOKEN_FILE_NAME,
     ROSTER_FILE_NAME,
@@ -21,7 +21,7 @@ from padsum.config.nodes import (
     read_roster,
     read_signer,
 )
-from padsum.config.toml import build_table, encode_table
+from padsum.config.toml import build_table, convert_table, encode_table, read_table
 from padsum.errors import ConfigError
 from padsum.operations.certificates import (
     CertificateAuthority,
@@ -36,6 +36,7 @@ from padsum.protocol.signing import Signer, generate_signing_key
 from padsum.transport.pem import read_certificate, read_certificates, read_private_key
 
 AUTHORITY_DIRECTORY_NAME = "authority"
+ADDED_DIRECTORY_NAME = "hospitals"
 FEDERATION_FILE_NAME = "federation.toml"
 
 
@@ -105,6 +106,19 @@ class Authority:
 
     def sign_next_roster(self, transaction: Transaction, roster: Roster) -> SignedRoster:
         return self.sign_roster(transaction, msgspec.structs.replace(roster, version=roster.version + 1))
+
+    def read_hospital_spec(self, hospital_id: int) -> HospitalSpec:
+        """Return a hospital's table: from the federation file, or as `padsum member add` has recorded it."""
+        if hospital_id < len(self.federation.hospitals):
+            return self.federation.hospitals[hospital_id]
+        path = self.directory / ADDED_DIRECTORY_NAME / f"{hospital_id}.toml"
+        return convert_table(read_table(path), HospitalSpec, path) if path.exists() else HospitalSpec()
+
+    def write_hospital_spec(self, transaction: Transaction, hospital_id: int, spec: HospitalSpec) -> None:
+        """The federation file cannot take the table, because its hospital count fixes the key servers' ranges."""
+        transaction.write_file(
+            self.directory / ADDED_DIRECTORY_NAME / f"{hospital_id}.toml", encode_table(build_table(spec))
+        )
 
     def write_federation(self, transaction: Transaction, federation: Federation) -> None:
         transaction.write_file(self.directory / FEDERATION_FILE_NAME, encode_table(build_table(federation)))

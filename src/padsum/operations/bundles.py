@@ -74,10 +74,9 @@ def build_hospital_member(hospital_id: int, spec: HospitalSpec, keys: NodeKeys, 
 
 
 def build_node_config(authority: Authority, signed_roster: SignedRoster, identity: Identity) -> NodeConfig:
-    """Return the configuration that the federation file gives a node. A hospital that it lacks gets the defaults."""
     match identity.role:
         case "hospital":
-            spec, *_ = *authority.federation.hospitals[identity.node_id : identity.node_id + 1], HospitalSpec()
+            spec = authority.read_hospital_spec(identity.node_id)
             return build_hospital_config(authority, signed_roster, identity.node_id, spec)
         case "coordinator":
             return _build_coordinator_config(authority, signed_roster, identity.node_id)

@@ -12,7 +12,7 @@ from padsum.errors import PadsumError
 from padsum.learning.job import JobSpec
 from padsum.learning.progress import JobProgress
 from padsum.protocol.log import JobStatus
-from padsum.protocol.roster import SignedRoster
+from padsum.protocol.roster import Roster, SignedRoster
 from padsum.replication.messages import GetReplicationStatus, ReplicationStatus
 from padsum.transport.rpc import AccessDeniedError, NotLeaderError, RpcClient, RpcUnavailableError
 from padsum.transport.sessions import revoke_keys
@@ -132,6 +132,9 @@ class OperatorClient:
             if get_monotonic_time() > deadline:
                 raise CoordinatorsUnavailableError(f"no coordinator leads: {problem}")
             await asyncio.sleep(LEADER_RETRY_S)
+
+    async def get_roster(self) -> Roster:
+        return await self.call_leader(requests.GetRoster(), Roster)
 
     async def list_jobs(self) -> list[requests.JobInfo]:
         return await self.call_leader(requests.ListJobs(), list[requests.JobInfo])

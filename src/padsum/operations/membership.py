@@ -7,6 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from padsum.config.federation import MAX_HOSPITAL_COUNT, HospitalSpec, OperatorSpec
+from padsum.config.key_devices import check_key_devices
 from padsum.config.nodes import (
     CONFIG_FILE_NAME,
     ETCD_TLS_DIRECTORY_NAME,
@@ -17,7 +18,7 @@ from padsum.config.nodes import (
     load_node_config,
 )
 from padsum.errors import ConfigError
-from padsum.operations.authority import Authority
+from padsum.operations.authority import ADDED_DIRECTORY_NAME, FEDERATION_FILE_NAME, Authority
 from padsum.operations.bundles import (
     NodeKeys,
     build_hospital_config,
@@ -45,6 +46,8 @@ def add_hospital(authority: Authority, spec: HospitalSpec) -> HospitalConfig:
             raise ConfigError(f"hospital_id={hospital_id} is above the limit of {MAX_HOSPITAL_COUNT - 1}")
         keys = _create_unrevoked_keys(roster, spec.request)
         member = build_hospital_member(hospital_id, spec, keys, roster.hospitals)
+        _check_links(authority, roster, hospital_id, spec)
+        authority.write_hospital_spec(transaction, hospital_id, spec)
         roster = replace(roster, hospitals=(*roster.hospitals, member), next_hospital_id=hospital_id + 1)
         config = build_hospital_config(authority, authority.sign_next_roster(transaction, roster), hospital_id, spec)
         _require_no_bundle(config)
@@ -130,6 +133,17 @@ def find_member(authority: Authority, roster: Roster, reference: str) -> Identit
 
 def names_hospital(reference: str, hospital_id: int, name: str) -> bool:
     return reference.casefold() in (str(hospital_id), f"hospital-{hospital_id}", name.casefold())
+
+
+def _check_links(authority: Authority, roster: Roster, hospital_id: int, spec: HospitalSpec) -> None:
+    devices = {member_id: authority.read_hospital_spec(member_id).key_devices for member_id in roster.hospital_ids}
+    try:
+        check_key_devices(hospital_id, devices | {hospital_id: spec.key_devices}, authority.federation.key.hub_count)
+    except ConfigError as error:
+        raise ConfigError(
+            f"{error}; the members' devices are listed in {authority.directory}, "
+            f"in {FEDERATION_FILE_NAME} and {ADDED_DIRECTORY_NAME}/ID.toml"
+        ) from None
 
 
 def _revoke_member(authority: Authority, roster: Roster, identity: Identity) -> Roster:

@@ -12,7 +12,7 @@ import safetensors.numpy
 from padsum.config.nodes import load_operator_config
 from padsum.coordinator.archive import Archive
 from padsum.coordinator.requests import JobInfo, StoredAggregate
-from padsum.errors import ConfigError
+from padsum.errors import ConfigError, PadsumError
 from padsum.learning.model import load_model
 from padsum.learning.progress import JobProgress
 from padsum.learning.weights import Weights, get_weights
@@ -74,3 +74,14 @@ def serialize_aggregate(stored: StoredAggregate) -> bytes:
         "participant_ids": np.array(stored.record.participant_ids, np.int32),
     }
     return safetensors.numpy.save(tensors, {"round_id": str(stored.record.round_id)})
+
+
+def serialize_onnx(weights: Weights, backbone: str | None) -> bytes:
+    try:
+        from padsum.learning.export.onnx_model import serialize_onnx_model
+
+        return serialize_onnx_model(weights, backbone)
+    except ModuleNotFoundError as error:
+        raise PadsumError(
+            f'an .onnx file needs {error.name}: run `pip install ".[onnx]"` in the padsum source directory'
+        ) from None
