@@ -17,8 +17,7 @@ from padsum.masking.task import Task
 from padsum.operations.backup_files import BackupLog, BackupManifest, write_manifest
 from padsum.protocol.log import Entry, JobChanged, RoundClosed, RoundOpened, RoundSaved
 from padsum.protocol.plan import RoundPlan
-from padsum.replication.recovery import Ballot
-from padsum.replication.segments import Record
+from padsum.replication.records import Ballot, Record
 
 JOB_COUNT = 20
 HOSPITAL_IDS = tuple(range(40))

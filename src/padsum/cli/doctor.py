@@ -17,6 +17,7 @@ def check_installation(
     as_json: Annotated[bool, typer.Option("--json", help="Print the findings as JSON.")] = False,
 ) -> None:
     """Check certificates, disk, data, reachability and key links before a start. Exits with 1 if a check fails."""
+    import contextlib
     import logging
     from collections import Counter
     from concurrent.futures import ThreadPoolExecutor
@@ -24,7 +25,8 @@ def check_installation(
 
     import msgspec
 
-    from padsum.config.nodes import find_federation_directory
+    from padsum.config.nodes import find_federation_directory, load_operator_config
+    from padsum.errors import ConfigError
     from padsum.launcher.cluster import list_daemon_names
     from padsum.operations.doctor import check_bundle
 
@@ -32,6 +34,10 @@ def check_installation(
     logging.getLogger("padsum").setLevel(logging.ERROR)
     directory = find_federation_directory(directory)
     bundle_directories = [directory / name for name in list_daemon_names(directory)] or [directory]
+    if bundle_directories != [directory]:
+        # Only an operator can ask the coordinators for their etcd versions.
+        with contextlib.suppress(ConfigError):
+            bundle_directories.append(load_operator_config(directory).bundle_directory)
     with ThreadPoolExecutor(MAX_PARALLEL_BUNDLES) as executor:
         results = executor.map(partial(check_bundle, is_offline=offline), bundle_directories)
         findings = [finding for result in results for finding in result]

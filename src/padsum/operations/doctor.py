@@ -29,11 +29,12 @@ from padsum.errors import ConfigError, PadsumError
 from padsum.formatting import format_ids
 from padsum.keys.client import KeyClient
 from padsum.learning.job import BUILTIN_TRAINER
+from padsum.operations.client import OperatorClient
 from padsum.operations.limits import check_limits
 from padsum.operations.probes import probe_coordinators
 from padsum.operations.renewal import check_credentials
 from padsum.replication.etcd.installation import find_etcd
-from padsum.replication.etcd.versions import describe_version_problems, read_etcd_version
+from padsum.replication.etcd.versions import describe_version_problems, parse_version, read_etcd_version
 from padsum.scheduling.settings import RoundSettings
 from padsum.storage import write_durably
 from padsum.transport.pem import describe_expiry, format_time
@@ -84,6 +85,8 @@ def check_bundle(bundle_directory: Path, *, is_offline: bool = False) -> list[Fi
         run_check("data", lambda: _check_data(config))
     if can_connect and isinstance(config, HospitalConfig | CoordinatorConfig | OperatorConfig):
         run_check("coordinators", lambda: asyncio.run(_check_coordinators(config)))
+    if can_connect and isinstance(config, OperatorConfig):
+        run_check("etcd", lambda: asyncio.run(_check_etcd_versions(config)))
     if can_connect and isinstance(config, HospitalConfig):
         run_check("key links", lambda: asyncio.run(_check_key_links(config)))
     return findings
@@ -139,6 +142,21 @@ def _check_etcd(config: CoordinatorConfig) -> Outcome:
     version = read_etcd_version(path)
     problems = describe_version_problems({config.name: version})
     return "warning" if problems else "ok", "; ".join([f"{path}: version {version}", *problems])
+
+
+async def _check_etcd_versions(config: OperatorConfig) -> Outcome:
+    async with OperatorClient(config) as client:
+        statuses = await client.get_replica_statuses()
+    versions = {
+        f"coordinator-{replica.coordinator_id}": replica.etcd_version
+        for status in statuses.values()
+        for replica in status.replicas
+        if replica.etcd_version
+    }
+    if not (problems := describe_version_problems(versions)):
+        return "ok", f"the coordinators have {', '.join(sorted(set(versions.values())))}"
+    is_mixed = len({parse_version(version)[:2] for version in versions.values()}) > 1
+    return "failure" if is_mixed else "warning", "; ".join(problems)
 
 
 def _check_privacy(config: HospitalConfig) -> Outcome:

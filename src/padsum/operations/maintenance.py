@@ -16,8 +16,8 @@ from padsum.operations.client import (
 )
 from padsum.replication import messages
 from padsum.replication.errors import ReplicationError
-from padsum.replication.generations import FORCE_DURATION_S
-from padsum.replication.recovery import get_majority
+from padsum.replication.machine.recovery import get_majority
+from padsum.replication.machine.replica import FORCE_DURATION_S
 from padsum.transport.rpc import RpcUnavailableError
 
 REJOIN_TIMEOUT_S = 120.0
