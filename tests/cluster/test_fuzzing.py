@@ -12,6 +12,7 @@ import pytest
 from padsum.config.nodes import load_coordinator_config, load_hospital_config
 from padsum.coordinator import requests
 from padsum.keys import etsi, wire
+from padsum.learning.model import load_model
 from padsum.operations.client import OperatorClient
 from padsum.protocol import messages, round_messages
 from padsum.protocol.errors import ProtocolError
@@ -63,19 +64,21 @@ def test_decoder_returns_a_message_or_raises_protocol_error(message_type, decode
 
 async def send_random_messages(connection, fuzzer, stock, received_counts):
     """Follow the protocol just far enough to be planned into a round, and return when that round ends."""
-    model_digest = b""
+    task_id = ""
     # Which random messages are sent depends on timing, and all of them may be valid. This one is never.
     connection.send(messages.encode_message(messages.Witness(None))[:-1])
     while True:
         message = messages.decode_coordinator_message(await connection.receive())
         received_counts[type(message)] += 1
         match message:
-            case messages.Beacon(int(term)) if not model_digest:
+            case messages.Beacon(int(term)) if not task_id:
                 connection.send(messages.encode_message(messages.Hello(term, bytes(16), True, 1, b"")))
+            case messages.Snapshot(data):
+                task_id = load_model(data).task.task_id
             case messages.Welcome():
-                model_digest, fuzzer.hints["ended_round_id"] = message.version.digest, message.ended_round_id
+                fuzzer.hints["ended_round_id"] = message.ended_round_id
             case messages.Publish(entry):
-                model_digest, fuzzer.hints["ended_round_id"] = entry.body.model_digest, entry.body.round_id
+                fuzzer.hints["ended_round_id"] = entry.body.round_id
             case round_messages.Abandon(round_id):
                 fuzzer.hints["ended_round_id"] = round_id
             case round_messages.Open(plan):
@@ -83,12 +86,12 @@ async def send_random_messages(connection, fuzzer, stock, received_counts):
         if isinstance(message, round_messages.Open | round_messages.LeaderRoundMessage):
             for _ in range(4):
                 connection.send(generate_frame(fuzzer, round_messages.HospitalRoundMessage | messages.Witness))
-        elif model_digest and not isinstance(message, messages.Refusal):
+        elif task_id and not isinstance(message, messages.Refusal):
             round_id = fuzzer.hints["ended_round_id"]
             if round_id >= fuzzer.hints.get("round_id", round_id + 1):
                 return
             connection.send(generate_frame(fuzzer, messages.Status | messages.StockReport))
-            connection.send(messages.encode_message(messages.Status(round_id, model_digest, True)))
+            connection.send(messages.encode_message(messages.Status(round_id, task_id, True)))
             connection.send(messages.encode_message(messages.StockReport(round_id, 1, stock, stock)))
 
 

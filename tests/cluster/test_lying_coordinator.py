@@ -271,11 +271,11 @@ async def test_old_model_is_refused(coordinator, sites, scheme):
 
     refusal_count = len(read_refusals(sites, VICTIM_ID))
     del coordinator.statuses[VICTIM_ID]
-    coordinator.send([VICTIM_ID], coordinator.create_welcome(old_version, old_model))
+    coordinator.send_welcome([VICTIM_ID], old_version, old_model)
     await wait_until_async(lambda: VICTIM_ID in coordinator.statuses)
     [refusal] = read_refusals(sites, VICTIM_ID)[refusal_count:]
     assert f"model version round_id={old_version.round_id} does not follow" in refusal.reason
-    assert coordinator.statuses[VICTIM_ID].model_digest == coordinator.model.digest
+    assert coordinator.hellos[VICTIM_ID].model_digest == coordinator.model.digest
 
 
 @both_schemes

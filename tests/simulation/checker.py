@@ -57,8 +57,8 @@ class Checker:
         self._memories = defaultdict(HospitalMemory)
         self._use_counts = Counter()
         self._model_digests, self._saved_terms, self._announced_terms = {}, {}, {}
-        # By coordinator process: the round that it has closed, until one of its messages shows that round as ended.
-        self._closed_round_ids = {}
+        # By coordinator process: the rounds that it has closed, until one of its messages shows them as ended.
+        self._closed_round_ids = defaultdict(set)
         # By hospital process with only unconfirmed Hello messages: the last round saved before the first of them.
         self._min_welcome_round_ids = {}
 
@@ -88,6 +88,7 @@ class Checker:
         for key_id, symbols in zip(key_ids, pad_symbols, strict=True):
             if keys[key_id].recipient_id == node_id:
                 self._memories[process].fetched_key_ids[keys[key_id].round_id][b"".join(symbols)] = key_id
+                self._memories[process].buffers_by_round[keys[key_id].round_id] += symbols
 
     def observe_subtraction(self, process, round_id, pad_symbols):
         memory = self._memories[process]
@@ -115,22 +116,21 @@ class Checker:
             case "Beacon":
                 self._announced_terms[sender] = message["term"]
             case "Open":
-                self._closed_round_ids.pop(sender, None)
                 self._check_plan(message["plan"])
             case "Upload":
                 self._check_upload(sender, message)
             case "Close":
                 self.rounds[message["round_id"]].groups = message["groups"]
-                self._closed_round_ids[sender] = message["round_id"]
+                self._closed_round_ids[sender].add(message["round_id"])
                 self._check_list(message["entry"]["body"])
             case "Confirm":
                 self.rounds[message["round_id"]].confirmed_ids.add(sender.machine.node_id)
             case "Response":
                 self._check_response(sender, message)
             case "Abandon":
-                self._closed_round_ids.pop(sender, None)
+                self._end_rounds(sender, message["round_id"])
             case "Publish":
-                self._closed_round_ids.pop(sender, None)
+                self._end_rounds(sender, message["entry"]["body"]["round_id"])
                 self._check_saved_round(message["entry"], message["aggregate"])
             case "Welcome":
                 self._check_fence(recipient, message["version"]["round_id"])
@@ -154,6 +154,9 @@ class Checker:
             is_majority = 2 * copy_count > len(self._replica_disks)
             is_released = round_id < self.first_kept_round_id
             self.require(is_majority or is_released, "P3", f"round_id={round_id} ends with copy_count={copy_count}")
+
+    def _end_rounds(self, sender, ended_round_id):
+        self._closed_round_ids[sender] = {key for key in self._closed_round_ids[sender] if key > ended_round_id}
 
     def _check_plan(self, plan):
         round_id, policy = plan["round_id"], plan["policy"]
@@ -242,7 +245,7 @@ class Checker:
         return {self._keys[key_id].recipient_id for key_id in upload["signed_manifest"][0][3]}
 
     def _check_mask(self, payload, label):
-        self.require(len(payload) < MIN_RANDOM_PAYLOAD_BYTES or any(payload), "P1", f"{label} is not masked")
+        self.require(bytes(MIN_RANDOM_PAYLOAD_BYTES) not in payload, "P1", f"{label} is not masked")
 
     def _check_use(self, process, round_id, key_ids, label):
         now = process.get_local_time()
@@ -269,10 +272,9 @@ class Checker:
 
     def _check_welcome(self, sender, welcome):
         term = self._announced_terms[sender]
-        if max(welcome["ended_round_id"], welcome["version"]["round_id"]) >= self._closed_round_ids.get(sender, 0):
-            self._closed_round_ids.pop(sender, None)
+        self._end_rounds(sender, max(welcome["ended_round_id"], welcome["version"]["round_id"]))
         # A successor can publish this leader's own last entry while this leader still awaits the reply to that commit.
-        in_flight = (self._closed_round_ids.get(sender), term)
+        in_flight = (min(self._closed_round_ids[sender], default=None), term)
         saved_id = max(
             (
                 round_id
@@ -283,8 +285,6 @@ class Checker:
         )
         is_complete = welcome["version"]["round_id"] >= saved_id
         self.require(is_complete, "P3", f"the leader of term={term} lacks the saved round_id={saved_id}")
-        for step in welcome["missed"]:
-            self._check_saved_round(step["entry"], step["aggregate"])
         body = (welcome["version_entry"] or {}).get("body")
         if body and body["type"] == "RoundSaved" and body["round_id"] not in self.saved_rounds:
             contents = (data for disk in self._replica_disks for data in disk.written_contents)

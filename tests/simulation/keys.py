@@ -62,6 +62,9 @@ class KeyClient:
     def set_roster(self, roster):
         pass
 
+    async def run(self, send, is_connected):
+        pass
+
     async def close(self):
         pass
 

@@ -4,6 +4,7 @@ from functools import partial
 from types import SimpleNamespace
 
 from padsum import events
+from padsum.config.keys import KeySettings, KeyShard
 from padsum.coordinator.daemon import Coordinator
 from padsum.hospital.daemon import run_hospital
 from padsum.protocol.signing import Signer
@@ -75,8 +76,13 @@ class HospitalMachine(Machine):
     async def run_daemon(self, process, observer):
         simulation = self.simulation
         addresses = {machine.node_id: Address(machine.name, 1) for machine in simulation.coordinators}
+        lifetime_s, shard = (
+            simulation.key_service.lifetime_s,
+            KeyShard(key_server_id=0, first_hospital_id=0, address=Address("keys", 1)),
+        )
+        keys = KeySettings(shards=(shard,), lifetime_s=lifetime_s, max_key_age_s=0)
         config = self.build_config(
-            process, hospital_id=self.node_id, max_staleness_s=5.0, coordinator_addresses=addresses, keys=None
+            process, hospital_id=self.node_id, max_staleness_s=5.0, coordinator_addresses=addresses, keys=keys
         )
         contributor = Contributor(simulation.generator, simulation.checker, process)
         await run_hospital(config, observer=observer, contributor=contributor)

@@ -23,7 +23,7 @@ from tests.simulation.keys import KeyClient
 POLLING_INTERVALS_S = {
     "coordinator.hospitals.BEACON_CHECK_INTERVAL_S": 0.5,
     "hospital.dialer.MIN_RETRY_S": 0.4,
-    "protocol.leader.sessions.MIN_REPORT_INTERVAL_S": 0.8,
+    "protocol.leader.sessions.MIN_HEARTBEAT_INTERVAL_S": 0.8,
 }
 
 
@@ -118,7 +118,7 @@ def _build_replacements(simulation):
         "protocol.signing.Ed25519PublicKey": SimpleNamespace(from_public_bytes=HashKey),
         "coordinator.daemon.serve_dashboard": _do_nothing,
         # Small limits, so that a short run crosses segments and checkpoints and needs snapshots.
-        "protocol.leader.rounds.CHECKPOINT_PERIOD": 3,
+        "protocol.leader.machine.CHECKPOINT_PERIOD": 3,
         "protocol.history.MAX_STEP_COUNT": 2,
     }
 

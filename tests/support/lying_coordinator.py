@@ -36,6 +36,7 @@ class LyingCoordinator:
         self.round_id = 0
         self.boot_nonces = {}
         self.statuses = {}
+        self.hellos = {}
         self.received = defaultdict(list)
         self.signer = config.load_signer()
         self._connections = {}
@@ -132,14 +133,13 @@ class LyingCoordinator:
         """Move every hospital to `model`, as the version of the current round."""
         self.model = model
         self.version = ModelVersion(self.round_id, self.version.entry_index + 2, model.digest)
-        self.send(self.hospital_ids, self.create_welcome(self.version, model))
+        self.send_welcome(self.hospital_ids, self.version, model)
 
-    def create_welcome(self, version, model):
-        return messages.Welcome(
+    def send_welcome(self, hospital_ids, version, model):
+        self.send(hospital_ids, messages.Snapshot(model.serialize()))
+        welcome = messages.Welcome(
             version=version,
             version_entry=None,
-            missed=(),
-            snapshot=model.serialize(),
             signed_roster=None,
             is_job_running=True,
             ended_round_id=self.round_id,
@@ -148,6 +148,7 @@ class LyingCoordinator:
             report_interval_s=5.0,
             stock_lifetime_s=30.0,
         )
+        self.send(hospital_ids, welcome)
 
     def build_view(self, first_round_id):
         """Return every upload and response since `first_round_id` as a View, and the lists that had a response.
@@ -180,8 +181,8 @@ class LyingCoordinator:
         while True:
             message = messages.decode_hospital_message(await connection.receive())
             if isinstance(message, messages.Hello):
-                self.boot_nonces[hospital_id] = message.boot_nonce
-                self.send([hospital_id], self.create_welcome(self.version, self.model))
+                self.hellos[hospital_id], self.boot_nonces[hospital_id] = message, message.boot_nonce
+                self.send_welcome([hospital_id], self.version, self.model)
             elif isinstance(message, messages.Status):
                 self.statuses[hospital_id] = message
             elif isinstance(message, round_messages.HospitalRoundMessage):

@@ -14,6 +14,7 @@ from padsum.clock import get_monotonic_time
 from padsum.protocol import messages, round_messages
 from padsum.protocol.plan import RoundPlan
 from padsum.transport.connection import Channel, ConnectionClosedError, Connector
+from padsum.transport.framing import Framing
 from padsum.transport.tls import Address, Identity
 
 # An `after_upload` dropout applies when the leader relays the hospital's manifest, which proves that the upload
@@ -197,9 +198,16 @@ class InterceptedChannel:
         self._channel = channel
         self._is_aborted = False
 
-    def send(self, frame: bytes) -> None:
+    @property
+    def framing(self) -> Framing:
+        return self._channel.framing
+
+    def resume_frame(self, previous: Framing) -> None:
+        self._channel.resume_frame(previous)
+
+    def send(self, frame: bytes, is_urgent: bool = False) -> None:
         if not self._is_aborted and (filtered_frame := self._interceptor.filter_outgoing(frame)) is not None:
-            self._channel.send(filtered_frame)
+            self._channel.send(filtered_frame, is_urgent)
 
     async def receive(self) -> bytes:
         while not self._is_aborted:

@@ -38,8 +38,10 @@ class Coordinator:
         self._observer = observer
         self._replica = RoundReplica(config, observer, environment)
         self._models = ModelStore(self._replica)
-        self._hospitals = HospitalConnections(self._replica, self._get_roster, observer)
         self._operators = OperatorService(config, self._replica, self._models, lambda: self._hospitals.term)
+        self._hospitals: HospitalConnections = HospitalConnections(
+            self._replica, self._get_roster, observer, self._operators.rosters.offer_roster
+        )
         self._snapshots = SnapshotSource(config, self._replica, self._operators)
 
     async def run(self) -> None:
@@ -116,11 +118,16 @@ class Coordinator:
             model = await asyncio.to_thread(create_model, config.job)
             await leadership.commit(JobChanged("running", model.digest, is_new_job=True), [model.serialize()])
         state = replica.state
-        masked_sum = None
-        if state.closed_entry is not None and isinstance(closed := state.closed_entry.body, RoundClosed):
-            masked_sum = await replica.read_blob(closed.masked_sum_digest)
+        masked_sums = {}
+        for entry in state.closed_entries:
+            if isinstance(closed := entry.body, RoundClosed):
+                try:
+                    masked_sums[closed.round_id] = await replica.read_blob(closed.masked_sum_digest)
+                except ReplicationError as error:
+                    # The round was never saved, so the leader may abandon it.
+                    logger.warning("the masked sum of round_id=%d is unavailable: %s", closed.round_id, error)
         history = await self._models.take_history(state)
-        return Leader(leadership.term, state, history, masked_sum, config.policy, config.rounds, get_monotonic_time())
+        return Leader(leadership.term, state, history, masked_sums, config.policy, config.rounds, get_monotonic_time())
 
 
 async def run_coordinator(config: CoordinatorConfig, *, observer: Observer | None = None) -> None:

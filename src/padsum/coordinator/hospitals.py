@@ -4,13 +4,13 @@ import asyncio
 from collections.abc import Callable
 
 from padsum.clock import get_monotonic_time
+from padsum.coordinator.replica import RoundReplica
 from padsum.coordinator.term import LeaderTerm
 from padsum.events import MessageRefused, Observer
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.messages import Beacon, Refusal, Witness, decode_hospital_message, encode_message
-from padsum.protocol.roster import Roster
+from padsum.protocol.messages import Beacon, Refusal, RosterOffer, Witness, decode_hospital_message, encode_message
+from padsum.protocol.roster import Roster, SignedRoster
 from padsum.protocol.round_messages import truncate_text
-from padsum.replication.replica import Replica
 from padsum.tasks import wait_for_event
 from padsum.transport.connection import Connection
 
@@ -27,11 +27,18 @@ MAX_ROSTER_BYTES_PER_HOSPITAL = 512
 
 
 class HospitalConnections:
-    def __init__(self, replica: Replica, get_roster: Callable[[], Roster], observer: Observer) -> None:
+    def __init__(
+        self,
+        replica: RoundReplica,
+        get_roster: Callable[[], Roster],
+        observer: Observer,
+        offer_roster: Callable[[SignedRoster], None] = lambda _: None,
+    ) -> None:
         self.term: LeaderTerm | None = None
         self._replica = replica
         self._get_roster = get_roster
         self._observer = observer
+        self._offer_roster = offer_roster
         self._connections: dict[int, list[Connection]] = {}
         self._term_changed = asyncio.Event()
         self._upload_limit_bytes = 0
@@ -65,6 +72,8 @@ class HospitalConnections:
                     message = decode_hospital_message(frame)
                     if isinstance(message, Witness):
                         self._replica.observe_witness(hospital_id, message.entry)
+                    elif isinstance(message, RosterOffer):
+                        self._offer_roster(message.signed_roster)
                     elif self.term is not None:
                         self.term.handle_message(connection, message)
                 except ProtocolError as error:
@@ -88,7 +97,7 @@ class HospitalConnections:
                 for hospital_id, connections in self._connections.items():
                     for connection in connections:
                         if hospital_id in member_ids:
-                            connection.send(frame)
+                            connection.send(frame, is_urgent=True)
                         else:
                             connection.abort("the hospital has left the roster")
             await wait_for_event(self._term_changed, BEACON_CHECK_INTERVAL_S)

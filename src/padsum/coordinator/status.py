@@ -94,7 +94,7 @@ def build_status(
     now = get_monotonic_time()
     model = leader.history.model if leader.history is not None else None
     progress = model.progress if isinstance(model, GlobalModel) else None
-    live_ids = leader.sessions.get_live_statuses(leader.state, now).keys()
+    live_ids = leader.get_live_ids(now)
     status = msgspec.structs.replace(
         status,
         job=progress,

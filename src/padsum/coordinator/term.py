@@ -3,22 +3,23 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 
 from padsum import events
 from padsum.clock import get_monotonic_time
+from padsum.coordinator.key_relay import KeyRelay
+from padsum.coordinator.replica import RoundLeadership, RoundReplica
+from padsum.protocol.key_messages import KeyReport
 from padsum.protocol.leader.effects import Commit, Effect, Fence, Record, Send
 from padsum.protocol.leader.machine import Leader
 from padsum.protocol.log import JobChanged, RosterChanged
 from padsum.protocol.manifests import get_max_message_bytes
-from padsum.protocol.messages import Hello, Status, StockReport, encode_message
+from padsum.protocol.messages import CoordinatorMessage, Hello, SessionMessage, Snapshot, encode_message
 from padsum.protocol.model import Model
-from padsum.protocol.round_messages import HospitalRoundMessage
 from padsum.replication.errors import LeadershipLostError, StorageUnavailableError
-from padsum.replication.leadership import Leadership
-from padsum.replication.replica import Replica
 from padsum.tasks import wait_for_event
 from padsum.transport.connection import Connection
+from padsum.transport.framing import Framing
 
 MAX_SLEEP_S = 0.5
 FENCE_RETRY_S = 0.5
@@ -33,33 +34,38 @@ class LeaderTerm:
     def __init__(
         self,
         leader: Leader,
-        leadership: Leadership,
-        replica: Replica,
+        leadership: RoundLeadership,
+        replica: RoundReplica,
         observer: events.Observer,
         round_timeout_s: float,
     ) -> None:
         self.leader = leader
         self.upload_limit_bytes = 0
+        self.key_relay = KeyRelay(lambda key, message: self._send_message([key], message), self._get_pad_bytes)
         self._leadership = leadership
         self._replica = replica
         self._observer = observer
         self._session_timeout_s = max(MIN_SESSION_TIMEOUT_S, round_timeout_s)
         self._connections: dict[int, Connection] = {}
+        # The stream of each hospital's last session, which may hold a part of an upload.
+        self._framings: dict[int, Framing] = {}
+        self._silences_s: dict[int, float] = {}
+        self._snapshot_frame: tuple[Snapshot, bytes] | None = None
         self._has_input = asyncio.Event()
         self._is_idle = asyncio.Event()
         self._change_lock = asyncio.Lock()
 
-    def handle_message(
-        self, connection: Connection, message: Hello | Status | StockReport | HospitalRoundMessage
-    ) -> None:
-        hospital_id, now = connection.peer.node_id, get_monotonic_time()
+    def handle_message(self, connection: Connection, message: Hello | KeyReport | SessionMessage) -> None:
+        hospital_id = connection.peer.node_id
         if isinstance(message, Hello):
-            self.leader.handle_hello(hospital_id, message, now)
-            if (previous := self._connections.get(hospital_id, connection)) is not connection:
-                previous.abort("replaced by a newer session")
-            self._connections[hospital_id] = connection
-        elif self._connections.get(hospital_id) is connection:
-            self.leader.handle_message(hospital_id, message, now)
+            self._handle_hello(connection, message)
+        elif self._connections.get(hospital_id) is not connection:
+            return
+        elif isinstance(message, KeyReport):
+            self.key_relay.handle_report(hospital_id, message)
+        else:
+            self.leader.handle_message(hospital_id, message, get_monotonic_time())
+        self._silences_s.pop(hospital_id, None)
         self._has_input.set()
 
     def handle_disconnect(self, connection: Connection) -> None:
@@ -75,7 +81,6 @@ class LeaderTerm:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._poll_leader(tasks))
                 tasks.create_task(self._measure_silence())
-                tasks.create_task(self._end_silent_sessions())
                 await self._leadership.wait_until_lost()
                 raise LeadershipLostError
         except* LeadershipLostError:
@@ -87,7 +92,6 @@ class LeaderTerm:
     async def hold_rounds(self) -> AsyncIterator[None]:
         """Wait until no round is active, and open none until the block ends."""
         async with self._change_lock:
-            self.leader.is_held = True
             try:
                 while not self.leader.is_idle:
                     if self._leadership.is_lost:
@@ -96,7 +100,6 @@ class LeaderTerm:
                     await self._is_idle.wait()
                 yield
             finally:
-                self.leader.is_held = False
                 self._has_input.set()
 
     async def commit_change(self, body: JobChanged | RosterChanged, model: Model | None = None) -> None:
@@ -111,27 +114,59 @@ class LeaderTerm:
     async def confirm(self) -> None:
         await self._leadership.confirm_term()
 
+    def _handle_hello(self, connection: Connection, hello: Hello) -> None:
+        """A hospital may guess the term before the first beacon, and repeats its Hello until the Welcome arrives."""
+        hospital_id = connection.peer.node_id
+        previous, session = self._connections.get(hospital_id), self.leader.sessions.get(hospital_id)
+        is_repeated = previous is connection and session and session.hello.session_number == hello.session_number
+        if hello.term != self.leader.term or is_repeated:
+            return
+        self.leader.handle_hello(hospital_id, hello, get_monotonic_time())
+        if previous is not None and previous is not connection:
+            previous.abort("replaced by a newer session")
+        if (previous_framing := self._framings.get(hospital_id, connection.framing)) is not connection.framing:
+            connection.resume_frame(previous_framing)
+        self._connections[hospital_id], self._framings[hospital_id] = connection, connection.framing
+
+    def _get_pad_bytes(self) -> int:
+        leader = self.leader
+        is_running = leader.state.job_status == "running" and leader.history and not leader.history.model.is_finished
+        return leader.scheduler.required_pad_bytes if is_running else 0
+
     async def _poll_leader(self, tasks: asyncio.TaskGroup) -> None:
         """One poll serves all inputs of an event loop iteration."""
-        while True:
+        leader, leadership = self.leader, self._leadership
+        limited_round_id = None
+        while not leadership.is_lost:
             self._has_input.clear()
-            if self._leadership.is_lost:
-                return
-            for effect in self.leader.poll(get_monotonic_time()):
+            leader.is_scheduling_paused = self._change_lock.locked() or leadership.is_handing_over
+            leader.expected_storage_problem = leadership.get_storage_problem()
+            for effect in leader.poll(get_monotonic_time()):
                 self._execute_effect(effect, tasks)
-            if self.leader.is_idle:
+            leadership.has_active_rounds = not leader.is_idle
+            if leader.is_idle:
                 self._is_idle.set()
-            elif self.leader.round is not None:
-                self.upload_limit_bytes = get_max_message_bytes(self.leader.round.scheme)
-            await wait_for_event(self._has_input, min(self.leader.deadline - get_monotonic_time(), MAX_SLEEP_S) + 0.001)
+            elif leader.rounds and (round_id := max(leader.rounds)) != limited_round_id:
+                limited_round_id, scheme = round_id, leader.rounds[round_id].scheme
+                self.upload_limit_bytes = max(self.upload_limit_bytes, get_max_message_bytes(scheme))
+            await wait_for_event(self._has_input, min(leader.deadline - get_monotonic_time(), MAX_SLEEP_S) + 0.001)
+
+    def _send_message(self, hospital_ids: Iterable[int], message: CoordinatorMessage) -> None:
+        if isinstance(message, Snapshot):
+            # All connections share one copy.
+            if self._snapshot_frame is None or self._snapshot_frame[0] is not message:
+                self._snapshot_frame = message, encode_message(message)
+            frame = self._snapshot_frame[1]
+        else:
+            frame = encode_message(message)
+        for hospital_id in hospital_ids:
+            if (connection := self._connections.get(hospital_id)) is not None:
+                connection.send(frame)
 
     def _execute_effect(self, effect: Effect, tasks: asyncio.TaskGroup) -> None:
         match effect:
             case Send(hospital_ids, message):
-                frame = encode_message(message)
-                for hospital_id in hospital_ids:
-                    if (connection := self._connections.get(hospital_id)) is not None:
-                        connection.send(frame)
+                self._send_message(hospital_ids, message)
             case Record(event):
                 self._observer.record(event)
                 _log_event(event)
@@ -144,9 +179,9 @@ class LeaderTerm:
         try:
             entry = await self._leadership.commit(commit.body, commit.blobs)
         except StorageUnavailableError as error:
-            self.leader.handle_commit_refusal(str(error), get_monotonic_time())
+            self.leader.handle_commit_refusal(commit, str(error), get_monotonic_time())
         else:
-            self.leader.handle_commit(entry, self._replica.state, get_monotonic_time())
+            self.leader.handle_commit(commit, entry, get_monotonic_time())
         self._has_input.set()
 
     async def _fence(self) -> None:
@@ -160,32 +195,25 @@ class LeaderTerm:
         self._has_input.set()
 
     async def _measure_silence(self) -> None:
-        """Watch bytes, because heartbeats queue behind a slow upload. A pause of this process counts as one check."""
+        """Watch bytes instead of messages, which can take minutes. A pause of this process counts as one check."""
         previous_bytes: dict[int, int] = {}
-        silences_s: dict[int, float] = {}
         while True:
             await asyncio.sleep(SILENCE_CHECK_INTERVAL_S)
-            received_bytes = {
-                member_id: connection.received_bytes for member_id, connection in self._connections.items()
-            }
-            silences_s = {
-                hospital_id: silences_s.get(hospital_id, 0.0) + SILENCE_CHECK_INTERVAL_S
+            connections = self._connections
+            received_bytes = {key: connection.received_bytes for key, connection in connections.items()}
+            self._silences_s = {
+                hospital_id: self._silences_s.get(hospital_id, 0.0) + SILENCE_CHECK_INTERVAL_S
                 for hospital_id, byte_count in received_bytes.items()
                 if byte_count == previous_bytes.get(hospital_id)
             }
             previous_bytes = received_bytes
-            self.leader.handle_silence(silences_s)
-            if self.leader.round is not None:
+            sending_ids = {key for key, connection in connections.items() if connection.framing.is_receiving}
+            self.leader.handle_traffic(self._silences_s, sending_ids, get_monotonic_time())
+            for hospital_id in self.leader.timing.silent_ids:
+                if self._silences_s[hospital_id] >= self._session_timeout_s:
+                    connections[hospital_id].abort("the session has timed out")
+            if self.leader.rounds:
                 self._has_input.set()
-
-    async def _end_silent_sessions(self) -> None:
-        while True:
-            await asyncio.sleep(self._session_timeout_s / 4)
-            min_heard_at = get_monotonic_time() - self._session_timeout_s
-            for hospital_id, connection in self._connections.items():
-                session = self.leader.sessions.get(hospital_id)
-                if session is None or (session.is_welcomed and session.heard_at < min_heard_at):
-                    connection.abort("the session has timed out")
 
 
 def _log_event(event: events.Event) -> None:

@@ -7,16 +7,17 @@ import logging
 import math
 import os
 import threading
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 from padsum.audit.log import AuditLog
 from padsum.clock import get_monotonic_time
-from padsum.config.nodes import HospitalConfig
+from padsum.config.keys import KeyDevice, KeySettings, has_link
+from padsum.config.nodes import HospitalConfig, read_latest_roster
 from padsum.errors import PadsumError
 from padsum.events import MessageRefused, NodeStarted, Observer, VersionShown
 from padsum.hospital.dialer import Dialer
-from padsum.hospital.state import read_latest_roster, read_state, write_roster, write_state
+from padsum.hospital.state import read_state, write_roster, write_state
 from padsum.keys.client import KeyClient
 from padsum.learning.contributor import Contributor, create_contributor
 from padsum.learning.model import GlobalModel, load_model
@@ -25,17 +26,42 @@ from padsum.protocol.hospital import effects
 from padsum.protocol.hospital.machine import Hospital, HospitalIdentity
 from padsum.protocol.hospital.updates import Updates
 from padsum.protocol.hospital.versions import Versions
-from padsum.protocol.messages import NONCE_BYTES, Refusal, Status, decode_coordinator_message, encode_message
-from padsum.protocol.round_messages import Decline
+from padsum.protocol.key_messages import KeyForward
+from padsum.protocol.messages import (
+    MIN_HEARTBEAT_INTERVAL_S,
+    NONCE_BYTES,
+    Heartbeat,
+    HospitalMessage,
+    Refusal,
+    Status,
+    decode_coordinator_message,
+    encode_message,
+)
+from padsum.protocol.roster import SignedRoster
+from padsum.protocol.round_messages import Decline, Upload
 from padsum.storage import lock_directory
 from padsum.tasks import unwrap_task_errors, wait_for_event
 from padsum.transport.connection import Connector
 from padsum.transport.connection import connect as connect_tls
+from padsum.transport.sessions import revoke_keys
 from padsum.transport.tls import create_client_context
 
 MAX_SLEEP_S = 1.0
 
 logger = logging.getLogger(__name__)
+
+
+def _start_daemon_thread(target: Callable[[], None]) -> None:
+    """A daemon thread, unlike an executor's, does not delay the exit of the process."""
+    threading.Thread(target=target, name="training", daemon=True).start()
+
+
+def _get_key_lifetime(settings: KeySettings) -> float:
+    """Return the longest remaining lifetime that key from every source can have on delivery."""
+    sources: list[KeyDevice | KeySettings] = list(settings.devices)
+    if all(device.peer_ids for device in settings.devices):
+        sources.append(settings)
+    return min(source.lifetime_s - source.max_key_age_s * source.standard_only for source in sources)
 
 
 class HospitalDaemon:
@@ -46,40 +72,45 @@ class HospitalDaemon:
         connect: Connector,
         contributor: Contributor,
         tasks: asyncio.TaskGroup,
+        key_client: KeyClient,
+        boot_nonce: bytes,
+        start_thread: Callable[[Callable[[], None]], object],
     ) -> None:
         self._config = config
         self._observer = observer
         self._contributor = contributor
         self._tasks = tasks
+        self._keys = key_client
+        self._start_thread = start_thread
         signed_roster = read_latest_roster(config)
         identity = HospitalIdentity(
             config.hospital_id,
-            os.urandom(NONCE_BYTES),
+            boot_nonce,
             config.load_signer(),
             config.authority_public_key,
             config.policy,
+            _get_key_lifetime(config.keys),
+            has_higher_peers=has_link(config.hospital_id, config.hospital_id + 1, config.keys.hub_count),
         )
         versions = Versions(read_state(config.data_directory), load_model)
         updates = Updates(contributor, config.max_staleness_s)
-        self._machine = Hospital(identity, signed_roster.roster, versions, updates, get_monotonic_time)
+        self._machine = Hospital(identity, signed_roster, versions, updates, get_monotonic_time)
         context = create_client_context(config.credentials)
         self._dialers = {
             coordinator_id: Dialer(coordinator_id, address, context, connect)
             for coordinator_id, address in config.coordinator_addresses.items()
         }
-        self._keys = KeyClient(config.hospital_id, config.keys, config.credentials, config.data_directory)
-        self._keys.set_roster(signed_roster)
+        self._install_roster(signed_roster)
         self._deadline_changed = asyncio.Event()
         self._sleeping_until = math.inf
         self._last_problem = ""
 
     async def run(self) -> None:
         for coordinator_id, dialer in self._dialers.items():
-            self._tasks.create_task(
-                dialer.run(
-                    partial(self._handle_frame, coordinator_id), partial(self._handle_disconnect, coordinator_id)
-                )
-            )
+            handlers = (self._handle_connect, self._handle_frame, self._handle_disconnect)
+            self._tasks.create_task(dialer.run(*(partial(handler, coordinator_id) for handler in handlers)))
+        self._tasks.create_task(self._send_heartbeats())
+        self._tasks.create_task(self._keys.run(self._send_to_leader, lambda: self._machine.following.is_welcomed))
         try:
             while True:
                 self._advance()
@@ -90,6 +121,36 @@ class HospitalDaemon:
         finally:
             await self._keys.close()
 
+    async def _send_heartbeats(self) -> None:
+        """Heartbeats start with the Hello, because the snapshot before the Welcome can take minutes."""
+        while True:
+            welcome = self._machine.welcome
+            interval_s = MIN_HEARTBEAT_INTERVAL_S if welcome is None else welcome.heartbeat_interval_s
+            started_at = get_monotonic_time()
+            await asyncio.sleep(max(interval_s, MIN_HEARTBEAT_INTERVAL_S))
+            if (leader_id := self._machine.following.leader_id) is not None:
+                dialer = self._dialers[leader_id]
+                if dialer.is_receiving or dialer.sent_at <= started_at:
+                    self._send_message(leader_id, Heartbeat(dialer.is_receiving))
+
+    def _send_to_leader(self, message: HospitalMessage) -> None:
+        if (leader_id := self._machine.following.leader_id) is not None:
+            self._send_message(leader_id, message)
+
+    def _send_message(self, coordinator_id: int, message: HospitalMessage) -> None:
+        """On a slow line, the messages of earlier rounds must not queue behind an upload."""
+        self._dialers[coordinator_id].send(encode_message(message), is_urgent=not isinstance(message, Upload))
+        self._log_outgoing_message(message)
+
+    def _install_roster(self, signed_roster: SignedRoster) -> None:
+        revoke_keys(signed_roster.roster.revoked_keys or ())
+        self._keys.set_roster(signed_roster)
+
+    def _handle_connect(self, coordinator_id: int) -> None:
+        if (beacon := self._machine.following.predict_beacon(coordinator_id)) is not None:
+            self._machine.handle_message(coordinator_id, beacon)
+            self._advance()
+
     def _handle_frame(self, coordinator_id: int, frame: bytes) -> None:
         try:
             message = decode_coordinator_message(frame)
@@ -98,7 +159,10 @@ class HospitalDaemon:
         else:
             if isinstance(message, Refusal):
                 logger.warning("coordinator-%d refused a message: %s", coordinator_id, message.reason)
-            self._machine.handle_message(coordinator_id, message)
+            elif isinstance(message, KeyForward) and coordinator_id == self._machine.following.leader_id:
+                self._keys.handle_forward(message)
+            else:
+                self._machine.handle_message(coordinator_id, message)
         self._advance()
 
     def _handle_disconnect(self, coordinator_id: int) -> None:
@@ -113,8 +177,7 @@ class HospitalDaemon:
         for effect in pending:
             match effect:
                 case effects.Send(message, coordinator_id) if coordinator_id is not None:
-                    self._dialers[coordinator_id].send(encode_message(message))
-                    self._log_outgoing_message(message)
+                    self._send_message(coordinator_id, message)
                 case effects.Record(event):
                     self._observer.record(event)
                     if isinstance(event, MessageRefused):
@@ -131,7 +194,7 @@ class HospitalDaemon:
                     else:
                         self._execute_effects(dependents)
                 case effects.InstallRoster(signed_roster):
-                    self._keys.set_roster(signed_roster)
+                    self._install_roster(signed_roster)
                     with contextlib.suppress(OSError):  # The leader delivers it again after a restart.
                         write_roster(self._config.data_directory, signed_roster)
                 case effects.Compute(GlobalModel() as model):
@@ -164,7 +227,6 @@ class HospitalDaemon:
         self._advance()
 
     def _start_training(self, model: GlobalModel) -> None:
-        """Train in a daemon thread, which unlike an executor's does not delay the exit of the process."""
         loop = asyncio.get_running_loop()
         results: asyncio.Queue[object] = asyncio.Queue()
 
@@ -183,7 +245,7 @@ class HospitalDaemon:
             with contextlib.suppress(RuntimeError):  # The event loop has closed.
                 loop.call_soon_threadsafe(results.put_nowait, result)
 
-        threading.Thread(target=compute, name="training", daemon=True).start()
+        self._start_thread(compute)
         self._tasks.create_task(self._await_contribution(results))
 
     async def _await_contribution(self, results: asyncio.Queue[object]) -> None:
@@ -197,6 +259,9 @@ async def run_hospital(
     observer: Observer | None = None,
     connect: Connector = connect_tls,
     contributor: Contributor | None = None,
+    key_client: KeyClient | None = None,
+    random_bytes: Callable[[int], bytes] | None = None,
+    start_thread: Callable[[Callable[[], None]], object] = _start_daemon_thread,
 ) -> None:
     """Serve until cancelled."""
     with lock_directory(config.data_directory):
@@ -207,4 +272,8 @@ async def run_hospital(
         )
         with contextlib.closing(contributor), unwrap_task_errors():
             async with asyncio.TaskGroup() as tasks:
-                await HospitalDaemon(config, observer, connect, contributor, tasks).run()
+                keys = key_client or KeyClient(
+                    config.hospital_id, config.keys, config.credentials, config.data_directory
+                )
+                nonce = (random_bytes or os.urandom)(NONCE_BYTES)
+                await HospitalDaemon(config, observer, connect, contributor, tasks, keys, nonce, start_thread).run()

@@ -2,16 +2,19 @@
 
 import asyncio
 import logging
+import math
 import random
 import ssl
 from collections.abc import Callable
 
 from padsum.clock import get_monotonic_time
 from padsum.transport.connection import Channel, Connector
+from padsum.transport.framing import Framing
 from padsum.transport.tls import Address, Identity
 
-# Coordinators send beacons, so a longer silence means that the connection is half open.
+# Coordinators send beacons, so a longer time without a byte means that the connection is half open.
 SILENCE_TIMEOUT_S = 12.0
+SILENCE_CHECK_COUNT = 6
 MIN_RETRY_S = 0.02
 MAX_RETRY_S = 2.0
 # The delay between attempts is this fraction of the outage so far, which bounds the time that it adds to the outage.
@@ -23,30 +26,48 @@ logger = logging.getLogger(__name__)
 
 class Dialer:
     def __init__(self, coordinator_id: int, address: Address, context: ssl.SSLContext, connect: Connector) -> None:
+        self.sent_at = -math.inf
         self._peer = Identity("coordinator", str(coordinator_id))
         self._address = address
         self._context = context
         self._connect = connect
         self._channel: Channel | None = None
 
-    def send(self, frame: bytes) -> None:
-        if self._channel is not None:
-            self._channel.send(frame)
+    @property
+    def is_receiving(self) -> bool:
+        return self._channel is not None and self._channel.framing.is_receiving
 
-    async def run(self, handle_frame: Callable[[bytes], None], handle_disconnect: Callable[[], None]) -> None:
+    def send(self, frame: bytes, is_urgent: bool) -> None:
+        if self._channel is not None:
+            self.sent_at = get_monotonic_time()
+            self._channel.send(frame, is_urgent)
+
+    async def run(
+        self,
+        handle_connect: Callable[[], None],
+        handle_frame: Callable[[bytes], None],
+        handle_disconnect: Callable[[], None],
+    ) -> None:
         working_at, last_failure = get_monotonic_time(), ""
+        previous_framing: Framing | None = None
         while True:
-            connected_at = None
+            connected_at = watchdog = None
             try:
                 self._channel = channel = await self._connect(self._address, self._context, self._peer)
                 connected_at = get_monotonic_time()
+                watchdog = asyncio.create_task(_abort_when_silent(channel))
+                if previous_framing is not None:
+                    channel.resume_frame(previous_framing)
+                previous_framing = channel.framing
+                handle_connect()
                 while True:
-                    async with asyncio.timeout(SILENCE_TIMEOUT_S):
-                        frame = await channel.receive()
-                    handle_frame(frame)
-            except (ConnectionError, TimeoutError) as error:
-                failure = str(error) or f"no message in {SILENCE_TIMEOUT_S:g} s"
+                    handle_frame(await channel.receive())
+            except ConnectionError as error:
+                is_silent = watchdog is not None and watchdog.done()
+                failure = f"no byte in {SILENCE_TIMEOUT_S:g} s" if is_silent else str(error)
             finally:
+                if watchdog is not None:
+                    watchdog.cancel()
                 if self._channel is not None:
                     self._channel.abort()
                     self._channel = None
@@ -59,3 +80,13 @@ class Dialer:
                 logger.info("no connection to %s: %s", self._peer, last_failure := failure)
             delay_s = min(max(RETRY_FRACTION * (now - working_at), MIN_RETRY_S), MAX_RETRY_S)
             await asyncio.sleep(delay_s * random.uniform(0.7, 1.3))
+
+
+async def _abort_when_silent(channel: Channel) -> None:
+    """Count checks instead of seconds, so that a pause of this process is not taken for the peer's silence."""
+    silent_check_count = 0
+    while silent_check_count < SILENCE_CHECK_COUNT:
+        received_bytes = channel.framing.received_bytes
+        await asyncio.sleep(SILENCE_TIMEOUT_S / SILENCE_CHECK_COUNT)
+        silent_check_count = silent_check_count + 1 if channel.framing.received_bytes == received_bytes else 0
+    channel.abort()

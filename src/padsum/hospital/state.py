@@ -5,8 +5,8 @@ from pathlib import Path
 
 import msgspec
 
-from padsum.config.nodes import ROSTER_FILE_NAME, HospitalConfig, read_roster
-from padsum.errors import ConfigError, check_format_version
+from padsum.config.nodes import ROSTER_FILE_NAME
+from padsum.errors import check_format_version
 from padsum.protocol.hospital.effects import DurableState
 from padsum.protocol.roster import SignedRoster
 from padsum.storage import write_durably
@@ -39,19 +39,6 @@ def read_state(data_directory: Path) -> DurableState:
 def write_state(data_directory: Path, state: DurableState) -> None:
     content = msgspec.msgpack.encode({"format_version": STATE_FORMAT_VERSION, "state": state})
     write_durably(data_directory / STATE_FILE_NAME, content)
-
-
-def read_latest_roster(config: HospitalConfig) -> SignedRoster:
-    """Return the later of the bundle's roster and the last one that a leader has delivered."""
-    path = config.data_directory / ROSTER_FILE_NAME
-    if not path.exists():
-        return config.signed_roster
-    try:
-        stored = read_roster(path, config.authority_public_key)
-    except ConfigError as error:
-        logger.error("the stored roster is unusable, so the leader must deliver it again: %s", error)
-        return config.signed_roster
-    return max(config.signed_roster, stored, key=lambda signed: signed.roster.version)
 
 
 def write_roster(data_directory: Path, signed_roster: SignedRoster) -> None:

@@ -2,15 +2,17 @@
 
 from collections import deque
 
-from padsum.protocol.aggregate import decode_aggregate
+from padsum.protocol.aggregate import verify_aggregate
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.log import RoundSaved
-from padsum.protocol.messages import Publish
+from padsum.protocol.messages import Publish, Snapshot
 from padsum.protocol.model import Model
 from padsum.protocol.signing import compute_digest
 
 MAX_STEP_COUNT = 32
+# The steps may take this much memory, or as much as the parameters if that is more.
 MAX_STEP_BYTES = 32 * 2**20
+PARAMETER_BYTES = 4
 
 
 def apply_step(model: Model, step: Publish) -> Model:
@@ -20,7 +22,7 @@ def apply_step(model: Model, step: Publish) -> Model:
         raise ProtocolError(f"entry index={step.entry.index} is not a saved round")
     if compute_digest(step.aggregate) != body.aggregate_digest:
         raise ProtocolError(f"the aggregate of round_id={body.round_id} does not match its digest")
-    total = decode_aggregate(step.aggregate)
+    total = verify_aggregate(step.aggregate, body.round_id, body.participant_ids)
     if total.size != model.task.length or not body.participant_ids:
         raise ProtocolError(f"the aggregate of round_id={body.round_id} does not fit the current model")
     successor = model.apply_aggregate(total, body.summary)
@@ -35,12 +37,29 @@ class ModelHistory:
     def __init__(self, model: Model) -> None:
         self.model = model
         self._steps: deque[tuple[bytes, Publish]] = deque(maxlen=MAX_STEP_COUNT)
+        self._snapshot: tuple[bytes, Snapshot] | None = None
 
     def append(self, step: Publish, model: Model) -> None:
         self._steps.append((self.model.digest, step))
+        max_bytes = max(MAX_STEP_BYTES, PARAMETER_BYTES * max(self.model.task.length, model.task.length))
         self.model = model
-        while sum(len(kept.aggregate) for _, kept in self._steps) > MAX_STEP_BYTES:
+        while sum(len(kept.aggregate) for _, kept in self._steps) > max_bytes:
             self._steps.popleft()
+
+    def get_catch_up(self, model_digest: bytes) -> tuple[Snapshot | None, tuple[Publish, ...]]:
+        """Return the messages that lead from that model to the current one.
+
+        A snapshot is reused while it is larger than the steps since, so that its transfer can be resumed.
+        """
+        if (steps := self.get_steps_since(model_digest)) is not None:
+            return None, steps
+        if self._snapshot is not None:
+            snapshot_digest, snapshot = self._snapshot
+            steps = self.get_steps_since(snapshot_digest)
+            if steps is not None and sum(len(step.aggregate) for step in steps) < len(snapshot.model):
+                return snapshot, steps
+        self._snapshot = self.model.digest, Snapshot(memoryview(self.model.serialize()))
+        return self._snapshot[1], ()
 
     def get_steps_since(self, model_digest: bytes) -> tuple[Publish, ...] | None:
         """Return the steps from that model to the current one, or None if it is not a recent version."""

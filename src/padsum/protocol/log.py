@@ -11,11 +11,9 @@ from padsum.protocol.model import RoundSummary
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.roster import Roster, SignedRoster
 from padsum.protocol.signing import Signer, compute_digest, encode_canonically, verify_signature
+from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT
 
 JobStatus = Literal["running", "paused", "stopped"]
-
-# A leader may open the round IDs up to this far beyond the last one in the log, without a commit.
-MAX_ACTIVE_ROUND_COUNT = 3
 
 
 class BaseBody(msgspec.Struct, frozen=True, tag=True):
@@ -62,7 +60,13 @@ class RoundSaved(BaseBody, frozen=True):
 
     @property
     def summary(self) -> RoundSummary:
-        return RoundSummary(self.round_id, len(self.participant_ids), self.closed_round_count)
+        return RoundSummary(
+            self.round_id,
+            len(self.participant_ids),
+            self.closed_round_count,
+            self.encoding or b"",
+            self.participant_ids,
+        )
 
 
 class RoundAbandoned(BaseBody, frozen=True):
@@ -171,7 +175,6 @@ class LogState(msgspec.Struct, frozen=True):
     used_key_bytes: int = 0
     drawn_key_bytes: int = 0
     last_included_round_ids: dict[int, int] = {}
-    excluded_ids: tuple[int, ...] = ()
     # The terms of the latest LogRecovered entry and of the latest forced one.
     recovery_term: int = 0
     forced_recovery_term: int = 0
@@ -240,6 +243,11 @@ def apply_entry(state: LogState, entry: Entry) -> LogState:
     """Return the state after `entry`. Raise LogError if it breaks the hash chain or the order of a round's states."""
     if entry.index != state.index + 1 or entry.previous_hash != state.head_hash:
         raise LogError(f"entry index={entry.index} does not extend the log at index={state.index}")
+    return apply_body(state, entry)
+
+
+def apply_body(state: LogState, entry: Entry) -> LogState:
+    """Like `apply_entry`, for a reader that skips the entries of replication and so cannot follow the hash chain."""
     state = replace(state, index=entry.index, head_hash=entry.entry_hash)
     match body := entry.body:
         case RoundsReserved(first_round_id):
@@ -280,10 +288,8 @@ def apply_entry(state: LogState, entry: Entry) -> LogState:
             return replace(state, signed_roster=signed_roster, witness_entry=witness_entry)
         case LogRecovered():
             return _apply_recovery(state, entry, body)
-        case TermStarted():
+        case TermStarted() | VotersChanged():
             return state
-        case VotersChanged(excluded_ids):
-            return replace(state, excluded_ids=excluded_ids)
         case AggregatesPruned(checkpoint_index, checkpoint_round_id):
             if not state.pruned_index <= checkpoint_index <= state.checkpoint.entry_index:
                 raise LogError(
@@ -375,4 +381,4 @@ def _apply_recovery(state: LogState, entry: Entry, body: LogRecovered) -> LogSta
     while state.plan is not None:
         state = _abandon_round(state)
     version = ModelVersion(body.round_id_floor, entry.index, state.version.digest)
-    return replace(state, version=version, version_entry=entry, excluded_ids=(), forced_recovery_term=entry.term)
+    return replace(state, version=version, version_entry=entry, forced_recovery_term=entry.term)

@@ -1,11 +1,13 @@
 """The messages of a session between a hospital and a coordinator, and the encoding of all messages."""
 
+import math
 from typing import Annotated
 
 import msgspec
 
 from padsum.errors import ConfigError
 from padsum.protocol.errors import ProtocolError
+from padsum.protocol.key_messages import KeyForward, KeyReport
 from padsum.protocol.log import Entry, ModelVersion
 from padsum.protocol.roster import SignedRoster
 from padsum.protocol.round_messages import (
@@ -16,10 +18,12 @@ from padsum.protocol.round_messages import (
     Open,
     Text,
 )
-from padsum.scheduling.settings import MAX_ROUND_TIMEOUT_S
+from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT, MAX_ROUND_TIMEOUT_S
 
 NONCE_BYTES = 16
+MIN_HEARTBEAT_INTERVAL_S = 0.4
 Seconds = Annotated[float, msgspec.Meta(gt=0, le=2 * MAX_ROUND_TIMEOUT_S)]
+Duration = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
 
 
 class Beacon(BaseMessage, frozen=True):
@@ -35,14 +39,39 @@ class Witness(BaseMessage, frozen=True):
     entry: Entry | None
 
 
+class Heartbeat(BaseMessage, frozen=True):
+    """A hospital sends it to the leader when it has nothing else to send, or while a large message is arriving."""
+
+    is_receiving: bool = False
+
+
 class Hello(BaseMessage, frozen=True):
-    """Starts a session with the leader. Until `is_confirmed`, the reply must follow a fenced transaction."""
+    """Starts a session with the leader. Until `is_confirmed`, the reply must follow a fenced transaction.
+
+    A repetition has the same `session_number`, and is not answered twice. `round_ids` are the hospital's active rounds.
+    `key_lifetime_s` is the longest time that its key can have left on delivery.
+    """
 
     term: int
     boot_nonce: Annotated[bytes, msgspec.Meta(min_length=NONCE_BYTES, max_length=NONCE_BYTES)]
     is_confirmed: bool
     roster_version: int
     model_digest: bytes
+    session_number: int = 0
+    round_ids: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_ACTIVE_ROUND_COUNT)] = ()
+    key_lifetime_s: Duration = 900.0
+
+
+class RosterOffer(BaseMessage, frozen=True):
+    """A hospital's reply to a Welcome with an older roster than its own, as follows the restore of a backup."""
+
+    signed_roster: SignedRoster
+
+
+class Snapshot(BaseMessage, frozen=True):
+    """A serialized model, from which the next Welcome starts."""
+
+    model: memoryview
 
 
 class Publish(BaseMessage, frozen=True):
@@ -53,7 +82,10 @@ class Publish(BaseMessage, frozen=True):
 
 
 class Welcome(BaseMessage, frozen=True):
-    """Brings a hospital up to date, through `missed` or else `snapshot`. It also follows a job or roster change.
+    """Answers a Hello, and also follows a job or roster change.
+
+    `version` follows from the hospital's model or a preceding Snapshot through the last `step_count` Publish messages.
+    Those are separate frames, so that all hospitals share them and an interrupted one can be resumed.
 
     `included_round_id` is the last saved round that lists this hospital. The hospital stores `witness_entry`, so that
     no later recovery from an older log issues the same terms and round IDs again, or readmits a removed hospital.
@@ -61,8 +93,6 @@ class Welcome(BaseMessage, frozen=True):
 
     version: ModelVersion
     version_entry: Entry | None
-    missed: tuple[Publish, ...]
-    snapshot: bytes | None
     signed_roster: SignedRoster | None
     is_job_running: bool
     ended_round_id: int
@@ -71,24 +101,50 @@ class Welcome(BaseMessage, frozen=True):
     report_interval_s: Seconds
     stock_lifetime_s: Seconds
     witness_entry: Entry | None = None
+    step_count: Annotated[int, msgspec.Meta(ge=0)] = 0
+    roster_version: int | None = None
+    # The hospital discards all its other rounds.
+    active_round_ids: tuple[int, ...] = ()
+    heartbeat_interval_s: Seconds = MIN_HEARTBEAT_INTERVAL_S
+
+
+class StockLifetime(BaseMessage, frozen=True):
+    """Replaces `Welcome.stock_lifetime_s` when the timeout of the next plans changes."""
+
+    lifetime_s: Seconds
+
+
+class Resend(BaseMessage, frozen=True):
+    """Asks a hospital that has reconnected for the messages that it has already sent in an open round."""
+
+    round_id: int
+    needs_upload: bool
 
 
 class Status(BaseMessage, frozen=True):
-    """Sent after every round and whenever readiness changes. `problem` says why the hospital cannot contribute."""
+    """Sent after every round and whenever readiness changes. `problem` says why the hospital cannot contribute.
+
+    With `is_ready`, it has an update for `task_id` that no plan up to `plan_round_id` has claimed.
+    `training_s` is how long its last update took. `remaining_cost` is what is left of its lifetime privacy budget.
+    """
 
     ended_round_id: int
-    model_digest: bytes
+    task_id: Text
     is_ready: bool
     problem: Text = ""
+    plan_round_id: int = 0
+    training_s: Duration = 0.0
+    remaining_cost: Annotated[float, msgspec.Meta(ge=0)] = math.inf
 
 
 class StockReport(BaseMessage, frozen=True):
     """Links to the higher-numbered hospitals of the roster, in ID order, as little-endian float32 arrays.
 
-    It was sampled after `ended_round_id` had ended. It is also the hospital's heartbeat.
+    The arrays are empty if the hospital has no such link. They were sampled after all rounds up to `drawn_round_id`
+    had drawn their key.
     """
 
-    ended_round_id: int
+    drawn_round_id: int
     roster_version: int
     stock_bytes: bytes
     rates_bytes_per_s: bytes
@@ -101,8 +157,10 @@ class Refusal(BaseMessage, frozen=True):
     reason: Text
 
 
-HospitalMessage = Witness | Hello | Status | StockReport | HospitalRoundMessage
-CoordinatorMessage = Beacon | Welcome | Publish | Open | Abandon | Refusal | LeaderRoundMessage
+SessionMessage = Heartbeat | Status | StockReport | HospitalRoundMessage
+HospitalMessage = Witness | Hello | RosterOffer | KeyReport | SessionMessage
+LeaderMessage = Snapshot | Welcome | StockLifetime | Open | Resend | Publish | Abandon | LeaderRoundMessage
+CoordinatorMessage = Beacon | Refusal | KeyForward | LeaderMessage
 
 encode_message = msgspec.msgpack.Encoder().encode
 _hospital_decoder: msgspec.msgpack.Decoder[HospitalMessage] = msgspec.msgpack.Decoder(HospitalMessage)

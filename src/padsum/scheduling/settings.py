@@ -8,10 +8,18 @@ from padsum.errors import ConfigError
 from padsum.masking.policy import SchemeName
 
 MAX_ROUND_TIMEOUT_S = 600
+# It is also how far beyond the last round ID in the log a leader may open rounds, so it is part of the log's format.
+MAX_ACTIVE_ROUND_COUNT = 3
+# Key counts as stock if it outlives this multiple of the plan's timeout. The margin covers the age of a stock report.
+STOCK_LIFETIME_FACTOR = 1.2
 
 
 class RoundSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """How the leader runs rounds. `timeout_s` covers a round and a failover; all drawn key must outlive it."""
+    """How the leader runs rounds.
+
+    `timeout_s` covers a round and a failover on fast lines. The leader raises it for paced rounds and slow uploads.
+    All drawn key must outlive the plan's timeout.
+    """
 
     scheme: SchemeName = "striped"
     # 0 is the complete graph. A sparse graph costs less key, but still loses a round to one late dropout, so
@@ -19,6 +27,8 @@ class RoundSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     graph_degree: int = 0
     interval_s: float = 180.0
     timeout_s: float = 25.0
+    # 1 turns overlap off (journal/overlapping-rounds.md).
+    max_active_rounds: int = MAX_ACTIVE_ROUND_COUNT
 
     def __post_init__(self) -> None:
         if self.graph_degree < 0:
@@ -27,8 +37,12 @@ class RoundSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             raise ConfigError(f"rounds.interval_s={self.interval_s} is not a finite number of at least 0")
         if not 1 <= self.timeout_s <= MAX_ROUND_TIMEOUT_S:
             raise ConfigError(f"rounds.timeout_s={self.timeout_s} is not between 1 and {MAX_ROUND_TIMEOUT_S}")
+        if not 1 <= self.max_active_rounds <= MAX_ACTIVE_ROUND_COUNT:
+            raise ConfigError(
+                f"rounds.max_active_rounds={self.max_active_rounds} is not between 1 and {MAX_ACTIVE_ROUND_COUNT}"
+            )
 
     @property
     def stock_lifetime_s(self) -> float:
-        """The remaining lifetime above which key counts as stock. The margin covers the age of a stock report."""
-        return self.timeout_s * 1.2
+        """The remaining lifetime above which key counts as stock for a plan with `timeout_s`."""
+        return self.timeout_s * STOCK_LIFETIME_FACTOR

@@ -12,9 +12,9 @@ def run_phase(history, slow_latency_s):
     timer = PhaseTimer(history, range(10), 0.0)
     for hospital_id in range(9):
         timer.record_arrival(hospital_id, 0.1)
-    deadline = timer.get_deadline()
+    deadline = timer.get_deadline(timer.pending_ids)
     if slow_latency_s > deadline:
-        timer.finish()
+        timer.finish_phase()
     if slow_latency_s < math.inf:
         timer.record_arrival(SLOW_ID, slow_latency_s)
     return deadline
@@ -22,29 +22,29 @@ def run_phase(history, slow_latency_s):
 
 @pytest.fixture
 def history():
-    return LatencyHistory(cheap_wait_s=1.0, max_wait_s=5.0)
+    return LatencyHistory(straggler_timeout_s=1.0)
 
 
 def test_deadline_follows_the_quorum_and_ends_with_the_last_answer(history):
     timer = PhaseTimer(history, range(10), 100.0)
     for hospital_id in range(5):
         timer.record_arrival(hospital_id, 101.0)
-    assert timer.get_deadline() == math.inf
+    assert timer.get_deadline(timer.pending_ids) == math.inf
     timer.record_arrival(5, 102.0)
-    assert timer.get_deadline() == pytest.approx(104.0 + MIN_SLACK_S)
+    assert timer.get_deadline(timer.pending_ids) == pytest.approx(104.0 + MIN_SLACK_S)
     for hospital_id in range(6, 10):
         timer.record_arrival(hospital_id, 102.5)
-    assert timer.get_deadline() <= 102.5
+    assert timer.get_deadline(timer.pending_ids) <= 102.5
 
 
 def test_repeated_answers_count_once_and_disconnections_lower_the_quorum(history):
     timer = PhaseTimer(history, range(5), 0.0)
     for hospital_id in (0, 0, 0, 1, 77):
         timer.record_arrival(hospital_id, 0.1)
-    assert timer.get_deadline() == math.inf
-    timer.remove(3, 0.2)
-    timer.remove(4, 0.2)
-    assert timer.get_deadline() < math.inf
+    assert timer.get_deadline(timer.pending_ids) == math.inf
+    timer.remove_hospital(3, 0.2)
+    timer.remove_hospital(4, 0.2)
+    assert timer.get_deadline(timer.pending_ids) < math.inf
 
 
 def test_slightly_slow_site_is_awaited_from_its_second_round(history):
@@ -63,11 +63,15 @@ def test_silent_site_is_not_awaited_until_it_answers_again(history):
     assert run_phase(history, 0.2) > 0.2
 
 
-def test_wait_never_exceeds_the_maximum(history):
-    assert max(run_phase(history, 100.0) for _ in range(SLOW_SITE_PERIOD)) == 5.0
+def test_site_that_is_still_sending_gets_unlimited_time_once_per_period(history):
+    timeouts_s = []
+    for _ in range(SLOW_SITE_PERIOD):
+        timeouts_s.append(history.get_timeout(SLOW_ID, 0.5, transfer_timeout_s=2.0))
+        history.record_miss(SLOW_ID, is_transferring=True)
+    assert timeouts_s == [2.0] * (SLOW_SITE_PERIOD - 1) + [math.inf]
 
 
 def test_answers_before_the_phase_count_towards_its_quorum():
-    history = LatencyHistory(cheap_wait_s=1.0, max_wait_s=5.0)
-    assert PhaseTimer(history, [7], 10.0, arrival_count=26).get_deadline() == 10.0 + MIN_SLACK_S
-    assert PhaseTimer(history, range(20), 10.0, arrival_count=7).get_deadline() == math.inf
+    history = LatencyHistory(straggler_timeout_s=1.0)
+    assert PhaseTimer(history, [7], 10.0, arrival_count=26).get_deadline([7]) == 10.0 + MIN_SLACK_S
+    assert PhaseTimer(history, range(20), 10.0, arrival_count=7).get_deadline([7]) == math.inf

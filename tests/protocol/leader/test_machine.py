@@ -14,7 +14,7 @@ def create_leader():
     signer = Signer(bytes(32))
     members = tuple(Member(key, f"hospital-{key}", signer.public_key) for key in range(HOSPITAL_COUNT))
     state = LogState(signed_roster=sign_roster(Roster("test", 1, members, (), HOSPITAL_COUNT), signer))
-    return Leader(1, state, None, None, Policy(1, 11), RoundSettings(), 0.0)
+    return Leader(1, state, None, {}, Policy(1, 11), RoundSettings(), 0.0)
 
 
 def create_hello(boot_index=0, is_confirmed=False):

@@ -81,7 +81,7 @@ class VoidPads:
 class ReportStock:
     """Read the stock of the links to `peer_ids`. Answer with `handle_stock`."""
 
-    ended_round_id: int
+    drawn_round_id: int
     roster_version: int
     peer_ids: tuple[int, ...]
     min_lifetime_s: float

@@ -5,9 +5,10 @@ returned effects in order.
 """
 
 import math
-from collections.abc import Callable, Mapping
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass, field, replace
 
+import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
@@ -28,26 +29,44 @@ from padsum.protocol.hospital.effects import (
     RecordUpdate,
     ReportStock,
     Send,
+    VoidPads,
 )
 from padsum.protocol.hospital.following import Following
 from padsum.protocol.hospital.round import HospitalRound, destroy_pads, record_pad_receipt
 from padsum.protocol.hospital.updates import Updates
 from padsum.protocol.hospital.versions import Versions
 from padsum.protocol.log import RoundSaved
-from padsum.protocol.messages import Beacon, CoordinatorMessage, Hello, Publish, Status, StockReport, Welcome, Witness
+from padsum.protocol.messages import (
+    Beacon,
+    CoordinatorMessage,
+    Hello,
+    Publish,
+    Resend,
+    RosterOffer,
+    Snapshot,
+    Status,
+    StockLifetime,
+    StockReport,
+    Welcome,
+    Witness,
+)
+from padsum.protocol.model import Model
 from padsum.protocol.plan import RoundPlan
-from padsum.protocol.roster import Roster, verify_roster
+from padsum.protocol.roster import SignedRoster, verify_roster
 from padsum.protocol.round_messages import (
     Abandon,
+    Acknowledge,
     Close,
     Decline,
     LeaderRoundMessage,
     Manifests,
     Open,
     Unmask,
+    Upload,
     truncate_text,
 )
 from padsum.protocol.signing import Signer
+from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT
 
 
 @dataclass(frozen=True)
@@ -59,39 +78,57 @@ class HospitalIdentity:
     signer: Signer
     authority_public_key: bytes
     policy: Policy
+    key_lifetime_s: float = 900.0
+    # False for a site that is linked only to hubs, which report those links.
+    has_higher_peers: bool = True
+
+
+@dataclass
+class _ActiveRound:
+    """`claims_update` holds until the pads arrive. `sent_messages` are those that a reconnection may have lost."""
+
+    content: HospitalRound
+    claims_update: bool = False
+    sent_messages: list[Upload | Acknowledge] = field(default_factory=list)
 
 
 class Hospital:
     def __init__(
         self,
         identity: HospitalIdentity,
-        roster: Roster,
+        signed_roster: SignedRoster,
         versions: Versions,
         updates: Updates,
         clock: Callable[[], float],
     ) -> None:
         self.following = Following()
-        self.roster = roster
+        self.roster = signed_roster.roster
+        self._signed_roster = signed_roster
         self.deadline = math.inf
         self._identity = identity
         self._versions = versions
         self._updates = updates
         self._clock = clock
         self._effects: list[Effect] = []
-        self._welcome: Welcome | None = None
-        self._round: HospitalRound | None = None
+        self.welcome: Welcome | None = None
+        # By ascending round ID.
+        self._rounds: dict[int, _ActiveRound] = {}
         self._last_plan_round_id = 0
-        self._ended_round_id = 0
+        # These follow the current leader and only inform its scheduling.
+        self._seen_plan_round_id = self._drawn_round_id = self._ended_round_id = 0
         self._sent_status: Status | None = None
         self._is_reading_stock = False
         self._report_stock_at = math.inf
+        self._stock_lifetime_s = 0.0
 
     def handle_message(self, coordinator_id: int, message: CoordinatorMessage) -> None:
         if isinstance(message, Beacon):
             self._handle_beacon(coordinator_id, message)
-        elif coordinator_id == self.following.leader_id and (
-            self.following.is_welcomed or isinstance(message, Welcome)
-        ):
+        elif coordinator_id != self.following.leader_id:
+            return
+        elif isinstance(message, Snapshot) or (isinstance(message, Publish) and not self.following.is_welcomed):
+            self._versions.buffer_catch_up(message)
+        elif self.following.is_welcomed or isinstance(message, Welcome):
             try:
                 self._handle_leader_message(message)
             except PadsumError as error:
@@ -100,14 +137,14 @@ class Hospital:
                 if round_id is not None:
                     self._effects.append(Send(Decline(round_id, truncate_text(error), is_holding=False)))
                 else:
-                    # This hospital and the leader disagree on the model; a new session settles that.
-                    self.following.is_welcomed = False
+                    # This hospital and the leader disagree on the model; a new session resolves that.
+                    self.following.end_session()
 
     def refuse_message(self, coordinator_id: int, round_id: int | None, error: PadsumError) -> None:
         self._effects.append(Record(MessageRefused(f"coordinator-{coordinator_id}", round_id, truncate_text(error))))
 
     def handle_disconnect(self, coordinator_id: int) -> None:
-        """The active round is kept, because a new session or a new leader can finish it without new key."""
+        """Active rounds are kept, because a new session or a new leader can finish them without new key."""
         self.following.handle_disconnect(coordinator_id)
 
     def handle_pads(self, request: DrawPads | FetchPads, pads: Mapping[int, Pad]) -> None:
@@ -116,13 +153,16 @@ class Hospital:
         round_ = self._get_round(request.round_id)
         if round_ is None:
             self._effects += destroy_pads(request.round_id, list(pads.values()))
+            if isinstance(request, DrawPads):
+                self._effects.append(VoidPads(request.round_id, {}))
             return
         try:
             if isinstance(request, DrawPads):
-                self._upload_update(round_, pads)
+                round_.claims_update = False
+                self._add_round_effects(round_, self._upload_update(round_.content, pads))
             else:
-                self._effects += round_.handle_fetched_pads(request, pads)
-                self._effects += round_.compute_response()
+                self._add_round_effects(round_, round_.content.handle_fetched_pads(request, pads))
+                self._effects += round_.content.compute_response()
         except PadsumError as error:
             if isinstance(request, DrawPads):
                 self._effects += destroy_pads(request.round_id, list(pads.values()))
@@ -135,18 +175,17 @@ class Hospital:
     def handle_stock(self, request: ReportStock, stock_bytes: ArrayLike, rates: ArrayLike, expired_bytes: int) -> None:
         self._is_reading_stock = False
         stock_data, rate_data = (np.asarray(values, dtype="<f4").tobytes() for values in (stock_bytes, rates))
-        report = StockReport(request.ended_round_id, request.roster_version, stock_data, rate_data, expired_bytes)
+        report = StockReport(request.drawn_round_id, request.roster_version, stock_data, rate_data, expired_bytes)
         self._effects.append(Send(report))
 
     def poll(self) -> list[Effect]:
         """Every returned Send has its `coordinator_id`. Without a leader, messages for it are dropped."""
         now = self._clock()
-        self.deadline = math.inf
-        if self._round is not None and self._get_round(self._round.round_id) is not None:
-            self.deadline = self._round.timeout_at
-        if self._welcome is not None and self.following.is_welcomed:
-            self._report_readiness(self._welcome, now)
-            self._report_stock(self._welcome, now)
+        self._discard_expired_rounds(now)
+        self.deadline = min((round_.content.timeout_at for round_ in self._rounds.values()), default=math.inf)
+        if self.welcome is not None and self.following.is_welcomed:
+            self._report_readiness(self.welcome, now)
+            self._report_stock(self.welcome, now)
         effects, self._effects = self._effects, []
         return [addressed for effect in effects if (addressed := self._address_effect(effect)) is not None]
 
@@ -171,6 +210,9 @@ class Hospital:
                 is_confirmed=self._versions.is_confirmed,
                 roster_version=self.roster.version,
                 model_digest=b"" if model is None else model.digest,
+                session_number=self.following.session_number,
+                round_ids=tuple(self._rounds),
+                key_lifetime_s=self._identity.key_lifetime_s,
             )
             self._effects.append(Send(hello, coordinator_id))
 
@@ -178,36 +220,51 @@ class Hospital:
         match message:
             case Welcome():
                 self._handle_welcome(message)
+            case StockLifetime(lifetime_s):
+                self._stock_lifetime_s, self._report_stock_at = lifetime_s, -math.inf
             case Open(plan):
+                self._seen_plan_round_id = plan.round_id
                 self._handle_plan(plan)
+                self._updates.trains_ahead = message.trains_ahead
+            case Resend(round_id, needs_upload) if round_ := self._get_round(round_id):
+                messages = round_.sent_messages
+                self._effects += [Send(item) for item in messages if needs_upload or not isinstance(item, Upload)]
             case Manifests() | Close() | Unmask():
                 self._handle_round_message(message)
             case Publish():
                 self._handle_publish(message)
             case Abandon(round_id):
                 self._end_rounds(round_id, included_round_id=0)
+                # The round may have been lost with a key server, so the leader waits for new reports.
+                self._report_stock_at = -math.inf
 
     def _handle_welcome(self, welcome: Welcome) -> None:
         if welcome.signed_roster is not None and welcome.signed_roster.roster.version > self.roster.version:
             self.roster = verify_roster(welcome.signed_roster, self._identity.authority_public_key)
+            self._signed_roster = welcome.signed_roster
             self._effects.append(InstallRoster(welcome.signed_roster))
-        previous_model = self._versions.model
+        elif welcome.roster_version is not None and welcome.roster_version < self.roster.version:
+            self._effects.append(Send(RosterOffer(self._signed_roster), self.following.leader_id))
+        previous_model, has_snapshot = self._versions.model, self._versions.has_snapshot
         self._effects += self._versions.handle_welcome(welcome)
         if welcome.witness_entry is not None:
             self._effects.append(self._versions.persist_witness(welcome.witness_entry, ()))
-        self._welcome, self._sent_status = welcome, None
+        self.welcome, self._sent_status = welcome, None
+        self._stock_lifetime_s, self._report_stock_at = welcome.stock_lifetime_s, -math.inf
+        self._seen_plan_round_id = self._drawn_round_id = 0
+        self._discard_rounds(self._rounds.keys() - set(welcome.active_round_ids))
         self.following.handle_welcome()
         self._end_rounds(welcome.ended_round_id, welcome.included_round_id)
         if (model := self._versions.model) is not None:
-            is_descendant = previous_model is not None and (
-                welcome.snapshot is None or previous_model.digest == model.digest
-            )
+            is_descendant = previous_model is not None and (not has_snapshot or previous_model.digest == model.digest)
             self._updates.handle_model(model, is_descendant, welcome.closed_round_count)
 
     def _handle_publish(self, step: Publish) -> None:
         body = step.entry.body
         if not isinstance(body, RoundSaved):
             raise ProtocolError(f"entry index={step.entry.index} is not a saved round")
+        if body.round_id in self._rounds:
+            self._rounds[body.round_id].content.check_saved_list(body.participant_ids)
         self._effects += self._versions.handle_publish(step, body)
         self._end_rounds(body.round_id, body.round_id if self._identity.hospital_id in body.participant_ids else 0)
         if self._versions.model is not None:
@@ -215,7 +272,7 @@ class Hospital:
 
     def _handle_plan(self, plan: RoundPlan) -> None:
         identity, model = self._identity, self._versions.model
-        if self._round is not None and self._round.plan.plan_hash == plan.plan_hash:
+        if plan.round_id in self._rounds and self._rounds[plan.round_id].content.plan.plan_hash == plan.plan_hash:
             return
         last_round_id = max(self._last_plan_round_id, self._versions.durable.version.round_id)
         if plan.round_id <= last_round_id:
@@ -225,9 +282,10 @@ class Hospital:
         check_plan(plan, identity.hospital_id, identity.boot_nonce, identity.policy, self.roster, model)
         round_ = HospitalRound(identity.hospital_id, plan, self.roster, identity.signer, self._clock)
         request = round_.request_pads() if identity.hospital_id in plan.layout.contributor_ids else None
-        self._discard_round()
-        self._updates.settle(plan.round_id - 1, included_round_id=0)
-        self._round, self._last_plan_round_id = round_, plan.round_id
+        self._rounds[plan.round_id], self._last_plan_round_id = _ActiveRound(round_), plan.round_id
+        self._discard_rounds(list(self._rounds)[:-MAX_ACTIVE_ROUND_COUNT])
+        # A leader opens a round only after the uploads of the previous one.
+        self._drawn_round_id = plan.round_id - 1
         layout, policy = plan.layout, plan.policy
         event = PlanAccepted(
             plan.round_id,
@@ -238,25 +296,28 @@ class Hospital:
             layout.holder_ids,
             layout.spare_count,
             layout.skip_limit,
+            prime=round_.prime,
         )
         self._effects.append(Record(event))
         if request is not None:
-            is_ready = self._updates.is_ready(model, self._clock())
+            is_ready = self._rounds[plan.round_id].claims_update = self._has_unclaimed_update(model, self._clock())
             self._effects.append(request if is_ready else Send(Decline(plan.round_id, "no update is ready", True)))
 
-    def _upload_update(self, round_: HospitalRound, pads: Mapping[int, Pad]) -> None:
+    def _upload_update(self, round_: HospitalRound, pads: Mapping[int, Pad]) -> list[Effect]:
+        """Earlier rounds may have been saved since the plan was accepted."""
         model = self._versions.model
-        if (
-            model is None
-            or model.digest != round_.plan.model_digest
-            or not self._updates.is_ready(model, self._clock())
-        ):
+        if model is None or model.task != round_.plan.task.widen() or not self._updates.is_ready(model, self._clock()):
             raise ProtocolError("no update is ready for the plan's model")
         skipped_ids = round_.select_skips(pads)
-        update, vector = self._updates.take_update(model, round_.round_id)
+        update, vector = self._updates.take_update(model, round_.plan)
         upload_effects = round_.mask_update(vector, pads, skipped_ids)
         event = UpdateMasked(round_.round_id, update.update_id, update.base_round_id, skipped_ids)
-        self._effects += [RecordUpdate(round_.round_id, vector), Record(event), *upload_effects]
+        return [RecordUpdate(round_.round_id, vector), Record(event), *upload_effects]
+
+    def _add_round_effects(self, round_: _ActiveRound, effects: list[Effect]) -> None:
+        messages = (effect.message for effect in effects if isinstance(effect, Send))
+        round_.sent_messages += [message for message in messages if isinstance(message, Upload | Acknowledge)]
+        self._effects += effects
 
     def _handle_round_message(self, message: LeaderRoundMessage) -> None:
         round_ = self._get_round(message.round_id)
@@ -264,51 +325,69 @@ class Hospital:
             raise ProtocolError(f"round_id={message.round_id} is not active at this hospital")
         match message:
             case Manifests():
-                self._effects += round_.handle_manifests(message)
+                self._add_round_effects(round_, round_.content.handle_manifests(message))
             case Close():
-                self._effects.append(self._versions.persist_witness(message.entry, round_.confirm_list(message)))
+                dependents = round_.content.confirm_list(message)
+                self._effects.append(self._versions.persist_witness(message.entry, dependents))
+                self._drawn_round_id = max(self._drawn_round_id, message.round_id)
+                round_.sent_messages.clear()
             case Unmask():
-                self._effects += round_.handle_unmask(message)
+                self._effects += round_.content.handle_unmask(message)
 
-    def _get_round(self, round_id: int) -> HospitalRound | None:
-        if self._round is not None and self._clock() >= self._round.timeout_at:
-            self._discard_round()
-        return self._round if self._round is not None and self._round.round_id == round_id else None
+    def _get_round(self, round_id: int) -> _ActiveRound | None:
+        self._discard_expired_rounds(self._clock())
+        return self._rounds.get(round_id)
 
-    def _discard_round(self) -> None:
-        if self._round is not None:
-            self._effects += self._round.end()
-            self._round = None
+    def _discard_expired_rounds(self, now: float) -> None:
+        self._discard_rounds([key for key, round_ in self._rounds.items() if now >= round_.content.timeout_at])
+
+    def _discard_rounds(self, round_ids: Iterable[int]) -> None:
+        for round_id in sorted(round_ids):
+            self._effects += self._rounds.pop(round_id).content.end()
 
     def _end_rounds(self, ended_round_id: int, included_round_id: int) -> None:
-        if self._round is not None and self._round.round_id <= ended_round_id:
-            self._discard_round()
-        self._updates.settle(ended_round_id, included_round_id)
-        self._ended_round_id = ended_round_id
-        self._report_stock_at = -math.inf
+        self._discard_rounds([round_id for round_id in self._rounds if round_id <= ended_round_id])
+        self._updates.record_outcome(self._rounds, included_round_id)
+        self._ended_round_id, self._drawn_round_id = ended_round_id, max(self._drawn_round_id, ended_round_id)
+
+    def _has_unclaimed_update(self, model: Model, now: float) -> bool:
+        return self._updates.is_ready(model, now) and not any(item.claims_update for item in self._rounds.values())
 
     def _report_readiness(self, welcome: Welcome, now: float) -> None:
         model = self._versions.model
         is_ready = False
         if model is not None and welcome.is_job_running:
-            is_ready = self._updates.is_ready(model, now)
+            is_ready = self._has_unclaimed_update(model, now)
             if computation := self._updates.start_computation(model, self._versions.durable.version.round_id, now):
                 # Training needs no fsync, so it starts ahead of one.
                 self._effects.insert(0, computation)
-        digest = b"" if model is None else model.digest
-        status = Status(self._ended_round_id, digest, is_ready, truncate_text(self._updates.problem))
-        if status != self._sent_status:
+        status = Status(
+            ended_round_id=self._ended_round_id,
+            task_id="" if model is None else model.task.task_id,
+            is_ready=is_ready,
+            problem=truncate_text(self._updates.problem),
+            plan_round_id=max(self._seen_plan_round_id, self._ended_round_id) if is_ready else 0,
+            training_s=self._updates.training_s,
+        )
+        # The leader knows that its plan has claimed the update, so that change needs no message.
+        sent, is_claimed = self._sent_status, not is_ready and self._seen_plan_round_id > self._ended_round_id
+        if is_claimed and sent and (sent.ended_round_id, sent.problem) == (status.ended_round_id, status.problem):
+            return
+        if status != sent:
             self._sent_status = status
-            self._effects.append(Send(status))
+            remaining_cost = max(self._updates.get_remaining_cost(), 0.0)
+            self._effects.append(Send(msgspec.structs.replace(status, remaining_cost=remaining_cost)))
 
     def _report_stock(self, welcome: Welcome, now: float) -> None:
         if self._is_reading_stock:
             return
         if now >= self._report_stock_at:
             self._is_reading_stock, self._report_stock_at = True, now + welcome.report_interval_s
-            peer_ids = tuple(sorted(key for key in self.roster.hospital_ids if key > self._identity.hospital_id))
+            identity = self._identity
+            member_ids = self.roster.hospital_ids if identity.has_higher_peers else ()
+            peer_ids = tuple(sorted(key for key in member_ids if key > identity.hospital_id))
             self._effects.append(
-                ReportStock(self._ended_round_id, self.roster.version, peer_ids, welcome.stock_lifetime_s)
+                ReportStock(self._drawn_round_id, self.roster.version, peer_ids, self._stock_lifetime_s)
             )
         else:
             self.deadline = min(self.deadline, self._report_stock_at)

@@ -1,6 +1,7 @@
 """A hospital's updates between training and masking."""
 
 import math
+from collections.abc import Container
 from dataclasses import dataclass
 from typing import Any, Protocol
 
@@ -8,6 +9,7 @@ from padsum.errors import PadsumError
 from padsum.masking.task import IntegerVector
 from padsum.protocol.hospital.effects import Compute
 from padsum.protocol.model import Model
+from padsum.protocol.plan import RoundPlan
 
 # A training update waits while an evaluation round passes.
 MAX_PENDING_COUNT = 2
@@ -21,7 +23,9 @@ class Encoder(Protocol):
     def check_job(self, model: Any, closed_round_count: int) -> None:
         """Raise PadsumError if this hospital will not contribute to the model's job."""
 
-    def encode(self, contribution: Any, model: Any) -> IntegerVector: ...
+    def encode(self, contribution: Any, model: Any, encoding: bytes, honest_count: int) -> IntegerVector: ...
+
+    def get_remaining_cost(self) -> float: ...
 
     def settle(self, included: bool) -> None:
         """Learn whether the last encoded update is in a saved round."""
@@ -44,6 +48,9 @@ class Updates:
     def __init__(self, encoder: Encoder, max_staleness_s: float) -> None:
         self.problem = ""
         self.retry_at = -math.inf
+        self.training_s = 0.0
+        # Whether the leader expects to open the next round before the last one has ended.
+        self.trains_ahead = False
         self._encoder = encoder
         self._max_staleness_s = max_staleness_s
         self._pending: dict[str, PendingUpdate] = {}
@@ -67,6 +74,9 @@ class Updates:
             if self._is_job_refused:
                 self._is_job_refused, self.problem = False, ""
 
+    def get_remaining_cost(self) -> float:
+        return self._encoder.get_remaining_cost()
+
     def is_ready(self, model: Model, now: float) -> bool:
         update = self._pending.get(model.task.task_id)
         return (
@@ -76,8 +86,8 @@ class Updates:
         )
 
     def start_computation(self, model: Model, round_id: int, now: float) -> Compute | None:
-        """After an upload, training waits for the round's outcome, so that it starts from the next version."""
-        is_busy = self._computing is not None or self._unsettled_round_id is not None
+        """Unless `trains_ahead`, training waits for the outcome of the last upload and starts from the next version."""
+        is_busy = self._computing is not None or (self._unsettled_round_id is not None and not self.trains_ahead)
         if is_busy or self._is_job_refused or now < self.retry_at or model.is_finished or self.is_ready(model, now):
             return None
         self._update_count += 1
@@ -95,20 +105,23 @@ class Updates:
         elif update is not None and update.lineage == self._lineage:
             self.problem = self.problem if self._is_job_refused else ""
             self._retry_delay_s = FIRST_RETRY_S
-            update.contribution = result
+            update.contribution, self.training_s = result, now - update.started_at
             self._pending.pop(update.task_id, None)
             self._pending[update.task_id] = update
             if len(self._pending) > MAX_PENDING_COUNT:
                 del self._pending[next(iter(self._pending))]
 
-    def take_update(self, model: Model, round_id: int) -> tuple[PendingUpdate, IntegerVector]:
+    def take_update(self, model: Model, plan: RoundPlan) -> tuple[PendingUpdate, IntegerVector]:
         """Quantize the pending update and forget it, so that it is masked once at most."""
         update = self._pending.pop(model.task.task_id)
-        vector = self._encoder.encode(update.contribution, model)
-        self._unsettled_round_id = round_id
+        vector = self._encoder.encode(
+            update.contribution, model, plan.encoding or b"", plan.policy.min_honest_participants
+        )
+        self._unsettled_round_id = plan.round_id
         return update, vector
 
-    def settle(self, ended_round_id: int, included_round_id: int) -> None:
-        if self._unsettled_round_id is not None and self._unsettled_round_id <= ended_round_id:
+    def record_outcome(self, active_round_ids: Container[int], included_round_id: int) -> None:
+        """Tell the encoder whether the last upload was saved, once its round is no longer active."""
+        if self._unsettled_round_id is not None and self._unsettled_round_id not in active_round_ids:
             self._encoder.settle(self._unsettled_round_id == included_round_id)
             self._unsettled_round_id = None

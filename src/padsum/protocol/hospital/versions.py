@@ -1,34 +1,52 @@
 """A hospital's current model, and the rules under which it shows a version."""
 
+from collections import deque
 from collections.abc import Callable
+from typing import Any
 
 from padsum.events import VersionAdopted, VersionShown
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.history import apply_step
+from padsum.protocol.history import MAX_STEP_COUNT, apply_step
 from padsum.protocol.hospital.effects import DurableState, Effect, Persist, Record, Send
 from padsum.protocol.log import Entry, ModelVersion, RoundSaved
-from padsum.protocol.messages import Publish, Welcome
+from padsum.protocol.messages import Publish, Snapshot, Welcome
 from padsum.protocol.model import Model
 
 
 class Versions:
     """The disk may be an old copy, so the first version after a start is only adopted; later ones are shown."""
 
-    def __init__(self, durable: DurableState, load_model: Callable[[bytes], Model]) -> None:
+    def __init__(self, durable: DurableState, load_model: Callable[[Any], Model]) -> None:
         self.durable = durable
         self.model: Model | None = None
         self.is_confirmed = False
         self._load_model = load_model
+        self._snapshot: Snapshot | None = None
+        self._missed_steps: deque[Publish] = deque(maxlen=MAX_STEP_COUNT)
+
+    def buffer_catch_up(self, message: Snapshot | Publish) -> None:
+        """Keep a message for the next Welcome."""
+        if isinstance(message, Snapshot):
+            self._snapshot = message
+        else:
+            self._missed_steps.append(message)
+
+    @property
+    def has_snapshot(self) -> bool:
+        return self._snapshot is not None
 
     def handle_welcome(self, welcome: Welcome) -> list[Effect]:
+        snapshot, steps = self._snapshot, list(self._missed_steps)[-welcome.step_count :] if welcome.step_count else []
+        self._snapshot = None
+        self._missed_steps.clear()
         version, known = welcome.version, self.durable.version
         if version.position < known.position or (version.position == known.position and version != known):
             raise ProtocolError(
                 f"the leader's model version round_id={version.round_id} does not follow this hospital's "
                 f"round_id={known.round_id}"
             )
-        model = self.model if welcome.snapshot is None else self._load_model(welcome.snapshot)
-        for step in welcome.missed:
+        model = self.model if snapshot is None else self._load_model(snapshot.model)
+        for step in steps:
             model = apply_step(self._require_model(model), step)
         if version.digest != (b"" if model is None else model.digest):
             raise ProtocolError(f"the model does not match the digest of version round_id={version.round_id}")

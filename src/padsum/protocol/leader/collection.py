@@ -1,139 +1,179 @@
 """The timing and message flow of an open round at the leader: Upload and Acknowledge."""
 
 import math
-from collections.abc import Collection, Set
+from collections.abc import Collection
 
-from padsum.protocol.leader.effects import Effect, Send
+from padsum.protocol.leader.effects import Commit, Effect, Send
 from padsum.protocol.leader.health import RoundObservations
-from padsum.protocol.leader.latency import LatencyHistory, PhaseTimer
+from padsum.protocol.leader.latency import PhaseTimer
 from padsum.protocol.leader.summation import Summation
+from padsum.protocol.leader.timing import Timing
+from padsum.protocol.messages import Resend
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.round_messages import Acknowledge, Decline, Manifests, SignedManifest, Upload
 
-# The rest of the plan's timeout is for unmasking, a failover included.
-OPEN_TIMEOUT_FRACTION = 0.5
 # Each batch of manifests costs every holder one request per key server.
 MANIFEST_BATCH_INTERVAL_S = 0.25
+# How long a round that would otherwise be lost waits for disconnected holders.
+RECONNECT_TIMEOUT_S = 1.0
 
 
 class OpenRound:
+    """Ends with either `close_commit` or `failure_reason`."""
+
     def __init__(
         self,
         plan: RoundPlan,
         summation: Summation,
         observations: RoundObservations,
         connected_ids: Collection[int],
-        latencies: tuple[LatencyHistory, LatencyHistory],
+        timing: Timing,
         now: float,
     ) -> None:
-        self.plan = plan
-        self.opened_at = now
         self.summation = summation
-        self.observations = observations
         self.holder_ids = set(plan.layout.holder_ids).intersection(connected_ids)
-        upload_latencies, self._acknowledge_latencies = latencies
-        self._upload_timer = PhaseTimer(upload_latencies, set(plan.layout.contributor_ids) & set(connected_ids), now)
-        self._acknowledge_timer: PhaseTimer | None = None
-        self._unsent_manifests: list[SignedManifest] = []
-        self._send_manifests_at = math.inf
-        self._timeout_at = now + plan.timeout_s * OPEN_TIMEOUT_FRACTION
-        self._is_decided = False
-        self.deadline = self._timeout_at
+        contributor_ids = set(plan.layout.contributor_ids).intersection(connected_ids)
+        self.upload_timer = PhaseTimer(timing.upload_latencies, contributor_ids, now)
+        self.acknowledge_timer: PhaseTimer | None = None
+        self.close_commit: Commit | None = None
         self.failure_reason: str | None = None
+        self.deadline = now
+        self._plan = plan
+        self._observations = observations
+        self._timing = timing
+        self._manifests: list[SignedManifest] = []
+        self._sent_manifest_count = 0
+        self._send_manifests_at = math.inf
+        self._upload_timeout_at, self._timeout_at = (now + limit_s for limit_s in timing.split_timeout(plan.timeout_s))
+        # A member that has disconnected is no longer awaited by the timers, but its messages still count.
+        self._disconnect_times: dict[int, float] = {}
+        self._interrupted_upload_ids: set[int] = set()
+
+    @property
+    def is_decided(self) -> bool:
+        return self.close_commit is not None or self.failure_reason is not None
 
     def handle_upload(self, hospital_id: int, upload: Upload, now: float) -> None:
         """A late upload is dropped; its pads are never subtracted, so it stays hidden."""
-        is_collecting = self._acknowledge_timer is None and not self._is_decided
-        is_first = hospital_id not in self.summation.uploader_ids
-        if is_collecting and is_first and self.summation.add_upload(hospital_id, upload):
-            self._unsent_manifests.append(upload.signed_manifest)
+        if self._needs_upload(hospital_id) and self.summation.add_upload(hospital_id, upload):
+            self._manifests.append(upload.signed_manifest)
             self._send_manifests_at = min(self._send_manifests_at, now + MANIFEST_BATCH_INTERVAL_S)
-        self._upload_timer.record_arrival(hospital_id, now)
+        self._interrupted_upload_ids.discard(hospital_id)
+        self.upload_timer.record_arrival(hospital_id, now)
 
     def handle_acknowledgement(self, holder_id: int, message: Acknowledge, now: float) -> None:
         self.summation.add_acknowledgement(holder_id, message)
-        if self._acknowledge_timer is not None and self.summation.has_acknowledged_all(holder_id):
-            self._acknowledge_timer.record_arrival(holder_id, now)
+        if self.acknowledge_timer is not None and self.summation.has_acknowledged_all(holder_id):
+            self.acknowledge_timer.record_arrival(holder_id, now)
 
     def handle_decline(self, hospital_id: int, message: Decline, now: float) -> None:
-        if not self._is_decided:
-            self.observations.failures.setdefault(hospital_id, message.reason)
-        self._upload_timer.remove(hospital_id, now)
+        if not self.is_decided:
+            self._observations.failures.setdefault(hospital_id, message.reason)
+        self._interrupted_upload_ids.discard(hospital_id)
+        self.upload_timer.remove_hospital(hospital_id, now)
         if not message.is_holding:
-            self.handle_disconnect(hospital_id, now)
+            self._remove_holder(hospital_id, now)
 
     def handle_disconnect(self, hospital_id: int, now: float) -> None:
-        if not self._is_decided:
-            self.holder_ids.discard(hospital_id)
-        self._upload_timer.remove(hospital_id, now)
-        if self._acknowledge_timer is not None:
-            self._acknowledge_timer.remove(hospital_id, now)
+        self._disconnect_times[hospital_id] = now
+        if hospital_id in self.upload_timer.pending_ids:
+            self._interrupted_upload_ids.add(hospital_id)
+            self.upload_timer.remove_hospital(hospital_id, now)
+        self._remove_holder(hospital_id, now)
 
-    def has_sent_manifests(self, holder_id: int) -> bool:
-        """Return whether this holder has been sent every manifest, without which it cannot confirm a list."""
-        return holder_id in self.holder_ids or self.summation.has_acknowledged_all(holder_id)
+    def handle_reconnect(self, hospital_id: int) -> list[Effect]:
+        """Return the messages that bring a member up to date after its connection was lost."""
+        effects: list[Effect] = []
+        is_holder = hospital_id in self._plan.layout.holder_ids
+        if not self.is_decided:
+            effects.append(Send([hospital_id], Resend(self._plan.round_id, self._needs_upload(hospital_id))))
+            if is_holder:
+                self.holder_ids.add(hospital_id)
+        if is_holder and self._sent_manifest_count and not self.summation.has_acknowledged_all(hospital_id):
+            manifests = tuple(self._manifests[: self._sent_manifest_count])
+            effects.append(Send([hospital_id], Manifests(self._plan.round_id, manifests)))
+        return effects
 
     def get_overdue_ids(self) -> set[int]:
-        """Return the holders that still owe an acknowledgement."""
-        return set() if self._acknowledge_timer is None else self._acknowledge_timer.pending_ids
+        """Return the members that have not answered the last message that this phase sent them."""
+        if self.acknowledge_timer is None:
+            return set(self.upload_timer.pending_ids)
+        return self.acknowledge_timer.pending_ids | (self.upload_timer.pending_ids - self.holder_ids)
 
     def get_complete_holder_ids(self, participant_ids: Collection[int]) -> set[int]:
         """Return the connected holders that have acknowledged every pad of this list."""
         return self.summation.select_complete_holders(self.holder_ids, participant_ids)
 
-    def poll(self, silent_ids: Set[int], now: float) -> list[Effect]:
-        """Return the effects that are due. A round ends with a Commit of its list, or with a `failure_reason`.
-
-        A phase ends once it awaits only `silent_ids`. Until then their messages count like any others.
-        """
-        effects: list[Effect] = []
-        if self._is_decided:
-            return effects
-        if self._acknowledge_timer is None:
-            has_minimum = len(self.summation.uploader_ids) >= self.plan.policy.min_participants
-            # Part of the timeout is kept for the acknowledgements.
-            latest_at = self.opened_at + 0.7 * (self._timeout_at - self.opened_at)
-            ends_at = min(self._upload_timer.get_deadline(), latest_at)
-            if self._upload_timer.pending_ids <= silent_ids:
-                ends_at = now
-            elif not has_minimum:
-                ends_at = latest_at
-            if now >= ends_at and not has_minimum:
-                minimum = self.plan.policy.min_participants
-                self._finish(f"upload_count={len(self.summation.uploader_ids)} is below min_participants={minimum}")
-                return effects
-            if self._unsent_manifests and now >= min(ends_at, self._send_manifests_at):
-                effects.append(
-                    Send(tuple(self.holder_ids), Manifests(self.plan.round_id, tuple(self._unsent_manifests)))
-                )
-                self._unsent_manifests, self._send_manifests_at = [], math.inf
-            if now < ends_at:
-                self.deadline = min(ends_at, self._send_manifests_at)
-                return effects
-            self._upload_timer.finish()
-            awaited_ids = [
-                holder_id for holder_id in self.holder_ids if not self.summation.has_acknowledged_all(holder_id)
-            ]
-            answered_count = len(self.holder_ids) - len(awaited_ids)
-            self._acknowledge_timer = PhaseTimer(self._acknowledge_latencies, awaited_ids, now, answered_count)
-        self.deadline = min(self._acknowledge_timer.get_deadline(), self._timeout_at)
-        expected_ids = self._acknowledge_timer.pending_ids - silent_ids
-        # A holder whose upload is overdue gets a second timeout only if no list exists without it.
-        if expected_ids - self._upload_timer.pending_ids and now < self.deadline:
-            return effects
-        if (commit := self.summation.close_round(self.holder_ids)) is not None:
-            self._finish()
-            return [*effects, commit]
-        if expected_ids and now < self._timeout_at:
-            self.deadline = self._timeout_at
-        else:
-            self._finish(self.summation.explain_missing_list(self.holder_ids))
+    def poll(self, now: float) -> list[Effect]:
+        if self.is_decided:
+            return []
+        effects = self._poll_uploads(now) if self.acknowledge_timer is None else []
+        if self.acknowledge_timer is not None:
+            self._poll_acknowledgements(self.acknowledge_timer, now)
         return effects
 
+    def _needs_upload(self, hospital_id: int) -> bool:
+        return self.acknowledge_timer is None and not self.is_decided and hospital_id not in self.summation.uploader_ids
+
+    def _remove_holder(self, hospital_id: int, now: float) -> None:
+        if not self.is_decided:
+            self.holder_ids.discard(hospital_id)
+        if self.acknowledge_timer is not None:
+            self.acknowledge_timer.remove_hospital(hospital_id, now)
+
+    def _get_reconnect_deadline(self, hospital_ids: Collection[int], is_round_at_risk: bool) -> float:
+        timeout_s = max(self._timing.slack_s, RECONNECT_TIMEOUT_S if is_round_at_risk else 0)
+        return max((self._disconnect_times[key] + timeout_s for key in hospital_ids), default=-math.inf)
+
+    def _get_upload_deadline(self, has_minimum: bool) -> float:
+        timing, timer = self._timing, self.upload_timer
+        awaited_ids = (timer.pending_ids - timing.silent_ids) | (self._interrupted_upload_ids & timing.transferring_ids)
+        if awaited_ids and not has_minimum:
+            return self._upload_timeout_at
+        deadline = max(
+            timer.get_deadline(awaited_ids, timing.transferring_ids, timing.transfer_timeout_s),
+            self._get_reconnect_deadline(self._interrupted_upload_ids, is_round_at_risk=not has_minimum),
+        )
+        return min(deadline, self._upload_timeout_at)
+
+    def _poll_uploads(self, now: float) -> list[Effect]:
+        upload_count, minimum = len(self.summation.uploader_ids), self._plan.policy.min_participants
+        ends_at = self._get_upload_deadline(has_minimum=upload_count >= minimum)
+        if now >= ends_at and upload_count < minimum:
+            self._finish(f"upload_count={upload_count} is below min_participants={minimum}")
+            return []
+        effects: list[Effect] = []
+        if self._sent_manifest_count < len(self._manifests) and now >= min(ends_at, self._send_manifests_at):
+            manifests = tuple(self._manifests[self._sent_manifest_count :])
+            effects.append(Send(tuple(self.holder_ids), Manifests(self._plan.round_id, manifests)))
+            self._sent_manifest_count, self._send_manifests_at = len(self._manifests), math.inf
+        self.deadline = min(ends_at, self._send_manifests_at)
+        if now >= ends_at:
+            self.upload_timer.finish_phase(self._timing.transferring_ids)
+            holder_ids = self.holder_ids - self._disconnect_times.keys()
+            awaited_ids = [key for key in holder_ids if not self.summation.has_acknowledged_all(key)]
+            answered_count = len(holder_ids) - len(awaited_ids)
+            self.acknowledge_timer = PhaseTimer(self._timing.acknowledge_latencies, awaited_ids, now, answered_count)
+        return effects
+
+    def _poll_acknowledgements(self, timer: PhaseTimer, now: float) -> None:
+        expected_ids = timer.pending_ids - self._timing.silent_ids
+        # A holder whose upload is overdue gets a second timeout only if no list exists without it.
+        self.deadline = min(timer.get_deadline(expected_ids - self.upload_timer.pending_ids), self._timeout_at)
+        if now < self.deadline:
+            return
+        self.close_commit = self.summation.close_round(self.holder_ids)
+        if self.close_commit is not None:
+            self._finish()
+            return
+        reconnect_deadline = self._get_reconnect_deadline(self._disconnect_times, is_round_at_risk=True)
+        self.deadline = self._timeout_at if expected_ids else min(reconnect_deadline, self._timeout_at)
+        if now >= self.deadline:
+            self._finish(self.summation.explain_missing_list(self.holder_ids))
+
     def _finish(self, failure_reason: str | None = None) -> None:
-        self._is_decided, self.failure_reason = True, failure_reason
-        self.deadline = math.inf
-        self._upload_timer.finish()
-        if self._acknowledge_timer is not None:
-            self._acknowledge_timer.finish()
+        self.failure_reason, self.deadline = failure_reason, math.inf
+        for timer in (self.upload_timer, self.acknowledge_timer):
+            if timer is not None:
+                timer.finish_phase(self._timing.transferring_ids)
         self.summation.release_payloads()

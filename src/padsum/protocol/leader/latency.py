@@ -1,7 +1,7 @@
 """Timeouts that follow measured latencies (journal/round-timeouts.md)."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Collection, Container, Iterable
 from dataclasses import dataclass
 
 QUORUM_FRACTION = 0.6
@@ -23,9 +23,9 @@ class _Site:
 class LatencyHistory:
     """Each hospital's latency in one phase of the round."""
 
-    def __init__(self, cheap_wait_s: float, max_wait_s: float) -> None:
-        self._cheap_wait_s = cheap_wait_s
-        self._max_wait_s = max_wait_s
+    def __init__(self, straggler_timeout_s: float, min_timeout_s: float = 0.0) -> None:
+        self._straggler_timeout_s = straggler_timeout_s
+        self._min_timeout_s = min_timeout_s
         self._sites: dict[int, _Site] = {}
 
     def record_arrival(self, hospital_id: int, latency_s: float, is_timely: bool) -> None:
@@ -35,25 +35,27 @@ class LatencyHistory:
         if is_timely:
             site.missed_count = 0
 
-    def record_miss(self, hospital_id: int) -> None:
+    def record_miss(self, hospital_id: int, is_transferring: bool) -> None:
         site = self._sites.setdefault(hospital_id, _Site())
         site.missed_count += 1
-        site.silent_count += 1
+        site.silent_count = 0 if is_transferring else site.silent_count + 1
 
-    def get_timeout(self, hospital_id: int, default_timeout_s: float) -> float:
-        """Return how long a phase waits for this hospital.
+    def get_timeout(self, hospital_id: int, default_timeout_s: float, transfer_timeout_s: float | None = None) -> float:
+        """Return how long a phase waits for this hospital. `transfer_timeout_s` is set while its bytes still arrive.
 
-        A site that is slow beyond `cheap_wait_s` gets its time in one round of SLOW_SITE_PERIOD, so that it neither
-        sets everyone's pace nor stays excluded. The same holds for a site that has stopped answering.
+        A site that is slower than `straggler_timeout_s` gets its time in one round of SLOW_SITE_PERIOD, so that it
+        neither limits the round rate nor stays excluded. The same holds for a site that has stopped answering.
         """
-        site = self._sites.get(hospital_id, _Site())
+        site = self._sites.get(hospital_id) or _Site()
         is_due = site.missed_count % SLOW_SITE_PERIOD == SLOW_SITE_PERIOD - 1
-        if site.silent_count >= MAX_SILENT_COUNT and not is_due:
-            return 0.0
-        timeout_s = min(site.latency_s * LATENCY_FACTOR, self._max_wait_s)
+        timeout_s, usual_timeout_s = max(default_timeout_s, self._min_timeout_s), site.latency_s * LATENCY_FACTOR
+        if transfer_timeout_s is not None:
+            return math.inf if is_due else max(timeout_s, transfer_timeout_s, self._straggler_timeout_s)
         if is_due:
-            timeout_s = max(timeout_s, self._cheap_wait_s)
-        return max(timeout_s, default_timeout_s) if is_due or timeout_s <= self._cheap_wait_s else default_timeout_s
+            return max(timeout_s, usual_timeout_s, self._straggler_timeout_s)
+        if site.silent_count >= MAX_SILENT_COUNT:
+            return 0.0
+        return max(timeout_s, usual_timeout_s) if usual_timeout_s <= self._straggler_timeout_s else timeout_s
 
 
 class PhaseTimer:
@@ -74,9 +76,9 @@ class PhaseTimer:
         if hospital_id in self.pending_ids:
             self._arrival_count += 1
             self._history.record_arrival(hospital_id, now - self._started_at, not self._is_finished)
-            self.remove(hospital_id, now)
+            self.remove_hospital(hospital_id, now)
 
-    def remove(self, hospital_id: int, now: float) -> None:
+    def remove_hospital(self, hospital_id: int, now: float) -> None:
         """Stop waiting for a hospital."""
         self.pending_ids.discard(hospital_id)
         self._check_quorum(now)
@@ -86,14 +88,20 @@ class PhaseTimer:
         if self._default_timeout_s == math.inf and self._arrival_count >= quorum:
             self._default_timeout_s = 2 * (now - self._started_at) + MIN_SLACK_S
 
-    def get_deadline(self) -> float:
-        if self.pending_ids and self._default_timeout_s == math.inf:
+    def get_deadline(
+        self, awaited_ids: Collection[int], transferring_ids: Container[int] = (), transfer_timeout_s: float = 0.0
+    ) -> float:
+        if awaited_ids and self._default_timeout_s == math.inf:
             return math.inf
-        timeouts = (self._history.get_timeout(hospital_id, self._default_timeout_s) for hospital_id in self.pending_ids)
-        return self._started_at + max(timeouts, default=0.0)
+        default_timeout_s = self._default_timeout_s
+        timeouts_s = (
+            self._history.get_timeout(key, default_timeout_s, transfer_timeout_s if key in transferring_ids else None)
+            for key in awaited_ids
+        )
+        return self._started_at + max(timeouts_s, default=0.0)
 
-    def finish(self) -> None:
+    def finish_phase(self, transferring_ids: Container[int] = ()) -> None:
         if not self._is_finished:
             self._is_finished = True
             for hospital_id in self.pending_ids:
-                self._history.record_miss(hospital_id)
+                self._history.record_miss(hospital_id, hospital_id in transferring_ids)

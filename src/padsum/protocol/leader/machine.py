@@ -1,54 +1,90 @@
 """The leader of one term.
 
 Feed it inputs through the `handle_*` methods. After any of them, and at `deadline`, call `poll` and carry out the
-returned effects in order. At most one Commit and one Fence are in progress at a time.
+returned effects in order.
+
+Several rounds may be active. Only the last one collects uploads, and only the first one can end. So at most two Commit
+effects are in progress, one that reserves IDs or closes a round and one that ends a round, and neither depends on the
+other. At most one Fence is in progress.
 """
 
 import math
-from bisect import bisect_right
-from collections.abc import Mapping
+from collections import deque
+from collections.abc import Mapping, Set
+from dataclasses import dataclass
 
 from padsum.errors import PadsumError
 from padsum.events import MessageRefused, RoundAbandonCommitted, RoundOpenCommitted, RoundSaveCommitted
-from padsum.masking.layout import Layout, get_pad_bytes
+from padsum.masking.layout import get_pad_bytes
 from padsum.masking.policy import Policy
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.history import ModelHistory
 from padsum.protocol.leader.effects import Commit, Effect, Fence, Record, Send
 from padsum.protocol.leader.health import Health
-from padsum.protocol.leader.latency import LatencyHistory
+from padsum.protocol.leader.latency import PhaseTimer
+from padsum.protocol.leader.planning import RoundPlanner
 from padsum.protocol.leader.rounds import LeaderRound
-from padsum.protocol.leader.sessions import Sessions, decode_stock_report
-from padsum.protocol.log import Entry, LogState, RoundAbandoned, RoundClosed, RoundOpened, RoundSaved
-from padsum.protocol.messages import Hello, Publish, Refusal, Status, StockReport
+from padsum.protocol.leader.sessions import Sessions
+from padsum.protocol.leader.timing import Timing
+from padsum.protocol.log import Entry, LogState, RoundAbandoned, RoundClosed, RoundSaved, RoundsReserved, apply_body
+from padsum.protocol.messages import (
+    Heartbeat,
+    Hello,
+    Publish,
+    Refusal,
+    SessionMessage,
+    Status,
+    StockLifetime,
+    StockReport,
+)
 from padsum.protocol.model import Model
 from padsum.protocol.plan import RoundPlan
-from padsum.protocol.round_messages import Abandon, Decline, HospitalRoundMessage, Open, truncate_text
+from padsum.protocol.round_messages import (
+    Abandon,
+    Acknowledge,
+    Decline,
+    HospitalRoundMessage,
+    Open,
+    Upload,
+    truncate_text,
+)
 from padsum.scheduling.decisions import Wait
 from padsum.scheduling.scheduler import Scheduler
-from padsum.scheduling.settings import RoundSettings
+from padsum.scheduling.settings import STOCK_LIFETIME_FACTOR, RoundSettings
 
+CHECKPOINT_PERIOD = 100
 COMMIT_RETRY_S = 0.5
 # How long after a round its spare holders may still answer before they count as failed.
 LATE_ANSWER_TIMEOUT_S = 0.3
-DECISION_INTERVAL_S_PER_HOSPITAL = 1e-4
-MIN_CHEAP_WAIT_S = 1.0
+# The number of ended rounds whose late messages still count as measurements of latency.
+MAX_ENDED_ROUND_COUNT = 16
 # A restarted hospital is sent the whole model. Hundreds of them in one poll would delay the heartbeats by seconds.
 MAX_WELCOMES_PER_POLL = 4
 
 
+@dataclass
+class _EndedRound:
+    """`unreported_round` is released once the scheduler has its result."""
+
+    round_id: int
+    ended_at: float
+    timers: dict[type, PhaseTimer | None]
+    unreported_round: LeaderRound | None
+
+
 class Leader:
-    """`history` is None before the first job. `masked_sum` is the blob of an inherited closed round."""
+    """`history` is None before the first job. An inherited round without a blob in `masked_sums` is abandoned."""
 
     def __init__(
         self,
         term: int,
         state: LogState,
         history: ModelHistory | None,
-        masked_sum: bytes | None,
+        masked_sums: Mapping[int, bytes],
         policy: Policy,
         settings: RoundSettings,
         now: float,
+        checkpoint_period: int | None = None,
     ) -> None:
         self.term = term
         self.state = state
@@ -56,35 +92,51 @@ class Leader:
         self.sessions = Sessions(state, settings)
         self.scheduler = Scheduler(policy, settings)
         self.health = Health()
-        self.round: LeaderRound | None = None
+        self.timing = Timing(settings)
+        self.planner = RoundPlanner(term, policy, self.sessions, self.scheduler, self.health, self.timing)
+        # By ascending round ID.
+        self.rounds: dict[int, LeaderRound] = {}
         self.wait: Wait | None = None
-        self.storage_problem = ""
-        # While this is set no round opens, so that the daemon can commit a job or roster change.
-        self.is_held = False
+        # No round opens while either is set. The daemon sets them: for a job change, roster change or handover, and
+        # while it expects the log to refuse a commit.
+        self.is_scheduling_paused = False
+        self.expected_storage_problem = ""
         self.deadline = now
-        self._policy = policy
         self._settings = settings
-        # Paced rounds have time to spare, so they wait longer for slow sites rather than lose them or the key.
-        self._spare_time_s = min(settings.interval_s / 10, settings.timeout_s / 4)
-        waits_s = max(MIN_CHEAP_WAIT_S, self._spare_time_s), settings.timeout_s / 3
-        self._latencies = LatencyHistory(*waits_s), LatencyHistory(*waits_s)
+        self._checkpoint_period = checkpoint_period or CHECKPOINT_PERIOD
         self._effects: list[Effect] = []
-        self._commit: Commit | None = None
-        self._retry_commit_at = math.inf
+        self._refused_commits: list[Commit] = []
+        self._refusal_reason = ""
+        self._retry_commits_at = math.inf
         self._fenced_hellos: list[tuple[int, Hello]] | None = None
         self._confirmed_hellos: list[tuple[int, Hello]] = []
-        self._last_round: LeaderRound | None = None
-        self._record_result_at: float | None = None
-        self._next_round_id = state.last_round_id + 1
-        self._earliest_decision_at = now
-        if state.plan is not None:
-            self.round = LeaderRound(state.plan, self.sessions.roster, self.health)
-            if state.closed_entry is not None and masked_sum is not None:
-                self.round.start_unmasking(state.closed_entry, masked_sum, (), self._spare_time_s, now)
+        self._ended_rounds: deque[_EndedRound] = deque()
+        self._next_round_id: int | None = None
+        self._is_reserving = False
+        self._is_overlapping = False
+        for plan in state.active_plans:
+            self.rounds[plan.round_id] = LeaderRound(plan, self.sessions.roster, self.timing, now)
+        for (round_id, round_), entry in zip(self.rounds.items(), state.closed_entries, strict=False):
+            if round_id in masked_sums:
+                round_.start_unmasking(entry, masked_sums[round_id], (), now)
 
     @property
     def is_idle(self) -> bool:
-        return self.round is None and self._commit is None
+        return not self.rounds and not self._is_reserving
+
+    @property
+    def round(self) -> LeaderRound | None:
+        """The oldest active round."""
+        return next(iter(self.rounds.values()), None)
+
+    @property
+    def storage_problem(self) -> str:
+        return self._refusal_reason or self.expected_storage_problem
+
+    def get_live_ids(self, now: float) -> set[int]:
+        """Return the hospitals that are up to date and owe no overdue answer."""
+        overdue_id_sets = (item.get_overdue_ids(now) for item in self.rounds.values() if not item.is_collecting)
+        return self.sessions.get_live_ids(self.timing.silent_ids).difference(*overdue_id_sets)
 
     def handle_hello(self, hospital_id: int, hello: Hello, now: float) -> None:
         """Start a session. On ProtocolError an existing session of this hospital continues."""
@@ -92,25 +144,27 @@ class Leader:
             raise ProtocolError(f"term={hello.term} is not the leader's term={self.term}")
         self.sessions.check_admission(hospital_id, hello, now)
         self.handle_disconnect(hospital_id, now)
-        self.sessions.add(hospital_id, hello, now)
+        self.sessions.add_session(hospital_id, hello, now)
+        self.timing.record_activity(hospital_id)
         if hello.is_confirmed:
-            self._welcome(hospital_id)
+            self._welcome_hospital(hospital_id)
 
-    def handle_message(
-        self, hospital_id: int, message: Status | StockReport | HospitalRoundMessage, now: float
-    ) -> None:
+    def handle_message(self, hospital_id: int, message: SessionMessage, now: float) -> None:
         session = self.sessions.get(hospital_id)
         if session is None or not session.is_welcomed:
             return
         session.heard_at = now
-        self.sessions.silent_ids.discard(hospital_id)
+        self.timing.record_activity(hospital_id)
         try:
-            if isinstance(message, Status):
-                session.status = message
-            elif isinstance(message, StockReport):
-                self._observe_stock(hospital_id, message, now)
-            elif (round_ := self._find_round(message.round_id)) is not None:
-                self._effects += round_.handle_message(hospital_id, message, now)
+            match message:
+                case Heartbeat():
+                    self.sessions.record_heartbeat(hospital_id, message, now)
+                case Status():
+                    session.status = message
+                case StockReport():
+                    self.planner.observe_stock(hospital_id, message, now)
+                case _:
+                    self._handle_round_message(hospital_id, message, now)
         except PadsumError as error:
             self.refuse_message(hospital_id, getattr(message, "round_id", None), error, now)
 
@@ -119,181 +173,197 @@ class Leader:
         reason = truncate_text(error)
         self._effects += [Record(MessageRefused(f"hospital-{hospital_id}", round_id, reason))]
         self._effects += [Send([hospital_id], Refusal(reason))]
-        if self.round is not None and self.round.plan.round_id == round_id:
-            self.round.handle_message(hospital_id, Decline(round_id, reason, is_holding=False), now)
+        if round_id is not None and round_id in self.rounds:
+            self.rounds[round_id].handle_message(hospital_id, Decline(round_id, reason, is_holding=False), now)
 
     def handle_disconnect(self, hospital_id: int, now: float) -> None:
-        if self.sessions.remove(hospital_id) and (round_ := self.round or self._last_round) is not None:
-            round_.handle_disconnect(hospital_id, now)
+        if self.sessions.remove_session(hospital_id):
+            for round_ in (*self.rounds.values(), *(ended.unreported_round for ended in self._ended_rounds)):
+                if round_ is not None:
+                    round_.handle_disconnect(hospital_id, now)
 
-    def handle_silence(self, silences_s: Mapping[int, float]) -> None:
-        """`silences_s` is the time without a received byte, by hospital ID."""
-        self.sessions.record_silence(silences_s, self._spare_time_s)
+    def handle_traffic(self, silences_s: Mapping[int, float], sending_ids: Set[int], now: float) -> None:
+        """`silences_s` is the time without a received byte, by hospital ID. `sending_ids` are in mid-message."""
+        value_count = 0 if self.history is None else self.history.model.task.length
+        transferring_ids = sending_ids | self.sessions.get_receiving_ids(now)
+        self.timing.record_traffic(silences_s, transferring_ids, self.sessions.max_silence_s, value_count)
 
     def handle_fence(self) -> None:
         """The fence started after these Hello messages, so no hospital has seen a later version than `state`."""
         self._confirmed_hellos, self._fenced_hellos = self._fenced_hellos or [], None
 
-    def handle_commit(self, entry: Entry, state: LogState, now: float) -> None:
-        commit, self._commit = self._commit, None
-        self.state, self.storage_problem = state, ""
-        match entry.body:
-            case RoundOpened(plan):
-                self._start_round(plan, now)
-            case RoundClosed() if commit is not None and self.round is not None:
-                member_ids = self.sessions.select_planned_ids(self.round.plan)
-                self._effects += self.round.start_unmasking(entry, commit.blobs[0], member_ids, self._spare_time_s, now)
-            case RoundSaved() as body if commit is not None:
-                event = RoundSaveCommitted(
-                    body.round_id, body.participant_ids, body.aggregate_digest, body.model_digest
-                )
+    def handle_commit(self, commit: Commit, entry: Entry, now: float) -> None:
+        """`entry` is the result of `commit`. Call this in the order of the log."""
+        self.state, self._refusal_reason = apply_body(self.state, entry), ""
+        match body := entry.body:
+            case RoundsReserved(first_round_id):
+                self._next_round_id, self._is_reserving = first_round_id, False
+            case RoundClosed(round_id):
+                round_ = self.rounds[round_id]
+                member_ids = self.sessions.select_planned_ids(round_.plan)
+                self._effects += round_.start_unmasking(entry, commit.blobs[0], member_ids, now)
+            case RoundSaved(round_id, participant_ids):
+                event = RoundSaveCommitted(round_id, participant_ids, body.aggregate_digest, body.model_digest)
                 self._effects.append(Record(event))
-                self._end_round(Publish(entry, commit.blobs[0]), now)
+                self._end_round(round_id, Publish(entry, commit.blobs[0]), now)
             case RoundAbandoned(round_id, reason):
                 self._effects.append(Record(RoundAbandonCommitted(round_id, reason)))
-                self._end_round(Abandon(round_id), now)
+                self._end_round(round_id, Abandon(round_id), now)
             case _:
                 raise RuntimeError(f"entry index={entry.index} was not requested by this leader")
 
-    def handle_commit_refusal(self, reason: str, now: float) -> None:
-        """No majority can write. A new round is refused; an entry of the active round is tried again."""
-        self.storage_problem = reason
-        if self.round is None:
-            self._commit, self._earliest_decision_at = None, now + COMMIT_RETRY_S
+    def handle_commit_refusal(self, commit: Commit, reason: str, now: float) -> None:
+        """No majority can write. The entry of an active round is tried again, and no round opens meanwhile."""
+        self._refusal_reason, self._retry_commits_at = reason, now + COMMIT_RETRY_S
+        if isinstance(commit.body, RoundsReserved):
+            self._is_reserving = False
         else:
-            self._retry_commit_at = now + COMMIT_RETRY_S
+            self._refused_commits.append(commit)
 
     def handle_change(self, state: LogState, model: Model | None) -> None:
-        """Adopt a job or roster change that the daemon has committed while the leader was held and idle."""
+        """Adopt a job or roster change that the daemon has committed while scheduling was paused and `is_idle`."""
         self.state = state
         if model is not None and (self.history is None or model.digest != self.history.model.digest):
             self.history = ModelHistory(model)
+            self.timing.reset_job_measurements()
         self.sessions.set_roster(state)
         for hospital_id in self.sessions.get_welcomed_ids():
-            self._welcome(hospital_id)
+            self._welcome_hospital(hospital_id)
 
     def poll(self, now: float) -> list[Effect]:
-        self.deadline = math.inf
-        for hospital_id, hello in self._confirmed_hellos[:MAX_WELCOMES_PER_POLL]:
-            if (session := self.sessions.get(hospital_id)) is not None and session.hello is hello:
-                self._welcome(hospital_id)
-        del self._confirmed_hellos[:MAX_WELCOMES_PER_POLL]
-        if (
-            self._fenced_hellos is None
-            and not self._confirmed_hellos
-            and (hellos := self.sessions.get_pending_hellos())
-        ):
-            self._fenced_hellos = hellos
-            self._effects.append(Fence())
-        if self._commit is not None:
-            if now >= self._retry_commit_at:
-                self._retry_commit_at = math.inf
-                self._effects.append(self._commit)
-            self.deadline = self._retry_commit_at
-        elif self.round is not None and self.history is not None:
-            self._add_effects(self.round.poll(self.state, self.history.model, self.sessions.silent_ids, now))
-            self.deadline = self.round.deadline
-        elif self._record_last_result(now):
-            self._decide_next_round(now)
-        if self._confirmed_hellos:
-            self.deadline = now
+        self._poll_hellos()
+        if now >= self._retry_commits_at:
+            self._effects += self._refused_commits
+            if not self._refused_commits:
+                self._refusal_reason = ""
+            self._refused_commits, self._retry_commits_at = [], math.inf
+        self.deadline = now if self._confirmed_hellos else self._retry_commits_at
+        for round_ in self.rounds.values():
+            self._effects += round_.poll(now)
+            self.deadline = min(self.deadline, round_.deadline)
+        self._report_results(now)
+        if self.history is not None:
+            model, oldest_round = self.history.model, self.round
+            if oldest_round is not None:
+                commit = oldest_round.build_final_commit(
+                    self.state, model, self.planner.widths, self._checkpoint_period
+                )
+                self._effects += [] if commit is None else [commit]
+            self._schedule_round(model, now)
         effects, self._effects = self._effects, []
         return effects
 
-    def _add_effects(self, effects: list[Effect]) -> None:
-        self._effects += effects
-        if effects and isinstance(effects[-1], Commit):
-            self._commit = effects[-1]
+    def _handle_round_message(self, hospital_id: int, message: HospitalRoundMessage, now: float) -> None:
+        round_id = message.round_id
+        if isinstance(message, Upload) and (request := self.sessions.pop_upload_request(hospital_id, round_id)):
+            self.timing.record_upload(hospital_id, request.value_count, now - request.sent_at)
+        if round_id in self.rounds:
+            self._effects += self.rounds[round_id].handle_message(hospital_id, message, now)
+        elif ended := next((ended for ended in self._ended_rounds if ended.round_id == round_id), None):
+            if ended.unreported_round is not None:
+                ended.unreported_round.handle_message(hospital_id, message, now)
+            elif timer := ended.timers.get(type(message)):
+                timer.record_arrival(hospital_id, now)
 
-    def _find_round(self, round_id: int) -> LeaderRound | None:
-        rounds = (self.round, self._last_round)
-        return next((round_ for round_ in rounds if round_ is not None and round_.plan.round_id == round_id), None)
+    def _poll_hellos(self) -> None:
+        for hospital_id, hello in self._confirmed_hellos[:MAX_WELCOMES_PER_POLL]:
+            if (session := self.sessions.get(hospital_id)) is not None and session.hello is hello:
+                self._welcome_hospital(hospital_id)
+        del self._confirmed_hellos[:MAX_WELCOMES_PER_POLL]
+        can_fence = self._fenced_hellos is None and not self._confirmed_hellos
+        if can_fence and (hellos := self.sessions.get_pending_hellos()):
+            self._fenced_hellos = hellos
+            self._effects.append(Fence())
 
-    def _welcome(self, hospital_id: int) -> None:
-        self._effects.append(Send([hospital_id], self.sessions.build_welcome(hospital_id, self.state, self.history)))
-        if self.round is not None and hospital_id in self.sessions.select_planned_ids(self.round.plan):
-            self._effects += self.round.add_holders([hospital_id])
+    def _welcome_hospital(self, hospital_id: int) -> None:
+        messages = self.sessions.build_welcome(hospital_id, self.state, self.history, self.rounds.keys())
+        self._effects += [Send([hospital_id], message) for message in messages]
+        for round_ in self.rounds.values():
+            if self.sessions.has_plan(hospital_id, round_.plan):
+                self._effects += round_.handle_reconnect(hospital_id)
 
-    def _observe_stock(self, hospital_id: int, report: StockReport, now: float) -> None:
-        """A report from before the last round ended may miss that round's draws, so it is only a heartbeat."""
-        sessions = self.sessions
-        if report.ended_round_id == self.state.ended_round_id and report.roster_version == sessions.roster.version:
-            peer_ids = sessions.member_ids[bisect_right(sessions.member_ids, hospital_id) :]
-            self.scheduler.observe_stock(hospital_id, peer_ids, *decode_stock_report(report, len(peer_ids)), now)
-            sessions.record_expired_key(hospital_id, report.expired_bytes)
-
-    def _decide_next_round(self, now: float) -> None:
-        if self.is_held or self.state.job_status != "running" or self.history is None or self.history.model.is_finished:
-            self.wait = None
-            return
-        if now < self._earliest_decision_at:
-            self.deadline = self._earliest_decision_at
-            return
-        member_ids = self.sessions.member_ids
-        self._earliest_decision_at = now + DECISION_INTERVAL_S_PER_HOSPITAL * len(member_ids)
-        statuses = self.sessions.get_live_statuses(self.state, now)
-        live_ids = self.health.select_usable_ids(statuses.keys(), self._policy.min_participants, now)
-        ready_ids = {hospital_id for hospital_id in live_ids if statuses[hospital_id].is_ready}
-        blocked_links = self.health.get_blocked_links(now)
-        decision = self.scheduler.decide(now, self.history.model.task, member_ids, live_ids, ready_ids, blocked_links)
-        if isinstance(decision, Wait):
-            self.wait, self.deadline = decision, max(decision.retry_at, self._earliest_decision_at)
-        else:
-            self.wait = None
-            self._add_effects([Commit(RoundOpened(self._create_plan(decision, self.history.model)))])
-
-    def _create_plan(self, layout: Layout, model: Model) -> RoundPlan:
-        round_id = max(self._next_round_id, self.state.last_round_id + 1)
-        self._next_round_id = round_id + 1
-        return RoundPlan(
-            round_id=round_id,
-            term=self.term,
-            roster_version=self.sessions.roster.version,
-            model_digest=model.digest,
-            task=model.task,
-            policy=self._policy,
-            layout=layout,
-            boot_nonces=self.sessions.get_boot_nonces(layout.member_ids),
-            timeout_s=float(self._settings.timeout_s),
+    def _can_open_round(self, model: Model) -> bool:
+        if self.is_scheduling_paused or self.storage_problem or self.state.job_status != "running" or model.is_finished:
+            return False
+        if self._next_round_id is None:
+            if not self._is_reserving and not any(round_.is_collecting for round_ in self.rounds.values()):
+                self._is_reserving = True
+                self._effects.append(Commit(RoundsReserved(self.state.next_round_id)))
+            return False
+        return not self.rounds or (
+            self._is_overlapping
+            and len(self.rounds) < self._settings.max_active_rounds
+            and not next(reversed(self.rounds.values())).is_collecting
+            and model.can_overlap(len(self.rounds))
         )
 
-    def _start_round(self, plan: RoundPlan, now: float) -> None:
-        layout = plan.layout
-        self.scheduler.record_open(layout, plan.task, now)
-        self.round = LeaderRound(plan, self.sessions.roster, self.health)
-        member_ids = self.sessions.select_planned_ids(plan)
-        self.round.start_collection(member_ids, self._latencies, now)
-        pad_bytes = get_pad_bytes(self.round.scheme)
+    def _schedule_round(self, model: Model, now: float) -> None:
+        if not self._can_open_round(model) or self._next_round_id is None:
+            self.wait = None
+            return
+        if now < self.planner.next_decision_at:
+            self.deadline = min(self.deadline, self.planner.next_decision_at)
+            return
+        sessions = self.sessions
+        timeout_s = self.timing.choose_timeout(model.task.length, sessions, sessions.get_key_lifetime())
+        if sessions.stock_lifetime_s != (lifetime_s := STOCK_LIFETIME_FACTOR * timeout_s):
+            sessions.stock_lifetime_s = lifetime_s
+            self._effects.append(Send(sessions.get_welcomed_ids(), StockLifetime(lifetime_s)))
+        decision = self.planner.plan_round(self._next_round_id, model, self.get_live_ids(now), timeout_s, now)
+        if isinstance(decision, Wait):
+            self.wait = decision
+            self.deadline = min(self.deadline, max(decision.retry_at, self.planner.next_decision_at))
+        else:
+            self.wait, self.deadline = None, now
+            self._next_round_id += 1
+            self._open_round(decision, model, now)
+
+    def _open_round(self, plan: RoundPlan, model: Model, now: float) -> None:
+        if plan.round_id > self.state.reserved_round_id:
+            raise RuntimeError(f"round_id={plan.round_id} exceeds reserved_round_id={self.state.reserved_round_id}")
+        round_ = self.rounds[plan.round_id] = LeaderRound(plan, self.sessions.roster, self.timing, now)
+        layout, pad_bytes = plan.layout, get_pad_bytes(round_.scheme)
+        self.scheduler.reserve_round(plan.round_id, layout, pad_bytes, now)
+        training_s = self.sessions.get_training_duration(layout.contributor_ids)
+        self._is_overlapping = self.timing.should_overlap(training_s) and model.can_overlap(len(self.rounds))
+        self.sessions.record_plan(plan, now)
+        round_.start_collection(plan.boot_nonces.keys(), now)
         event = RoundOpenCommitted(
             plan.round_id, self.term, plan.plan_hash, layout.contributor_ids, layout.holder_ids, pad_bytes
         )
-        self._effects += [Record(event), Send(member_ids, Open(plan))]
+        self._effects += [Record(event), Send(tuple(plan.boot_nonces), Open(plan, trains_ahead=self._is_overlapping))]
 
-    def _end_round(self, outcome: Publish | Abandon, now: float) -> None:
-        round_ = self._last_round = self.round
-        self.round = None
-        if round_ is None or self.history is None:
-            raise RuntimeError("a round ended that this leader was not running")
+    def _end_round(self, round_id: int, outcome: Publish | Abandon, now: float) -> None:
+        round_ = self.rounds.pop(round_id)
+        if self.history is None:
+            raise RuntimeError(f"round_id={round_id} has ended without a model")
         if isinstance(outcome, Publish) and round_.next_model is not None:
             self.history.append(outcome, round_.next_model)
-        self._effects.append(Send(self.sessions.announce_model(self.history.model.digest), outcome))
-        if self.state.ended_round_id > round_.plan.round_id:
-            # A recovery has skipped round IDs. Only a Welcome carries the ID that a live hospital must report.
-            for hospital_id in self.sessions.get_welcomed_ids():
-                self._welcome(hospital_id)
-        if round_.open_phase is not None:
-            self._effects += map(Record, self.health.record_observations(round_.open_phase.observations, now))
-            self._record_result_at = now + LATE_ANSWER_TIMEOUT_S
+        self.scheduler.end_round(round_id, now)
+        overdue_ids = round_.get_overdue_ids(now) | round_.get_unanswered_ids()
+        self.sessions.record_round_end(round_id, self.history.model.digest, overdue_ids)
+        self._effects.append(Send(self.sessions.get_welcomed_ids(), outcome))
+        self._effects += map(Record, self.health.record_observations(round_.observations, now))
+        if (phase := round_.open_phase) is not None:
+            self.timing.record_round(now - round_.started_at)
+            timers: dict[type, PhaseTimer | None] = {Upload: phase.upload_timer, Acknowledge: phase.acknowledge_timer}
+            self._ended_rounds.append(_EndedRound(round_id, now, timers, round_))
 
-    def _record_last_result(self, now: float) -> bool:
-        """Tell the scheduler which holders failed, once that is known. Return whether the next round may be planned."""
-        if self._record_result_at is None or self._last_round is None:
-            return True
-        # A holder that has reported the round's end will not answer any more.
-        silent_ids = self._last_round.get_unanswered_ids() - self.sessions.get_live_statuses(self.state, now).keys()
-        if silent_ids and now < self._record_result_at:
-            self.deadline = self._record_result_at
-            return False
-        self._record_result_at = None
-        self.scheduler.record_result(self._last_round.get_result(), now)
-        return True
+    def _report_results(self, now: float) -> None:
+        """Tell the scheduler which holders of the ended rounds have failed, once that is known."""
+        for ended in self._ended_rounds:
+            if (round_ := ended.unreported_round) is None:
+                continue
+            # A holder that has reported the round's end will not answer any more.
+            awaited_ids = self.sessions.select_lagging_ids(round_.get_unanswered_ids(), ended.round_id)
+            due_at = ended.ended_at + LATE_ANSWER_TIMEOUT_S
+            if not self.timing.transferring_ids.isdisjoint(awaited_ids):
+                due_at += ended.ended_at - round_.started_at
+            if awaited_ids and now < due_at:
+                self.deadline = min(self.deadline, due_at)
+            else:
+                ended.unreported_round = None
+                self._effects += map(Record, self.health.record_faults(round_.observations, now))
+                self.scheduler.finish_round(ended.round_id, round_.get_result(), now)
+        while len(self._ended_rounds) > MAX_ENDED_ROUND_COUNT and self._ended_rounds[0].unreported_round is None:
+            self._ended_rounds.popleft()

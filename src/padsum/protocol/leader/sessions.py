@@ -1,6 +1,9 @@
 """The hospitals that follow this leader, and what they last reported."""
 
-from collections.abc import Iterable, Mapping
+import math
+import statistics
+from collections import deque
+from collections.abc import Collection, Container, Iterable
 from dataclasses import dataclass
 
 import numpy as np
@@ -9,27 +12,51 @@ from numpy.typing import NDArray
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.history import ModelHistory
 from padsum.protocol.log import LogState
-from padsum.protocol.messages import Hello, Status, StockReport, Welcome
+from padsum.protocol.messages import (
+    MIN_HEARTBEAT_INTERVAL_S,
+    Heartbeat,
+    Hello,
+    LeaderMessage,
+    Status,
+    StockReport,
+    Welcome,
+)
 from padsum.protocol.plan import RoundPlan
-from padsum.scheduling.settings import RoundSettings
+from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT, RoundSettings
 
-MIN_REPORT_INTERVAL_S = 0.4
-MAX_REPORTS_PER_S = 400
-# A hospital is not planned for after this many report intervals of silence.
+MAX_HEARTBEATS_PER_S = 400
+# A hospital is not planned for after this many heartbeat intervals of silence.
 MAX_SILENT_INTERVALS = 8
+# Paced rounds need few stock reports, each of which costs requests to the key devices.
+STOCK_REPORTS_PER_ROUND = 30
+MAX_STOCK_REPORT_INTERVAL_S = 5.0
 DUPLICATE_NOTICE_S = 30.0
+
+
+@dataclass(frozen=True)
+class UploadRequest:
+    round_id: int
+    value_count: int
+    sent_at: float
 
 
 @dataclass
 class Session:
-    """`model_digest` and `roster_version` are what the hospital has once it has read all messages sent to it."""
+    """`model_digest`, `roster_version` and `round_ids` are what the hospital has once it has read all messages."""
 
     hello: Hello
     heard_at: float
     model_digest: bytes
     roster_version: int
+    round_ids: set[int]
     is_welcomed: bool = False
     status: Status | None = None
+    # The last plan that asked for an update, and that request until the upload arrives.
+    contributor_round_id: int = 0
+    upload_request: UploadRequest | None = None
+    # The last round that ended while the hospital owed an answer.
+    overdue_round_id: int = 0
+    receiving_until: float = -math.inf
     duplicate_seen_at: float | None = None
 
     def has_duplicate(self, now: float) -> bool:
@@ -39,22 +66,29 @@ class Session:
 class Sessions:
     def __init__(self, state: LogState, settings: RoundSettings) -> None:
         self.expired_key_bytes = 0
-        # Connected hospitals from which no byte arrives, not even a part of an upload.
-        self.silent_ids: set[int] = set()
+        self.stock_lifetime_s = settings.stock_lifetime_s
         self._settings = settings
         self._sessions: dict[int, Session] = {}
         # By hospital ID: the boot nonce of the process that reported last, and its count of expired bytes.
         self._expiry_reports: dict[int, tuple[bytes, int]] = {}
+        self._unwelcomed_hellos: dict[int, Hello] = {}
+        self._ended_round_ids = deque([0] * (MAX_ACTIVE_ROUND_COUNT + 1), maxlen=MAX_ACTIVE_ROUND_COUNT + 1)
         self.set_roster(state)
+
+    def __contains__(self, hospital_id: object) -> bool:
+        return hospital_id in self._sessions
 
     def set_roster(self, state: LogState) -> None:
         if state.signed_roster is None:
             raise ValueError("the log has no roster")
         self.roster = state.signed_roster.roster
         self.member_ids = sorted(self.roster.hospital_ids)
-        self._sessions = {key: session for key, session in self._sessions.items() if key in self.roster.hospital_ids}
-        self._report_interval_s = max(MIN_REPORT_INTERVAL_S, len(self.member_ids) / MAX_REPORTS_PER_S)
-        self._max_silence_s = MAX_SILENT_INTERVALS * self._report_interval_s
+        for hospital_id in self._sessions.keys() - self.roster.hospital_ids:
+            self.remove_session(hospital_id)
+        self._heartbeat_interval_s = max(MIN_HEARTBEAT_INTERVAL_S, len(self.member_ids) / MAX_HEARTBEATS_PER_S)
+        self.max_silence_s = MAX_SILENT_INTERVALS * self._heartbeat_interval_s
+        paced_interval_s = min(self._settings.interval_s / STOCK_REPORTS_PER_ROUND, MAX_STOCK_REPORT_INTERVAL_S)
+        self.report_interval_s = max(self._heartbeat_interval_s, paced_interval_s)
 
     def get(self, hospital_id: int) -> Session | None:
         return self._sessions.get(hospital_id)
@@ -64,17 +98,16 @@ class Sessions:
         if hospital_id not in self.roster.hospital_ids:
             raise ProtocolError(f"hospital_id={hospital_id} is not in roster version={self.roster.version}")
         session = self._sessions.get(hospital_id)
-        if session and session.hello.boot_nonce != hello.boot_nonce and now < session.heard_at + self._max_silence_s:
+        if session and session.hello.boot_nonce != hello.boot_nonce and now < session.heard_at + self.max_silence_s:
             session.duplicate_seen_at = now
             raise ProtocolError(f"another copy of hospital_id={hospital_id} is connected")
 
-    def add(self, hospital_id: int, hello: Hello, now: float) -> None:
-        self._sessions[hospital_id] = Session(hello, now, hello.model_digest, hello.roster_version)
-        self.silent_ids.discard(hospital_id)
+    def add_session(self, hospital_id: int, hello: Hello, now: float) -> None:
+        self._sessions[hospital_id] = Session(hello, now, hello.model_digest, hello.roster_version, {*hello.round_ids})
+        self._unwelcomed_hellos[hospital_id] = hello
 
-    def record_silence(self, silences_s: Mapping[int, float], min_timeout_s: float) -> None:
-        timeout_s = max(self._max_silence_s, min_timeout_s)
-        self.silent_ids = {hospital_id for hospital_id, silence_s in silences_s.items() if silence_s >= timeout_s}
+    def record_heartbeat(self, hospital_id: int, heartbeat: Heartbeat, now: float) -> None:
+        self._sessions[hospital_id].receiving_until = now + 2 * self._heartbeat_interval_s * heartbeat.is_receiving
 
     def record_expired_key(self, hospital_id: int, expired_bytes: int) -> None:
         """`expired_bytes` counts from the start of the hospital's process. The total never decreases."""
@@ -83,68 +116,128 @@ class Sessions:
         self.expired_key_bytes += max(expired_bytes - (previous_bytes if previous_nonce == boot_nonce else 0), 0)
         self._expiry_reports[hospital_id] = boot_nonce, expired_bytes
 
-    def remove(self, hospital_id: int) -> bool:
+    def remove_session(self, hospital_id: int) -> bool:
+        self._unwelcomed_hellos.pop(hospital_id, None)
         return self._sessions.pop(hospital_id, None) is not None
 
     def get_welcomed_ids(self) -> list[int]:
         return [hospital_id for hospital_id, session in self._sessions.items() if session.is_welcomed]
 
+    def get_receiving_ids(self, now: float) -> set[int]:
+        return {hospital_id for hospital_id, session in self._sessions.items() if now < session.receiving_until}
+
     def get_pending_hellos(self) -> list[tuple[int, Hello]]:
-        return [(key, session.hello) for key, session in self._sessions.items() if not session.is_welcomed]
+        return list(self._unwelcomed_hellos.items())
 
     def get_boot_nonces(self, hospital_ids: Iterable[int]) -> dict[int, bytes]:
         return {hospital_id: self._sessions[hospital_id].hello.boot_nonce for hospital_id in sorted(hospital_ids)}
 
-    def select_planned_ids(self, plan: RoundPlan) -> list[int]:
-        """Return the members of `plan` that are connected and have not restarted since."""
-        return [
-            hospital_id
-            for hospital_id, nonce in plan.boot_nonces.items()
-            if (session := self._sessions.get(hospital_id))
-            and session.is_welcomed
-            and session.hello.boot_nonce == nonce
-        ]
+    def get_key_lifetime(self) -> float:
+        return min((session.hello.key_lifetime_s for session in self._sessions.values()), default=math.inf)
 
-    def get_live_statuses(self, state: LogState, now: float) -> dict[int, Status]:
-        """A hospital that paused during a round is not live until it has seen that round end."""
-        ended_round_id, model_digest = state.ended_round_id, state.version.digest
+    def get_training_duration(self, hospital_ids: Iterable[int]) -> float:
+        statuses = (self._sessions[hospital_id].status for hospital_id in hospital_ids)
+        return statistics.median(0.0 if status is None else status.training_s for status in statuses)
+
+    def record_plan(self, plan: RoundPlan, now: float) -> None:
+        request = UploadRequest(plan.round_id, plan.task.length, now)
+        for hospital_id in plan.boot_nonces:
+            self._sessions[hospital_id].round_ids.add(plan.round_id)
+        for hospital_id in plan.layout.contributor_ids:
+            session = self._sessions[hospital_id]
+            session.contributor_round_id, session.upload_request = plan.round_id, request
+
+    def pop_upload_request(self, hospital_id: int, round_id: int) -> UploadRequest | None:
+        session = self._sessions[hospital_id]
+        if (request := session.upload_request) is None or request.round_id != round_id:
+            return None
+        session.upload_request = None
+        return request
+
+    def has_plan(self, hospital_id: int, plan: RoundPlan) -> bool:
+        """Return whether the hospital is connected, has received `plan`, and has not restarted since."""
+        session = self._sessions.get(hospital_id)
+        return (
+            session is not None
+            and session.is_welcomed
+            and plan.round_id in session.round_ids
+            and session.hello.boot_nonce == plan.boot_nonces.get(hospital_id)
+        )
+
+    def select_planned_ids(self, plan: RoundPlan) -> list[int]:
+        return [hospital_id for hospital_id in plan.boot_nonces if self.has_plan(hospital_id, plan)]
+
+    def get_live_ids(self, silent_ids: Container[int]) -> set[int]:
+        """A hospital that paused during a round is not live until it has seen that round end.
+
+        No hospital is live while it is more than MAX_ACTIVE_ROUND_COUNT rounds behind.
+        """
+        min_round_id = self._ended_round_ids[0]
         return {
-            hospital_id: status
+            hospital_id
             for hospital_id, session in self._sessions.items()
             if (status := session.status) is not None
-            and status.ended_round_id == ended_round_id
-            and status.model_digest == model_digest
-            and now < session.heard_at + self._max_silence_s
+            and min_round_id <= status.ended_round_id >= session.overdue_round_id
+            and hospital_id not in silent_ids
         }
 
-    def announce_model(self, model_digest: bytes) -> list[int]:
-        """Return the recipients of a round's outcome, and note the model that it leaves them with."""
-        hospital_ids = self.get_welcomed_ids()
-        for hospital_id in hospital_ids:
-            self._sessions[hospital_id].model_digest = model_digest
-        return hospital_ids
+    def select_ready_ids(self, live_ids: Iterable[int], task_id: str, transferring_ids: Container[int]) -> set[int]:
+        """Return the hospitals that have an unclaimed update, and are not still uploading their last one."""
+        return {
+            hospital_id
+            for hospital_id in live_ids
+            if (status := (session := self._sessions[hospital_id]).status) is not None
+            and status.is_ready
+            and status.task_id == task_id
+            and status.plan_round_id >= session.contributor_round_id
+            and (session.upload_request is None or hospital_id not in transferring_ids)
+        }
 
-    def build_welcome(self, hospital_id: int, state: LogState, history: ModelHistory | None) -> Welcome:
+    def select_lagging_ids(self, hospital_ids: Iterable[int], round_id: int) -> set[int]:
+        """Return those of `hospital_ids` that are connected and have not reported the end of `round_id`."""
+        return {
+            hospital_id
+            for hospital_id in hospital_ids
+            if (session := self._sessions.get(hospital_id)) is not None
+            and (session.status is None or session.status.ended_round_id < round_id)
+        }
+
+    def record_round_end(self, round_id: int, model_digest: bytes, overdue_ids: Container[int]) -> None:
+        """Call this when the round's outcome is sent to all welcomed hospitals."""
+        self._ended_round_ids.append(round_id)
+        for hospital_id, session in self._sessions.items():
+            session.round_ids.discard(round_id)
+            if session.is_welcomed:
+                session.model_digest = model_digest
+            if hospital_id in overdue_ids:
+                session.overdue_round_id = round_id
+
+    def build_welcome(
+        self, hospital_id: int, state: LogState, history: ModelHistory | None, active_round_ids: Collection[int]
+    ) -> list[LeaderMessage]:
+        """Return the Welcome, preceded by the snapshot and the steps that it refers to."""
         session = self._sessions[hospital_id]
-        missed = history.get_steps_since(session.model_digest) if history is not None else ()
+        snapshot, steps = (None, ()) if history is None else history.get_catch_up(session.model_digest)
         welcome = Welcome(
             version=state.version,
             version_entry=state.version_entry,
-            missed=missed or (),
-            snapshot=history.model.serialize() if history is not None and missed is None else None,
             signed_roster=state.signed_roster if session.roster_version < self.roster.version else None,
             is_job_running=state.job_status == "running",
             ended_round_id=state.ended_round_id,
             closed_round_count=state.job_closed_round_count,
             included_round_id=state.last_included_round_ids.get(hospital_id, 0),
-            report_interval_s=self._report_interval_s,
-            stock_lifetime_s=self._settings.stock_lifetime_s,
-            # It must not displace the RoundClosed entry of an active round from a hospital's disk.
-            witness_entry=state.witness_entry if state.plan is None else None,
+            report_interval_s=self.report_interval_s,
+            stock_lifetime_s=self.stock_lifetime_s,
+            witness_entry=state.witness_entry,
+            step_count=len(steps),
+            roster_version=self.roster.version,
+            active_round_ids=tuple(active_round_ids),
+            heartbeat_interval_s=self._heartbeat_interval_s,
         )
+        self._unwelcomed_hellos.pop(hospital_id, None)
         session.is_welcomed, session.status = True, None
         session.model_digest, session.roster_version = state.version.digest, self.roster.version
-        return welcome
+        return [*([] if snapshot is None else [snapshot]), *steps, welcome]
 
 
 def decode_stock_report(report: StockReport, link_count: int) -> tuple[NDArray[np.float32], NDArray[np.float32]]:

@@ -1,20 +1,35 @@
 """The timing and message flow of a closed round at the leader: Confirm and Unmask."""
 
 import math
-from collections.abc import Collection, Set
+from collections.abc import Collection
 
 from padsum.protocol.leader.decoding import Decoder
 from padsum.protocol.leader.effects import Effect, Send
+from padsum.protocol.leader.timing import Timing
 from padsum.protocol.round_messages import Confirm
 
 
 class ClosedRound:
-    """The round is lost at `timeout_at`, or when the reachable holders have been too few for `reconnect_timeout_s`."""
+    """The round is lost in any of three cases.
 
-    def __init__(self, decoder: Decoder, timeout_at: float, reconnect_timeout_s: float) -> None:
+    It reaches `expires_at`, when the holders destroy their pads. No awaited holder has had a message in transit for
+    `idle_timeout_s`. The reachable holders have been too few for `reconnect_timeout_s`.
+    """
+
+    def __init__(
+        self,
+        decoder: Decoder,
+        timing: Timing,
+        expires_at: float,
+        idle_timeout_s: float,
+        reconnect_timeout_s: float,
+        now: float,
+    ) -> None:
         self.decoder = decoder
-        self.participant_ids = decoder.participant_ids
-        self.deadline = self._timeout_at = timeout_at
+        self.deadline = self._progressed_at = now
+        self._timing = timing
+        self._expires_at = expires_at
+        self._idle_timeout_s = idle_timeout_s
         self._reconnect_timeout_s = reconnect_timeout_s
         self._connected_ids: set[int] = set()
         self._too_few_since = math.inf
@@ -23,7 +38,7 @@ class ClosedRound:
         """Return the messages so far, for holders that are connected with the boot nonce of the plan."""
         self._connected_ids.update(holder_ids)
         messages = (self.decoder.close_message, self.decoder.unmask_message)
-        return [Send(tuple(holder_ids), message) for message in messages if message is not None]
+        return [Send(tuple(holder_ids), message) for message in messages if message is not None and holder_ids]
 
     def handle_disconnect(self, hospital_id: int) -> None:
         self._connected_ids.discard(hospital_id)
@@ -32,12 +47,19 @@ class ClosedRound:
         unmask = self.decoder.add_confirmation(holder_id, message)
         return [] if unmask is None else [Send(tuple(self._connected_ids), unmask)]
 
-    def get_failure_reason(self, silent_ids: Set[int], now: float) -> str | None:
+    def get_failure_reason(self, now: float) -> str | None:
         """Return why the round is lost, or None while it may still finish. Updates `deadline`."""
-        is_possible = self.decoder.can_finish(self._connected_ids - silent_ids)
+        timing, unanswered_ids = self._timing, self.decoder.get_unanswered_ids()
+        if not timing.transferring_ids.isdisjoint(unanswered_ids & self._connected_ids):
+            self._progressed_at = now
+        is_possible = self.decoder.can_finish(self._connected_ids - timing.silent_ids)
         self._too_few_since = math.inf if is_possible else min(self._too_few_since, now)
-        self.deadline = min(self._timeout_at, self._too_few_since + self._reconnect_timeout_s)
+        self.deadline = min(
+            self._expires_at,
+            self._progressed_at + self._idle_timeout_s,
+            self._too_few_since + self._reconnect_timeout_s,
+        )
         if now < self.deadline:
             return None
         kind = "confirmation" if self.decoder.unmask_message is None else "response"
-        return f"too few holders answered: no {kind} from hospital_ids={sorted(self.decoder.get_unanswered_ids())}"
+        return f"too few holders answered: no {kind} from hospital_ids={sorted(unanswered_ids)}"

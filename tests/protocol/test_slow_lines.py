@@ -1,0 +1,90 @@
+"""Scripted runs of the Leader and Hospital state machines with slow, silent and interrupted connections."""
+
+import pytest
+
+from padsum.events import MessageRefused, UpdateMasked
+from padsum.protocol.leader.timing import Timing
+from padsum.protocol.log import RoundAbandoned, RoundSaved
+from padsum.protocol.round_messages import Acknowledge, Close, Confirm, Manifests, Response, Unmask, Upload
+from padsum.scheduling.settings import RoundSettings
+from tests.protocol.scripting import HOSPITAL_COUNT, Script
+
+ALL_IDS = tuple(range(HOSPITAL_COUNT))
+
+
+def run_first_round(script, message_type, hospital_ids, delay_s, *, is_sending):
+    """Return the participants of the first round, or None if it is abandoned."""
+    script.delay_messages(message_type, hospital_ids)
+    script.run_until(lambda: script.leader.rounds)
+    script.sending_ids = set(hospital_ids) if is_sending else set()
+    end_time = script.now + delay_s
+    script.run_until(lambda: script.now > end_time or script.state.ended_round_id)
+    script.delay_messages()
+    script.run_until(lambda: script.state.ended_round_id)
+    return None if 1 in script.get_bodies(RoundAbandoned) else script.get_bodies(RoundSaved)[1].participant_ids
+
+
+@pytest.mark.parametrize("is_sending", [True, False])
+def test_paced_round_waits_for_a_slow_upload_only_while_its_bytes_arrive(is_sending):
+    participant_ids = run_first_round(Script(interval_s=180.0), Upload, [0], 40.0, is_sending=is_sending)
+    assert participant_ids == (ALL_IDS if is_sending else ALL_IDS[1:])
+
+
+@pytest.mark.parametrize("is_sending", [True, False])
+def test_closed_round_waits_for_slow_responses_only_while_their_bytes_arrive(is_sending):
+    assert run_first_round(Script(), Response, ALL_IDS, 10.0, is_sending=is_sending) == (
+        ALL_IDS if is_sending else None
+    )
+
+
+@pytest.mark.parametrize("lost_type", [Upload, Manifests, Acknowledge, Close, Confirm, Unmask, Response])
+def test_round_survives_the_loss_of_every_connection(lost_type):
+    script = Script(interval_s=180.0)
+    script.delay_messages(lost_type)
+    script.run_until(lambda: script.leader.rounds)
+    script.run_for(1.0)
+    for hospital_id in ALL_IDS:
+        script.disconnect_hospital(hospital_id)
+    script.delay_messages()
+    script.run_for(2.0)
+    for hospital_id in ALL_IDS:
+        script.connect_hospital(hospital_id)
+    script.run_until(lambda: script.state.ended_round_id)
+    assert script.get_bodies(RoundSaved)[1].participant_ids == ALL_IDS
+    assert len(script.get_events(UpdateMasked)) == HOSPITAL_COUNT
+    assert not script.get_events(MessageRefused)
+    script.check_saved_sums()
+
+
+def test_hung_hospital_is_left_out_of_plans_until_it_answers():
+    script = Script()
+    script.run_until(lambda: script.state.saved_round_count == 3)
+    script.is_delayed = lambda hospital_id, _: hospital_id == 0
+    script.run_until(lambda: script.state.saved_round_count >= 7 and script.leader.rounds)
+    assert all(0 not in round_.plan.layout.member_ids for round_ in script.leader.rounds.values())
+    script.delay_messages()
+    script.run_until(lambda: script.state.last_included_round_ids[0] > 7)
+    assert not script.get_bodies(RoundAbandoned)
+
+
+@pytest.mark.parametrize(
+    ("interval_s", "upload_s", "key_lifetime_s", "expected_timeout_s"),
+    [
+        (0, 0.1, 900, 25),
+        (0, 13, 900, 100),
+        (180, 0.1, 900, 180),
+        (180, 0.1, 60, 25),
+        (0, 200, 900, 450),
+        (0, None, 900, 225),
+    ],
+)
+def test_plan_timeout_follows_uploads_interval_and_key_lifetime(
+    interval_s, upload_s, key_lifetime_s, expected_timeout_s
+):
+    timing = Timing(RoundSettings(interval_s=interval_s))
+    if upload_s is not None:
+        timing.record_upload(0, 1_500_000, upload_s)
+        timing.record_upload(0, 16_000, 0.1)
+    timeout_s = timing.choose_timeout(1_500_000, {0}, key_lifetime_s)
+    assert timeout_s == expected_timeout_s
+    assert timing.split_timeout(timeout_s)[0] > 1.5 * (upload_s or 0)
