@@ -3,6 +3,7 @@
 import hashlib
 from dataclasses import dataclass
 from functools import cached_property
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -20,6 +21,7 @@ class TinyModel:
 
     steps: tuple = ()
     is_finished = False
+    progress = SimpleNamespace(job_id="tiny", job=SimpleNamespace(name="tiny", rounds=0))
 
     @cached_property
     def digest(self):

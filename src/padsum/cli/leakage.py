@@ -10,10 +10,13 @@ from padsum.cli.progress import show_progress
 from padsum.errors import ConfigError
 
 if TYPE_CHECKING:
-    from collections.abc import Iterator
+    from collections.abc import Iterator, Sequence
 
+    from padsum.datasets.dataset import Dataset
     from padsum.learning.leakage import LeakageProbe
     from padsum.learning.simulation import SavedRound
+
+    ObservedJob = tuple[LeakageProbe, Iterator[SavedRound], Sequence[Dataset]]
 
 SIMULATION_PANEL = "With a data set"
 
@@ -29,6 +32,9 @@ def measure_leakage(
     hospital_count: Annotated[int, typer.Option("--hospitals", min=12, rich_help_panel=SIMULATION_PANEL)] = 40,
     dropout_count: Annotated[int, typer.Option("--dropouts", min=0, rich_help_panel=SIMULATION_PANEL)] = 5,
     seed: Annotated[int, typer.Option(min=0, help="Of the split and dropouts.", rich_help_panel=SIMULATION_PANEL)] = 0,
+    pending_count: Annotated[
+        int, typer.Option("--overlap", min=0, help="Unfinished earlier rounds.", rich_help_panel=SIMULATION_PANEL)
+    ] = 0,
     assignments: AssignmentsOption = None,
 ) -> None:
     """Estimate each hospital's update from the sums and the participant lists, and compare it with the truth.
@@ -39,15 +45,18 @@ def measure_leakage(
 
     import msgspec
 
-    from padsum.datasets.dataset import is_dataset
+    from padsum.datasets.dataset import is_dataset, load_dataset
     from padsum.learning.privacy.accounting import compute_spent_epsilon
+    from padsum.learning.scoring import compute_label_aucs, compute_mean_auc
 
     if is_dataset(directory):
-        probe, saved_rounds = _simulate_job(directory, hospital_count, dropout_count, seed, assignments)
+        probe, saved_rounds, datasets = _simulate_job(
+            directory, hospital_count, dropout_count, seed, pending_count, assignments
+        )
     elif assignments:
         raise ConfigError(f"--set needs an imported data set; {directory} is not one")
     else:
-        probe, saved_rounds = _replay_job(directory)
+        probe, saved_rounds, datasets = _replay_job(directory)
     with show_progress("Rounds") as report_progress:
         for saved_round in saved_rounds:
             probe.observe_round(saved_round)
@@ -55,32 +64,49 @@ def measure_leakage(
     scores = probe.compute_scores()
     progress = saved_round.model.progress
     epsilon = compute_spent_epsilon(progress)
+    correlation = probe.compute_prevalence_correlation([dataset.train.labels for dataset in datasets])
+    aucs = compute_label_aucs(saved_round.model, load_dataset(directory).test) if is_dataset(directory) else []
+    test_auc = compute_mean_auc(aucs)
     if as_json:
-        typer.echo(msgspec.json.encode({"rounds": progress.round_count, "epsilon": epsilon, "scores": scores}))
+        report = {"rounds": progress.round_count, "epsilon": epsilon, "scores": scores}
+        typer.echo(msgspec.json.encode(report | {"prevalence_correlation": correlation, "test_auc": test_auc}))
         return
-    privacy_text = f"record-level epsilon {epsilon:.2f}" if math.isfinite(epsilon) else "no noise"
+    privacy_text = f"patient-level epsilon {epsilon:.2f}" if math.isfinite(epsilon) else "no noise"
     typer.echo(f"{progress.round_count} rounds, {privacy_text}. Cosine between the estimate and the true update:\n")
-    typer.echo(f"{'Estimate':<48}{'Median':>8}{'Maximum':>9}{'Baseline':>10}")
+    typer.echo(f"{'Estimate':<48}{'Median':>9}{'Control':>9}{'Maximum':>9}{'Control':>9}")
     for score in scores:
         name = score.estimate + (", using the head's structure" if score.uses_head_structure else "")
-        baseline = "" if score.baseline_max_cosine is None else f"{score.baseline_max_cosine:>10.2f}"
-        typer.echo(f"{name:<48}{score.median_cosine:>8.2f}{score.max_cosine:>9.2f}{baseline}")
-    typer.echo("\nThe baseline is the maximum when each estimate is scored against another hospital's update.")
+        cosines = score.median_cosine, score.baseline_median_cosine, score.max_cosine, score.baseline_max_cosine
+        typer.echo(f"{name:<48}" + "".join(" " * 9 if cosine is None else f"{cosine:>9.2f}" for cosine in cosines))
+    typer.echo("\nThe control scores each estimate against another hospital's update.")
+    if correlation is not None:
+        typer.echo(
+            f"Correlation between the estimated and the true surplus of positive cases: {correlation:.2f} "
+            f"(by chance alone: 0 +- {((len(datasets) - 1) * len(progress.job.labels)) ** -0.5:.2f})"
+        )
+    if test_auc is not None:
+        typer.echo(f"Test AUC: {test_auc:.3f}")
 
 
-def _replay_job(directory: Path) -> tuple["LeakageProbe", "Iterator[SavedRound]"]:
+def _replay_job(directory: Path) -> "ObservedJob":
     from padsum.bench.replay import RecordedJob
     from padsum.learning.leakage import LeakageProbe
     from padsum.learning.simulation import create_contributors
 
     recorded_job = RecordedJob(directory)
     model = recorded_job.initial_model
-    return LeakageProbe(model, create_contributors(model.job, recorded_job.datasets)), recorded_job.replay_rounds()
+    datasets = recorded_job.datasets
+    return LeakageProbe(model, create_contributors(model.job, datasets)), recorded_job.replay_rounds(), datasets
 
 
 def _simulate_job(
-    directory: Path, hospital_count: int, dropout_count: int, seed: int, assignments: list[str] | None
-) -> tuple["LeakageProbe", "Iterator[SavedRound]"]:
+    directory: Path,
+    hospital_count: int,
+    dropout_count: int,
+    seed: int,
+    pending_count: int,
+    assignments: list[str] | None,
+) -> "ObservedJob":
     from padsum.datasets.dataset import load_dataset
     from padsum.datasets.partition import partition_dataset
     from padsum.learning.leakage import LeakageProbe
@@ -94,6 +120,8 @@ def _simulate_job(
     job = build_job(None, assignments, data_directory=directory)
     datasets = partition_dataset(load_dataset(directory), hospital_count, seed)
     largest_id = max(range(hospital_count), key=lambda index: len(datasets[index].train))
-    participation = Participation(dropout_count, join_rounds={largest_id: job.rounds // 2}, seed=seed)
+    participation = Participation(
+        dropout_count, join_rounds={largest_id: job.rounds // 2}, seed=seed, pending_count=pending_count
+    )
     model, contributors = create_model(job), create_contributors(job, datasets)
-    return LeakageProbe(model, contributors), simulate_rounds(model, contributors, participation)
+    return LeakageProbe(model, contributors), simulate_rounds(model, contributors, participation), datasets

@@ -17,10 +17,10 @@ from padsum.learning.trainer import MISSING_LABEL, Examples, FloatArray
 # A record's centering vector is its unit features and a constant that counts it, with a total norm of 1.
 COUNT_WEIGHT: Final = 0.3
 FEATURE_WEIGHT: Final = math.sqrt(1 - COUNT_WEIGHT**2)
-_BIAS_INPUT: Final = 0.3
-_MAX_INPUT_NORM: Final = math.hypot(1, _BIAS_INPUT)
+BIAS_INPUT: Final = 0.3
+_MAX_INPUT_NORM: Final = math.hypot(1, BIAS_INPUT)
 _BIAS_POWER = 1.0
-_NEGATIVE_SLOPE: Final = 0.5
+NEGATIVE_SLOPE: Final = 0.5
 _INITIAL_DEVIATION: Final = 0.1
 _BATCH_SIZE: Final = 512
 
@@ -37,7 +37,7 @@ class BuiltinHead:
         self._matrix_shape = (job.feature_count + 1, self._label_count * self._units_per_label)
         self.parameter_count = self.center_count + math.prod(self._matrix_shape)
         signs = np.resize(np.array([1, -1], np.float32), self._units_per_label)
-        self._output_weights = signs / np.float32(math.sqrt(self._units_per_label))
+        self.output_weights = signs / np.float32(math.sqrt(self._units_per_label))
 
     def get_initial_parameters(self) -> FloatArray:
         parameters = np.random.default_rng(0).standard_normal(self.parameter_count, np.float32)
@@ -86,23 +86,28 @@ class BuiltinHead:
         if share := self._local_centering:
             # Without the product of the mean input and the summed errors, a surplus of positive cases does not use up
             # the hospital's norm bound. One patient moves the result by at most 1 + 3 * share (docs/privacy.md).
-            total[:-1] -= np.outer(input_sum[:-1] * (share / _BIAS_INPUT / float(weights.sum())), total[-1])
+            total[:-1] -= np.outer(input_sum[:-1] * (share / BIAS_INPUT / float(weights.sum())), total[-1])
             total[-1] *= (1 - share) ** _BIAS_POWER
             total /= 1 + 3 * share
         return total.reshape(len(total), self._label_count, -1)
 
+    def select_label(self, updates: FloatArray, label_index: int) -> FloatArray:
+        """Return the values along the last axis of `updates` that belong to one label's units."""
+        grouped = updates.reshape(*updates.shape[:-1], -1, self._label_count, self._units_per_label)
+        return grouped[..., label_index, :].reshape(*updates.shape[:-1], -1)
+
     def project_onto_mean_unit(self, updates: FloatArray) -> FloatArray:
         """Return each row's coordinates in the subspace where a label's units change alike, as they mostly do."""
-        return (updates.reshape(-1, self._units_per_label) @ self._output_weights).reshape(len(updates), -1)
+        return (updates.reshape(-1, self._units_per_label) @ self.output_weights).reshape(len(updates), -1)
 
     def _run_forward(self, parameters: FloatArray, features: FloatArray) -> tuple[FloatArray, FloatArray, FloatArray]:
         """Return the inputs, each logit's derivative by its units' pre-activations, and the logits."""
-        inputs = np.full((len(features), self.center_count + 1), _BIAS_INPUT, np.float32)
+        inputs = np.full((len(features), self.center_count + 1), BIAS_INPUT, np.float32)
         inputs[:, :-1] = _normalize_rows(_normalize_rows(features) - parameters[: self.center_count])
         activations = inputs @ parameters[self.center_count :].reshape(self._matrix_shape)
         activations = activations.reshape(len(inputs), self._label_count, self._units_per_label)
-        slopes = (activations > 0) * np.float32(1 - _NEGATIVE_SLOPE) + np.float32(_NEGATIVE_SLOPE)
-        slopes *= self._output_weights
+        slopes = (activations > 0) * np.float32(1 - NEGATIVE_SLOPE) + np.float32(NEGATIVE_SLOPE)
+        slopes *= self.output_weights
         return inputs, slopes, np.einsum("nlu,nlu->nl", slopes, activations)
 
 

@@ -90,8 +90,6 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     privacy: PrivacySettings = PrivacySettings()
     label_policy: LabelPolicy | None = None
-    # Start and end indexes of parameters that must stay positive, such as the variances of batch normalization.
-    positive_ranges: tuple[tuple[int, int], ...] = ()
 
     def __post_init__(self) -> None:
         check_range("job.rounds", self.rounds, 1, MAX_ROUNDS)
@@ -104,8 +102,6 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             check_range("job.learning_rate", self.learning_rate, 1e-9, 1e4)
         if self.evaluation_interval is not None and self.evaluation_interval != 0:
             check_range("job.evaluation_interval", self.evaluation_interval, 2, MAX_ROUNDS)
-        if not all(0 <= start < end for start, end in self.positive_ranges):
-            raise ConfigError(f"job.positive_ranges={list(self.positive_ranges)} needs 0 <= start < end in each range")
         if self.control_variates and self.block_count > 1:
             raise ConfigError(
                 f"job.control_variates=true cannot be combined with coordinate_fraction={self.coordinate_fraction}"

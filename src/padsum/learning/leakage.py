@@ -17,13 +17,13 @@ from padsum.learning import encoding
 from padsum.learning.contributor import Contributor
 from padsum.learning.head import BuiltinHead
 from padsum.learning.model import GlobalModel
+from padsum.learning.prevalence import DRIFT_ROUND_COUNT, build_intercepts, correlate_surplus
 from padsum.learning.simulation import SavedRound
 from padsum.learning.trainer import FloatArray
 from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 
 MAX_VALUE_COUNT: Final = 500_000_000  # The sums of all training rounds stay in memory, as float32.
 _SEGMENT_COUNT: Final = 6
-_DRIFT_ROUND_COUNT: Final = 10  # The regression has one intercept per this many rounds, for the common drift.
 _DIRECTION_COUNTS: Final = (1, 3, 10, 30)
 _JUMP_WINDOWS: Final = (1, 5, 25)
 
@@ -32,8 +32,8 @@ class LeakageScore(msgspec.Struct, frozen=True):
     """The median and maximum over the hospitals of each one's best cosine among the variants of `estimate`.
 
     With `uses_head_structure`, the estimate first averages over the head's hidden units, which removes most noise.
-    `baseline_max_cosine` is the maximum that results from scoring each estimate against another hospital's update: what
-    the hospitals have in common gives that much without any leak.
+    The baselines are the controls, which score each estimate against another hospital's update: what the hospitals
+    have in common gives that much without any leak.
     """
 
     estimate: str
@@ -41,6 +41,7 @@ class LeakageScore(msgspec.Struct, frozen=True):
     median_cosine: float
     max_cosine: float
     baseline_max_cosine: float | None
+    baseline_median_cosine: float | None
 
 
 class LeakageProbe:
@@ -54,6 +55,8 @@ class LeakageProbe:
                 f"the estimates need the built-in head and coordinate_fraction=1, not trainer={job.trainer!r} "
                 f"and coordinate_fraction={job.coordinate_fraction}"
             )
+        if model.progress.format_version == 1:
+            raise PadsumError("the job has models of format_version=1, whose rounds no hospital can repeat")
         if job.rounds * self._value_count > MAX_VALUE_COUNT:
             raise PadsumError(f"rounds={job.rounds} times {self._value_count} parameters exceeds {MAX_VALUE_COUNT}")
         self._head = BuiltinHead(job)
@@ -62,7 +65,7 @@ class LeakageProbe:
         self._sums: list[FloatArray] = []
         self._lists: list[NDArray[np.bool_]] = []
         self._exact_sums: list[FloatArray] = []  # By segment, with a row per hospital.
-        self._first_updates: dict[int, tuple[int, FloatArray]] = {}
+        self._first_updates: dict[int, tuple[int, dict[int, NDArray[np.floating]]]] = {}
         # The best cosine between the estimate of the row's hospital and the update of the column's hospital.
         self._cosines: defaultdict[tuple[str, bool], NDArray[np.float64]] = defaultdict(
             lambda: np.full((len(contributors), len(contributors)), np.nan)
@@ -73,13 +76,13 @@ class LeakageProbe:
             round_index = len(self._sums)
             if round_index % self._segment_length == 0:
                 self._exact_sums.append(np.zeros((len(self._contributors), self._value_count), np.float32))
-            self._sums.append(self._decode_values(saved_round.total, saved_round.base_model))
+            self._sums.append(self._decode_values(saved_round.total, saved_round.base_model, saved_round.encoding))
             self._lists.append(np.isin(np.arange(len(self._contributors)), list(saved_round.exact_values)))
             for hospital_id, values in saved_round.exact_values.items():
                 self._exact_sums[-1][hospital_id] += values
-                self._first_updates.setdefault(hospital_id, (round_index, values.astype(np.float32)))
+                self._first_updates.setdefault(hospital_id, (round_index, saved_round.exact_values))
         model = saved_round.model
-        # The first round has the largest updates. With one in the middle, the repeats fit in the job's spare rounds.
+        # The first round has the largest updates. Each repeat takes budget from the later rounds.
         is_repeated = len(self._sums) in (0, self._segment_length * _SEGMENT_COUNT // 2)
         if is_repeated and model.progress.kind == "training" and not model.is_finished:
             self._repeat_round(model)
@@ -95,8 +98,29 @@ class LeakageProbe:
             for (name, is_structured), cosines in sorted(self._cosines.items(), key=lambda item: item[0][::-1])
         ]
 
-    def _decode_values(self, symbols: NDArray[np.integer], model: GlobalModel) -> FloatArray:
-        step = model.build_quantizer().step
+    def compute_prevalence_correlation(self, labels: Sequence[NDArray[np.int8]]) -> float | None:
+        """Return the mean over the labels of `correlate_surplus`. `labels` has each hospital's training labels."""
+        positive_counts = np.array([(item == 1).sum(axis=0) for item in labels])
+        counts = np.array([(item >= 0).sum(axis=0) for item in labels])
+        surpluses = positive_counts - counts * positive_counts.sum(axis=0) / np.maximum(counts.sum(axis=0), 1)
+        select, lists = self._head.select_label, np.array(self._lists)
+        correlations = [
+            correlate_surplus(
+                np.stack([select(total, label_index) for total in self._sums]),
+                lists,
+                [select(exact_sums, label_index) for exact_sums in self._exact_sums],
+                self._segment_length,
+                surplus,
+            )
+            for label_index, surplus in enumerate(surpluses.T)
+            if surplus.any()
+        ]
+        return float(np.mean(correlations)) if correlations else None
+
+    def _decode_values(
+        self, symbols: NDArray[np.integer], model: GlobalModel, round_encoding: bytes = b""
+    ) -> FloatArray:
+        step = model.build_quantizer(round_encoding).step
         return symbols[: self._value_count].astype(np.float32) * np.float32(step)
 
     def _iterate_windows(self) -> Iterator[tuple[int, int]]:
@@ -114,8 +138,7 @@ class LeakageProbe:
         targets = np.sum(self._exact_sums[first_segment:end_segment], axis=0)[hospital_ids]
         targets = targets / lists.sum(axis=0)[:, None]
         targets -= targets.mean(axis=0)
-        intercept_indices = np.arange(len(sums)) // _DRIFT_ROUND_COUNT
-        intercepts = np.eye(intercept_indices[-1] + 1)[intercept_indices]
+        intercepts = build_intercepts(len(sums))
         weights = np.linalg.pinv(np.hstack([lists, intercepts]), rcond=1e-8)[: len(hospital_ids)]
         weights = (weights - weights.mean(axis=0)).astype(np.float32)
         for is_structured in (False, True):
@@ -129,11 +152,13 @@ class LeakageProbe:
                     self._record_cosines("leading directions", is_structured, hospital_ids, projected, targets)
 
     def _measure_jumps(self) -> None:
-        for hospital_id, (index, update) in self._first_updates.items():
-            for window in (window for window in _JUMP_WINDOWS if index >= max(window, _DRIFT_ROUND_COUNT)):
+        for hospital_id, (index, updates) in self._first_updates.items():
+            for window in (window for window in _JUMP_WINDOWS if index >= max(window, DRIFT_ROUND_COUNT)):
                 after, before = self._sums[index : index + window], self._sums[index - window : index]
                 jump = np.mean(after, axis=0) - np.mean(before, axis=0)
-                self._record_both_cosines("late join", [hospital_id], jump[None], update[None])
+                ordered_ids = sorted(updates, key=lambda key: key != hospital_id)
+                targets = np.stack([updates[key] for key in ordered_ids]).astype(np.float32)
+                self._record_both_cosines("late join", ordered_ids, jump[None], targets)
 
     def _repeat_round(self, model: GlobalModel) -> None:
         """Subtract from a sum over the fewest honest hospitals that a list may have, plus one, the sum without it."""
@@ -159,21 +184,23 @@ class LeakageProbe:
     def _record_cosines(
         self, name: str, is_structured: bool, hospital_ids: Iterable[int], estimates: FloatArray, targets: FloatArray
     ) -> None:
+        """`targets` has a row for each of `hospital_ids`, and `estimates` for each of the first few."""
         norms = np.outer(np.linalg.norm(estimates, axis=1), np.linalg.norm(targets, axis=1))
         visible_targets = self._head.project_onto_mean_unit(targets) if is_structured else targets
         cosines = estimates @ visible_targets.T / np.maximum(norms, 1e-30)
-        best_cosines, indices = self._cosines[name, is_structured], np.ix_(list(hospital_ids), list(hospital_ids))
+        ids = list(hospital_ids)
+        best_cosines, indices = self._cosines[name, is_structured], np.ix_(ids[: len(estimates)], ids)
         best_cosines[indices] = np.fmax(best_cosines[indices], cosines)
 
 
 def _summarize_cosines(name: str, is_structured: bool, cosines: NDArray[np.float64]) -> LeakageScore:
-    is_scored = ~np.isnan(cosines.diagonal())
-    cosines = cosines[np.ix_(is_scored, is_scored)]
-    shifted_maxima = [np.fmax.reduce(np.roll(cosines, shift, axis=1).diagonal()) for shift in range(1, len(cosines))]
-    shifted_maxima = [value for value in shifted_maxima if not np.isnan(value)]
-    baseline = float(np.mean(shifted_maxima)) if shifted_maxima else None
-    own_cosines = cosines.diagonal()
-    return LeakageScore(name, is_structured, float(np.median(own_cosines)), float(own_cosines.max()), baseline)
+    shifted_rows = (np.roll(cosines, shift, axis=1).diagonal() for shift in range(len(cosines)))
+    own_row, *other_rows = (row[~np.isnan(row)] for row in shifted_rows if not np.isnan(row).all())
+    max_baseline, median_baseline = (
+        float(np.mean([np.quantile(row, level) for row in other_rows])) if other_rows else None for level in (1, 0.5)
+    )
+    median, maximum = float(np.median(own_row)), float(own_row.max())
+    return LeakageScore(name, is_structured, median, maximum, max_baseline, median_baseline)
 
 
 def _find_leading_directions(rows: FloatArray, count: int) -> FloatArray:

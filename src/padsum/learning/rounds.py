@@ -88,9 +88,6 @@ def apply_training(base: JobProgress, arrays: Arrays, total: IntegerVector, step
         parameters = trained[chunk]
         parameters += optimizers.compute_step(base, direction, state)
         np.clip(parameters, -MAX_MAGNITUDE, MAX_MAGNITUDE, out=parameters)
-    for start, end in job.positive_ranges:
-        positives = changed["parameters"][start:end]
-        np.maximum(positives, arrays["parameters"][start:end] * np.float32(0.5), out=positives)
     return changed
 
 

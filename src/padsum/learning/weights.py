@@ -11,6 +11,7 @@ import safetensors
 import safetensors.numpy
 
 from padsum.errors import PadsumError
+from padsum.learning.export.tensors import get_named_tensors
 from padsum.learning.head import get_parameter_count
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
@@ -44,7 +45,8 @@ def serialize_weights(weights: Weights) -> bytes:
         "job": json.dumps(msgspec.to_builtins(weights.job)),
         "round_count": str(weights.round_count),
     }
-    return safetensors.numpy.save({"parameters": weights.parameters}, metadata)
+    tensors = {"parameters": weights.parameters, **get_named_tensors(weights.job, weights.parameters)}
+    return safetensors.numpy.save(tensors, metadata)
 
 
 def load_weights(path: Path) -> Weights:

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from padsum.learning.head import _BIAS_INPUT, _NEGATIVE_SLOPE, BuiltinHead
+from padsum.learning.head import BIAS_INPUT, NEGATIVE_SLOPE, BuiltinHead
 from padsum.learning.job import JobSpec
 from padsum.learning.trainer import FloatArray
 
@@ -16,7 +16,7 @@ def get_named_tensors(job: JobSpec, parameters: FloatArray) -> dict[str, FloatAr
     return {
         "center": parameters[: head.center_count].copy(),
         "hidden.weight": matrix[:-1].T.copy(),
-        "hidden.bias": matrix[-1] * np.float32(_BIAS_INPUT),
-        "hidden.negative_slope": np.array([_NEGATIVE_SLOPE], np.float32),
-        "output.weight": np.tile(head._output_weights, (len(job.labels), 1)),
+        "hidden.bias": matrix[-1] * np.float32(BIAS_INPUT),
+        "hidden.negative_slope": np.array([NEGATIVE_SLOPE], np.float32),
+        "output.weight": np.tile(head.output_weights, (len(job.labels), 1)),
     }
