@@ -27,6 +27,9 @@ def test_job_from_start_to_export(idle_cluster, tmp_path):
     assert "stop it first" in run_padsum("job", "start", directory, expected_exit_code=1).stderr
     run_padsum("job", "stop", directory)
 
+    arguments = ("job", "start", directory, "--set", "privacy.epsilon=40")
+    assert "lifetime_epsilon" in run_padsum(*arguments, expected_exit_code=2).stderr
+
     job_path = tmp_path / "job.toml"
     job_path.write_text('[job]\nname = "second"\nrounds = 5000\nparameter_count = 500\nevaluation_interval = 5000\n')
     run_padsum("job", "start", directory, job_path, "--data", data_directory)
@@ -41,6 +44,7 @@ def test_job_from_start_to_export(idle_cluster, tmp_path):
     changes = (f"rounds={round_count + 40}", "coordinate_fraction=0.5", "optimizer=adam", "evaluation_interval=20")
     run_padsum("job", "update", directory, *(f"--set={change}" for change in changes))
     assert cluster.get_status().job.round_count == round_count
+    run_padsum("job", "update", directory)
     run_padsum("job", "resume", directory)
     status = cluster.wait_for_status(lambda status: status.is_job_finished, "the job finishes")
     assert 5 < status.epsilon <= 8

@@ -64,6 +64,7 @@ def test_joined_site_uses_its_own_data_and_passes_doctor(site, received):
     [
         ("enabled = true", "enabled = false"),
         ("epsilon = 8.0", "epsilon = 9.0"),
+        ('hospital_level = "label"', 'hospital_level = "off"'),
         ("delta = 1e-05", "delta = 0.001"),
         ("lifetime_epsilon = 32.0", "lifetime_epsilon = 40.0"),
         ('trainer = "builtin"', 'trainer = "other:create_trainer"'),

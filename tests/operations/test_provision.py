@@ -15,6 +15,7 @@ from padsum.config.nodes import (
     load_node_config,
     save_node_config,
 )
+from padsum.config.toml import build_table
 from padsum.errors import ConfigError
 from padsum.operations.authority import load_authority
 from padsum.operations.certificates import encode_pem
@@ -177,8 +178,11 @@ def test_expiry_is_announced_ahead_and_then_refused(directory):
 )
 def test_trainer_options_are_not_read_or_written_as_addresses(tmp_path, options):
     table = {"hospital_count": 12, "job": {"trainer": "plugin:create_trainer", "trainer_options": options}}
-    provision_federation(parse_federation(table, "test federation"), tmp_path / "federation")
-    assert load_coordinator_config(tmp_path / "federation" / "coordinator-0").job.trainer_options == options
+    stored_table = build_table(parse_federation(table, "test federation"))
+    federation = parse_federation(stored_table, "test federation")
+    assert federation.job.trainer_options == options
+    with pytest.raises(ConfigError, match="padsum job start"):
+        provision_federation(federation, tmp_path / "federation")
 
 
 def test_added_hospital_needs_a_key_device_exactly_if_its_peers_have_one(directory, tmp_path):

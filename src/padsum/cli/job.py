@@ -7,7 +7,6 @@ import typer
 
 from padsum.cli.arguments import OperatorArgument
 from padsum.cli.operator import ResultsArgument, call_coordinators, read_results
-from padsum.errors import ConfigError
 
 if TYPE_CHECKING:
     from padsum.learning.job import JobSpec
@@ -39,7 +38,7 @@ def start_job(
     from padsum.operations import jobs
 
     job = jobs.build_job(job_path, assignments, data_directory=data_directory)
-    model = call_coordinators(directory, lambda client: jobs.start_job(client, job, weights_path))
+    model = call_coordinators(directory, lambda client: jobs.start_job(client, job, weights_path, typer.echo))
     typer.echo(f"Started job {job.name!r}: {job.rounds} rounds, {len(model.parameters)} parameters.")
     typer.echo(_describe_privacy(model.progress))
 
@@ -48,13 +47,12 @@ def start_job(
 def update_job(
     directory: OperatorArgument, job_path: JobFileArgument = None, assignments: AssignmentsOption = None
 ) -> None:
-    """Change the given keys of the current job. Its parameters and its spent privacy budget stay."""
-    if job_path is None and not assignments:
-        raise ConfigError("nothing to change; pass JOB.toml or --set KEY=VALUE")
-
+    """Change the given keys of the current job, if any, and sign it. Its parameters and spent budget stay."""
     from padsum.operations import jobs
 
-    progress = call_coordinators(directory, lambda client: jobs.update_job(client, job_path, assignments))
+    progress = call_coordinators(
+        directory, lambda client: jobs.update_job(client, job_path, assignments, typer.echo, _review_job)
+    )
     typer.echo(f"Updated job {progress.job.name!r} at round {progress.round_count} of {progress.job.rounds}.")
     typer.echo(_describe_privacy(progress))
 
@@ -110,12 +108,22 @@ def list_jobs(
         )
 
 
+def _review_job(job: "JobSpec") -> None:
+    import sys
+
+    from padsum.config.toml import build_table, encode_table
+
+    typer.echo(f"No operator has signed this job yet:\n{encode_table(build_table(job)).decode()}")
+    if sys.stdin.isatty():
+        typer.confirm("Sign it?", abort=True)
+
+
 def _describe_privacy(progress: "JobProgress") -> str:
     privacy = progress.job.privacy
     if not privacy.enabled:
         return "Differential privacy is OFF. Hospitals refuse this job unless they have turned theirs off too."
     return (
-        f"Record-level epsilon {privacy.epsilon:g} at delta {privacy.delta:g}; "
+        f"Patient-level epsilon {privacy.epsilon:g} at delta {privacy.delta:g}; "
         f"the next {progress.kind} round has noise multiplier {progress.noise_multiplier:.1f}."
     )
 

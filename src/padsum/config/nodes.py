@@ -15,6 +15,7 @@ from padsum.config.toml import build_table, convert_table, encode_table, read_ta
 from padsum.errors import ConfigError
 from padsum.learning.job import JobSpec
 from padsum.learning.settings import LearningSettings
+from padsum.learning.signed_job import SignedJob
 from padsum.masking.policy import Policy
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.operators import OperatorSigner, compute_key_digest, is_read_only
@@ -28,6 +29,7 @@ from padsum.transport.tls import Credentials, Identity, Role
 BUNDLE_VERSION = 1
 CONFIG_FILE_NAME = "node.toml"
 ROSTER_FILE_NAME = "roster.json"
+SIGNED_JOB_FILE_NAME = "job.json"
 SIGNING_KEY_FILE_NAME = "signing.key"
 DASHBOARD_TOKEN_FILE_NAME = "dashboard.token"
 TLS_DIRECTORY_NAME = "tls"
@@ -159,6 +161,17 @@ class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
 
     def load_signer(self) -> Signer:
         return self._load_member_signer(self.roster.coordinators)
+
+    def load_signed_job(self) -> SignedJob | None:
+        """Return the operator's signature of `job`, unless the bundle has none or `job` has been edited since."""
+        path = self.bundle_directory / SIGNED_JOB_FILE_NAME
+        if not path.exists():
+            return None
+        try:
+            signed_job = msgspec.json.decode(path.read_bytes(), type=SignedJob)
+        except msgspec.DecodeError as error:
+            raise ConfigError(f"{path}: {error}") from None
+        return signed_job if signed_job.decode_statement().job == self.job else None
 
     def load_dashboard_token(self) -> str:
         return _read_dashboard_token(self.bundle_directory)

@@ -2,8 +2,10 @@
 
 import asyncio
 
+from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.log_reader import LogReader, iterate_entries
-from padsum.learning.model import load_model
+from padsum.learning.job import JobSpec
+from padsum.learning.model import GlobalModel, create_model, create_signed_model, load_model
 from padsum.protocol.history import ModelHistory, apply_step
 from padsum.protocol.log import JobChanged, LogState, ModelVersion, RoundSaved
 from padsum.protocol.messages import Publish
@@ -43,6 +45,12 @@ class ModelStore:
         history = await self.get_history(state)
         self._history, self._version = None, ModelVersion()
         return history
+
+
+def create_configured_model(config: CoordinatorConfig, job: JobSpec) -> GlobalModel:
+    """Return the first model of `job`, from node.toml. If it is unsigned, hospitals wait for `padsum job update`."""
+    signed_job = config.load_signed_job()
+    return create_model(job) if signed_job is None else create_signed_model(signed_job)
 
 
 async def load_checkpoint(log: LogReader, digest: bytes) -> ModelHistory:

@@ -44,7 +44,7 @@ OperatorRequest = (
 ReadRequest = (
     requests.GetStatus
     | requests.GetPeerExpiryTimes
-    | requests.ArchiveRequest
+    | requests.LeaderQuery
     | messages.GetReplicationStatus
     | messages.GetLogPosition
     | messages.FetchRecords
@@ -152,6 +152,15 @@ class OperatorService:
                 return await self.archive.get_rounds(count, before_index)
             case requests.GetRoster():
                 return self.rosters.signed_roster.roster
+            case requests.GetRemainingCosts():
+                sessions = {
+                    member_id: term.leader.sessions.get(member_id) for member_id in term.leader.sessions.member_ids
+                }
+                return {
+                    member_id: item.status.remaining_cost
+                    for member_id, item in sessions.items()
+                    if item and item.status
+                }
             case requests.ListJobs():
                 return await self.archive.list_jobs()
             case requests.GetModel(None, None):
@@ -195,7 +204,7 @@ class OperatorService:
         if status is None or (status == "stopped" and request != requests.SetJobStatus("stopped")):
             raise requests.JobStateError(f"job {model.job.name!r} is stopped; start a new one")
         if isinstance(request, requests.UpdateJob):
-            model = await asyncio.to_thread(model.update_job, request.job)
+            model = await asyncio.to_thread(model.update_job, request.signed_job)
         else:
             status = request.status
         await term.commit_change(JobChanged(status, model.digest, is_new_job=False), model)

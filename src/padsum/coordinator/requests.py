@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from padsum.learning.job import JobSpec
+from padsum.learning.signed_job import SignedJob
 from padsum.protocol.log import JobStatus, RoundSaved
 from padsum.protocol.roster import SignedRoster
 from padsum.transport.rpc import RemoteError
@@ -61,6 +61,10 @@ class GetRoster(BaseRequest, frozen=True):
     """Replies with the latest Roster."""
 
 
+class GetRemainingCosts(BaseRequest, frozen=True):
+    """Replies with what is left of the lifetime privacy budget of each connected hospital."""
+
+
 class ListJobs(BaseRequest, frozen=True):
     """Replies with a JobInfo for every job, the oldest first."""
 
@@ -82,7 +86,7 @@ class StartJob(BaseRequest, frozen=True):
 
 
 class UpdateJob(BaseRequest, frozen=True):
-    job: JobSpec
+    signed_job: SignedJob
 
 
 class SetJobStatus(BaseRequest, frozen=True):
@@ -101,8 +105,8 @@ class ChangeRoster(BaseRequest, frozen=True):
     signed_roster: SignedRoster
 
 
-ArchiveRequest = GetRounds | GetModel | GetProgress | GetAggregate | GetRoster | ListJobs
-LeaderRequest = ArchiveRequest | StartJob | UpdateJob | SetJobStatus | ChangeRoster
+LeaderQuery = GetRounds | GetModel | GetProgress | GetAggregate | GetRoster | GetRemainingCosts | ListJobs
+LeaderRequest = LeaderQuery | StartJob | UpdateJob | SetJobStatus | ChangeRoster
 
 
 class RoundInfo(msgspec.Struct, frozen=True):

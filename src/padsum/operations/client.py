@@ -9,8 +9,8 @@ from padsum.config.nodes import OperatorConfig
 from padsum.coordinator import requests
 from padsum.coordinator.status import FederationStatus
 from padsum.errors import PadsumError
-from padsum.learning.job import JobSpec
 from padsum.learning.progress import JobProgress
+from padsum.learning.signed_job import SignedJob
 from padsum.protocol.log import JobStatus
 from padsum.protocol.roster import Roster, SignedRoster
 from padsum.replication.messages import GetReplicationStatus, ReplicationStatus
@@ -49,6 +49,7 @@ class OperatorClient:
     """Use it as an asynchronous context manager."""
 
     def __init__(self, config: OperatorConfig) -> None:
+        self.config = config
         revoke_keys(config.roster.revoked_keys or ())
         context = create_client_context(config.credentials)
         self.coordinators = {
@@ -121,7 +122,7 @@ class OperatorClient:
                 if (leader := find_leader_status(statuses)) is not None:
                     client = self.coordinators[leader.coordinator_id]
                     # Their size grows with the model.
-                    is_large = isinstance(request, requests.ArchiveRequest | requests.StartJob)
+                    is_large = isinstance(request, requests.LeaderQuery | requests.StartJob)
                     return await (client.transfer if is_large else client.call)(request, reply_type, REQUEST_TIMEOUT_S)
             except NotLeaderError as error:
                 problem = problem or str(error)
@@ -135,6 +136,9 @@ class OperatorClient:
 
     async def get_roster(self) -> Roster:
         return await self.call_leader(requests.GetRoster(), Roster)
+
+    async def get_remaining_costs(self) -> dict[int, float]:
+        return await self.call_leader(requests.GetRemainingCosts(), dict[int, float])
 
     async def list_jobs(self) -> list[requests.JobInfo]:
         return await self.call_leader(requests.ListJobs(), list[requests.JobInfo])
@@ -154,8 +158,8 @@ class OperatorClient:
     async def start_job(self, model: bytes) -> None:
         await self.call_leader(requests.StartJob(model), type(None))
 
-    async def update_job(self, job: JobSpec) -> None:
-        await self.call_leader(requests.UpdateJob(job), type(None))
+    async def update_job(self, signed_job: SignedJob) -> None:
+        await self.call_leader(requests.UpdateJob(signed_job), type(None))
 
     async def set_job_status(self, status: JobStatus) -> None:
         await self.call_leader(requests.SetJobStatus(status), type(None))

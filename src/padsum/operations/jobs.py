@@ -1,6 +1,8 @@
 """Builds, starts and updates training jobs."""
 
 import asyncio
+import contextlib
+from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
 
@@ -8,32 +10,97 @@ from msgspec.structs import replace
 
 from padsum.config.federation import Federation
 from padsum.config.toml import Table, build_table, convert_table, merge_tables, parse_overrides, read_table
+from padsum.coordinator.requests import NoJobError
 from padsum.datasets.dataset import get_job_fields, read_manifest
 from padsum.errors import ConfigError
+from padsum.formatting import format_ids
 from padsum.learning.job import JobSpec
-from padsum.learning.model import GlobalModel, create_model
+from padsum.learning.model import GlobalModel, create_model, sign_update
 from padsum.learning.plugins.isolation import IsolatedTrainer
 from padsum.learning.plugins.loading import FLOWER_PREFIX
+from padsum.learning.privacy.accounting import calibrate_budget, describe_lifetime_shortage
 from padsum.learning.progress import JobProgress
 from padsum.learning.settings import LearningSettings
 from padsum.learning.trainer import FloatArray, TrainerContext
 from padsum.learning.weights import load_weights
 from padsum.operations.client import OperatorClient
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.operators import verify_operator_signature
+
+MAX_LISTED_HOSPITAL_COUNT = 20
+
+WarningCallback = Callable[[str], object]
 
 
-async def start_job(client: OperatorClient, job: JobSpec, weights_path: Path | None = None) -> GlobalModel:
-    """Return the job's first model. A plug-in trainer runs here once, for its initial parameters."""
+async def start_job(
+    client: OperatorClient, job: JobSpec, weights_path: Path | None, report_warning: WarningCallback
+) -> GlobalModel:
+    """Sign and start `job`, and return its first model. A plug-in trainer runs here once, for its parameters."""
+    signer, previous = client.config.load_signer(), None
     if job.trainer.startswith(FLOWER_PREFIX):
         partition_count = (await client.get_roster()).next_hospital_id
         job = replace(job, trainer_options={"num-partitions": partition_count, **job.trainer_options})
-    model = await asyncio.to_thread(lambda: create_model(job, _load_initial_parameters(job, weights_path)))
+    parameters = await asyncio.to_thread(_load_initial_parameters, job, weights_path)
+    with contextlib.suppress(NoJobError):
+        previous = await client.get_progress()
+    model = await asyncio.to_thread(create_model, job, parameters, signer, previous)
+    await _check_lifetime_budgets(client, model.progress, report_warning)
     await client.start_job(model.serialize())
     return model
 
 
-async def update_job(client: OperatorClient, job_path: Path | None, assignments: list[str] | None) -> JobProgress:
-    await client.update_job(build_job(job_path, assignments, base_job=(await client.get_progress()).job))
+async def update_job(
+    client: OperatorClient,
+    job_path: Path | None,
+    assignments: list[str] | None,
+    report_warning: WarningCallback,
+    review_unsigned: Callable[[JobSpec], object],
+) -> JobProgress:
+    """Sign the next revision of the current job. Without changes, this only replaces the signature.
+
+    The settings of an unsigned job rest on the leader's word, so `review_unsigned` gets them first and may raise.
+    """
+    signer, progress = client.config.load_signer(), await client.get_progress()
+    job = build_job(job_path, assignments, base_job=progress.job)
+    if not _has_operator_signature(client, progress):
+        review_unsigned(job)
+    signed_job = sign_update(progress, job, signer)
+    if (budget := calibrate_budget(job.privacy)) > progress.budget:
+        await _check_lifetime_budgets(client, replace(progress, job=job, budget=budget), report_warning)
+    await client.update_job(signed_job)
     return await client.get_progress()
+
+
+def _has_operator_signature(client: OperatorClient, progress: JobProgress) -> bool:
+    """Raise if the leader reports other settings than were signed: an update would sign them in its place."""
+    if (signed := progress.signed_job) is None or signed.signature is None:
+        return False
+    # The job of a revoked operator is signed again by an update.
+    roster = replace(client.config.roster, revoked_keys=())
+    verify_operator_signature(
+        signed.signature, "job", signed.content, client.config.load_authority_certificate(), roster
+    )
+    if signed.decode_statement().job != progress.job:
+        raise ProtocolError(
+            f"the leader reports settings of job_id={progress.job_id} that its signature does not cover"
+        )
+    return True
+
+
+async def _check_lifetime_budgets(
+    client: OperatorClient, progress: JobProgress, report_warning: WarningCallback
+) -> None:
+    """Raise ConfigError if too few hospitals have the lifetime privacy budget to finish the job."""
+    spent_cost = max(progress.spent_costs.values(), default=0.0)
+    costs = {key: cost + spent_cost for key, cost in (await client.get_remaining_costs()).items()}
+    if not (short_ids := [key for key, cost in costs.items() if describe_lifetime_shortage(progress, cost)]):
+        return
+    hospitals = format_ids("hospital", short_ids, MAX_LISTED_HOSPITAL_COUNT)
+    message = f"{hospitals} cannot contribute: {describe_lifetime_shortage(progress, min(costs.values()))}"
+    status = await client.get_status()
+    if len(status.hospitals) - len(short_ids) < status.policy.min_participants:
+        raise ConfigError(message)
+    report_warning(message)
 
 
 def build_job(

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from padsum.config.nodes import HospitalConfig
 from padsum.config.toml import Table, build_table, convert_table, encode_table, format_value, read_table
 from padsum.errors import ConfigError, check_format_version
-from padsum.learning.job import BUILTIN_TRAINER
+from padsum.learning.job import BUILTIN_TRAINER, PrivacySettings
 from padsum.learning.settings import LearningSettings
 from padsum.masking.policy import Policy, create_policy
 from padsum.operations.transaction import Transaction, open_transaction
@@ -21,19 +21,12 @@ from padsum.operations.transaction import Transaction, open_transaction
 LIMITS_FILE_NAME = "limits.toml"
 LIMITS_VERSION = 1
 
-_HOSPITAL_LEVELS = ("off", "label", "vector")
 # Takes the new value and the accepted one. Any change of a key that is not listed counts as weaker.
 _WEAKER_TESTS: dict[str, Any] = {
     "learning.data": lambda *_: False,
     "learning.trainer_timeout_s": lambda *_: False,
     "learning.trainer": lambda new, accepted: new not in (accepted, BUILTIN_TRAINER),
     "learning.lifetime_epsilon": operator.gt,
-    "learning.privacy.enabled": operator.lt,
-    "learning.privacy.epsilon": operator.gt,
-    "learning.privacy.delta": operator.gt,
-    "learning.privacy.hospital_level": lambda new, accepted: (
-        _HOSPITAL_LEVELS.index(new) < _HOSPITAL_LEVELS.index(accepted)
-    ),
     "policy.collusion_threshold": operator.lt,
     "policy.min_participants": operator.lt,
 }
@@ -87,8 +80,15 @@ def list_weaker_limits(config: HospitalConfig, reference: Limits) -> list[str]:
     return [
         f"{key} = {format_value(new.get(key))} instead of {format_value(old.get(key))}"
         for key in new | old
-        if _WEAKER_TESTS.get(key, operator.ne)(new.get(key), old.get(key))
+        if _is_weaker(key, new.get(key), old.get(key), reference.learning.privacy)
     ]
+
+
+def _is_weaker(key: str, new_value: object, old_value: object, privacy: PrivacySettings) -> bool:
+    table_name, _, name = key.rpartition(".")
+    if table_name == "learning.privacy":
+        return replace(privacy, **{name: new_value}).find_weaker_key(privacy) is not None
+    return bool(_WEAKER_TESTS.get(key, operator.ne)(new_value, old_value))
 
 
 def check_limits(config: HospitalConfig) -> str | None:

@@ -3,13 +3,19 @@
 from contextlib import nullcontext, suppress
 from pathlib import Path
 
+import msgspec
+from cryptography import x509
+
 from padsum.config.federation import Federation
+from padsum.config.nodes import SIGNED_JOB_FILE_NAME
 from padsum.config.ports import PortAllocator
 from padsum.errors import ConfigError
+from padsum.learning.model import create_model
 from padsum.operations.addresses import resolve_federation
 from padsum.operations.authority import Authority, create_authority
 from padsum.operations.bundles import build_hospital_member, build_node_config, create_node_keys, write_bundle
 from padsum.operations.transaction import Transaction, complete_transaction, open_transaction
+from padsum.protocol.operators import OperatorSigner
 from padsum.protocol.roster import Member, Roster
 from padsum.storage import is_unused_directory, sync_directory
 from padsum.transport.tls import parse_identity
@@ -71,3 +77,12 @@ def _write_bundles(transaction: Transaction, authority: Authority) -> None:
         config = build_node_config(authority, signed_roster, parse_identity(name))
         is_read_only = config.role == "operator" and config.identity.name in federation.read_only_operators
         write_bundle(transaction, authority, config, keys, is_read_only=is_read_only)
+        if federation.job is not None and name == f"operator-{federation.operators[0]}" and keys.tls_key is not None:
+            certificate = x509.load_pem_x509_certificate(transaction.get_content(config.credentials.certificate_path))
+            signed_job = create_model(
+                federation.job, signer=OperatorSigner(certificate, keys.tls_key)
+            ).progress.signed_job
+            for member in coordinators:
+                transaction.write_file(
+                    authority.directory.parent / member.name / SIGNED_JOB_FILE_NAME, msgspec.json.encode(signed_job)
+                )

@@ -29,6 +29,10 @@ class Transaction:
         """The file is owner-only unless `is_public`. Nothing is written before the transaction ends."""
         self._files[path.absolute().relative_to(self._directory)] = content, is_public
 
+    def get_content(self, path: Path) -> bytes:
+        """Return what `write_file` has been given for `path`."""
+        return self._files[path.absolute().relative_to(self._directory)][0]
+
     def commit(self) -> None:
         staging_directory = self._directory / STAGING_DIRECTORY_NAME
         try:

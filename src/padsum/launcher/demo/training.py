@@ -11,8 +11,9 @@ from padsum.launcher.cluster import LOG_DIRECTORY_NAME, LocalCluster
 from padsum.launcher.process import NodeProcess
 from padsum.launcher.supervisor import Supervisor
 from padsum.learning.job import JobSpec
-from padsum.learning.model import GlobalModel, create_model, load_model
+from padsum.learning.model import GlobalModel, load_model
 from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient
+from padsum.operations.jobs import start_job
 
 POLL_INTERVAL_S = 0.2
 STALL_TIMEOUT_S = 300.0
@@ -46,21 +47,18 @@ class Training:
         self, cluster: LocalCluster, client: OperatorClient, stall_timeout_s: float, report: Callable[[str], object]
     ) -> None:
         self._supervisor = Supervisor(cluster, report)
+        self._report = report
         self._cluster = cluster
         self._client = client
         self._stall_timeout_s = stall_timeout_s
 
     async def start_job(self, job: JobSpec, report_status: StatusCallback) -> None:
         """Start `job` once every hospital is connected, so that the first rounds include all of them."""
-        model_task = asyncio.create_task(asyncio.to_thread(create_model, job))
-        try:
-            await self._wait_until(
-                lambda status: status.is_leader and count_connected_hospitals(status) == len(status.hospitals),
-                report_status,
-            )
-        finally:
-            model = await model_task
-        await self._client.start_job(model.serialize())
+        await self._wait_until(
+            lambda status: status.is_leader and count_connected_hospitals(status) == len(status.hospitals),
+            report_status,
+        )
+        await start_job(self._client, job, None, self._report)
 
     async def finish_job(
         self, dropouts: Dropouts, report_status: StatusCallback
