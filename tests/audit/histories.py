@@ -11,8 +11,8 @@ from padsum.audit.checker import verify_history
 from padsum.bench.recorder import Recorder
 from padsum.protocol.log import Entry, LogState, RoundSaved
 from padsum.replication.blobs import BlobFiles
-from padsum.replication.recovery import Ballot
-from padsum.replication.segments import Record, SegmentHeader, encode_frame
+from padsum.replication.records import Ballot, Record
+from padsum.replication.segments import SegmentHeader, encode_frame
 
 HOSPITAL_IDS = tuple(range(13))
 PARTICIPANT_IDS = HOSPITAL_IDS[:12]  # The upload of hospital 12 is always late.
