@@ -3,7 +3,9 @@
 import numpy as np
 import pytest
 
-from padsum.masking.errors import ChecksumError, FieldError, TagError
+from padsum.masking import coder
+from padsum.masking.checksum import ChecksumContext
+from padsum.masking.errors import ChecksumError, FieldError, SelfCheckError, TagError
 from padsum.masking.field import MAX_PRIME, Field, choose_field
 from padsum.masking.graph import GraphScheme
 from padsum.masking.segments import VectorFormat
@@ -164,3 +166,24 @@ def test_any_wrong_byte_of_a_response_is_found_without_other_responses(scheme_na
     for payload in list_corruptions(round_.compute_response(1, participant_ids)) + other_responses:
         with pytest.raises((TagError, FieldError)):
             round_.coder.decode_response(1, payload, response_tags)
+
+
+@pytest.mark.parametrize(
+    ("owner", "function_name", "argument_index"),
+    [(coder, "compute_syndromes", 0), (ChecksumContext, "compute_checksums", 1), (Field, "convert_to_symbols", 1)],
+)
+def test_sender_finds_a_bit_that_flips_in_a_working_copy_of_its_update(
+    monkeypatch, owner, function_name, argument_index
+):
+    function = getattr(owner, function_name)
+
+    def call_once_with_flipped_bit(*arguments):
+        monkeypatch.undo()
+        arguments = list(arguments)
+        arguments[argument_index] = arguments[argument_index] ^ (np.arange(30) == 7)
+        return function(*arguments)
+
+    round_coder = coder.RoundCoder(create_narrow_scheme("striped", 30), ChecksumContext(b"plan", 1, 127))
+    monkeypatch.setattr(owner, function_name, call_once_with_flipped_bit)
+    with pytest.raises(SelfCheckError):
+        round_coder.build_stripes(0, np.arange(30))

@@ -5,6 +5,7 @@ thus a function of the sum and the list. The constants make a sum of zeros, or a
 """
 
 from collections.abc import Collection
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -20,6 +21,11 @@ CHECKSUM_LENGTH = 5
 _CONSTANT_COUNT = 2**16
 
 
+@lru_cache(maxsize=4)
+def _build_hash(length: int, seed: bytes) -> LinearHash:
+    return LinearHash(CHECK_FIELD, length, CHECKSUM_LENGTH, b"padsum checksum 2" + seed)
+
+
 class ChecksumContext(NamedTuple):
     """The public values on which the checksums of one round depend. `bound` is the task's."""
 
@@ -30,7 +36,7 @@ class ChecksumContext(NamedTuple):
     def compute_checksums(self, total: IntegerVector, participant_ids: Collection[int]) -> Symbols:
         """Return the checksums of `total`, the sum of the updates of `participant_ids`."""
         seed = b" %d %d %d " % (self.round_id, self.bound, len(total)) + self.plan_hash
-        linear_hash = LinearHash(CHECK_FIELD, len(total), CHECKSUM_LENGTH, b"padsum checksum 2" + seed)
+        linear_hash = _build_hash(len(total), seed)
         indexes = [hospital_id % _CONSTANT_COUNT for hospital_id in participant_ids]
         constants = derive_nonzero_symbols(
             CHECK_FIELD, b"padsum constant 2" + seed, max(indexes, default=0) + 1, CHECKSUM_LENGTH

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.masking.checksum import CHECKSUM_LENGTH, ChecksumContext
-from padsum.masking.errors import ChecksumError, FieldError, TagError
+from padsum.masking.errors import ChecksumError, FieldError, SelfCheckError, TagError
 from padsum.masking.field import Symbols
 from padsum.masking.hashing import LinearHash
 from padsum.masking.scheme import MAX_PARTICIPANT_COUNT, Scheme, Skips
@@ -50,10 +50,22 @@ class RoundCoder:
 
     def build_stripes(self, sender_id: int, update: IntegerVector) -> Segmented:
         """Return the secret matrices that the sender masks, with one row per stripe."""
+        vectors = self._compute_vectors(sender_id, update, self.scheme.vector_format.wrap_capacity)
+        stripes = [self.split_stripes(index, vector) for index, vector in enumerate(vectors)]
+        # The leader finds any fault from here on, but no tag shows whether both segments describe the same update.
+        # So they are computed twice. One or two wrong inputs in a block change one of its first two syndromes.
+        for segment, rows, vector in zip(
+            self._segments, stripes, self._compute_vectors(sender_id, update, 1), strict=True
+        ):
+            count = min(len(vector), segment.value_count)
+            if not np.array_equal(rows[:, : segment.stripe_length].reshape(-1)[:count], vector[:count]):
+                raise SelfCheckError("faulty: two encodings of the same update differ")
+        return stripes
+
+    def _compute_vectors(self, sender_id: int, update: IntegerVector, wrap_capacity: int) -> Segmented:
         checksums = self.context.compute_checksums(update, [sender_id])
-        syndromes = compute_syndromes(update, self.scheme.vector_format.wrap_capacity)
-        vectors = self._fields[0].convert_to_symbols(update), np.concatenate([checksums, syndromes], axis=None)
-        return [self.split_stripes(index, vector) for index, vector in enumerate(vectors)]
+        syndromes = compute_syndromes(update, min(wrap_capacity, self.scheme.vector_format.wrap_capacity))
+        return self._fields[0].convert_to_symbols(update), np.concatenate([checksums, syndromes], axis=None)
 
     def split_stripes(self, segment_index: int, vector: Symbols) -> Symbols:
         """Return the symbols of one segment as rows whose tags are zero."""
@@ -187,10 +199,11 @@ class RoundCoder:
 
 
 def _add_rows(rows: Sequence[Symbols], row_length: int) -> NDArray[np.int64]:
-    total = np.zeros(row_length, np.int64)
+    # MAX_PARTICIPANT_COUNT symbols of up to 2 bytes fit the faster type.
+    total = np.zeros(row_length, np.int32 if rows and rows[0].itemsize <= 2 else np.int64)
     for row in rows:
         total += row
-    return total
+    return total.astype(np.int64)
 
 
 class MaskedSum:

@@ -31,6 +31,10 @@ class TagError(MaskingError):
     """An upload or a response has wrong symbols."""
 
 
+class SelfCheckError(MaskingError):
+    """Two computations from the same input differ, so this machine is faulty."""
+
+
 class ChecksumError(MaskingError):
     """A decoded sum does not match the checksum that it carries."""
 

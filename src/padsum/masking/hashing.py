@@ -5,10 +5,11 @@ import math
 
 import numpy as np
 
-from padsum.masking.field import BLOCK_ELEMENTS, Field, Symbols
+from padsum.masking.field import Field, Symbols
 from padsum.masking.task import IntegerVector
 
 _MIN_MATRIX_WIDTH = 128
+_BLOCK_BYTES = 2**18
 
 
 def derive_nonzero_symbols(field: Field, seed: bytes, row_count: int, column_count: int) -> Symbols:
@@ -36,12 +37,15 @@ class LinearHash:
         """Return the hash of each row of a matrix."""
         field, width, output_length = self._field, self._width, self._row_weights.shape[1]
         hashes = np.zeros((len(rows), output_length), np.int64)
-        step = max(1, 2 * BLOCK_ELEMENTS // (width * max(len(rows), 1)))
+        step = min(
+            max(1, _BLOCK_BYTES // (self._column_weights.itemsize * width * max(len(rows), 1))), len(self._row_weights)
+        )
+        buffer = np.empty(len(rows) * step * width, field.float_dtype)
         for start in range(0, len(self._row_weights), step):
             weights, values = self._row_weights[start : start + step], rows[:, start * width : (start + step) * width]
-            block = np.zeros((len(rows), len(weights) * width), field.float_dtype)
-            block[:, : values.shape[1]] = values
+            block = buffer[: len(rows) * len(weights) * width].reshape(len(rows), len(weights) * width)
+            block[:, : values.shape[1]], block[:, values.shape[1] :] = values, 0
             products = field.multiply(block.reshape(-1, width), self._column_weights).astype(np.int64)
-            block.fill(0)
             hashes += np.einsum("rhk,hk->rk", products.reshape(len(rows), *weights.shape), weights)
+        buffer.fill(0)
         return field.reduce(hashes)

@@ -1,4 +1,7 @@
 import itertools
+import random
+
+import pytest
 
 from padsum.events import HospitalSuspended, LinkQuarantined
 from padsum.protocol.leader.health import (
@@ -83,3 +86,25 @@ def test_holder_that_misreports_most_pads_is_named_and_no_sender_or_link_is():
     health = Health()
     observe_round(health, 0, corrupt_pads=[(sender_id, 23) for sender_id in range(15)])
     assert list(health.hospital_penalties) == [23] and not health.link_penalties
+
+
+@pytest.mark.parametrize("fault_probability", [1.0, 0.3])
+@pytest.mark.parametrize("faulty_id", [0, 11, 23])
+def test_search_for_a_fault_without_wrong_tags_blames_only_the_faulty_hospital(faulty_id, fault_probability):
+    health, generator = Health(), random.Random(faulty_id)
+    for _ in range(200):
+        member_ids = health.select_usable_ids(HOSPITAL_IDS, 14, 0)
+        assert len(member_ids) >= 14
+        is_wrong = faulty_id in member_ids and generator.random() < fault_probability
+        wrong_sum_ids = tuple(member_ids) if is_wrong else ()
+        health.record_observations(RoundObservations(24, has_exact_sum=not is_wrong, wrong_sum_ids=wrong_sum_ids), 0)
+    assert list(health.hospital_penalties) == [faulty_id]
+    assert member_ids == set(HOSPITAL_IDS) - {faulty_id}
+
+
+def test_sums_that_are_always_wrong_blame_no_hospital():
+    health = Health()
+    for _ in range(50):
+        member_ids = tuple(health.select_usable_ids(HOSPITAL_IDS, 14, 0))
+        health.record_observations(RoundObservations(24, wrong_sum_ids=member_ids), 0)
+    assert not health.hospital_penalties

@@ -130,7 +130,14 @@ class Decoder:
 
     def decode_sum(self) -> DecodedSum:
         """Raise ChecksumError unless the result is the exact sum. Requires `can_decode`."""
-        total, checksums = self._coder.decode_sum(self._closed_sum.masked_sum, self.participant_ids, self._responses)
+        masked_sum = self._closed_sum.masked_sum
+        try:
+            total, checksums = self._coder.decode_sum(masked_sum, self.participant_ids, self._responses)
+        except ChecksumError:
+            if not self._scheme.vector_format.wrap_capacity:
+                self._observations.wrong_sum_ids = self.participant_ids
+            raise
+        self._observations.has_exact_sum = True
         aggregate = encode_aggregate(total, self._coder.context, checksums)
         del total
         # The model is built from the stored bytes, as at every other node, so damage during encoding costs one round.

@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 
 from padsum.events import Event, HospitalSuspended, LinkQuarantined, MessageRefused
+from padsum.protocol.leader.suspects import SuspectSearch
 from padsum.scheduling.decisions import Link
 
 FIRST_QUARANTINE_S = 60.0
@@ -35,6 +36,9 @@ class RoundObservations:
     # Hospitals whose own message proves them faulty, and those of them without which the round cannot finish.
     faults: dict[int, str] = field(default_factory=dict)
     fatal_fault_ids: set[int] = field(default_factory=set)
+    has_exact_sum: bool = False
+    # The list of a sum that failed its checksums although it could not overflow.
+    wrong_sum_ids: tuple[int, ...] = ()
 
     def record_fault(self, hospital_id: int, message_name: str, round_id: int, error: Exception) -> None:
         self.faults[hospital_id] = f"faulty: its {message_name} in round {round_id} was discarded: {error}"
@@ -59,6 +63,7 @@ class Health:
     def __init__(self) -> None:
         self.link_penalties: dict[Link, Penalty] = {}
         self.hospital_penalties: dict[int, Penalty] = {}
+        self._suspect_search = SuspectSearch()
 
     def get_blocked_links(self, now: float) -> set[Link]:
         return {link for link, penalty in self.link_penalties.items() if now < penalty.ends_at}
@@ -67,7 +72,8 @@ class Health:
         suspended_ids = {
             hospital_id for hospital_id, penalty in self.hospital_penalties.items() if now < penalty.ends_at
         }
-        return set(live_ids) - suspended_ids
+        usable_ids = set(live_ids) - suspended_ids
+        return usable_ids.difference(self._suspect_search.select_excluded_ids(len(usable_ids) - min_count))
 
     def record_observations(self, observations: RoundObservations, now: float) -> list[Event]:
         """Penalize a hospital if most of its pads failed, and otherwise the links."""
@@ -90,6 +96,11 @@ class Health:
             if {link, link[::-1]} & observations.verified_pads and not {link, link[::-1]} & bad_pads:
                 del self.link_penalties[link]
         events = self._penalize_links((pad for pad in bad_pads if failures.keys().isdisjoint(pad)), observations, now)
+        if observations.wrong_sum_ids:
+            self._suspect_search.record_wrong_sum(observations.wrong_sum_ids)
+        elif observations.has_exact_sum and (faulty_id := self._suspect_search.record_exact_sum()) is not None:
+            observations.faults[faulty_id] = "faulty: it is the only hospital in every sum that failed its checksums"
+            observations.fatal_fault_ids.add(faulty_id)
         events += self.record_faults(observations, now)
         if len(failures) > max(COMMON_CAUSE_FRACTION * observations.member_count, 2):
             return events

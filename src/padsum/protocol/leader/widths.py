@@ -21,9 +21,9 @@ INITIAL_DEVIATION = 0.3
 INITIAL_NOISE_FACTOR = 2.0
 # An overflowed sum is never seen, so its cause may recur. Each overflow multiplies the number of worst-case rounds
 # that follow by BACKOFF_FACTOR, and BACKOFF_DECAY_ROUNDS narrow rounds without one divide it again.
-BACKOFF_FACTOR = 4
+BACKOFF_FACTOR = 8
 BACKOFF_DECAY_ROUNDS = 200
-MAX_BACKOFF_EXPONENT = 5
+MAX_BACKOFF_EXPONENT = 3
 # The field has a point for each holder, and planners seldom use more than this many.
 MAX_POINT_COUNT = 64
 
