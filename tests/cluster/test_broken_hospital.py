@@ -78,12 +78,40 @@ def zero_upload(message, signer):
     )
 
 
+def zero_response(message, signer):
+    is_response = isinstance(message, round_messages.Response)
+    return replace(message, payload=bytes(len(message.payload))) if is_response else message
+
+
+def report_all_pads_corrupt(message, signer):
+    if not isinstance(message, round_messages.Acknowledge):
+        return message
+    return replace(message, verified_ids=(), corrupt_ids=message.verified_ids)
+
+
+@pytest.mark.parametrize(
+    ("hospital_id", "alter_message", "expected_problem"),
+    [(4, truncate_upload, "bytes, expected"), (5, zero_upload, "its upload"), (7, zero_response, "its response")],
+)
+def test_wrong_symbols_name_their_hospital_and_cost_no_round(cluster, hospital_id, alter_message, expected_problem):
+    def list_faulty_ids(status):
+        return {index for index, hospital in enumerate(status.hospitals) if "faulty" in hospital.problem}
+
+    earlier_ids = list_faulty_ids(cluster.get_status())
+    with replace_hospital(cluster, hospital_id, alter_message):
+        status = cluster.wait_for_status(
+            lambda status: expected_problem in status.hospitals[hospital_id].problem, "the faulty hospital is named"
+        )
+        later_status = cluster.wait_for_rounds(5)
+    assert later_status.abandoned_round_count == status.abandoned_round_count
+    assert list_faulty_ids(later_status) - earlier_ids == {hospital_id}
+
+
 @pytest.mark.parametrize(
     ("hospital_id", "alter_message", "expected_problem"),
     [
         (3, invent_key_ids, "pads that it drew were missing or corrupt"),
-        (4, truncate_upload, "bytes, expected"),
-        (5, zero_upload, "the checksum fails"),
+        (8, report_all_pads_corrupt, "pads that it fetched were missing or corrupt"),
     ],
 )
 def test_broken_hospital_is_named_and_left_out(cluster, hospital_id, alter_message, expected_problem):

@@ -200,7 +200,7 @@ class RoundCoder:
 
 def _add_rows(rows: Sequence[Symbols], row_length: int) -> NDArray[np.int64]:
     # MAX_PARTICIPANT_COUNT symbols of up to 2 bytes fit the faster type.
-    total = np.zeros(row_length, np.int32 if rows and rows[0].itemsize <= 2 else np.int64)
+    total: Symbols = np.zeros(row_length, np.int32 if rows and rows[0].itemsize <= 2 else np.int64)
     for row in rows:
         total += row
     return total.astype(np.int64)
