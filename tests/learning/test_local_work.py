@@ -1,43 +1,66 @@
+from itertools import product
+
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from padsum.datasets.dataset import Dataset, Examples
-from padsum.learning.encoding import compute_record_weight
 from padsum.learning.head import BuiltinHead
-from padsum.learning.job import create_vector_job
+from padsum.learning.job import PrivacySettings, create_vector_job
 from padsum.learning.local_work import NonFiniteUpdateError, compute_values
 from padsum.learning.model import create_model
+from padsum.learning.privacy.hospital_bound import compute_patient_weight, get_max_norm
 from padsum.learning.trainer import TrainerError
-from tests.support.learning import ConstantTrainer, advance_to, build_examples, build_job
+from tests.support.learning import NO_PRIVACY, ConstantTrainer, advance_to, build_examples, build_job
+
+
+def compute_hospital_values(model, *arrays):
+    examples = Examples(*arrays)
+    return compute_values(model, Dataset("test", model.job.labels, examples, examples, examples), None)
 
 
 @pytest.mark.parametrize("kind", ["centering", "training", "evaluation"])
 @pytest.mark.parametrize("label_count", [1, 14])
-def test_one_record_moves_the_values_by_at_most_one(kind, label_count):
-    """The other records are copies of one that is the added record's opposite, which is the worst case."""
-    model = advance_to(create_model(build_job(label_count, max_hospital_weight=8, clip_norm=0.01)), kind)
-    record = build_examples(1, label_count)
-
-    def compute(features, labels):
-        examples = Examples(features, labels)
-        return compute_values(model, Dataset("test", model.job.labels, examples, examples, examples), None)
-
+@pytest.mark.parametrize("level", ["off", "label"])
+@pytest.mark.parametrize("image_count", [1, 4])
+def test_one_patient_moves_the_values_by_at_most_one(kind, label_count, level, image_count):
+    """The other patients are copies of one that is the added patient's opposite, which is the worst case."""
+    job = build_job(label_count, max_hospital_weight=8, clip_norm=0.01, privacy=PrivacySettings(hospital_level=level))
+    model, record = advance_to(create_model(job), kind), build_examples(1, label_count)
     distances = []
     for count in (0, 1, 2, 3, 4, 5, 15, 16, 17, 100):
-        features, labels = np.repeat(record.features, count, 0), np.repeat(record.labels, count, 0)
-        for added_features, added_labels in ((record.features, 1 - record.labels), (-record.features, record.labels)):
-            larger = compute(np.vstack([features, added_features]), np.vstack([labels, added_labels]))
-            distances.append(np.linalg.norm(larger - compute(features, labels)))
+        for added_features, added_labels in product(
+            (record.features, -record.features), (record.labels, 1 - record.labels)
+        ):
+            features = np.repeat(np.vstack([record.features, added_features]), [count, image_count], 0)
+            labels = np.repeat(np.vstack([record.labels, added_labels]), [count, image_count], 0)
+            arrays = features, labels, np.minimum(np.arange(len(labels)), count)
+            smaller = compute_hospital_values(model, *(array[:count] for array in arrays))
+            distances.append(np.linalg.norm(compute_hospital_values(model, *arrays) - smaller))
     assert 0.85 < max(distances) <= 1.00001
 
 
+@pytest.mark.parametrize("label_count", [1, 14])
+@pytest.mark.parametrize(
+    ("level", "kind"), [("label", "centering"), *product(["label", "vector"], ["training", "evaluation"])]
+)
+def test_hospital_of_any_size_and_prevalence_stays_within_its_norm_bound(label_count, level, kind):
+    model = advance_to(create_model(build_job(label_count, privacy=PrivacySettings(hospital_level=level))), kind)
+    examples = build_examples(20_000, label_count)
+    norms = [
+        np.linalg.norm(compute_hospital_values(model, examples.features, labels))
+        for labels in (examples.labels, np.ones_like(examples.labels))
+    ]
+    assert max(norms) == pytest.approx(1 if level == "vector" else get_max_norm(model.job, kind), rel=1e-5)
+
+
 def test_large_hospital_has_a_bounded_weight():
-    totals = [count * compute_record_weight(count, 1000) for count in (100, 1000, 2000, 10**6)]
+    totals = [count * compute_patient_weight(count, 1000) for count in (100, 1000, 2000, 10**6)]
     assert totals == pytest.approx([97.5, 750, 1000, 1000])
 
 
 def test_gradient_matches_finite_differences_and_ignores_missing_labels():
-    head, examples = BuiltinHead(build_job(3)), build_examples(20, 3)
+    head, examples = BuiltinHead(build_job(3, privacy=NO_PRIVACY)), build_examples(20, 3)
     examples.labels[::2, 1] = -1
     parameters = head.get_initial_parameters() * 10
 
@@ -47,7 +70,7 @@ def test_gradient_matches_finite_differences_and_ignores_missing_labels():
         logits = head.compute_logits(shifted, examples.features).astype(float)
         return (np.logaddexp(0, logits * (1 - 2 * examples.labels)) * (examples.labels >= 0)).sum()
 
-    gradient = -100 * head.sum_clipped_gradients(parameters, examples, clip_norm=100)
+    gradient = -100 * head.sum_clipped_gradients(parameters, examples, np.ones(20, np.float32), clip_norm=100).ravel()
     shift = gradient * 1e-3
     assert (compute_loss(shift) - compute_loss(-shift)) / 2 == pytest.approx(gradient @ shift, rel=0.01)
 
@@ -58,12 +81,23 @@ def test_plugin_update_is_clipped_as_a_whole(value, expected_norm):
     assert np.linalg.norm(values) == pytest.approx(expected_norm, rel=1e-5)
 
 
-@pytest.mark.parametrize("value", [np.nan, np.inf])
-def test_non_finite_update_is_refused(value):
-    with pytest.raises(NonFiniteUpdateError):
-        compute_values(create_model(create_vector_job(2)), None, ConstantTrainer([0, value]))
+class RaisingTrainer:
+    def train(self, parameters, examples, seed):
+        raise OverflowError("one record")
 
 
-def test_wrong_shape_is_refused():
-    with pytest.raises(TrainerError, match=r"shape=\(3, 2\)"):
-        compute_values(create_model(create_vector_job(2)), None, ConstantTrainer(np.zeros((3, 2))))
+@pytest.mark.parametrize(
+    ("trainer", "error_type", "message"),
+    [
+        (ConstantTrainer([0, np.nan]), NonFiniteUpdateError, "NaN"),
+        (ConstantTrainer([0, np.inf]), NonFiniteUpdateError, "infinite"),
+        (ConstantTrainer(np.zeros((3, 2))), TrainerError, "returned shape"),
+        (RaisingTrainer(), OverflowError, "one record"),
+    ],
+)
+def test_failure_leaves_the_hospital_only_without_privacy(trainer, error_type, message, caplog):
+    job = create_vector_job(2)
+    assert compute_values(create_model(job), None, trainer).tolist() == [0, 0]
+    assert message in caplog.text
+    with pytest.raises(error_type, match=message):
+        compute_values(create_model(replace(job, privacy=NO_PRIVACY)), None, trainer)

@@ -11,7 +11,9 @@ from padsum.learning import encoding
 from padsum.learning.evaluation import build_histograms
 from padsum.learning.job import JobSpec, PrivacySettings, create_vector_job
 from padsum.learning.model import ModelError, create_model, load_model
+from padsum.learning.privacy.noise import NoiseSource
 from padsum.learning.weights import get_weights, load_weights, serialize_weights
+from padsum.protocol.model import RoundSummary
 from tests.support.learning import NO_PRIVACY, advance_model, advance_to, build_job
 
 
@@ -20,6 +22,7 @@ from tests.support.learning import NO_PRIVACY, advance_model, advance_to, build_
     [
         ({"clip_norm": 0}, "job.clip_norm=0"),
         ({"learning_rate": float("nan")}, "job.learning_rate=nan"),
+        ({"parameter_count": 32_000_001}, "job.parameter_count=32000001 is not between 1 and 32000000"),
         ({"rounds": 0}, "job.rounds=0"),
         ({"evaluation_interval": 1}, "job.evaluation_interval=1"),
         ({"labels": ("Mass", "mass")}, "repeated"),
@@ -51,7 +54,7 @@ def test_schedule_starts_with_centering_and_ends_with_an_evaluation():
     while not model.is_finished:
         kinds.append(model.progress.kind)
         model = advance_model(model)
-    assert Counter(kinds) == {"centering": 3, "training": 192, "evaluation": 10}
+    assert Counter(kinds) == {"centering": 1, "training": 194, "evaluation": 10}
     assert (kinds[0], kinds[-1]) == ("centering", "evaluation")
 
 
@@ -61,7 +64,7 @@ def test_extreme_sums_give_finite_and_reproducible_models(optimizer, fields):
     model = create_model(build_job(rounds=120, optimizer=optimizer, learning_rate=10_000, **fields))
     generator = np.random.default_rng(0)
     while not model.is_finished:
-        total = generator.choice([-400 * 127, 400 * 127, 400 * 127], model.task.length)
+        total = generator.choice([-1, 1, 1], model.task.length) * generator.choice([1, 5, 400 * 127])
         reloaded = load_model(model.serialize())
         model = advance_model(model, total)
         assert advance_model(reloaded, total.astype(np.int32)).digest == model.digest
@@ -69,12 +72,36 @@ def test_extreme_sums_give_finite_and_reproducible_models(optimizer, fields):
     assert model.digest == hashlib.sha256(model.serialize()).digest()
 
 
+@pytest.mark.parametrize("parameter_count", [63, 64, 16_383, 16_384, 100_000])
+def test_serialization_is_canonical_messagepack_at_every_size(parameter_count):
+    data = create_model(create_vector_job(parameter_count)).serialize()
+    assert msgspec.msgpack.encode(msgspec.msgpack.decode(data)) == data == load_model(data).serialize()
+
+
+def test_only_dense_training_rounds_overlap():
+    model, overlaps = create_model(build_job(rounds=12, evaluation_interval=6)), []
+    while not model.is_finished:
+        overlaps.append(sum(model.can_overlap(count) for count in (1, 2)))
+        model = advance_model(model)
+    assert overlaps == [0, 2, 2, 1, 0, 0, 2, 2, 2, 1, 0, 0]
+    assert not create_model(create_vector_job(10, rounds=2)).can_overlap(2)
+    assert not create_model(replace(create_vector_job(10), coordinate_fraction=0.5)).can_overlap(1)
+
+
+def test_sum_is_decoded_with_the_step_of_its_own_plan():
+    model = create_model(replace(create_vector_job(10), privacy=NO_PRIVACY, clip_norm=1))
+    successor = advance_model(model)
+    assert successor.build_quantizer().step < 0.9 * model.build_quantizer().step
+    successor = successor.apply_aggregate(np.full(14, 28), RoundSummary(2, 14, 2, model.plan_encoding(10)))
+    assert successor.parameters == pytest.approx(2 * model.build_quantizer().step)
+
+
 def test_malformed_model_is_refused():
     data = create_model(build_job()).serialize()
     stored = msgspec.msgpack.decode(data)
     size = len(stored["arrays"]["parameters"])
     for changes, message in [
-        ({"format_version": 2}, "format_version=2"),
+        ({"format_version": 3}, "format_version=3"),
         ({"arrays": {"parameters": b"1234"}}, "array lengths"),
         ({"arrays": stored["arrays"] | {"parameters": b"\xff" * size}}, "non-finite"),
         ({"progress": stored["progress"] | {"budget": -1.0}}, "malformed"),
@@ -118,9 +145,9 @@ def test_best_version_survives_a_worse_one(tmp_path):
         model = advance_to(model, "training")
         model = advance_to(advance_model(model, np.ones(model.task.length, int)), "evaluation")
         evaluated_parameters.append(model.parameters)
-        statistic = encoding.build_statistic_encoding(model.progress)
+        statistic = encoding.build_statistic_layout(model.progress)
         values = statistic.spread_values(build_histograms(scores, labels))
-        model = advance_model(model, statistic.quantizer.quantize(values, 10, np.random.default_rng(0)))
+        model = advance_model(model, model.build_quantizer().quantize(values, NoiseSource()))
     assert [item.mean_auc for item in model.progress.evaluations] == pytest.approx([1, 0.5], abs=0.01)
     (tmp_path / "best").write_bytes(serialize_weights(get_weights(load_model(model.serialize()), best=True)))
     weights = load_weights(tmp_path / "best")

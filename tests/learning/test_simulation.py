@@ -39,6 +39,7 @@ def test_job_learns_with_dropouts_and_slow_hospitals(fields):
     dataset = build_dataset()
     model = simulate_job(build_job(**fields), dataset, delays={0: 3, 1: 8})[-1].model
     (auc,) = compute_test_aucs(model, dataset)
+    assert model.progress.rejected_sums is None
     assert auc > 0.95
     assert model.progress.evaluations[-1].mean_auc == pytest.approx(auc, abs=0.06)
 

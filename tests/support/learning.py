@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from padsum.datasets.dataset import Dataset, Examples
+from padsum.datasets.dataset import Dataset, Examples, assume_one_image_per_patient
 from padsum.datasets.partition import partition_dataset
 from padsum.learning.contributor import Contributor
 from padsum.learning.job import JobSpec, PrivacySettings
@@ -31,7 +31,7 @@ def build_examples(count, label_count=1, seed=0):
 
 def build_dataset(count=4000, label_count=1):
     splits = (build_examples(count, label_count, seed) for seed in range(3))
-    return Dataset("test", build_job(label_count).labels, *splits)
+    return assume_one_image_per_patient(Dataset("test", build_job(label_count).labels, *splits))
 
 
 def build_contributor(data_directory=None, trainer=None, dataset=None, **settings):
@@ -43,6 +43,10 @@ def simulate_job(job, dataset, hospital_count=16, **participation):
     """Return all saved rounds."""
     contributors = create_contributors(job, partition_dataset(dataset, hospital_count))
     return list(simulate_rounds(create_model(job), contributors, Participation(2, **participation)))
+
+
+def upload_update(contributor, model, *plan):
+    return contributor.encode(contributor.compute(model), model, *plan)
 
 
 def advance_model(model, total=None, closed_count=1):

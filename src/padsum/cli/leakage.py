@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from padsum.cli.job import AssignmentsOption, build_job
+from padsum.cli.job import AssignmentsOption
 from padsum.cli.progress import show_progress
 from padsum.errors import ConfigError
 
@@ -113,6 +113,7 @@ def _simulate_job(
     from padsum.learning.model import create_model
     from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
     from padsum.masking.policy import create_policy
+    from padsum.operations.jobs import build_job
 
     min_participants = create_policy(hospital_count).min_participants
     if hospital_count - dropout_count - 1 < min_participants:

@@ -19,7 +19,8 @@ COUNT_WEIGHT: Final = 0.3
 FEATURE_WEIGHT: Final = math.sqrt(1 - COUNT_WEIGHT**2)
 BIAS_INPUT: Final = 0.3
 _MAX_INPUT_NORM: Final = math.hypot(1, BIAS_INPUT)
-_BIAS_POWER = 1.0
+_BOUNDED_BIAS_SCALE = 0.5
+_BOUNDED_UNIT_SCALE = 0.2
 NEGATIVE_SLOPE: Final = 0.5
 _INITIAL_DEVIATION: Final = 0.1
 _BATCH_SIZE: Final = 512
@@ -31,6 +32,7 @@ class BuiltinHead:
     def __init__(self, job: JobSpec) -> None:
         self.center_count = job.feature_count
         self._label_count = len(job.labels)
+        self._is_bounded = job.hospital_level != "off"
         # With several labels, a hospital's mean input mostly reflects the prevalences of the other labels.
         self._local_centering = 0.0 if job.hospital_level == "off" else 1 - 1 / self._label_count
         self._units_per_label = max(round(job.parameter_count / ((job.feature_count + 1) * self._label_count)), 1)
@@ -87,9 +89,14 @@ class BuiltinHead:
             # Without the product of the mean input and the summed errors, a surplus of positive cases does not use up
             # the hospital's norm bound. One patient moves the result by at most 1 + 3 * share (docs/privacy.md).
             total[:-1] -= np.outer(input_sum[:-1] * (share / BIAS_INPUT / float(weights.sum())), total[-1])
-            total[-1] *= (1 - share) ** _BIAS_POWER
             total /= 1 + 3 * share
-        return total.reshape(len(total), self._label_count, -1)
+        groups = total.reshape(len(total), self._label_count, -1)
+        if self._is_bounded:
+            groups[-1] *= _BOUNDED_BIAS_SCALE / math.sqrt(self._label_count)
+            common_part = groups @ self.output_weights * np.float32(1 - _BOUNDED_UNIT_SCALE)
+            groups *= _BOUNDED_UNIT_SCALE
+            groups += common_part[:, :, None] * self.output_weights
+        return groups
 
     def select_label(self, updates: FloatArray, label_index: int) -> FloatArray:
         """Return the values along the last axis of `updates` that belong to one label's units."""

@@ -2,7 +2,6 @@ import math
 import subprocess
 import sys
 
-import dp_accounting
 import pytest
 
 from padsum.learning.job import PrivacySettings
@@ -13,27 +12,37 @@ from padsum.learning.privacy.accounting import (
     compute_epsilon,
     compute_spent_epsilon,
 )
+from padsum.learning.privacy.budget import HospitalBudget
+from padsum.learning.settings import LearningSettings
 from tests.support.learning import NO_PRIVACY, advance_model, build_job
+
+dp_accounting = pytest.importorskip("dp_accounting")
 
 
 @pytest.mark.parametrize("epsilon", [0.01, 1, 8, 100, 500])
 @pytest.mark.parametrize("delta", [1e-12, 1e-5, 1e-2])
 def test_hospital_limit_agrees_with_the_library(epsilon, delta):
     budget = calibrate_budget(PrivacySettings(epsilon=epsilon, delta=delta))
-    assert budget <= compute_cost_limit(epsilon, delta) <= budget * 1.0001
+    expected_limit = dp_accounting.get_sigma_gaussian(epsilon, delta) ** -2
+    assert compute_cost_limit(epsilon, delta) == pytest.approx(expected_limit, rel=1e-6)
+    assert 0.97 * expected_limit < budget < expected_limit
 
 
 @pytest.mark.parametrize("closed_counts", [[1], [1, 1, 3]])
 def test_job_ends_within_its_budget_by_an_independent_accountant(closed_counts):
     model = create_model(build_job(rounds=24))
+    budget = HospitalBudget(LearningSettings(), None)
     accountants = {split: dp_accounting.pld.PLDAccountant(value_discretization_interval=2e-3) for split in "tv"}
     while not model.is_finished:
         closed_count = closed_counts[model.round_count % len(closed_counts)]
-        event = dp_accounting.GaussianDpEvent(model.progress.noise_multiplier)
-        accountants[model.progress.split[0]].compose(event, closed_count)
+        progress = model.progress
+        for _ in range(closed_count):
+            budget.reserve_round(progress)
+            multiplier = model.build_quantizer().noise_deviation / budget.charge_upload(progress)
+            accountants[progress.split[0]].compose(dp_accounting.GaussianDpEvent(multiplier))
         model = advance_model(model, closed_count=closed_count)
     expected_epsilon = max(accountant.get_epsilon(1e-5) for accountant in accountants.values())
-    assert 6 < expected_epsilon <= 8
+    assert 7 < expected_epsilon <= 8
     assert compute_spent_epsilon(model.progress) == pytest.approx(expected_epsilon, abs=0.01)
 
 

@@ -24,6 +24,7 @@ class HospitalBudget:
 
     def __init__(self, settings: LearningSettings, data_directory: Path | None) -> None:
         self._settings = settings
+        self._is_stored = data_directory is not None
         self._ledger = PrivacyLedger(data_directory and data_directory / LEDGER_NAME)
         self._synchronized_jobs: dict[str, bool] = {}  # By job ID, whether the log's count was known.
         self._attempted_version: tuple[str, int] | None = None
@@ -38,7 +39,7 @@ class HospitalBudget:
         costs_by_job = {key: costs for key, costs in earlier_costs.items() if key not in self._synchronized_jobs}
         costs_by_job[job_id] = {split: progress.get_spent_cost(split, closed_round_count or 0) for split in SPLITS}
         for key, costs in costs_by_job.items():
-            if costs.get("train") and not self._ledger.get_job_cost("train", key):
+            if self._is_stored and costs.get("train") and not self._ledger.get_job_cost("train", key):
                 logger.warning("the privacy ledger lacks job_id=%s; all of its rounds so far are charged", key)
             for split, cost in costs.items():
                 self._ledger.raise_job_cost(split, key, cost)

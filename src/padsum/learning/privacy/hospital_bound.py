@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from padsum.learning.job import JobSpec
 from padsum.learning.progress import RoundKind
+from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 
 _LABEL_NORM = 1.3
 _CENTERING_NORM = 20.0
@@ -41,7 +42,11 @@ def get_max_norm(job: JobSpec, kind: RoundKind) -> float:
         return 1.0
     if kind == "centering":
         return _CENTERING_NORM
-    return math.sqrt(len(job.labels)) * (_LABEL_NORM if kind == "training" else math.sqrt(2) * _CLASS_NORM)
+    if kind == "evaluation":
+        return _CLASS_NORM * math.sqrt(2 * len(job.labels))
+    # If each hospital adds all of the noise, a sum has at least this many times the variance.
+    variance_factor = 1 if job.can_share_noise else MIN_HONEST_PARTICIPANTS
+    return _LABEL_NORM * math.sqrt(len(job.labels) * variance_factor)
 
 
 def limit_values(groups: NDArray[np.floating], job: JobSpec, kind: RoundKind, patient_count: int) -> None:

@@ -1,0 +1,107 @@
+import dataclasses
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from padsum.datasets.policy import LabelPolicy
+from padsum.errors import ConfigError
+from padsum.learning.admission import JobRefusedError
+from padsum.learning.job import PrivacySettings
+from padsum.learning.model import GlobalModel, create_model, create_signed_model, load_model, sign_update
+from padsum.protocol.roster import Roster
+from tests.support.learning import (
+    NO_PRIVACY,
+    advance_model,
+    build_contributor,
+    build_dataset,
+    build_examples,
+    build_job,
+)
+from tests.support.operators import AUTHORITY, create_operator_signer
+
+SIGNER = create_operator_signer()
+
+
+@pytest.fixture
+def contributor():
+    contributor = build_contributor()
+    contributor.set_trust(AUTHORITY.certificate, Roster("test", 1, (), (), 0))
+    return contributor
+
+
+@pytest.mark.parametrize(
+    ("fields", "message"),
+    [
+        ({"backbone": "other"}, "job.backbone='other'"),
+        ({"labels": ("mass",)}, "job.labels"),
+        ({"feature_count": 7}, "job.feature_count=7"),
+        ({"label_policy": LabelPolicy()}, "label policy"),
+        ({"trainer": "os:system"}, "job.trainer='os:system'"),
+        ({"privacy": NO_PRIVACY}, "job.privacy.enabled=false"),
+        ({"privacy": PrivacySettings(epsilon=9)}, "job.privacy.epsilon=9"),
+        ({"privacy": PrivacySettings(delta=1e-3)}, "job.privacy.delta=0.001"),
+        ({"privacy": PrivacySettings(hospital_level="off")}, 'job.privacy.hospital_level="off"'),
+    ],
+)
+def test_mismatch_is_refused_by_name(fields, message):
+    model = create_model(build_job(**fields), np.zeros(5, np.float32) if "trainer" in fields else None)
+    with pytest.raises(JobRefusedError, match=message):
+        build_contributor().compute(model)
+
+
+def test_private_job_needs_a_patient_index():
+    dataset = dataclasses.replace(build_dataset(10), train=build_examples(10))
+    contributor = build_contributor(dataset=dataset, privacy=NO_PRIVACY)
+    contributor.check_job(create_model(build_job(privacy=NO_PRIVACY)))
+    with pytest.raises(JobRefusedError, match="no patient index"):
+        contributor.check_job(create_model(build_job()))
+
+
+def test_signed_job_and_its_signed_update_are_accepted(contributor):
+    model = create_signed_model(create_model(build_job(), signer=SIGNER).progress.signed_job)
+    contributor.check_job(load_model(model.serialize()))
+    update = sign_update(model.progress, replace(model.job, rounds=80), SIGNER)
+    model = advance_model(model).update_job(update)
+    contributor.check_job(model)
+    with pytest.raises(ConfigError, match="changed meanwhile"):
+        model.update_job(update)
+    with pytest.raises(JobRefusedError, match="no operator has signed"):
+        contributor.check_job(model.update_job(replace(model.job, rounds=2)))
+
+
+@pytest.mark.parametrize(("name", "message"), [(None, "no operator has signed"), ("coordinator-0", "not an operator")])
+def test_coordinator_cannot_define_a_job(contributor, name, message):
+    with pytest.raises(JobRefusedError, match=message):
+        contributor.check_job(create_model(build_job(rounds=2), signer=name and create_operator_signer(name)))
+
+
+@pytest.mark.parametrize("changes", [{"job": build_job(rounds=2)}, {"job_id": "ab"}, {"revision": 3}, {"budget": 3.0}])
+def test_model_must_match_the_signed_job(contributor, changes):
+    model = advance_model(create_model(build_job(), signer=SIGNER))
+    contributor.check_job(model)
+    with pytest.raises(JobRefusedError, match=f"the model's {next(iter(changes))}"):
+        contributor.check_job(GlobalModel(replace(model.progress, **changes), model._arrays))
+
+
+def test_changed_statement_and_changed_initial_parameters_are_refused(contributor):
+    model = create_model(build_job(), signer=SIGNER)
+    contributor.check_job(model)
+    with pytest.raises(JobRefusedError, match="initial parameters"):
+        contributor.check_job(GlobalModel(model.progress, model._arrays | {"parameters": model.parameters + 1}))
+    signed_job = model.progress.signed_job
+    content = msgspec.msgpack.encode(replace(signed_job.decode_statement(), job=build_job(rounds=2)))
+    with pytest.raises(JobRefusedError, match="signature of operator-admin is invalid"):
+        contributor.check_job(create_signed_model(replace(signed_job, content=content)))
+
+
+def test_job_of_format_1_continues_once_it_is_signed(contributor):
+    model = create_model(build_job())
+    model = advance_model(load_model(GlobalModel(replace(model.progress, format_version=1), model._arrays).serialize()))
+    with pytest.raises(JobRefusedError, match="padsum job update"):
+        contributor.check_job(model)
+    upgraded = load_model(model.update_job(sign_update(model.progress, model.job, SIGNER)).serialize())
+    contributor.compute(upgraded)
+    assert upgraded.progress.spent_costs == model.progress.spent_costs
+    assert np.array_equal(upgraded.parameters, model.parameters)
