@@ -170,13 +170,13 @@ class ReplicaMachine:
             self._waiting_for = self.leader.find_storage_problem(view, has_blobs=True)
             if (reason := self.leader.poll(view)) is not None:
                 self.resign(reason)
-        elif (catch_up := self._catch_up) is not None:
-            source_ids = () if catch_up.source_id == self._replica_id else (catch_up.source_id,)
-            self.context.start_operation(WriteLog(catch_up.generation.number, source_ids, catch_up.position))
-        elif leader is not None and leader.generation is not None and leader.generation != self._generation:
+        elif self._catch_up is None and leader and leader.generation and leader.generation != self._generation:
             self._join_generation(view, leader, leader.generation)
         elif leader is None and self._generation is not None:
             self._run_campaign(view, self._generation)
+        if (catch_up := self._catch_up) is not None:
+            source_ids = () if catch_up.source_id == self._replica_id else (catch_up.source_id,)
+            self.context.start_operation(WriteLog(catch_up.generation.number, source_ids, catch_up.position))
         if self._promise and view.own.local.is_writable and view.own.local.promised_generation < self._min_generation:
             self.context.start_operation(SavePromise(self._min_generation))
 

@@ -1,0 +1,93 @@
+"""A ReplicaMachine as an immutable value. Equal states are one object, and each transition is computed once."""
+
+import copy
+import math
+from functools import cache
+
+from msgspec import Struct
+
+from padsum.replication.machine import effects
+from padsum.replication.machine.context import Context
+from padsum.replication.machine.leader import LeaderRole
+from padsum.replication.machine.proposer import Proposer
+from padsum.replication.machine.replica import ReplicaMachine
+
+REPLICA_IDS = (0, 1, 2)
+_MUTABLE_TYPES = (ReplicaMachine, Context, LeaderRole, Proposer)
+_machines_by_state = {}
+
+
+class Entry(Struct, frozen=True):
+    """The hash lists all entries so far. Each ends in its kind: Witnessed, Recovery, Term start or Voters."""
+
+    index: int
+    previous_hash: str
+    entry_hash: str
+    excluded_ids: tuple
+
+
+def clear_caches():
+    _machines_by_state.clear()
+    run_machine.cache_clear()
+
+
+def create_machine(replica_id, start_count):
+    return _intern_machine(ReplicaMachine(replica_id, frozenset(REPLICA_IDS), f"{replica_id}.{start_count}"))
+
+
+@cache
+def run_machine(machine, observation, log, event):
+    """Return the machine and the effects after the call `event`, which is (function, *arguments) or (), and a poll."""
+    machine = _copy_object(machine, {})
+    if event:
+        event[0](machine, *event[1:])
+    output = machine.poll(observation, 0.0)
+    for effect in list(output):
+        if isinstance(effect, effects.ControlEntry) and machine.leader is not None:
+            kind = "V" if isinstance(effect, effects.ProposeVoters) else "R" if effect.recovery else "T"
+            propose_entry(machine, log, kind, getattr(effect, "excluded_ids", None))
+            output += machine.poll(observation, 0.0)
+    return _intern_machine(machine), output
+
+
+def propose_entry(machine, log, kind, excluded_ids=None):
+    leader, own = machine.leader, machine.view.own
+    records = [*log[: leader.head.index], *(record for record, _ in leader._pending)]
+    parent = records[-1].entry if records else Entry(0, "", "", ())
+    label = f"{own.generation_number}.{leader.term}.{leader._sequence + 1}@{own.replica_id}{kind}/"
+    excluded_ids = parent.excluded_ids if excluded_ids is None else excluded_ids
+    entry = Entry(parent.index + 1, parent.entry_hash, parent.entry_hash + label, excluded_ids)
+    leader.propose_entry(entry, (), own.local.committed.index)
+
+
+def list_timers(machine):
+    """Return (name, duration) pairs. The clock stays at 0, so timers expire only through `expire_timers`."""
+    conditions = [(name, duration_s) for name, (start, duration_s) in machine.context.conditions.items() if start == 0]
+    return [*machine.context.timers.items(), *conditions]
+
+
+def expire_timers(machine, names):
+    for name in names:
+        if machine.context.timers.pop(name, None) is None:
+            machine.context.conditions[name] = -math.inf, 0.0
+
+
+def _copy_object(value, copies):
+    if isinstance(value, _MUTABLE_TYPES):
+        if id(value) not in copies:
+            copies[id(value)] = clone = object.__new__(type(value))
+            clone.__dict__ = {name: _copy_object(item, copies) for name, item in vars(value).items()}
+        return copies[id(value)]
+    return copy.copy(value) if isinstance(value, dict | list) else value
+
+
+def _freeze_object(value):
+    if isinstance(value, _MUTABLE_TYPES):
+        return tuple([_freeze_object(item) for name, item in vars(value).items() if name != "_context"])
+    if isinstance(value, dict):
+        return frozenset(value.items()) if value else None
+    return tuple(value) if isinstance(value, list) else value
+
+
+def _intern_machine(machine):
+    return _machines_by_state.setdefault(_freeze_object(machine), machine)

@@ -1,0 +1,290 @@
+"""Three real replica machines on a model of their disks, their network, etcd and the witnesses.
+
+An action is a tuple (function, *arguments) of a method of World. Its first three items name the actor.
+"""
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from padsum.replication.machine import effects
+from padsum.replication.machine.context import Observation
+from padsum.replication.machine.recovery import Evidence
+from padsum.replication.machine.replica import ReplicaMachine
+from padsum.replication.messages import LocalState
+from padsum.replication.records import Ballot, LogPosition
+from tests.replication.exploration.process import REPLICA_IDS, create_machine, expire_timers, propose_entry, run_machine
+
+DOWN = "down"
+
+
+class InvariantError(Exception):
+    pass
+
+
+class Node(Struct, frozen=True, cache_hash=True):
+    """`machine` is None while no process runs. `stored_log` keeps truncated records until the next write."""
+
+    machine: ReplicaMachine | None = None
+    start_count: int = 0
+    promised_generation: int = 0
+    stored_log: tuple = ()
+    log: tuple = ()
+    commit_index: int = 0
+    has_lost_writes: bool = False
+    is_writable: bool = True
+    # By replica ID: the last report received, DOWN or None.
+    reports: tuple = (None,) * len(REPLICA_IDS)
+    # The generation of its etcd member.
+    etcd: object = None
+    # (slot, result) of the requests that have taken effect, and whose replies are on their way.
+    replies: frozenset = frozenset()
+
+
+class Cluster(Struct, frozen=True):
+    member_ids: frozenset
+    term: int = 0
+    holder: object = None
+    head: object = None
+
+
+def _contains(log, position):
+    return position.index == 0 or (position.index <= len(log) and log[position.index - 1].position == position)
+
+
+def _set_item(items, index, item):
+    return (*items[:index], item, *items[index + 1 :])
+
+
+class World(Struct):
+    nodes: tuple = (Node(),) * len(REPLICA_IDS)
+    # (generation, Cluster) pairs.
+    clusters: frozenset = frozenset()
+    # For the checks: (replica ID, hash) of the stored uncommitted entries, and hashes of entries.
+    writes: frozenset = frozenset()
+    committed_hashes: frozenset = frozenset()
+    witnessed_hashes: frozenset = frozenset()
+
+    def list_actions(self):
+        """Yield each step that can happen without a fault or a timer."""
+        live = [(key, node) for key, node in enumerate(self.nodes) if node.machine is not None]
+        for key, node in live:
+            for sender_id, sender in enumerate(self.nodes):
+                report = DOWN if sender.machine is None else sender.machine.view.own
+                if sender_id != key and report != node.reports[sender_id]:
+                    yield World.deliver_report, key, sender_id, report
+        for key, node in live:
+            own, replies = node.machine.view.own, dict(node.replies)
+            for slot, operation in sorted(node.machine.context.operations.items(), key=lambda item: str(item[0])):
+                if operation is None or (slot in REPLICA_IDS and node.reports[slot] in (None, DOWN)):
+                    yield World.fail_operation, key, slot
+                elif slot in replies:
+                    peer = self.nodes[slot].machine if slot in REPLICA_IDS else None
+                    if peer is None or peer.append != operation.request:
+                        yield World.deliver_reply, key, slot
+                elif slot == "etcd":
+                    yield World.run_transaction, key, slot, own.generation, operation
+                elif slot in REPLICA_IDS:
+                    yield World.deliver_append, slot, key, operation
+                else:
+                    yield (World.write_disk if slot == "disk" else World.collect_evidence), key, slot, operation
+            if node.etcd is None and own.leader_id not in (None, key) and self._has_etcd_quorum(own.generation):
+                yield World.join_etcd, key, own.leader_id, own.generation
+
+    def deliver_report(self, key, sender_id, report):
+        self._update(key, reports=_set_item(self.nodes[key].reports, sender_id, report))
+        self._poll(key)
+
+    def deliver_append(self, key, sender_id, operation):
+        self._poll(key, ReplicaMachine.handle_append, sender_id, operation.request)
+        self._send_reply(sender_id, operation, None)
+
+    def deliver_reply(self, key, slot):
+        node = self.nodes[key]
+        if slot in REPLICA_IDS:
+            peer = self.nodes[slot].machine
+            self.deliver_report(key, slot, DOWN if peer is None else peer.view.own)
+            if peer is None or peer.view.own.local.last_ballot < node.machine.context.operations[slot].request.ballot:
+                self.fail_operation(key, slot)
+                return
+        self._end_operation(key, ReplicaMachine.handle_success, slot, dict(node.replies)[slot])
+
+    def fail_operation(self, key, slot):
+        self._end_operation(key, ReplicaMachine.handle_failure, slot, "failed")
+
+    def run_transaction(self, key, slot, generation, operation):
+        if not self._has_etcd_quorum(generation):
+            if self._is_running(key, operation):
+                self.fail_operation(key, slot)
+            return
+        cluster = dict(self.clusters)[generation]
+        if isinstance(operation, effects.AcquireTerm) and cluster.term < operation.term:
+            cluster = Cluster(cluster.member_ids, operation.term, operation.holder, cluster.head or operation.base)
+        is_holder = (cluster.term, cluster.holder) == (operation.term, operation.holder)
+        if isinstance(operation, effects.AdvanceHead):
+            if is_holder and cluster.head.index <= operation.head.index:
+                cluster = replace(cluster, head=operation.head)
+            elif self._is_running(key, operation):
+                self.fail_operation(key, slot)
+        self._set_cluster(generation, cluster)
+        self._send_reply(key, operation, (cluster.term, cluster.head if is_holder else None))
+
+    def write_disk(self, key, slot, operation):
+        """Make one durable write of `operation`, and end the operation after the last."""
+        node = self.nodes[key]
+        if not node.is_writable:
+            self.fail_operation(key, slot)
+        elif isinstance(operation, effects.SavePromise):
+            self._update(key, promised_generation=operation.generation)
+            self._end_operation(key, ReplicaMachine.handle_success, slot, None)
+        elif not _contains(node.log, parent := operation.parent):
+            sources = [self.nodes[item] for item in operation.source_ids if node.reports[item] is not None]
+            if logs := [source.log for source in sources if source.machine and _contains(source.log, parent)]:
+                self._store_records(key, [next(item for item in logs[0] if not _contains(node.log, item.position))])
+                self._poll(key)
+            else:
+                self.fail_operation(key, slot)
+        else:
+            self._update(key, promised_generation=max(node.promised_generation, operation.generation))
+            self._store_records(key, operation.records)
+            if not operation.records:
+                self._update(key, log=node.log[: parent.index], commit_index=min(node.commit_index, parent.index))
+            self._end_operation(key, ReplicaMachine.handle_success, slot, None)
+
+    def collect_evidence(self, key, slot, operation):
+        """The witnesses know of each witnessed entry from its proposal on, as hospitals confirm a round's list."""
+        is_doubtful = self.witnessed_hashes - {record.entry.entry_hash for record in self.nodes[key].log}
+        self._end_operation(key, ReplicaMachine.handle_success, slot, Evidence(doubt="?" if is_doubtful else None))
+
+    def join_etcd(self, key, leader_id, generation):
+        cluster = dict(self.clusters).get(generation, Cluster(frozenset()))
+        self._set_cluster(generation, replace(cluster, member_ids=cluster.member_ids | {key}))
+        self._update(key, etcd=generation)
+        self._poll(key)
+
+    def kill_etcd(self, key):
+        self._update(key, etcd=None)
+        self._poll(key)
+
+    def set_writable(self, key, slot, is_writable):
+        self._update(key, is_writable=is_writable)
+        self._poll(key)
+
+    def propose_entry(self, key, kind="W"):
+        self._poll(key, propose_entry, self.nodes[key].log, kind)
+        if kind == "W" and (leader := self.nodes[key].machine.leader) and leader._pending:
+            self.witnessed_hashes |= {leader._pending[-1][0].entry.entry_hash}
+
+    def expire_timers(self, key, names):
+        self._poll(key, expire_timers, names)
+
+    def crash_process(self, key):
+        self._update(key, machine=None, log=(), commit_index=0, reports=Node().reports, etcd=None, replies=frozenset())
+
+    def start_process(self, key, kept_count=None):
+        """With `kept_count`, the disk has only that many entries, and no promise after the last of them."""
+        self.crash_process(key)
+        node = self.nodes[key]
+        log = node.stored_log[:kept_count]
+        if kept_count is not None:
+            self._update(key, has_lost_writes=True, promised_generation=0, stored_log=log)
+        machine, commit_index = create_machine(key, node.start_count), log[-1].commit_index if log else 0
+        self._update(key, machine=machine, start_count=node.start_count + 1, log=log, commit_index=commit_index)
+        self._poll(key)
+
+    def require_progress(self):
+        """All faults have ended, and nothing more happens."""
+        reports = [node.machine.view.own for node in self.nodes]
+        is_healthy = all(item.is_trusted and item.is_voter and item.local.etcd_member_id for item in reports)
+        positions = {(report.leader_id, report.local.committed) for report in reports}
+        if not is_healthy or len(positions) > 1 or reports[0].leader_id is None:
+            raise InvariantError(f"no progress: {[report.waiting_for for report in reports]}")
+        if not (leader := self.nodes[reports[0].leader_id].machine.leader).is_ready or leader._pending:
+            raise InvariantError("no progress: a commit has not ended")
+
+    def _update(self, key, **changes):
+        self.nodes = _set_item(self.nodes, key, replace(self.nodes[key], **changes))
+
+    def _set_cluster(self, generation, cluster):
+        self.clusters = frozenset((dict(self.clusters) | {generation: cluster}).items())
+
+    def _has_etcd_quorum(self, generation):
+        member_ids = dict(self.clusters).get(generation, Cluster(())).member_ids
+        return 2 * sum(self.nodes[key].etcd == generation for key in member_ids) > len(member_ids)
+
+    def _is_running(self, key, operation):
+        machine = self.nodes[key].machine
+        return machine is not None and machine.context.operations.get(operation.slot) == operation
+
+    def _send_reply(self, key, operation, result):
+        if self._is_running(key, operation) and operation.slot not in dict(replies := self.nodes[key].replies):
+            self._update(key, replies=replies | {(operation.slot, result)})
+
+    def _end_operation(self, key, function, slot, result):
+        self._update(key, replies=frozenset(item for item in self.nodes[key].replies if item[0] != slot))
+        self._poll(key, function, slot, result)
+
+    def _store_records(self, key, records):
+        for record in records:
+            node, entry = self.nodes[key], record.entry
+            if record not in node.log:
+                log = (*node.log[: entry.index - 1], record)
+                self._update(key, log=log, stored_log=log, commit_index=min(node.commit_index, entry.index - 1))
+            if entry.entry_hash not in self.committed_hashes:
+                self.writes |= {(key, entry.entry_hash)}
+            self._mark_committed(key, record.commit_index)
+
+    def _mark_committed(self, key, index):
+        node = self.nodes[key]
+        self._update(key, commit_index=max(node.commit_index, index))
+        for record in node.log[node.commit_index : index]:
+            if (entry_hash := record.entry.entry_hash) not in self.committed_hashes:
+                if len(writes := {write for write in self.writes if write[1] == entry_hash}) < 2:
+                    raise InvariantError(f"{entry_hash} is committed without a majority")
+                for other_hash in self.committed_hashes:
+                    _require_no_loss(entry_hash, other_hash)
+                self.committed_hashes, self.writes = self.committed_hashes | {entry_hash}, self.writes - writes
+
+    def _poll(self, key, *event):
+        if (node := self.nodes[key]).machine is None:
+            return
+        machine, output = run_machine(node.machine, _observe_node(node), node.log, event)
+        self._update(key, machine=machine, has_lost_writes=node.has_lost_writes and not machine.view.own.is_trusted)
+        for effect in output:
+            if isinstance(effect, effects.MarkCommitted) and _contains(node.log, effect.position):
+                self._mark_committed(key, effect.position.index)
+            elif isinstance(effect, effects.RunEtcd):
+                self._update(key, etcd=effect.generation if effect.is_bootstrap else None)
+                if effect.is_bootstrap:
+                    if effect.generation in dict(self.clusters):
+                        raise InvariantError(f"generation={effect.generation.number} has two etcd clusters")
+                    self._set_cluster(effect.generation, Cluster(frozenset({key})))
+        if (self.nodes[key].commit_index, self.nodes[key].etcd) != (node.commit_index, node.etcd):
+            self._poll(key)
+
+
+def _observe_node(node):
+    log, commit_index = node.log, node.commit_index
+    ballot = log[-1].ballot if log else Ballot()
+    local = LocalState(
+        promised_generation=max(node.promised_generation, ballot.generation),
+        last_ballot=ballot,
+        last=log[-1].position if log else LogPosition(),
+        committed=log[commit_index - 1].position if commit_index else LogPosition(),
+        excluded_id_sets=((), *[record.entry.excluded_ids for record in log])[commit_index:],
+        is_writable=node.is_writable,
+        has_space=node.is_writable,
+        is_etcd_running=node.etcd is not None,
+        etcd_member_id=node.etcd and "member",
+    )
+    peers = tuple([report for report in node.reports if report not in (None, DOWN)])
+    return Observation(local, peers, frozenset([key for key in REPLICA_IDS if node.reports[key] == DOWN]))
+
+
+def _require_no_loss(first_hash, second_hash):
+    """Committed logs may diverge only if the later one records a recovery, and the earlier loses nothing witnessed."""
+    first, second = first_hash.split("/"), second_hash.split("/")
+    branches = [[label for label in first if label not in second], [label for label in second if label not in first]]
+    if all(branches):
+        earlier, later = map("".join, sorted(branches, key=lambda labels: int(labels[-1].partition(".")[0])))
+        if "W" in earlier or "R" not in later:
+            raise InvariantError(f"a committed entry is lost: {first_hash} and {second_hash} are both committed")
