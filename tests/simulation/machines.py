@@ -12,7 +12,8 @@ from padsum.replication.environment import Environment
 from padsum.transport.tls import Address
 from tests.simulation.disk import REPLICA_DISK, Disk, DiskPath
 from tests.simulation.etcd import EtcdServer
-from tests.simulation.learning import Contributor
+from tests.simulation.keys import KeyClient
+from tests.simulation.learning import Contributor, TinyModel
 from tests.simulation.loop import Process
 
 AUTHORITY_KEY = b"authority"
@@ -85,7 +86,14 @@ class HospitalMachine(Machine):
             process, hospital_id=self.node_id, max_staleness_s=5.0, coordinator_addresses=addresses, keys=keys
         )
         contributor = Contributor(simulation.generator, simulation.checker, process)
-        await run_hospital(config, observer=observer, contributor=contributor)
+        await run_hospital(
+            config,
+            observer=observer,
+            contributor=contributor,
+            key_client=KeyClient(simulation.key_service, simulation.checker, process),
+            random_bytes=simulation.generator.randbytes,
+            start_thread=lambda target: process.call_later(self.draw_training_time(), target),
+        )
 
     def handle_event(self, process, event):
         if isinstance(event, events.VersionShown | events.VersionAdopted):
@@ -103,11 +111,11 @@ class CoordinatorMachine(Machine):
     @property
     def term(self):
         """The LeaderTerm, while this machine believes that it leads."""
-        return self.coordinator._hospitals.term if self.process.is_alive and self.coordinator else None
+        return self.coordinator.hospitals.term if self.process.is_alive and self.coordinator else None
 
     @property
     def replica_machine(self):
-        return self.coordinator._replica._machine
+        return self.coordinator.replica._machine
 
     def is_committing(self, body_type):
         """Return whether the current etcd transaction commits an entry of `body_type`."""
@@ -147,11 +155,11 @@ class CoordinatorMachine(Machine):
             # Polling takes most of a seed's CPU time. All timeouts keep their values.
             **({} if simulation.is_long else {"tick_s": 0.4, "report_interval_s": 0.6}),
         )
-        self.coordinator = Coordinator(config, observer, environment)
-        await self.coordinator.run()
+        self.coordinator = Coordinator(config, observer, environment, lambda *_: TinyModel(), checkpoint_period=3)
+        await self.coordinator.run(context=None)
 
     async def handle_operator_request(self, request):
-        return await self.coordinator._operators.handle_request(request)
+        return await self.coordinator.operators.handle_request(request)
 
     def handle_event(self, process, event):
         if isinstance(event, events.LinkQuarantined):

@@ -1,9 +1,9 @@
 """Connects the daemons to a simulation. This is the complete list of what differs from a deployment."""
 
-import asyncio
 import contextlib
 import hashlib
 import logging
+import random
 import sys
 from functools import cache
 from types import SimpleNamespace
@@ -17,7 +17,6 @@ from padsum.masking.coder import RoundCoder
 from padsum.masking.pad import consume_pads
 from tests.simulation import learning
 from tests.simulation.disk import STORAGE_FUNCTIONS
-from tests.simulation.keys import KeyClient
 
 # Polling takes most of a seed's CPU time, so it is slower here. All timeouts keep their values.
 POLLING_INTERVALS_S = {
@@ -49,13 +48,7 @@ class HashKey:
 
 @cache
 def _find_importers(name):
-    prefixes = (
-        "padsum.coordinator.",
-        "padsum.dashboard.",
-        "padsum.operations.maintenance",
-        "padsum.operations.client",
-        "padsum.hospital.",
-    )
+    prefixes = ("padsum.coordinator.", "padsum.hospital.")
     return [
         key.removeprefix("padsum.")
         for key, item in sys.modules.items()
@@ -68,11 +61,7 @@ async def _do_nothing(*arguments):
 
 
 def _build_replacements(simulation):
-    timeline, generator, checker = simulation.timeline, simulation.generator, simulation.checker
-
-    def create_thread(target, **options):
-        process = timeline.process
-        return SimpleNamespace(start=lambda: process.call_later(process.machine.draw_training_time(), target))
+    timeline, checker = simulation.timeline, simulation.checker
 
     def consume_observed_pads(pads, *arguments, **options):
         matrices = consume_pads(pads, *arguments, **options)
@@ -86,39 +75,21 @@ def _build_replacements(simulation):
             simulation.faults.handle_trigger("arithmetic", timeline.process)
             return super().compute_response(holder_id, participant_ids, pads, retained)
 
-    # Wall clocks are arbitrary.
-    time = SimpleNamespace(
-        CLOCK_BOOTTIME=None,
-        clock_gettime=lambda _: timeline.process.time(),
-        time=lambda: generator.uniform(0, 4e9),
-    )
     imported_names = STORAGE_FUNCTIONS | {
-        "time": time,
-        "random": generator,
-        "secrets": SimpleNamespace(
-            token_hex=lambda size: generator.randbytes(size).hex(), SystemRandom=lambda: generator
-        ),
         "create_client_context": lambda credentials: None,
-        "create_server_context": lambda credentials: None,
         "lock_directory": lambda directory: contextlib.nullcontext(),
         "GlobalModel": learning.TinyModel,
         "load_model": learning.load_model,
-        "create_model": lambda job: learning.TinyModel(),
     }
     return {
         **{f"{module}.{name}": value for name, value in imported_names.items() for module in _find_importers(name)},
         **({} if simulation.is_long else POLLING_INTERVALS_S),
-        "clock.time": time,
-        "hospital.daemon.os": SimpleNamespace(urandom=generator.randbytes),
-        "hospital.daemon.threading": SimpleNamespace(Thread=create_thread),
-        "hospital.daemon.KeyClient": lambda *_: KeyClient(simulation.key_service, checker, timeline.process),
+        "clock.time": SimpleNamespace(CLOCK_BOOTTIME=None, clock_gettime=lambda _: timeline.process.time()),
         "protocol.hospital.round.consume_pads": consume_observed_pads,
         "protocol.hospital.round.RoundCoder": ObservedCoder,
         "protocol.signing.Ed25519PrivateKey": SimpleNamespace(from_private_bytes=HashKey),
         "protocol.signing.Ed25519PublicKey": SimpleNamespace(from_public_bytes=HashKey),
-        "coordinator.daemon.serve_dashboard": _do_nothing,
-        # Small limits, so that a short run crosses segments and checkpoints and needs snapshots.
-        "protocol.leader.machine.CHECKPOINT_PERIOD": 3,
+        # A small limit, so that a short run needs snapshots.
         "protocol.history.MAX_STEP_COUNT": 2,
     }
 
@@ -129,8 +100,8 @@ def patch_product(simulation):
         for target, value in _build_replacements(simulation).items():
             module_name, _, name = f"padsum.{target}".rpartition(".")
             patch.setattr(sys.modules[module_name], name, value)
-        # The iteration order of a set of timeouts must not depend on addresses.
-        patch.setattr(asyncio.Timeout, "__hash__", lambda _: 0)
+        # The hospitals draw the jitter of their retries from the global generator.
+        random.seed(simulation.generator.random())
         logging.disable(logging.NOTSET if simulation.is_verbose else logging.CRITICAL)
         try:
             yield

@@ -2,12 +2,15 @@
 
 import asyncio
 import logging
+import ssl
+from collections.abc import Awaitable, Callable
+from typing import Any
 
 from padsum.audit.log import AuditLog
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.hospitals import HospitalConnections
-from padsum.coordinator.models import ModelStore
+from padsum.coordinator.models import ModelStore, create_configured_model
 from padsum.coordinator.operator import OperatorService
 from padsum.coordinator.replica import RoundLeadership, RoundReplica
 from padsum.coordinator.requests import MAX_OPERATOR_FRAME_BYTES
@@ -16,9 +19,10 @@ from padsum.dashboard.server import serve_dashboard
 from padsum.dashboard.snapshot import GetSnapshot, SnapshotSource
 from padsum.errors import PadsumError
 from padsum.events import LeadershipGained, MessageRefused, NodeStarted, Observer
-from padsum.learning.model import create_model
+from padsum.learning.job import JobSpec
 from padsum.protocol.leader.machine import Leader
 from padsum.protocol.log import JobChanged, RosterChanged, RoundClosed
+from padsum.protocol.model import Model
 from padsum.protocol.roster import Roster
 from padsum.replication.environment import Environment
 from padsum.replication.errors import LeadershipLostError, ReplicationError
@@ -33,58 +37,67 @@ logger = logging.getLogger(__name__)
 
 
 class Coordinator:
-    def __init__(self, config: CoordinatorConfig, observer: Observer, environment: Environment | None = None) -> None:
+    """`create_model` returns the first model of the configured job."""
+
+    def __init__(
+        self,
+        config: CoordinatorConfig,
+        observer: Observer,
+        environment: Environment | None = None,
+        create_model: Callable[[CoordinatorConfig, JobSpec], Model] = create_configured_model,
+        checkpoint_period: int | None = None,
+    ) -> None:
+        self._create_model, self._checkpoint_period = create_model, checkpoint_period
         self._config = config
         self._observer = observer
-        self._replica = RoundReplica(config, observer, environment)
-        self._models = ModelStore(self._replica)
-        self._operators = OperatorService(config, self._replica, self._models, lambda: self._hospitals.term)
-        self._hospitals: HospitalConnections = HospitalConnections(
-            self._replica, self._get_roster, observer, self._operators.rosters.offer_roster
+        self.replica = RoundReplica(config, observer, environment)
+        self._models = ModelStore(self.replica)
+        self.operators = OperatorService(config, self.replica, self._models, lambda: self.hospitals.term)
+        self.hospitals: HospitalConnections = HospitalConnections(
+            self.replica, self._get_roster, observer, self.operators.rosters.offer_roster
         )
-        self._snapshots = SnapshotSource(config, self._replica, self._operators)
+        # Answers to other coordinators besides those of replication, by the type of the request.
+        self.peer_handlers: dict[type, Callable[[Any], Awaitable[object]]] = {}
 
-    async def run(self) -> None:
-        context = create_server_context(self._config.credentials)
+    async def run(self, context: ssl.SSLContext) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._replica.run())
-            tasks.create_task(self._operators.run())
-            tasks.create_task(self._hospitals.send_beacons())
-            tasks.create_task(serve_dashboard(self._config, self._snapshots, self._operators))
+            tasks.create_task(self.replica.run())
+            tasks.create_task(self.operators.run())
+            tasks.create_task(self.hospitals.send_beacons())
             tasks.create_task(
                 serve_connections(self._config.listen_address, context, self._serve_peer, self._get_frame_limit)
             )
             while True:
                 follower = tasks.create_task(self._follow_models())
-                leadership = await self._replica.wait_for_leadership()
+                leadership = await self.replica.wait_for_leadership()
                 follower.cancel()
-                await self._lead(leadership)
+                await self._lead_term(leadership)
 
     def _get_roster(self) -> Roster:
-        committed = self._replica.state.signed_roster
+        committed = self.replica.state.signed_roster
         return self._config.roster if committed is None else committed.roster
 
     def _get_frame_limit(self, peer: Identity) -> int:
         if peer.role == "hospital":
-            return self._hospitals.get_frame_limit()
+            return self.hospitals.get_frame_limit()
         return {"coordinator": MAX_FRAME_BYTES, "operator": MAX_OPERATOR_FRAME_BYTES}.get(peer.role, 0)
 
     async def _serve_peer(self, connection: Connection) -> None:
         match connection.peer.role:
             case "hospital":
-                await self._hospitals.serve_hospital(connection)
+                await self.hospitals.serve_hospital(connection)
             case "coordinator":
-                await self._replica.serve_peer(connection, {GetSnapshot: self._snapshots.get_local_snapshot})
+                await self.replica.serve_peer(connection, self.peer_handlers)
             case "operator":
-                await self._operators.serve_operator(connection)
+                await self.operators.serve_operator(connection)
             case role:
                 self._observer.record(MessageRefused(str(connection.peer), None, f"role={role} has no access"))
 
     async def _follow_models(self) -> None:
         index = 0
         while True:
-            await self._replica.wait_for_entry(index + 1)
-            state = self._replica.state
+            await self.replica.wait_for_entry(index + 1)
+            state = self.replica.state
             try:
                 await self._models.get_history(state)
                 index = state.index
@@ -92,7 +105,7 @@ class Coordinator:
                 logger.warning("cannot rebuild the current model yet: %s", error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def _lead(self, leadership: RoundLeadership) -> None:
+    async def _lead_term(self, leadership: RoundLeadership) -> None:
         self._observer.record(LeadershipGained(leadership.term))
         while not leadership.is_lost:
             try:
@@ -103,19 +116,19 @@ class Coordinator:
                 logger.warning("cannot start to lead yet: %s", error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
                 continue
-            term = LeaderTerm(leader, leadership, self._replica, self._observer, self._config.rounds.timeout_s)
-            self._hospitals.set_term(term)
+            term = LeaderTerm(leader, leadership, self.replica, self._observer, self._config.rounds.timeout_s)
+            self.hospitals.set_term(term)
             try:
                 await term.run()
             finally:
-                self._hospitals.set_term(None)
+                self.hospitals.set_term(None)
 
     async def _create_leader(self, leadership: RoundLeadership) -> Leader:
-        config, replica = self._config, self._replica
+        config, replica = self._config, self.replica
         if replica.state.signed_roster is None:
             await leadership.commit(RosterChanged(config.signed_roster))
         if replica.state.job_status is None and config.job is not None:
-            model = await asyncio.to_thread(create_model, config.job)
+            model = await asyncio.to_thread(self._create_model, config, config.job)
             await leadership.commit(JobChanged("running", model.digest, is_new_job=True), [model.serialize()])
         state = replica.state
         masked_sums = {}
@@ -127,7 +140,10 @@ class Coordinator:
                     # The round was never saved, so the leader may abandon it.
                     logger.warning("the masked sum of round_id=%d is unavailable: %s", closed.round_id, error)
         history = await self._models.take_history(state)
-        return Leader(leadership.term, state, history, masked_sums, config.policy, config.rounds, get_monotonic_time())
+        now = get_monotonic_time()
+        return Leader(
+            leadership.term, state, history, masked_sums, config.policy, config.rounds, now, self._checkpoint_period
+        )
 
 
 async def run_coordinator(config: CoordinatorConfig, *, observer: Observer | None = None) -> None:
@@ -135,5 +151,10 @@ async def run_coordinator(config: CoordinatorConfig, *, observer: Observer | Non
     with lock_directory(config.data_directory):
         observer = observer or AuditLog(config.audit_directory)
         observer.record(NodeStarted(config.name))
+        coordinator = Coordinator(config, observer)
+        snapshots = SnapshotSource(config, coordinator.replica, coordinator.operators)
+        coordinator.peer_handlers[GetSnapshot] = snapshots.get_local_snapshot
         with unwrap_task_errors():
-            await Coordinator(config, observer).run()
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(serve_dashboard(config, snapshots, coordinator.operators))
+                await coordinator.run(create_server_context(config.credentials))

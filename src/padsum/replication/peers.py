@@ -39,7 +39,7 @@ class Peer:
         self.transfer = transfer
         self.heard_at = get_monotonic_time()
         self.refusal_count = 0
-        self._timeouts: set[asyncio.Timeout] = set()
+        self._timeouts: dict[asyncio.Timeout, None] = {}
 
     @property
     def is_down(self) -> bool:
@@ -49,18 +49,18 @@ class Peer:
     async def call(self, request: object, reply_type: type[Reply]) -> Reply:
         try:
             async with asyncio.timeout(None) as timeout:
-                self._timeouts.add(timeout)
+                self._timeouts[timeout] = None
                 try:
                     return await self.transfer.transfer(request, reply_type, TRANSFER_IDLE_TIMEOUT_S)
                 finally:
-                    self._timeouts.discard(timeout)
+                    self._timeouts.pop(timeout, None)
         except TimeoutError:
             raise RpcUnavailableError(f"coordinator-{self.replica_id} has stopped answering") from None
 
     def abort_transfers(self) -> None:
         """Fail the calls in progress, also those that are still connecting. A caller may hold the store's lock."""
         while self._timeouts:
-            self._timeouts.pop().reschedule(0)
+            self._timeouts.popitem()[0].reschedule(0)
         self.transfer.close()
 
 

@@ -14,7 +14,6 @@ from typing import Any, Generic
 import msgspec
 
 from padsum.errors import PadsumError, check_format_version
-from padsum.protocol.log import Entry
 from padsum.replication.disk import Disk
 from padsum.replication.errors import DamagedLogError, FormatVersionError
 from padsum.replication.records import EntryT, LogFormat, Record, Snapshot, StateT, bind_entry_type
@@ -37,9 +36,6 @@ class SegmentHeader(Versioned, frozen=True):
 
 class _Voters(msgspec.Struct):
     excluded_ids: tuple[int, ...] = ()
-
-
-decode_record = msgspec.msgpack.Decoder(Record[Entry]).decode
 
 
 def encode_frame(value: object) -> bytes:

@@ -89,6 +89,8 @@ class World(Struct):
                     yield (World.write_disk if slot == "disk" else World.collect_evidence), key, slot, operation
             if node.etcd is None and own.leader_id not in (None, key) and self._has_etcd_quorum(own.generation):
                 yield World.join_etcd, key, own.leader_id, own.generation
+            if own.is_leader and not self._has_etcd_quorum(own.generation):
+                yield World.resign_term, key, "no etcd quorum"
 
     def deliver_report(self, key, sender_id, report):
         self._update(key, reports=_set_item(self.nodes[key].reports, sender_id, report))
@@ -160,6 +162,9 @@ class World(Struct):
         self._set_cluster(generation, replace(cluster, member_ids=cluster.member_ids | {key}))
         self._update(key, etcd=generation)
         self._poll(key)
+
+    def resign_term(self, key, reason):
+        self._poll(key, ReplicaMachine.resign, reason)
 
     def kill_etcd(self, key):
         self._update(key, etcd=None)
