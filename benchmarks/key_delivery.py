@@ -1,4 +1,4 @@
-"""Measure the key delivery of a round alone: real key server processes, and every hospital's client in this process.
+"""Measure the batch calls of a round alone: real key server processes, and every hospital's client in this process.
 
 Each hospital draws one pad per holder, each holder fetches its copies, and each hospital asks for its stock. Every
 fetched pad is compared with the drawn one, outside the timed intervals.
@@ -77,7 +77,7 @@ async def run_round(clients: list[KeyClient], round_id: int, arguments: argparse
     await watch.measure_calls("stock", [clients[each].get_stock(hospital_ids[each + 1 :], 30) for each in hospital_ids])
     for holder_id, ids, copies in zip(holder_ids, key_ids, fetched, strict=True):
         for sender_id in ids:
-            if not copies[sender_id].verify_tag(b"", drawn[sender_id][holder_id].compute_tag(b"")):
+            if bytes(copies[sender_id]._get_material()) != bytes(drawn[sender_id][holder_id]._get_material()):
                 raise RuntimeError(f"sender_id={sender_id} and holder_id={holder_id} received different pads")
 
 
@@ -112,10 +112,9 @@ def main() -> None:
     parser.add_argument("--key-servers", type=int, default=4)
     parser.add_argument("--pad-bytes", type=int, default=8192)
     parser.add_argument("--rounds", type=int, default=20)
-    parser.add_argument("--standard-only", action="store_true")
     arguments = parser.parse_args()
     raise_open_file_limit()
-    supply = KeySupply(rate_bytes_per_s=1e6, initial_age_s=100, standard_only=arguments.standard_only)
+    supply = KeySupply(rate_bytes_per_s=1e6, initial_age_s=100)
     federation = Federation(hospital_count=arguments.hospitals, key_server_count=arguments.key_servers, key=supply)
     with tempfile.TemporaryDirectory() as temporary_directory, PortAllocator() as allocator:
         directory = Path(temporary_directory) / "federation"

@@ -1,4 +1,5 @@
 import asyncio
+import os
 import shutil
 
 import pytest
@@ -6,6 +7,7 @@ import uvloop
 
 from padsum.clock import get_monotonic_time
 from padsum.events import KeysDelivered
+from padsum.key_server import service
 from padsum.keys import batch, endpoint
 from padsum.transport.tls import create_client_context, create_server_context, get_peer_identity
 from tests.support.keys import read_material, start_key_network
@@ -116,11 +118,11 @@ async def test_corrupt_link_fails_the_pad_tag(network):
     pads = await draw(network.create_client(0), [1, 2])
     copies = {peer_id: await fetch(network.create_client(peer_id), 0, pad) for peer_id, pad in pads.items()}
     assert read_material(copies[1]) != read_material(pads[1])
-    assert copies[2].verify_tag(b"context", pads[2].compute_tag(b"context"))
+    assert read_material(copies[2]) == read_material(pads[2])
 
 
 async def test_draw_above_the_batch_limit_is_split(network, monkeypatch):
-    monkeypatch.setattr(batch, "MAX_BATCH_BYTES", 2 * SIZE)
+    monkeypatch.setattr(batch, "TARGET_BATCH_BYTES", 2 * SIZE)
     assert sorted(await draw(network.create_client(0), range(1, 6))) == [1, 2, 3, 4, 5]
     assert len(network.events.select(KeysDelivered)) == 3
 
@@ -131,9 +133,57 @@ async def test_stopped_shard_costs_only_its_links_and_its_copies(network):
     await network.stop_server(0)
     assert list(await draw(client, [0, 7])) == [7]
     assert (await client.get_stock([0], 30))[0].tolist() == [0]
+    [problem] = client.list_problems()
+    assert (problem.cause, problem.source_name.split()[0], problem.peer_ids) == (
+        "unreachable",
+        "key-server-0",
+        (0, 1, 2),
+    )
     await network.start_server(0)
     assert await fetch(network.create_client(0), 5, pad) is None
     assert sorted(await draw(client, [0, 7])) == [0, 7]
+    assert client.list_problems() == []
+
+
+async def test_server_restart_between_calls_costs_no_draw(network):
+    client = network.create_client(0)
+    assert list(await draw(client, [1])) == [1]
+    await network.stop_server(0)
+    await network.start_server(0)
+    assert list(await draw(client, [1])) == [1]
+
+
+async def test_hospital_outside_the_hubs_has_links_to_the_hubs_only(tmp_path):
+    async with start_key_network(tmp_path, hub_count=4) as network:
+        assert sorted(await draw(network.create_client(7), range(12))) == [0, 1, 2, 3]
+        assert len(await draw(network.create_client(3), range(12))) == 11
+
+
+@pytest.mark.parametrize("is_stuck", [True, False])
+async def test_stuck_or_replayed_key_gives_no_pad_until_a_retest_passes(network, monkeypatch, is_stuck):
+    client = network.create_client(0)
+    peer_pad = (await draw(network.create_client(3), [0]))[0]
+    faulty_key = bytes(SIZE) if is_stuck else read_material(await fetch(client, 3, peer_pad))
+
+    async def generate_faulty_bytes(size_bytes):
+        return faulty_key + os.urandom(size_bytes - SIZE)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(batch, "QUARANTINE_S", 0)
+        patch.setattr(service, "_generate_random_bytes", generate_faulty_bytes)
+        assert list(await draw(client, [1, 2])) == [2]
+    assert [(problem.cause, problem.peer_ids) for problem in client.list_problems()] == [("health_test", (1,))]
+    assert list(await draw(client, [1, 2])) == [2]
+    assert (await client.get_stock([1, 2], 30))[1].tolist() == [0, 10_000]
+    task = asyncio.create_task(client.run(lambda report: None, lambda: True))
+    await wait_until_async(lambda: not client.list_problems())
+    task.cancel()
+    assert list(await draw(client, [1, 2])) == [1, 2]
+
+
+async def test_pad_below_the_minimum_key_size(network):
+    pad = (await draw(network.create_client(0), [1, 2], size_bytes=12))[2]
+    assert read_material(await fetch(network.create_client(2), 0, pad, size_bytes=12)) == read_material(pad)
 
 
 @pytest.fixture
@@ -168,7 +218,7 @@ async def test_silent_shard_gets_one_delivering_request_and_is_used_again_after_
     client = network.create_client(5)
     for round_id in range(3):
         assert list(await draw(client, [0, 7], round_id)) == [7]
-    assert received.count(b"POST") == 1
+    assert received.count(b"/socket") == 1
     server.close()
     await network.start_server(0)
     await wait_until_async(lambda: draw(client, [0]))

@@ -1,3 +1,4 @@
+import asyncio
 import os
 
 import pytest
@@ -15,17 +16,18 @@ def open_record(directory):
 
 
 async def test_one_repeated_id_refuses_only_its_link(tmp_path):
-    assert await open_record(tmp_path).admit_keys({1: build_ids(range(6))}) == {1}
+    assert await open_record(tmp_path).admit_keys(1, build_ids(range(6))) is True
     key_ids_by_peer = {1: build_ids([9, 5]), 2: build_ids([5]), 3: build_ids([7, 7])}
-    assert await open_record(tmp_path).admit_keys(key_ids_by_peer) == {2}
+    record = open_record(tmp_path)
+    assert await asyncio.gather(*(record.admit_keys(*item) for item in key_ids_by_peer.items())) == [False, True, False]
 
 
 async def test_full_record_forgets_only_ids_older_than_the_retention(tmp_path):
-    await open_record(tmp_path).admit_keys({1: build_ids(range(12))})
+    await open_record(tmp_path).admit_keys(1, build_ids(range(12)))
     with pytest.raises(SeenKeyIdsFullError, match="lifetime_s=900"):
-        await open_record(tmp_path).admit_keys({1: build_ids([12])})
+        await open_record(tmp_path).admit_keys(1, build_ids([12]))
     os.utime(min(tmp_path.iterdir()), (0, 0))
-    assert await open_record(tmp_path).admit_keys({1: build_ids([12])}) == {1}
+    assert await open_record(tmp_path).admit_keys(1, build_ids([12])) is True
     assert len(list(tmp_path.iterdir())) == 3
 
 
@@ -39,5 +41,5 @@ async def test_opening_writes_nothing(tmp_path):
     directory = tmp_path / "seen"
     record = open_record(directory)
     assert not directory.exists()
-    assert await record.admit_keys({1: build_ids([1])}) == {1}
-    assert await open_record(directory).admit_keys({1: build_ids([1])}) == set()
+    assert await record.admit_keys(1, build_ids([1])) is True
+    assert await open_record(directory).admit_keys(1, build_ids([1])) is False

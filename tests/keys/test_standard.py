@@ -1,253 +1,330 @@
-import base64
+import asyncio
+import itertools
 import os
 import shutil
 import uuid
 
 import pytest
 from aiohttp import web
+from msgspec.structs import replace
 
 from padsum.clock import get_monotonic_time
-from padsum.config.keys import KeyDevice
+from padsum.coordinator import key_relay
 from padsum.events import KeysDelivered
-from padsum.keys import repeat_guard, seen_ids, standard
-from padsum.transport.tls import Address, create_server_context
+from padsum.keys import client, repeat_guard, seen_ids, standard
+from padsum.keys import device as device_module
+from tests.support.key_device import start_mock_device
 from tests.support.keys import read_material
 from tests.support.waiting import wait_until_async
 
-
-async def draw(client, peer_ids, size_bytes=1000, min_lifetime_s=30):
-    return await client.draw_pads(1, peer_ids, size_bytes, min_lifetime_s, void_after_s=20)
+PAD_BYTES = 3000
 
 
-@pytest.mark.parametrize(("size_bytes", "key_count"), [(33, 1), (128, 1), (129, 2), (40_001, 313)])
-async def test_pad_is_joined_from_keys_and_dated_by_the_age_bound(standard_network, size_bytes, key_count):
-    started_at = get_monotonic_time()
-    pad = (await draw(standard_network.create_client(0), [5], size_bytes))[5]
-    recipient = standard_network.create_client(5)
-    copy = (await recipient.fetch_pads(1, {0: pad.key_id}, size_bytes))[0]
-    assert (pad.size, len(pad.key_id)) == (size_bytes, 16 * key_count)
-    assert (read_material(copy), copy.key_id) == (read_material(pad), pad.key_id)
-    assert started_at + 300 <= pad.expires_at <= copy.expires_at <= get_monotonic_time() + 300
-    assert await recipient.fetch_pads(1, {0: pad.key_id}, size_bytes) == {}
+class Relay:
+    """Runs the key clients of hospitals 0 and 1 against the leader's relay. `elapsed_s` advances their clock."""
+
+    def __init__(self):
+        self.pad_bytes = PAD_BYTES
+        self.elapsed_s = 0
+        self.clients = {}
+        self.report_count = 0
+        self._tasks = {}
+        self._relay = key_relay.KeyRelay(self._send_forward, lambda: self.pad_bytes)
+
+    def _send_forward(self, hospital_id, message):
+        if hospital_id in self.clients:
+            self.clients[hospital_id].handle_forward(message)
+
+    async def start_clients(self, network, hospital_ids=(0, 1), **setting_changes):
+        await self.stop_clients(hospital_ids)
+        for hospital_id in hospital_ids:
+            key_client = self.clients[hospital_id] = network.create_client(hospital_id, **setting_changes)
+            key_client.set_roster(network.sign_roster([0, 1], version=1))
+
+            def send_report(report, hospital_id=hospital_id):
+                self.report_count += 1
+                self._relay.handle_report(hospital_id, report)
+
+            self._tasks[hospital_id] = asyncio.create_task(key_client.run(send_report, lambda: True))
+
+    async def stop_clients(self, hospital_ids=(0, 1)):
+        for hospital_id in self._tasks.keys() & hospital_ids:
+            task = self._tasks.pop(hospital_id)
+            if not task.cancel():
+                task.result()
+            await self.clients.pop(hospital_id).close()
+
+    async def get_stock(self):
+        return (await self.clients[0].get_stock([1], 30))[0][0]
+
+    async def draw_pad(self, sender_id=0):
+        pads = await self.clients[sender_id].draw_pads(1, [1 - sender_id], self.pad_bytes, 25, 25)
+        return pads.get(1 - sender_id)
+
+    async def wait_for_stock(self):
+        async def has_stock():
+            return await self.get_stock() >= 2 * self.pad_bytes
+
+        await wait_until_async(has_stock)
+
+    async def run_round(self):
+        """Wait for stock, check that both ends get equal pads in both directions, and return the last pad."""
+        await self.wait_for_stock()
+        for sender_id in (0, 1):
+            pad = await self.draw_pad(sender_id)
+            copies = await self.clients[1 - sender_id].fetch_pads(1, {sender_id: pad.reference}, self.pad_bytes)
+            assert (read_material(copies[sender_id]), copies[sender_id].key_id) == (read_material(pad), pad.key_id)
+        return pad
+
+    def find_problem(self, cause):
+        return next((problem for problem in self._relay.get_problems() if problem.cause == cause), None)
+
+    async def wait_for_problem(self, cause):
+        await wait_until_async(lambda: self.find_problem(cause))
+        return self.find_problem(cause).description
+
+
+@pytest.fixture
+async def relay(monkeypatch):
+    relay = Relay()
+    for module in (client, device_module, repeat_guard, standard):
+        monkeypatch.setattr(module, "get_monotonic_time", lambda: get_monotonic_time() + relay.elapsed_s)
+    for module, name in (
+        (client, "POLL_INTERVAL_S"),
+        (client, "REPORT_INTERVAL_S"),
+        (device_module, "COPY_ARRIVAL_TIMEOUT_S"),
+        (device_module, "FIRST_RETRY_DELAY_S"),
+        (key_relay, "FORWARD_INTERVAL_S"),
+        (seen_ids, "WRITE_INTERVAL_S"),
+        (standard, "DRAW_INTERVAL_S"),
+    ):
+        monkeypatch.setattr(module, name, getattr(module, name) / 20)
+    yield relay
+    await relay.stop_clients()
+
+
+@pytest.fixture
+async def device(network, relay):
+    async with start_mock_device(network.load_config("key-server-0").credentials) as device:
+
+        async def start_clients(hospital_ids=(0, 1), **changes):
+            await relay.start_clients(network, hospital_ids, devices=(replace(device.settings, **changes),))
+
+        device.start_clients = start_clients
+        yield device
+        await relay.stop_clients()
+
+
+def create_error(status):
+    return web.json_response({"message": "try again"}, status=status)
+
+
+@pytest.mark.parametrize(("size_bytes", "key_count"), [(33, 1), (129, 2), (200_001, 1563)])
+async def test_pad_is_joined_from_keys_and_dated_by_the_age_bound(standard_network, relay, size_bytes, key_count):
+    relay.pad_bytes, started_at = size_bytes, get_monotonic_time()
+    await relay.start_clients(standard_network)
+    pad = await relay.run_round()
+    assert (pad.size, len(pad.key_id), len(pad.reference)) == (size_bytes, 16 * key_count, 32)
+    assert started_at + 300 <= pad.expires_at <= get_monotonic_time() + 300
 
 
 async def test_simulator_keeps_the_age_bound_at_both_ends(standard_network):
     standard_network.links[0].reset_pools(900)
-    sender, recipient = standard_network.create_client(0), standard_network.create_client(1)
-    pads = [(await draw(sender, [1]))[1] for _ in range(2)]
-    standard_network.clock.now += 119
-    assert await recipient.fetch_pads(1, {0: pads[0].key_id}, 1000)
-    standard_network.clock.now += 1
-    assert not await recipient.fetch_pads(1, {0: pads[1].key_id}, 1000)
+    sender, recipient = standard_network.create_session("hospital-0"), standard_network.create_session("hospital-1")
+    keys = (await (await sender.get("/api/v1/keys/hospital-1/enc_keys?number=2")).json())["keys"]
+    for key, elapsed_s, expected_status in zip(keys, (119, 1), (200, 400), strict=True):
+        standard_network.clock.now += elapsed_s
+        response = await recipient.get(f"/api/v1/keys/hospital-0/dec_keys?key_ID={key['key_ID']}")
+        assert response.status == expected_status
     assert min(event.remaining_lifetimes_s[0] for event in standard_network.events.select(KeysDelivered)) == 301
 
 
-async def test_no_key_is_drawn_if_the_age_bound_leaves_too_little_lifetime(standard_network, caplog):
-    client = standard_network.create_client(0)
-    assert await draw(client, [1], min_lifetime_s=301) == {}
-    assert (await client.get_stock([1], 301))[0].tolist() == [0]
-    assert not standard_network.events.select(KeysDelivered)
-    assert "max_key_age_s=600" in caplog.text
+async def test_no_key_is_drawn_if_the_age_bound_leaves_too_little_lifetime(device, relay):
+    await device.start_clients(max_key_age_s=880)
+    assert await relay.get_stock() == 0
+    assert "max_key_age_s=880" in await relay.wait_for_problem("device_limits")
+    assert device.call_counts["enc_keys"] == 0
 
 
-async def test_each_direction_has_its_own_pool(standard_network):
-    lower, higher = standard_network.create_client(0), standard_network.create_client(1)
-    await draw(lower, [1], 12_800)
-    assert (await lower.get_stock([1], 30))[0].tolist() == [499_968 - 12_800]
-    assert (await higher.get_stock([0], 30))[0].tolist() == [499_968]
+async def test_store_smaller_than_a_pad_with_one_key_per_request_and_errors(device, relay):
+    device.status["max_key_per_request"] = 1
+    statuses = itertools.cycle([None] * 9 + [503] + [None] * 300 + [429])
+    device.intercept = lambda call, request: create_error(status) if (status := next(statuses)) else None
+    await device.start_clients(peer_sae_ids={1: "site B/1"})
+    await relay.run_round()
+    await relay.wait_for_stock()
+    await wait_until_async(lambda: len(device.copies) == 4)  # Each end's two keys of the repeat test.
+    assert "/api/v1/keys/site%20B%2F1/enc_keys" in device.paths
+    assert device.call_counts["enc_keys"] < 1.3 * 4 * PAD_BYTES / 32
 
 
-async def test_void_fetches_and_discards(standard_network):
-    pad = (await draw(standard_network.create_client(0), [1]))[1]
-    recipient = standard_network.create_client(1)
-    await recipient.void_round(1, {0: pad.key_id})
-    await wait_until_async(lambda: len(standard_network.events.select(KeysDelivered)) == 2)
-    assert await recipient.fetch_pads(1, {0: pad.key_id}, 1000) == {}
+async def test_late_copies_and_dropped_connections_are_retried(device, relay, monkeypatch):
+    monkeypatch.setattr(device_module, "COPY_ARRIVAL_TIMEOUT_S", 1000)
+
+    def intercept(call, request):
+        if device.call_counts[call] % 7 == 0:
+            request.transport.abort()
+            return create_error(500)
+        return create_error(400) if call == "dec_keys" and device.call_counts[call] % 3 == 0 else None
+
+    device.intercept = intercept
+    await device.start_clients()
+    await relay.run_round()
+    await wait_until_async(lambda: len(device.copies) == 4)
 
 
-async def test_short_or_malformed_id_list_gives_no_pad(standard_network):
-    pad = (await draw(standard_network.create_client(0), [1]))[1]
-    recipient = standard_network.create_client(1)
-    for key_ids in (b"", pad.key_id[:-1], pad.key_id[:16] * 8, pad.key_id[16:]):
-        assert await recipient.fetch_pads(1, {0: key_ids}, 1000) == {}
+@pytest.mark.parametrize("generate_id", [lambda: str(uuid.uuid4()).upper(), lambda: f"Key {os.urandom(8).hex()}"])
+async def test_key_ids_return_as_spelled_and_limits_may_be_absent(device, relay, generate_id):
+    device.generate_id, device.status = generate_id, {"stored_key_count": 1000}
+    await device.start_clients()
+    await relay.run_round()
 
 
-async def test_key_is_refused_while_its_ids_cannot_be_recorded(standard_network, monkeypatch):
+async def test_full_buffer_needs_no_calls(device, relay, caplog):
+    await device.start_clients()
+    await relay.wait_for_stock()
+    relay.elapsed_s += 4
+
+    async def is_idle():
+        call_count, report_count = device.call_counts.total(), relay.report_count
+        for _ in range(100):
+            await relay.get_stock()
+        await wait_until_async(lambda: relay.report_count > report_count + 20)
+        return device.call_counts.total() == call_count
+
+    await wait_until_async(is_idle)
+    assert (await relay.clients[0].get_stock([1], 30))[1][0] > 0
+    assert "key device" not in caplog.text
+
+
+@pytest.mark.parametrize("hospital_id", [0, 1])
+async def test_link_recovers_from_the_restart_of_one_end(device, relay, hospital_id):
+    await device.start_clients()
+    await relay.wait_for_stock()
+    device.status["stored_key_count"] = 0
+    await device.start_clients([hospital_id])
+
+    async def is_empty():
+        return await relay.get_stock() < PAD_BYTES
+
+    await wait_until_async(is_empty)
+    device.status["stored_key_count"] = 20
+    await relay.run_round()
+
+
+async def test_device_whose_requests_are_too_slow_is_named(device, relay):
+    def advance_clock(call, request):
+        relay.elapsed_s += 0.02
+
+    device.status["max_key_per_request"], device.intercept, relay.pad_bytes = 1, advance_clock, 10**6
+    await device.start_clients()
+    for key_client in relay.clients.values():
+        key_client._demand.round_interval_s = 0
+    assert "max_key_per_request=1" in await relay.wait_for_problem("device_limits")
+
+
+async def test_key_is_refused_while_its_ids_cannot_be_recorded(device, relay, monkeypatch):
     def raise_disk_full(path, data):
         raise OSError(28, "No space left on device")
 
-    client = standard_network.create_client(0)
     with monkeypatch.context() as patch:
         patch.setattr(seen_ids, "write_durably", raise_disk_full)
-        assert await draw(client, [1]) == {}
-    assert list(await draw(client, [1])) == [1]
-
-
-def generate_keys():
-    return [{"key_ID": str(uuid.uuid4()), "key": base64.b64encode(os.urandom(32)).decode()} for _ in range(4)]
-
-
-class RepeatingDevice:
-    """Has 256-bit keys. `enc_keys` repeats `keys` unless that is None; `dec_keys` returns keys in reverse order."""
-
-    def __init__(self):
-        self.keys = generate_keys()
-        self.key_size = 256
-        self.copies = {}
-        self.keeps_fetched_keys = True
-        self.drops_second_fetch = False
-        self.paths = []
-        self.body = None
-
-    async def handle_request(self, request):
-        self.paths.append(request.raw_path)
-        if request.path.endswith("/status"):
-            names = dict.fromkeys(["source_KME_ID", "target_KME_ID", "master_SAE_ID", "slave_SAE_ID"], "name")
-            sizes = dict.fromkeys(["key_size", "max_key_size", "min_key_size"], self.key_size)
-            counts = dict.fromkeys(["stored_key_count", "max_key_count", "max_key_per_request"], 4)
-            return web.json_response(names | sizes | counts | {"max_SAE_ID_count": 0})
-        if self.body is not None:
-            return web.Response(body=self.body)
-        message = await request.json()
-        if request.path.endswith("/enc_keys"):
-            keys = (self.keys or generate_keys())[: message["number"]]
-            self.copies |= {key["key_ID"]: key for key in keys}
-            return web.json_response({"keys": keys})
-        key_ids = [each["key_ID"] for each in reversed(message["key_IDs"])]
-        if not self.copies.keys() >= set(key_ids):
-            if self.drops_second_fetch:
-                request.transport.abort()
-            return web.json_response({"message": "not found"}, status=400)
-        get_copy = self.copies.get if self.keeps_fetched_keys else self.copies.pop
-        return web.json_response({"keys": [get_copy(key_id) for key_id in key_ids]})
-
-    def count_calls(self, call):
-        return sum(path.endswith(f"/{call}") for path in self.paths)
-
-
-@pytest.fixture
-async def device(network, monkeypatch):
-    device = RepeatingDevice()
-    device.elapsed_s = 0
-    for module in (repeat_guard, standard):
-        monkeypatch.setattr(module, "get_monotonic_time", lambda: get_monotonic_time() + device.elapsed_s)
-    runner = web.ServerRunner(web.Server(device.handle_request), shutdown_timeout=0.1)
-    await runner.setup()
-    context = create_server_context(network.load_config("key-server-0").credentials)
-    await web.TCPSite(runner, "127.0.0.1", 0, ssl_context=context).start()
-    settings = KeyDevice(address=Address(*runner.addresses[0]), peer_ids=(0, 1), peer_sae_ids={1: "site B/1"})
-    device.create_client = lambda hospital_id: network.create_client(hospital_id, devices=(settings,))
-    yield device
-    await runner.cleanup()
-
-
-async def test_repeated_delivery_is_refused_at_both_ends_after_a_restart_too(device):
-    sender, recipient = device.create_client(0), device.create_client(1)
-    device.elapsed_s += 900
-    pads = await draw(sender, [1, 2], 128)
-    assert (len(pads[1].key_id), len(pads[2].key_id)) == (64, 16)
-    assert "/api/v1/keys/site%20B%2F1/enc_keys" in device.paths
-    assert read_material((await recipient.fetch_pads(1, {0: pads[1].key_id}, 128))[0]) == read_material(pads[1])
-    restarted_sender, restarted_recipient = device.create_client(0), device.create_client(1)
-    device.elapsed_s += 900
-    for client in (sender, restarted_sender):
-        assert await draw(client, [1], 128) == {}
-        assert await client.fetch_pads(1, {1: pads[1].key_id}, 128) == {}
-    for client in (recipient, restarted_recipient):
-        assert await client.fetch_pads(1, {0: pads[1].key_id}, 128) == {}
-
-
-@pytest.mark.parametrize("has_old_disk", [False, True])
-async def test_repeated_draw_is_refused_for_one_lifetime_after_a_disk_loss(device, network, has_old_disk, caplog):
-    sender = device.create_client(0)
-    device.elapsed_s += 900
-    directory = network.load_config("hospital-0").data_directory / "seen-key-ids"
-    assert await draw(sender, [1], 128)
-    old_files = {path: path.read_bytes() for path in directory.iterdir()}
-    device.keys = generate_keys()
-    assert await draw(sender, [1], 128)
-    shutil.rmtree(directory)
-    if has_old_disk:
-        directory.mkdir()
-        for path, content in old_files.items():
-            path.write_bytes(content)
-
-    restarted = device.create_client(0)
-    assert list(await draw(restarted, [1, 2], 128)) == [2]
-    assert "refused for another" in caplog.text
-    device.keys = generate_keys()
-    device.elapsed_s += 800
-    assert await draw(restarted, [1], 128) == {}
-    assert (await restarted.get_stock([1], 30))[0].tolist() == [0]
-    device.elapsed_s += 100
-    assert (await restarted.get_stock([1], 30))[0].tolist() == [128]
-    assert await draw(restarted, [1], 128)
-
-
-async def test_repeated_fetch_is_refused_after_a_disk_loss(device, network):
-    device.keys = None
-    sender, recipient = device.create_client(0), device.create_client(1)
-    device.elapsed_s += 900
-    key_ids = {0: (await draw(sender, [1], 128))[1].key_id}
-    assert await recipient.fetch_pads(1, key_ids, 128)
-    shutil.rmtree(network.load_config("hospital-1").data_directory / "seen-key-ids")
-    restarted = device.create_client(1)
-    assert await restarted.fetch_pads(1, key_ids, 128) == {}
-    assert await draw(restarted, [0], 128) == {}
-
-
-async def test_repeat_after_a_passed_test_starts_the_refusal(device):
-    device.keys = None
-    sender = device.create_client(0)
-    assert await draw(sender, [1], 128)
-    device.keys = list(device.copies.values())[-4:]
-    assert await draw(sender, [1], 128) == {}
-    device.keys = None
-    assert await draw(sender, [1], 128) == {}
-
-
-async def test_device_that_delivers_once_is_usable_without_delay_and_tested_once(device, caplog):
-    device.keys, device.keeps_fetched_keys = None, False
-    sender, recipient = device.create_client(0), device.create_client(1)
-    for _ in range(5):
-        pad = (await draw(sender, [1], 128))[1]
-        assert read_material((await recipient.fetch_pads(1, {0: pad.key_id}, 128))[0]) == read_material(pad)
-    assert (device.count_calls("enc_keys"), device.count_calls("dec_keys")) == (5 + 2, 5 + 1)
-    assert "key server" not in caplog.text
-
-
-async def test_key_is_refused_while_the_repeat_test_gets_no_reply(device):
-    device.keys, device.keeps_fetched_keys = None, False
-    sender, recipient = device.create_client(0), device.create_client(1)
-    for device.drops_second_fetch, expected_ids in ((True, []), (False, [0])):
-        pad = (await draw(sender, [1], 128))[1]
-        assert list(await recipient.fetch_pads(1, {0: pad.key_id}, 128)) == expected_ids
-
-
-async def test_repeat_test_leaves_the_reported_stock_available(standard_network):
-    devices = (KeyDevice(address=standard_network.load_config("key-server-0").listen_address),)
-    sender = standard_network.create_client(0, devices=devices)
-    [stock_bytes], _ = await sender.get_stock([1], 30)
-    pad = (await draw(sender, [1], int(stock_bytes)))[1]
-    assert await standard_network.create_client(1, devices=devices).fetch_pads(1, {0: pad.key_id}, pad.size)
-
-
-async def test_device_whose_keys_are_too_short_for_a_manifest_gives_no_stock_and_no_pad(device, caplog):
-    device.keys, device.key_size = None, 128
-    client = device.create_client(0)
-    assert (await client.get_stock([1], 30))[0].tolist() == [0]
-    assert await draw(client, [1], 64) == {}
-    assert device.count_calls("enc_keys") == 0
-    assert "max_key_size=128" in caplog.text
+        await device.start_clients()
+        assert "No space left" in await relay.wait_for_problem("storage")
+        assert device.call_counts["dec_keys"] == 0
+    await relay.run_round()
 
 
 @pytest.mark.parametrize(
-    "body",
-    [b"", b"\xff", b'{"keys": []}', b'{"keys": [{"key_ID": "1", "key": "c2VjcmV0"}]}', b" " * 100_000],
-    ids=["empty", "binary", "no keys", "bad ID", "oversized"],
+    ("key", "expected_test"), [(bytes(32), "repetition count"), (bytes(range(3, 227, 7)), "repeated content")]
 )
-async def test_invalid_reply_gives_no_pad_and_logs_no_key(device, body, caplog):
-    device.body = body
-    assert await draw(device.create_client(0), [1], 128) == {}
-    assert device.count_calls("enc_keys") == 1
+async def test_stuck_or_repeating_key_gives_no_pad_until_the_link_is_healthy(device, relay, key, expected_test):
+    device.status["stored_key_count"] = device.status["max_key_count"] = 10
+    device.generate_key = lambda: key
+    await device.start_clients()
+    description = await relay.wait_for_problem("health_test")
+    assert expected_test in description
+    assert "link 0-1" in description
+    assert (await relay.get_stock(), await relay.draw_pad()) == (0, None)
+    device.generate_key = lambda: os.urandom(32)
+
+    def has_recovered():
+        relay.elapsed_s += 1
+        return not relay.find_problem("health_test")
+
+    await wait_until_async(has_recovered)
+    await relay.run_round()
+
+
+@pytest.mark.parametrize("repeated_call", ["enc_keys", "dec_keys"])
+async def test_repeating_device_is_refused_for_one_lifetime_after_a_disk_loss(device, relay, network, repeated_call):
+    await device.start_clients()
+    await relay.run_round()
+    await relay.stop_clients()
+    shutil.rmtree(network.load_config("hospital-0").data_directory / "seen-key-ids", ignore_errors=True)
+    generate_id, key_id = device.generate_id, device.generate_id()
+    if repeated_call == "enc_keys":
+        device.generate_id = lambda: key_id
+    else:
+        device.keeps_fetched_keys = True
+    await device.start_clients()
+    assert "refused for another" in await relay.wait_for_problem("repeated_delivery")
+    device.generate_id = generate_id
+    relay.elapsed_s += 800
+    report_count = relay.report_count
+    await wait_until_async(lambda: relay.report_count > report_count + 20)
+    assert (await relay.get_stock(), await relay.draw_pad(0), await relay.draw_pad(1)) == (0, None, None)
+    relay.elapsed_s += 100
+    await relay.run_round()
+
+
+async def test_transient_error_does_not_pass_the_repeat_test(device, relay):
+    requested_bodies = []
+
+    def fail_first_repeat(call, request):
+        requested_bodies.append(request._read_bytes)
+        return create_error(503) if call == "dec_keys" and requested_bodies.count(request._read_bytes) == 2 else None
+
+    device.status["max_key_per_request"], device.keeps_fetched_keys, device.intercept = 1, True, fail_first_repeat
+    await device.start_clients()
+    await relay.wait_for_problem("repeated_delivery")
+
+
+@pytest.mark.parametrize("elapsed_s", [0, 900])
+async def test_key_id_of_an_earlier_process_is_refused(device, relay, network, elapsed_s):
+    key_ids = [device.generate_id() for _ in range(1000)]
+    for hospital_id in (0, 1):
+        directory = network.load_config(f"hospital-{hospital_id}").data_directory / "seen-key-ids"
+        binary_ids = b"".join(uuid.UUID(key_id).bytes for key_id in key_ids)
+        await seen_ids.SeenKeyIds(directory, 900).admit_keys(1 - hospital_id, binary_ids)
+    device.generate_id = itertools.cycle(key_ids).__next__
+    await device.start_clients()
+    relay.elapsed_s += elapsed_s
+    await relay.wait_for_problem("repeated_delivery")
+    assert (await relay.get_stock(), device.call_counts["dec_keys"]) == (0, 0)
+
+
+async def test_device_whose_keys_are_too_short_is_named(device, relay):
+    device.status["key_size"] = device.status["max_key_size"] = 128
+    await device.start_clients()
+    assert "max_key_size=128" in await relay.wait_for_problem("device_limits")
+    assert device.call_counts["enc_keys"] == 0
+
+
+@pytest.mark.parametrize(
+    ("body", "cause", "expected_text"),
+    [
+        (b"", "error_replies", "is invalid"),
+        (b'{"keys": [{"key_ID": "\xffc2VjcmV0"}]}', "error_replies", "is invalid"),
+        (b'{"keys": []}', "error_replies", "returned 0 keys"),
+        (b'{"keys": [{"key_ID": "1", "key": "c2VjcmV0"}]}', "error_replies", "0 keys of at least 256 bits"),
+        (b" " * 100_000, "unreachable", "exceeds max_bytes"),
+    ],
+    ids=["empty", "binary", "no keys", "short key", "oversized"],
+)
+async def test_invalid_reply_is_logged_without_key(device, relay, caplog, body, cause, expected_text):
+    device.intercept = lambda call, request: None if call == "status" else web.Response(body=body)
+    await device.start_clients()
+    assert expected_text in await relay.wait_for_problem(cause)
+    assert expected_text in caplog.text
     assert "c2VjcmV0" not in caplog.text

@@ -57,12 +57,28 @@ class KeyRelay:
 
     def get_problems(self) -> list[KeySourceProblem]:
         """Return the current problems, those with the most links first."""
-        min_reported_at = get_monotonic_time() - MAX_PROBLEM_AGE_S
         groups: defaultdict[tuple[str, KeyProblemCause], dict[int, KeyProblem]] = defaultdict(dict)
-        for hospital_id, (reported_at, problems) in sorted(self._problems.items()):
-            for problem in problems if reported_at >= min_reported_at else ():
-                groups[problem.source_name, problem.cause][hospital_id] = problem
+        for hospital_id, problem in self._list_reported_problems():
+            groups[problem.source_name, problem.cause][hospital_id] = problem
         return sorted(map(_merge_problems, groups.values()), key=lambda problem: -problem.link_count)
+
+    def get_unhealthy_links(self) -> set[tuple[int, int]]:
+        """Return the links that fail a health test at either end. Only one end's stock report would show that."""
+        return {
+            _order_link(hospital_id, peer_id)
+            for hospital_id, problem in self._list_reported_problems()
+            if problem.cause is KeyProblemCause.HEALTH_TEST
+            for peer_id in problem.peer_ids
+        }
+
+    def _list_reported_problems(self) -> list[tuple[int, KeyProblem]]:
+        min_reported_at = get_monotonic_time() - MAX_PROBLEM_AGE_S
+        return [
+            (hospital_id, problem)
+            for hospital_id, (reported_at, problems) in sorted(self._problems.items())
+            if reported_at >= min_reported_at
+            for problem in problems
+        ]
 
     def _forward_payloads(self) -> None:
         pending, self._pending = self._pending, defaultdict(list)
@@ -71,10 +87,14 @@ class KeyRelay:
             self._send(hospital_id, KeyForward(payloads, pad_bytes))
 
 
+def _order_link(hospital_id: int, peer_id: int) -> tuple[int, int]:
+    return min(hospital_id, peer_id), max(hospital_id, peer_id)
+
+
 def _merge_problems(problems_by_hospital: dict[int, KeyProblem]) -> KeySourceProblem:
     links = sorted(
         {
-            (min(hospital_id, peer_id), max(hospital_id, peer_id))
+            _order_link(hospital_id, peer_id)
             for hospital_id, problem in problems_by_hospital.items()
             for peer_id in problem.peer_ids
         }

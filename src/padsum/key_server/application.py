@@ -1,7 +1,9 @@
 """The HTTP application: access control, error replies, and the routes of each mode."""
 
+import contextlib
+
 import msgspec
-from aiohttp import web
+from aiohttp import WSMsgType, web
 from aiohttp.typedefs import Handler
 
 from padsum.key_server.batch_api import BatchApi
@@ -9,26 +11,40 @@ from padsum.key_server.membership import Membership
 from padsum.key_server.requests import HOSPITAL_ID, ApiError, create_json_response, read_message
 from padsum.key_server.service import KeyService
 from padsum.key_server.standard_api import StandardApi
-from padsum.keys.wire import HEALTH_PATH, MAX_REQUEST_BYTES, ROSTER_PATH, ROSTER_VERSION_HEADER
+from padsum.keys.wire import (
+    HEALTH_PATH,
+    MAX_REQUEST_BYTES,
+    ROSTER_PATH,
+    ROSTER_VERSION_HEADER,
+    SOCKET_CALL_PATHS,
+    SOCKET_PATH,
+    SOCKET_TRAILER,
+)
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.roster import SignedRoster
-from padsum.transport.tls import IdentityError, get_peer_identity
+from padsum.transport.tls import Identity, IdentityError, get_peer_identity
 
-# Open to every certificate of the federation: they deliver no key, and a roster carries its own signature.
-_ADMINISTRATION_PATHS = (HEALTH_PATH, ROSTER_PATH)
+# Open to every certificate of the federation: the first two deliver no key, a roster carries its own signature, and
+# a socket authorizes each of its calls.
+_UNRESTRICTED_PATHS = (HEALTH_PATH, ROSTER_PATH, SOCKET_PATH)
 
 
 def create_application(service: KeyService, membership: Membership, server_name: str) -> web.Application:
+    batch_calls = BatchApi(service).calls
+
+    def authorize_hospital(identity: Identity) -> int:
+        # The check runs for each call, so a removal also ends access over connections that are already open.
+        if identity.role != "hospital" or identity.node_id not in membership.roster.hospital_ids:
+            raise ApiError(401, f"{identity} is not a hospital of roster version={membership.roster.version}")
+        return identity.node_id
+
     def authorize_request(request: web.Request) -> None:
-        # The check runs for each request, so a removal also ends access over connections that are already open.
         try:
             identity = get_peer_identity(request.get_extra_info("peercert"))
         except IdentityError as error:
             raise ApiError(401, str(error)) from None
-        if identity.role == "hospital" and identity.node_id in membership.roster.hospital_ids:
-            request[HOSPITAL_ID] = identity.node_id
-        elif request.path not in _ADMINISTRATION_PATHS:
-            raise ApiError(401, f"{identity} is not a hospital of roster version={membership.roster.version}")
+        if request.path not in _UNRESTRICTED_PATHS:
+            request[HOSPITAL_ID] = authorize_hospital(identity)
 
     @web.middleware
     async def handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -57,9 +73,33 @@ def create_application(service: KeyService, membership: Membership, server_name:
             raise ApiError(400, str(error)) from None
         return await get_health(request)
 
+    async def handle_batch_call(request: web.Request) -> web.Response:
+        call = batch_calls[SOCKET_CALL_PATHS.index(request.path)]
+        return web.Response(body=await call(request[HOSPITAL_ID], await request.read(), b""))
+
+    async def handle_socket_call(identity: Identity, data: bytes) -> bytes:
+        roster_version = membership.roster.version
+        try:
+            hospital_id = authorize_hospital(identity)
+            if not data or data[0] >= len(batch_calls):
+                raise ApiError(400, f"the first byte must be a call index below {len(batch_calls)}")
+            return await batch_calls[data[0]](hospital_id, data[1:], SOCKET_TRAILER.pack(200, roster_version))
+        except ApiError as error:
+            return msgspec.json.encode({"message": str(error)}) + SOCKET_TRAILER.pack(error.status, roster_version)
+
+    async def serve_socket(request: web.Request) -> web.StreamResponse:
+        identity = get_peer_identity(request.get_extra_info("peercert"))
+        socket = web.WebSocketResponse(compress=False, max_msg_size=MAX_REQUEST_BYTES)
+        await socket.prepare(request)
+        with contextlib.suppress(ConnectionError):
+            while (message := await socket.receive()).type is WSMsgType.BINARY:
+                await socket.send_bytes(await handle_socket_call(identity, message.data))
+        return socket
+
     application = web.Application(middlewares=[handle_request], client_max_size=MAX_REQUEST_BYTES)
     if not service.links.supply.standard_only:
-        application.add_routes(BatchApi(service).get_routes())
+        application.add_routes([web.post(path, handle_batch_call) for path in SOCKET_CALL_PATHS])
+        application.add_routes([web.get(SOCKET_PATH, serve_socket)])
     application.add_routes(StandardApi(service, server_name).get_routes())
     application.add_routes([web.get(HEALTH_PATH, get_health), web.post(ROSTER_PATH, update_roster)])
     return application

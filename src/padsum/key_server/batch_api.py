@@ -5,13 +5,11 @@ from typing import TypeVar
 
 import msgspec
 import numpy as np
-from aiohttp import web
 
 from padsum.key_server.links import NO_POOL
-from padsum.key_server.requests import HOSPITAL_ID, ApiError, read_message
+from padsum.key_server.requests import ApiError, decode_message
 from padsum.key_server.service import DrawOptions, KeyService
 from padsum.keys.wire import (
-    EXTENSION_PREFIX,
     KEY_ID_SIZE,
     MAX_BATCH_BYTES,
     BatchRequest,
@@ -19,7 +17,7 @@ from padsum.keys.wire import (
     FetchRequest,
     StockReply,
     StockRequest,
-    encode_delivery,
+    encode_delivery_header,
     zero_buffer,
 )
 
@@ -31,19 +29,16 @@ _decode_stock = msgspec.msgpack.Decoder(StockRequest).decode
 
 
 class BatchApi:
+    """Each call takes the caller's hospital ID, the request body and a trailer, and returns the reply and trailer."""
+
     def __init__(self, service: KeyService) -> None:
         self._service = service
+        # In the order of SOCKET_CALL_PATHS.
+        self.calls = (self._draw_keys, self._fetch_keys, self._get_stock)
 
-    def get_routes(self) -> list[web.RouteDef]:
-        return [
-            web.post(f"{EXTENSION_PREFIX}/draw", self._draw_keys),
-            web.post(f"{EXTENSION_PREFIX}/fetch", self._fetch_keys),
-            web.post(f"{EXTENSION_PREFIX}/stock", self._get_stock),
-        ]
-
-    async def _read_request(self, request: web.Request, decode: Callable[[bytes], Request]) -> Request:
+    def _read_request(self, hospital_id: int, body: bytes, decode: Callable[[bytes], Request]) -> Request:
         """Decode and validate the body, and void the rounds that it names."""
-        message = await read_message(request, decode)
+        message = decode_message(body, decode)
         link_count = len(message.peer_ids)
         if len(set(message.peer_ids)) < link_count:
             raise ApiError(400, "peer_ids names a hospital twice")
@@ -52,36 +47,36 @@ class BatchApi:
                 400, f"{link_count} keys of size_bytes={message.size_bytes} exceed the limit of {MAX_BATCH_BYTES} bytes"
             )
         if message.void_round_ids:
-            self._service.copies.void_rounds(request[HOSPITAL_ID], message.void_round_ids)
+            self._service.copies.void_rounds(hospital_id, message.void_round_ids)
         return message
 
-    async def _draw_keys(self, request: web.Request) -> web.Response:
-        message = await self._read_request(request, _decode_draw)
+    async def _draw_keys(self, hospital_id: int, body: bytes, trailer: bytes) -> bytes:
+        message = self._read_request(hospital_id, body, _decode_draw)
         options = DrawOptions(message.round_id, message.min_lifetime_s, message.void_after_s)
-        delivery = await self._service.draw_keys(request[HOSPITAL_ID], message.peer_ids, message.size_bytes, options)
-        return web.Response(body=encode_delivery(delivery.header, [delivery.material]))
+        delivery = await self._service.draw_keys(hospital_id, message.peer_ids, message.size_bytes, options)
+        return b"".join([delivery.material, encode_delivery_header(delivery.header), trailer])
 
-    async def _fetch_keys(self, request: web.Request) -> web.Response:
-        message = await self._read_request(request, _decode_fetch)
+    async def _fetch_keys(self, hospital_id: int, body: bytes, trailer: bytes) -> bytes:
+        message = self._read_request(hospital_id, body, _decode_fetch)
         if len(message.key_ids) != KEY_ID_SIZE * len(message.peer_ids):
             raise ApiError(400, f"key_ids has {len(message.key_ids)} bytes; expected {KEY_ID_SIZE} per peer")
         header, materials = self._service.fetch_round_keys(
-            request[HOSPITAL_ID], message.peer_ids, message.key_ids, message.size_bytes, message.round_id
+            hospital_id, message.peer_ids, message.key_ids, message.size_bytes, message.round_id
         )
-        body = encode_delivery(header, materials)
+        reply = b"".join([*materials, encode_delivery_header(header), trailer])
         for material in materials:
             zero_buffer(material)
-        return web.Response(body=body)
+        return reply
 
-    async def _get_stock(self, request: web.Request) -> web.Response:
-        message = await self._read_request(request, _decode_stock)
+    async def _get_stock(self, hospital_id: int, body: bytes, trailer: bytes) -> bytes:
+        message = self._read_request(hospital_id, body, _decode_stock)
         links = self._service.links
         now = links.clock()
-        pools = links.find_pools(request[HOSPITAL_ID], message.peer_ids)
+        pools = links.find_pools(hospital_id, message.peer_ids)
         stock_bytes, rates = np.zeros(len(pools), "<i8"), np.zeros(len(pools), "<f8")
         is_link = pools != NO_POOL
         pools = pools[is_link]
         stock_bytes[is_link] = links.get_stock(pools, message.min_lifetime_s, now)
         rates[is_link] = links.get_rates(pools)
         reply = StockReply(stock_bytes.tobytes(), rates.tobytes(), links.collect_expired(pools, now))
-        return web.Response(body=msgspec.msgpack.encode(reply))
+        return msgspec.msgpack.encode(reply) + trailer

@@ -4,11 +4,11 @@ import asyncio
 from contextlib import ExitStack
 
 from padsum.audit.log import AuditLog
-from padsum.config.nodes import ROSTER_FILE_NAME, KeyServerConfig
+from padsum.config.nodes import ROSTER_FILE_NAME, KeyServerConfig, read_latest_roster
 from padsum.events import KeyTotals, NodeStarted, Observer
 from padsum.key_server.application import create_application
 from padsum.key_server.links import LinkTable
-from padsum.key_server.membership import Membership, load_newest_roster
+from padsum.key_server.membership import Membership
 from padsum.key_server.service import KeyService
 from padsum.storage import lock_directory
 from padsum.transport.http import serve_application
@@ -20,7 +20,7 @@ MAINTENANCE_INTERVAL_S = 1.0
 def create_link_table(config: KeyServerConfig) -> LinkTable:
     """Return the links of `config`. Only the first start fills the pools to `initial_age_s`: a restart adds no key."""
     links = LinkTable(config.supply, config.first_hospital_id, config.end_hospital_id)
-    links.set_hospitals(load_newest_roster(config).roster.hospital_ids)
+    links.set_hospitals(read_latest_roster(config).roster.hospital_ids)
     if not (config.data_directory / ROSTER_FILE_NAME).exists():
         links.reset_pools(config.supply.initial_age_s)
     return links

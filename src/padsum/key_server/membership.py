@@ -4,27 +4,21 @@ import logging
 
 import msgspec
 
-from padsum.config.nodes import ROSTER_FILE_NAME, KeyServerConfig, read_roster
+from padsum.config.nodes import ROSTER_FILE_NAME, KeyServerConfig, read_latest_roster
 from padsum.key_server.service import KeyService
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.roster import SignedRoster, verify_roster
 from padsum.storage import write_durably
+from padsum.transport.sessions import revoke_keys
 
 logger = logging.getLogger(__name__)
-
-
-def load_newest_roster(config: KeyServerConfig) -> SignedRoster:
-    """Return the roster of the bundle or the one in the data directory, whichever is newer."""
-    path = config.data_directory / ROSTER_FILE_NAME
-    stored = read_roster(path, config.authority_public_key) if path.exists() else config.signed_roster
-    return max(stored, config.signed_roster, key=lambda signed: signed.roster.version)
 
 
 class Membership:
     def __init__(self, config: KeyServerConfig, service: KeyService) -> None:
         self._config = config
         self._service = service
-        self._apply_roster(load_newest_roster(config))
+        self._apply_roster(read_latest_roster(config))
 
     def update_roster(self, signed: SignedRoster) -> None:
         """Apply `signed` if it is newer. Raise ProtocolError unless the federation's authority has signed it."""
@@ -39,6 +33,7 @@ class Membership:
 
     def _apply_roster(self, signed: SignedRoster) -> None:
         self.roster = signed.roster
+        revoke_keys(self.roster.revoked_keys or ())
         self._service.links.set_hospitals(self.roster.hospital_ids)
         self._service.copies.void_nonmembers(self.roster.hospital_ids)
         try:

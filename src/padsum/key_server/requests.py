@@ -20,8 +20,12 @@ class ApiError(Exception):
 
 
 async def read_message(request: web.Request, decode: Callable[[bytes], Message]) -> Message:
+    return decode_message(await request.read(), decode)
+
+
+def decode_message(body: bytes, decode: Callable[[bytes], Message]) -> Message:
     try:
-        return decode(await request.read())
+        return decode(body)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise ApiError(400, f"the request body is invalid: {str(error)[:200]}") from None
 

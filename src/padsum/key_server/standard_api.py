@@ -11,7 +11,18 @@ from aiohttp import web
 from padsum.key_server.links import NO_POOL, Indexes
 from padsum.key_server.requests import HOSPITAL_ID, ApiError, create_json_response, read_message
 from padsum.key_server.service import DrawOptions, KeyNotFoundError, KeyService, NotRecipientError
-from padsum.keys.etsi import NOT_FOUND_MESSAGE, STANDARD_PREFIX, Key, KeyContainer, KeyId, KeyIds, KeyRequest, Status
+from padsum.keys.etsi import (
+    NOT_FOUND_MESSAGE,
+    STANDARD_PREFIX,
+    Key,
+    KeyContainer,
+    KeyId,
+    KeyIds,
+    KeyRequest,
+    Status,
+    format_key_ids,
+    parse_key_ids,
+)
 from padsum.keys.wire import (
     EXTENSION_PREFIX,
     MAX_BATCH_BYTES,
@@ -144,9 +155,10 @@ class StandardApi:
                 raise ApiError(503, "the caller has too many keys that their recipients have not fetched")
             raise ApiError(503, f"not enough key: requested_bytes={key_count * size_bytes}, stock_bytes={stock_bytes}")
         extension = self._describe_lifetime(header.lifetimes_s[0])
+        starts = range(0, len(material), size_bytes)
         keys = [
-            Key(UUID(bytes=key_id), bytearray(material[index * size_bytes : (index + 1) * size_bytes]), extension)
-            for index, key_id in enumerate(split_key_ids(header.key_ids))
+            Key(key_id, bytearray(material[start : start + size_bytes]), extension)
+            for key_id, start in zip(format_key_ids(header.key_ids), starts, strict=True)
         ]
         return _create_key_response(keys, self._describe_supply(pools, options))
 
@@ -155,7 +167,7 @@ class StandardApi:
         requested: Sequence[KeyId]
         if request.method == "GET":
             key_id = _parse_query(request, "key_ID", UUID)
-            requested = [] if key_id is None else [KeyId(key_id)]
+            requested = [] if key_id is None else [KeyId(str(key_id))]
         else:
             requested = (await read_message(request, lambda body: msgspec.json.decode(body, type=KeyIds))).key_IDs
         if not 1 <= len(requested) <= MAX_KEYS_PER_REQUEST:
@@ -163,7 +175,7 @@ class StandardApi:
         now = self._links.clock()
         try:
             copies = self._service.fetch_link_keys(
-                request[HOSPITAL_ID], peer_id, [each.key_ID.bytes for each in requested]
+                request[HOSPITAL_ID], peer_id, split_key_ids(parse_key_ids([each.key_ID for each in requested]))
             )
         except KeyNotFoundError:
             raise ApiError(400, NOT_FOUND_MESSAGE) from None

@@ -7,13 +7,16 @@ from collections.abc import Mapping, Sequence
 import msgspec
 import numpy as np
 
-from padsum.keys.endpoint import Endpoint
+from padsum.clock import get_monotonic_time
+from padsum.keys.endpoint import Endpoint, Reply, is_task_running
+from padsum.keys.health import QUARANTINE_S, HealthTests
 from padsum.keys.source import Stock
 from padsum.keys.wire import (
     EXTENSION_PREFIX,
     KEY_ID_SIZE,
-    MAX_BATCH_BYTES,
     MAX_VOID_ROUNDS,
+    MIN_KEY_BYTES,
+    BatchRequest,
     DrawRequest,
     FetchRequest,
     StockReply,
@@ -24,52 +27,54 @@ from padsum.keys.wire import (
     zero_buffer,
 )
 from padsum.masking.pad import Pad
+from padsum.protocol.key_messages import KeyProblemCause
+
+# Larger draws are sent as consecutive requests, which bounds the temporary copies at both ends.
+TARGET_BATCH_BYTES = 2 << 20
+# A quarantined link returns once two keys of this size pass the health tests. No round has their round ID.
+RETEST_KEY_BYTES = 4096
+RETEST_ROUND_ID = 0
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode_stock = msgspec.msgpack.Decoder(StockReply).decode
 
 
 class BatchSource:
-    def __init__(self, endpoint: Endpoint) -> None:
+    def __init__(self, endpoint: Endpoint, health_tests: HealthTests) -> None:
         self.endpoint = endpoint
+        self._problems = endpoint.problems
+        self._health_tests = health_tests
         # A round that drops out of these queues, or whose request is lost, is voided by its timeout instead.
         self._drawn_round_ids: deque[int] = deque(maxlen=MAX_VOID_ROUNDS)
         self._void_round_ids: deque[int] = deque(maxlen=MAX_VOID_ROUNDS)
+        # The quarantined links, with the time of their next test.
+        self._retest_times: dict[int, float] = {}
+        self._retest_task: asyncio.Task[None] | None = None
 
     async def draw_pads(
         self, round_id: int, peer_ids: Sequence[int], size_bytes: int, min_lifetime_s: float, void_after_s: float
     ) -> dict[int, Pad]:
         if round_id not in self._drawn_round_ids:
             self._drawn_round_ids.append(round_id)
-        requests = [
-            DrawRequest(
-                peer_ids=batch,
-                void_round_ids=self._take_void_round_ids(),
-                round_id=round_id,
-                size_bytes=size_bytes,
-                min_lifetime_s=float(min_lifetime_s),
-                void_after_s=float(void_after_s),
-            )
-            for batch in _split_batches(peer_ids, size_bytes)
-        ]
-        return await self._request_all("draw", requests)
+        healthy_ids = [peer_id for peer_id in peer_ids if peer_id not in self._retest_times]
+        return await self._draw_batches(round_id, healthy_ids, size_bytes, min_lifetime_s, void_after_s)
 
-    async def fetch_pads(self, round_id: int, key_ids_by_peer: Mapping[int, bytes], size_bytes: int) -> dict[int, Pad]:
+    async def fetch_pads(self, round_id: int, references: Mapping[int, bytes], size_bytes: int) -> dict[int, Pad]:
         # A peer chooses its key ID, so a malformed one must cost only that peer's pad.
-        peer_ids = [peer_id for peer_id, key_id in key_ids_by_peer.items() if len(key_id) == KEY_ID_SIZE]
-        requests = [
-            FetchRequest(
+        peer_ids = [peer_id for peer_id, key_id in references.items() if len(key_id) == KEY_ID_SIZE]
+        pads: dict[int, Pad] = {}
+        for batch in _split_batches(peer_ids, size_bytes):
+            request = FetchRequest(
                 peer_ids=batch,
                 void_round_ids=self._take_void_round_ids(),
                 round_id=round_id,
-                size_bytes=size_bytes,
-                key_ids=b"".join([key_ids_by_peer[peer_id] for peer_id in batch]),
+                size_bytes=max(size_bytes, MIN_KEY_BYTES),
+                key_ids=b"".join([references[peer_id] for peer_id in batch]),
             )
-            for batch in _split_batches(peer_ids, size_bytes)
-        ]
-        return await self._request_all("fetch", requests)
+            pads |= await self._request_pads("fetch", request, size_bytes)
+        return pads
 
-    def void_round(self, round_id: int, unfetched_key_ids_by_peer: Mapping[int, bytes]) -> None:
+    def void_round(self, round_id: int, unfetched_references: Mapping[int, bytes]) -> None:
         """Queue `round_id` for the next request. The senders of the unfetched keys void those."""
         if round_id in self._drawn_round_ids:
             self._drawn_round_ids.remove(round_id)
@@ -79,56 +84,108 @@ class BatchSource:
         request = StockRequest(
             peer_ids=list(peer_ids), void_round_ids=self._take_void_round_ids(), min_lifetime_s=float(min_lifetime_s)
         )
-        max_reply_bytes = get_max_reply_bytes(len(peer_ids))
-        reply = await self.endpoint.request(f"{EXTENSION_PREFIX}/stock", _encode(request), max_reply_bytes)
-        if reply is None:
+        if (reply := await self._send_request("stock", request, 0)) is None:
             return None
         try:
             message = _decode_stock(reply.body)
             if not len(message.stock_bytes) == len(message.rates) == 8 * len(peer_ids):
                 raise ValueError(f"expected link_count={len(peer_ids)}")
         except (ValueError, msgspec.DecodeError) as error:
-            self.endpoint.report_problem(f"a stock reply is invalid: {error}")
+            self._report_error("stock", f"a stock reply is invalid: {error}")
             return None
-        return Stock(
-            np.frombuffer(message.stock_bytes, "<i8"), np.frombuffer(message.rates, "<f8"), message.expired_bytes
-        )
+        self._problems.clear_problem(KeyProblemCause.ERROR_REPLIES, call="stock")
+        stock_bytes, rates = np.frombuffer(message.stock_bytes, "<i8"), np.frombuffer(message.rates, "<f8")
+        if self._retest_times:
+            is_healthy = ~np.isin(peer_ids, list(self._retest_times))
+            stock_bytes, rates = stock_bytes * is_healthy, rates * is_healthy
+        return Stock(stock_bytes, rates, message.expired_bytes)
+
+    def start_due_tasks(self) -> None:
+        now = get_monotonic_time()
+        peer_ids = [peer_id for peer_id, retest_at in self._retest_times.items() if now >= retest_at]
+        if peer_ids and not is_task_running(self._retest_task):
+            self._retest_times |= dict.fromkeys(peer_ids, now + QUARANTINE_S)
+            self._retest_task = self.endpoint.start_task(self._retest_links(peer_ids))
+
+    async def _retest_links(self, peer_ids: list[int]) -> None:
+        for _ in range(2):
+            pads = await self._draw_batches(RETEST_ROUND_ID, peer_ids, RETEST_KEY_BYTES, 0.0, 0.0)
+            for pad in pads.values():
+                pad.destroy()
+            peer_ids = list(pads)
+        for peer_id in peer_ids:
+            del self._retest_times[peer_id]
+            self._problems.clear_problem(KeyProblemCause.HEALTH_TEST, peer_id)
+
+    async def _draw_batches(
+        self, round_id: int, peer_ids: Sequence[int], size_bytes: int, min_lifetime_s: float, void_after_s: float
+    ) -> dict[int, Pad]:
+        pads: dict[int, Pad] = {}
+        for batch in _split_batches(peer_ids, size_bytes):
+            request = DrawRequest(
+                peer_ids=batch,
+                void_round_ids=self._take_void_round_ids(),
+                round_id=round_id,
+                size_bytes=max(size_bytes, MIN_KEY_BYTES),
+                min_lifetime_s=float(min_lifetime_s),
+                void_after_s=float(void_after_s),
+            )
+            pads |= await self._request_pads("draw", request, size_bytes)
+        return pads
 
     def _take_void_round_ids(self) -> list[int]:
         round_ids = list(self._void_round_ids)
         self._void_round_ids.clear()
         return round_ids
 
-    async def _request_all(self, operation: str, requests: Sequence[DrawRequest | FetchRequest]) -> dict[int, Pad]:
-        if len(requests) == 1:
-            return await self._request_pads(operation, requests[0])
-        results = await asyncio.gather(*(self._request_pads(operation, request) for request in requests))
-        return {peer_id: pad for pads in results for peer_id, pad in pads.items()}
+    def _report_error(self, call: str, detail: str) -> None:
+        self._problems.report_problem(KeyProblemCause.ERROR_REPLIES, detail, call=call)
 
-    async def _request_pads(self, operation: str, request: DrawRequest | FetchRequest) -> dict[int, Pad]:
-        size_bytes = request.size_bytes
-        max_reply_bytes = get_max_reply_bytes(len(request.peer_ids), size_bytes)
-        reply = await self.endpoint.request(f"{EXTENSION_PREFIX}/{operation}", _encode(request), max_reply_bytes)
-        if reply is None:
+    async def _send_request(self, call: str, request: BatchRequest, key_bytes: int) -> Reply | None:
+        max_reply_bytes = get_max_reply_bytes(len(request.peer_ids), key_bytes)
+        reply = await self.endpoint.send_request(f"{EXTENSION_PREFIX}/{call}", _encode(request), max_reply_bytes)
+        if reply is not None and reply.status != 200:
+            self.endpoint.log_error_reply(reply)
+            self._report_error(call, f"{call} returned status={reply.status}")
+            return None
+        return reply
+
+    async def _request_pads(self, call: str, request: DrawRequest | FetchRequest, pad_bytes: int) -> dict[int, Pad]:
+        key_bytes = request.size_bytes
+        if (reply := await self._send_request(call, request, key_bytes)) is None:
             return {}
         try:
-            header = decode_delivery_header(reply.body, size_bytes)
+            header = decode_delivery_header(reply.body, key_bytes)
             if not set(request.peer_ids).issuperset(header.peer_ids):
                 raise ValueError("it holds key of a link that the request did not name")
         except (ValueError, msgspec.DecodeError) as error:
             zero_buffer(reply.body)
-            self.endpoint.report_problem(f"a {operation} reply is invalid: {error}")
+            self._report_error(call, f"a {call} reply is invalid: {error}")
             return {}
-        body = memoryview(reply.body)
-        starts = range(0, len(header.peer_ids) * size_bytes, size_bytes)
-        return {
-            peer_id: Pad(key_id, body[start : start + size_bytes], reply.sent_at + lifetime_s)
+        self._problems.clear_problem(KeyProblemCause.ERROR_REPLIES, call=call)
+        material = memoryview(reply.body)[: len(header.peer_ids) * key_bytes]
+        failures = {}
+        if call == "draw":
+            failures = self._health_tests.find_failures(material, key_bytes, key_bytes)
+        else:
+            # The sender has tested these pads, and the round verifies that the copies are equal.
+            self._health_tests.record_keys(material, key_bytes)
+        if pad_bytes < key_bytes:
+            np.frombuffer(material, np.uint8).reshape(-1, key_bytes)[:, pad_bytes:] = 0
+        starts = range(0, len(material), key_bytes)
+        pads = {
+            peer_id: Pad(key_id, material[start : start + pad_bytes], reply.sent_at + lifetime_s)
             for peer_id, key_id, lifetime_s, start in zip(
                 header.peer_ids, split_key_ids(header.key_ids), header.lifetimes_s, starts, strict=True
             )
         }
+        for peer_id, reason in {header.peer_ids[index]: reason for index, reason in failures.items()}.items():
+            pads.pop(peer_id).destroy()
+            self._retest_times[peer_id] = get_monotonic_time() + QUARANTINE_S
+            self._problems.report_problem(KeyProblemCause.HEALTH_TEST, reason, peer_id)
+        return pads
 
 
 def _split_batches(peer_ids: Sequence[int], size_bytes: int) -> list[list[int]]:
-    batch_size = max(MAX_BATCH_BYTES // size_bytes, 1)
+    batch_size = max(TARGET_BATCH_BYTES // size_bytes, 1)
     return [list(peer_ids[start : start + batch_size]) for start in range(0, len(peer_ids), batch_size)]

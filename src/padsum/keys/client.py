@@ -1,103 +1,159 @@
 """A hospital's access to the key of all its links."""
 
 import asyncio
+import math
 import ssl
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.config.keys import KeyDevice, KeySettings, has_link
-from padsum.keys import batch, standard
-from padsum.keys.endpoint import Endpoint
+from padsum.clock import get_monotonic_time
+from padsum.config.keys import KeyDevice, KeySettings
+from padsum.keys.batch import BatchSource
+from padsum.keys.device import get_call_path
+from padsum.keys.endpoint import Endpoint, is_task_running
+from padsum.keys.health import HealthTests
+from padsum.keys.link import BufferedLink
 from padsum.keys.repeat_guard import RepeatGuard
 from padsum.keys.seen_ids import SeenKeyIds
-from padsum.keys.source import KeySource
-from padsum.keys.tls import create_device_context, get_device_credentials
-from padsum.keys.wire import HEALTH_PATH, ROSTER_PATH
+from padsum.keys.socket_endpoint import SocketEndpoint
+from padsum.keys.source import Demand, KeySource
+from padsum.keys.standard import StandardSource
+from padsum.keys.tls import DeviceContexts
+from padsum.keys.wire import ROSTER_PATH
 from padsum.masking.pad import Pad
-from padsum.protocol.key_messages import KeyForward, KeyReport
+from padsum.protocol.key_messages import MAX_KEY_PROBLEM_COUNT, KeyForward, KeyProblem, KeyReport
 from padsum.protocol.roster import SignedRoster
 from padsum.transport.tls import Credentials
 
+Result = TypeVar("Result")
+
 SEEN_IDS_DIRECTORY_NAME = "seen-key-ids"
+# The period of the background work with buffered links, and of reports that carry no payload.
+POLL_INTERVAL_S = 0.1
+REPORT_INTERVAL_S = 1.0
+# A report ends with the payload that takes it past this size.
+TARGET_REPORT_BYTES = 64 << 10
+# The drawn key of all buffered links, whatever pad size the leader announces.
+MAX_BUFFER_BYTES = 512 << 20
+
+
+def create_endpoint(settings: KeySettings, device: KeyDevice, peer_id: int, context: ssl.SSLContext) -> Endpoint:
+    """`peer_id` is any peer whose link `device` serves."""
+    name = settings.get_device_name(device)
+    if device.standard_only:
+        return Endpoint(name, device.address, context, get_call_path(device, peer_id, "status"))
+    return SocketEndpoint(name, device.address, context)
 
 
 class KeyClient:
-    """Calls the key servers and devices in parallel.
+    """Calls the key servers and devices in parallel, for any number of rounds at once.
 
     No method raises for a server that is down, slow or short of key: its links are absent from the result. Call
-    `set_roster` first, on the event loop.
+    `set_roster` first, on the event loop, and keep `run` running.
     """
 
     def __init__(self, hospital_id: int, settings: KeySettings, credentials: Credentials, data_directory: Path) -> None:
         self._hospital_id = hospital_id
         self._settings = settings
-        self._credentials = credentials
         self._data_directory = data_directory
         self._roster: SignedRoster | None = None
-        self._contexts: dict[Credentials, ssl.SSLContext] = {}
+        self._contexts = DeviceContexts(credentials)
+        self._demand = Demand(settings.round_interval_s)
+        self._health_tests = HealthTests()
         self._seen_ids: SeenKeyIds | None = None
         self._sources: list[tuple[KeyDevice, KeySource]] = []
         self._sources_by_peer: dict[int, KeySource] = {}
+        self._peer_ids_by_source: dict[KeySource, list[int]] = {}
+        self._buffered_links: dict[int, BufferedLink] = {}
         self._roster_tasks: dict[Endpoint, asyncio.Task[object]] = {}
-        # Key that expired on the links named in `get_stock` calls. A standard-only device does not report it.
+        # Key that expired on the links named in `get_stock` calls. For a standard-only device: in the buffers.
         self.expired_bytes = 0
 
     def set_roster(self, roster: SignedRoster) -> None:
         """Use the links of `roster`, connect to their servers, and send it to key servers that have an older one."""
         self._roster = roster
-        self._sources_by_peer = {
-            peer_id: self._sources_by_peer.get(peer_id) or self._find_or_create_source(peer_id)
-            for peer_id in sorted(roster.roster.hospital_ids)
-            if has_link(self._hospital_id, peer_id, self._settings.hub_count)
-        }
+        self._set_links(
+            {
+                self._find_or_create_source(device, peer_ids[0]): peer_ids
+                for device, peer_ids in self._settings.group_links(self._hospital_id, roster.roster.hospital_ids)
+            }
+        )
         self._push_roster()
 
     async def run(self, send: Callable[[KeyReport], object], is_connected: Callable[[], bool]) -> None:
-        """Pass reports for the leader to `send` while `is_connected()`, until cancelled."""
+        """Fill the buffers, and pass reports for the leader to `send` while `is_connected()`, until cancelled."""
+        report_at, had_problems, was_connected = -math.inf, False, False
+        while True:
+            now = get_monotonic_time()
+            is_report_due = now >= report_at or not was_connected
+            for source in self._peer_ids_by_source:
+                source.start_due_tasks()
+                if now >= report_at and not source.endpoint.is_reachable:
+                    source.endpoint.start_probe()
+            if now >= report_at:
+                report_at = now + REPORT_INTERVAL_S - POLL_INTERVAL_S / 2
+            if not was_connected:
+                for link in self._buffered_links.values():
+                    link.schedule_retransmission()
+            if was_connected := is_connected():
+                problems = tuple(self.list_problems()[:MAX_KEY_PROBLEM_COUNT])
+                has_content = bool(problems or had_problems or self._buffered_links)
+                for payloads in self._build_payloads(now):
+                    if payloads or (is_report_due and has_content):
+                        send(KeyReport(payloads, problems))
+                        had_problems = bool(problems)
+            await asyncio.sleep(POLL_INTERVAL_S if self._buffered_links else REPORT_INTERVAL_S)
 
     def handle_forward(self, message: KeyForward) -> None:
         """Take the leader's reply to the reports."""
+        self._demand.pad_bytes = min(message.pad_bytes, MAX_BUFFER_BYTES)
+        now = get_monotonic_time()
+        for peer_id, payload in message.payloads:
+            if (link := self._buffered_links.get(peer_id)) is not None:
+                link.handle_payload(payload, now)
+
+    def list_problems(self) -> list[KeyProblem]:
+        return [
+            problem
+            for source, peer_ids in self._peer_ids_by_source.items()
+            for problem in source.endpoint.problems.list_problems(peer_ids)
+        ]
 
     async def draw_pads(
         self, round_id: int, peer_ids: Iterable[int], size_bytes: int, min_lifetime_s: float, void_after_s: float
     ) -> dict[int, Pad]:
         """Draw one pad per link. A peer can fetch its copy for `void_after_s`, and only for `round_id`."""
-        results = await asyncio.gather(
-            *(
-                source.draw_pads(round_id, group, size_bytes, min_lifetime_s, void_after_s)
-                for source, group in self._group_peers(peer_ids).items()
-            )
-        )
-        return self._merge_pads(results)
+        requests = [
+            source.draw_pads(round_id, group, size_bytes, min_lifetime_s, void_after_s)
+            for source, group in self._group_peers(peer_ids).items()
+        ]
+        return self._merge_pads(await _gather_results(requests))
 
-    async def fetch_pads(self, round_id: int, key_ids_by_peer: Mapping[int, bytes], size_bytes: int) -> dict[int, Pad]:
-        """Fetch this hospital's copy of the pad that each peer drew."""
-        results = await asyncio.gather(
-            *(
-                source.fetch_pads(round_id, {peer_id: key_ids_by_peer[peer_id] for peer_id in group}, size_bytes)
-                for source, group in self._group_peers(key_ids_by_peer).items()
-            )
-        )
-        return self._merge_pads(results)
+    async def fetch_pads(self, round_id: int, references: Mapping[int, bytes], size_bytes: int) -> dict[int, Pad]:
+        """Fetch this hospital's copy of the pad that each peer drew. `references` has each `Pad.reference` by peer."""
+        requests = [
+            source.fetch_pads(round_id, {peer_id: references[peer_id] for peer_id in group}, size_bytes)
+            for source, group in self._group_peers(references).items()
+        ]
+        return self._merge_pads(await _gather_results(requests))
 
-    async def void_round(self, round_id: int, unfetched_key_ids_by_peer: Mapping[int, bytes]) -> None:
+    async def void_round(self, round_id: int, unfetched_references: Mapping[int, bytes]) -> None:
         """Have the undelivered copies of a round destroyed, without waiting. No holder may still need them."""
-        groups = self._group_peers(unfetched_key_ids_by_peer)
-        for _, source in self._sources:
-            source.void_round(
-                round_id, {peer_id: unfetched_key_ids_by_peer[peer_id] for peer_id in groups.get(source, ())}
-            )
+        for source in self._peer_ids_by_source:
+            source.void_round(round_id, unfetched_references)
 
     async def get_stock(
         self, peer_ids: Sequence[int], min_lifetime_s: float
     ) -> tuple[NDArray[np.int64], NDArray[np.float64]]:
         """Return the usable bytes and the rate in bytes/s of each link. Both are 0 for a link that does not answer."""
+        self._demand.min_lifetime_s = min_lifetime_s
         groups = self._group_peers(peer_ids)
-        results = await asyncio.gather(*(source.get_stock(group, min_lifetime_s) for source, group in groups.items()))
+        results = await _gather_results([source.get_stock(group, min_lifetime_s) for source, group in groups.items()])
         # Indexed by peer ID.
         size = max(peer_ids, default=0) + 1
         stock_bytes, rates = np.zeros(size, np.int64), np.zeros(size)
@@ -111,7 +167,30 @@ class KeyClient:
         return stock_bytes[indexes], rates[indexes]
 
     async def close(self) -> None:
+        self._set_links({})
         await asyncio.gather(*(source.endpoint.close() for _, source in self._sources))
+
+    def _set_links(self, peer_ids_by_source: dict[KeySource, list[int]]) -> None:
+        self._peer_ids_by_source = peer_ids_by_source
+        self._sources_by_peer = {peer_id: source for source, ids in peer_ids_by_source.items() for peer_id in ids}
+        self._buffered_links = {}
+        for _, source in self._sources:
+            if isinstance(source, StandardSource):
+                self._buffered_links |= source.set_peers(peer_ids_by_source.get(source, []))
+        self._demand.max_buffer_bytes = MAX_BUFFER_BYTES // max(len(self._buffered_links), 1)
+
+    def _build_payloads(self, now: float) -> list[dict[int, bytes]]:
+        """Return the due payloads by peer, split into at least one report."""
+        reports: list[dict[int, bytes]] = [{}]
+        size_bytes = 0
+        for peer_id, link in self._buffered_links.items():
+            if (payload := link.build_payload(self._demand.min_lifetime_s, now)) is not None:
+                if size_bytes > TARGET_REPORT_BYTES:
+                    reports.append({})
+                    size_bytes = 0
+                reports[-1][peer_id] = payload
+                size_bytes += len(payload)
+        return reports
 
     def _group_peers(self, peer_ids: Iterable[int]) -> dict[KeySource, list[int]]:
         groups: dict[KeySource, list[int]] = {}
@@ -127,27 +206,18 @@ class KeyClient:
             pads |= result
         return pads
 
-    def _find_or_create_source(self, peer_id: int) -> KeySource:
-        device = self._settings.get_device(self._hospital_id, peer_id)
+    def _find_or_create_source(self, device: KeyDevice, peer_id: int) -> KeySource:
         for known_device, known_source in self._sources:
             if known_device == device:
                 return known_source
-        credentials = get_device_credentials(device, self._credentials)
-        if credentials not in self._contexts:
-            self._contexts[credentials] = create_device_context(
-                credentials, is_federation_authority=credentials.authority_path == self._credentials.authority_path
-            )
-        context = self._contexts[credentials]
+        endpoint = create_endpoint(self._settings, device, peer_id, self._contexts.get_context(device))
         source: KeySource
         if device.standard_only:
-            seen_ids = self._open_seen_ids()
-            probe_path = standard.get_call_path(device, peer_id, "status")
-            endpoint = Endpoint(device.address, context, probe_path)
             # The federation's own key servers deliver each key once, even across their restarts.
             guard = RepeatGuard(device.lifetime_s if device in self._settings.devices else 0.0)
-            source = standard.StandardSource(endpoint, device, seen_ids, guard)
+            source = StandardSource(endpoint, device, self._demand, self._health_tests, self._open_seen_ids(), guard)
         else:
-            source = batch.BatchSource(Endpoint(device.address, context, HEALTH_PATH))
+            source = BatchSource(endpoint, self._health_tests)
         source.endpoint.start_probe()
         self._sources.append((device, source))
         return source
@@ -164,9 +234,12 @@ class KeyClient:
             return
         for _, source in self._sources:
             endpoint = source.endpoint
-            if endpoint.roster_version is not None and endpoint.roster_version < self._roster.roster.version:
-                task = self._roster_tasks.get(endpoint)
-                if task is None or task.done():
-                    body = msgspec.json.encode(self._roster)
-                    request = endpoint.request(ROSTER_PATH, body, 0, "application/json")
-                    self._roster_tasks[endpoint] = endpoint.start_task(request)
+            is_outdated = endpoint.roster_version is not None and endpoint.roster_version < self._roster.roster.version
+            if is_outdated and not is_task_running(self._roster_tasks.get(endpoint)):
+                request = endpoint.send_request(ROSTER_PATH, msgspec.json.encode(self._roster), 0)
+                self._roster_tasks[endpoint] = endpoint.start_task(request)
+
+
+async def _gather_results(requests: Sequence[Awaitable[Result]]) -> list[Result]:
+    """Like `asyncio.gather`, but without a task for a single request."""
+    return [await requests[0]] if len(requests) == 1 else await asyncio.gather(*requests)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import ssl
 from collections.abc import Coroutine
 from typing import Any, NamedTuple
@@ -9,12 +10,14 @@ from typing import Any, NamedTuple
 import aiohttp
 
 from padsum.clock import get_monotonic_time
+from padsum.keys.problems import ProblemTable
 from padsum.keys.wire import ROSTER_VERSION_HEADER, zero_buffer
+from padsum.protocol.key_messages import KeyProblemCause
 from padsum.transport.tls import Address
 
 logger = logging.getLogger(__name__)
 
-MAX_CONNECTIONS = 4
+MAX_CONNECTIONS = 8
 # A caller waits for MIN_TIMEOUT_S plus twice the recent peak latency, up to MAX_TIMEOUT_S, plus the transfer time.
 MIN_TIMEOUT_S = 1.5
 MAX_TIMEOUT_S = 6.0
@@ -24,30 +27,42 @@ LATENCY_HALF_LIFE_S = 30.0
 # handshakes would add load to a server that is already slow.
 LATE_REPLY_TIMEOUT_S = 5.0
 PROBE_TIMEOUT_S = 2.0
+# After status 429 no request is sent for the reply's Retry-After, within these bounds.
+MIN_RETRY_AFTER_S = 0.25
+MAX_RETRY_AFTER_S = 30.0
 MAX_ERROR_BYTES = 4096
+ERROR_LOG_INTERVAL_S = 60.0
 # Above the default round interval, and below the time after which firewalls commonly drop an idle connection silently.
 KEEPALIVE_TIMEOUT_S = 240.0
 
 
 class Reply(NamedTuple):
+    status: int
     body: bytearray
     # Remaining lifetimes in the reply count from here.
     sent_at: float
 
 
-class Endpoint:
-    """Sends each request at most once: the server removes a key on delivery, so a retry would draw it again."""
+def is_task_running(task: asyncio.Task[Any] | None) -> bool:
+    """Raise the exception of a task that has failed."""
+    if task is not None and task.done() and not task.cancelled():
+        task.result()
+    return task is not None and not task.done()
 
-    def __init__(self, address: Address, context: ssl.SSLContext, probe_path: str) -> None:
-        self.address = address
+
+class Endpoint:
+    def __init__(self, name: str, address: Address, context: ssl.SSLContext, probe_path: str) -> None:
+        self.problems = ProblemTable(f"{name} at {address}")
         # The roster version in the last reply. A third-party device sends none.
         self.roster_version: int | None = None
+        self.is_reachable = True
         self._probe_path = probe_path
         self._session = aiohttp.ClientSession(
             f"https://{address}",
             connector=aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=KEEPALIVE_TIMEOUT_S),
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
+            headers={"Content-Type": "application/json"},
             skip_auto_headers=("Accept-Encoding", "User-Agent"),
             auto_decompress=False,
             read_bufsize=1 << 20,
@@ -58,32 +73,26 @@ class Endpoint:
         self._probe_task: asyncio.Task[None] | None = None
         self._peak_latency_s = MIN_TIMEOUT_S
         self._peak_latency_time = get_monotonic_time()
-        self._last_problem: str | None = None
+        self._paused_until = -math.inf
+        self._error_logged_at = -math.inf
 
-    async def request(
-        self,
-        path: str,
-        body: bytes | None,
-        max_reply_bytes: int,
-        content_type: str = "application/msgpack",
-        *,
-        is_error_expected: bool = False,
-    ) -> Reply | None:
-        """POST `body`, or GET if it is None. Return None after any failure, and at once while the server is silent.
+    @property
+    def is_rate_limited(self) -> bool:
+        """Whether a recent reply had status 429."""
+        return get_monotonic_time() < self._paused_until + MAX_RETRY_AFTER_S
 
-        With `is_error_expected`, a reply with an HTTP error status is returned instead of logged.
-        """
+    async def send_request(self, path: str, body: bytes | None, max_reply_bytes: int) -> Reply | None:
+        """POST `body`, or GET if it is None. Return None without a reply, and at once while the server is silent."""
         async with self._slots:
+            while (now := get_monotonic_time()) < self._paused_until:
+                await asyncio.sleep(self._paused_until - now)
             if self._is_unresponsive or self._session.closed:
                 self.start_probe()
                 return None
-            sent_at = get_monotonic_time()
-            timeout_s = min(MIN_TIMEOUT_S + 2 * self._get_peak_latency(sent_at), MAX_TIMEOUT_S)
+            timeout_s = min(MIN_TIMEOUT_S + 2 * self._get_peak_latency(now), MAX_TIMEOUT_S)
             timeout_s += max_reply_bytes / MIN_TRANSFER_BYTES_PER_S
-            task = self.start_task(
-                self._exchange(
-                    path, body, max_reply_bytes, content_type, timeout_s + LATE_REPLY_TIMEOUT_S, is_error_expected
-                )
+            task: asyncio.Task[Reply | None] = self.start_task(
+                self._await_reply(path, body, max_reply_bytes, timeout_s + LATE_REPLY_TIMEOUT_S)
             )
             try:
                 await asyncio.wait([task], timeout=timeout_s)
@@ -95,17 +104,14 @@ class Endpoint:
                 raise
             if not task.done():
                 task.add_done_callback(_discard_reply)
-                self._is_unresponsive = True
-                self.report_problem(f"no reply within timeout_s={timeout_s:.1f}")
-                self.start_probe()
+                self._handle_timeout(timeout_s)
                 return None
-            reply_body = None if task.cancelled() else task.result()
-            return None if reply_body is None else Reply(reply_body, sent_at)
+            return None if task.cancelled() else task.result()
 
     def start_probe(self) -> None:
         """Open a connection in the background. Any reply ends the unresponsive state."""
-        if not self._session.closed and (self._probe_task is None or self._probe_task.done()):
-            self._probe_task = self.start_task(self._probe())
+        if not self._session.closed and not is_task_running(self._probe_task):
+            self._probe_task = self.start_task(self._probe_server())
 
     def start_task(self, coroutine: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
         """Run `coroutine` in the background until it ends or the endpoint closes."""
@@ -114,54 +120,44 @@ class Endpoint:
         task.add_done_callback(self._tasks.discard)
         return task
 
-    def report_problem(self, problem: str) -> None:
-        """Log `problem` unless it repeats the previous one."""
-        if problem != self._last_problem:
-            self._last_problem = problem
-            logger.warning("key server %s: %s", self.address, problem)
+    def log_error_reply(self, reply: Reply) -> None:
+        """Log the server's own message, at most once per ERROR_LOG_INTERVAL_S."""
+        if reply.status >= 400 and reply.sent_at >= self._error_logged_at + ERROR_LOG_INTERVAL_S:
+            self._error_logged_at = reply.sent_at
+            logger.warning("%s: status=%d %r", self.problems.source_name, reply.status, bytes(reply.body[:200]))
 
     async def close(self) -> None:
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
+        while tasks := [task for task in self._tasks if not task.done()]:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
         await self._session.close()
 
     def _get_peak_latency(self, now: float) -> float:
         return self._peak_latency_s * float(0.5 ** ((now - self._peak_latency_time) / LATENCY_HALF_LIFE_S))
 
-    async def _probe(self) -> None:
+    def _handle_timeout(self, timeout_s: float) -> None:
+        self._is_unresponsive = True
+        self._report_unreachable(f"no reply within timeout_s={timeout_s:.1f}")
+        self.start_probe()
+
+    def _report_unreachable(self, detail: str) -> None:
+        self.is_reachable = False
+        self.problems.report_problem(KeyProblemCause.UNREACHABLE, detail)
+
+    async def _probe_server(self) -> None:
         timeout_s = PROBE_TIMEOUT_S if self._is_unresponsive else MAX_TIMEOUT_S + LATE_REPLY_TIMEOUT_S
-        await self._exchange(self._probe_path, None, MAX_ERROR_BYTES, "application/json", timeout_s)
+        await self._await_reply(self._probe_path, None, MAX_ERROR_BYTES, timeout_s)
         while self._is_unresponsive:
             # Longer timeouts admit a handshake with an overloaded server.
             timeout_s = min(timeout_s + 0.5, MAX_TIMEOUT_S)
-            await self._exchange(self._probe_path, None, MAX_ERROR_BYTES, "application/json", timeout_s)
+            await self._await_reply(self._probe_path, None, MAX_ERROR_BYTES, timeout_s)
 
-    async def _exchange(
-        self,
-        path: str,
-        body: bytes | None,
-        max_reply_bytes: int,
-        content_type: str,
-        timeout_s: float,
-        is_error_expected: bool = False,
-    ) -> bytearray | None:
-        started_at = get_monotonic_time()
+    async def _await_reply(self, path: str, body: bytes | None, max_reply_bytes: int, timeout_s: float) -> Reply | None:
+        sent_at = get_monotonic_time()
         try:
-            # aiohttp repeats only idempotent methods on a stale connection, and every delivering call is a POST.
-            async with (
-                asyncio.timeout(timeout_s),
-                self._session.request(
-                    "GET" if body is None else "POST",
-                    path,
-                    data=body,
-                    headers={"Content-Type": content_type},
-                    allow_redirects=False,
-                ) as response,
-            ):
-                reply_body = await _read_body(response, max(max_reply_bytes, MAX_ERROR_BYTES))
-            if (roster_version := response.headers.get(ROSTER_VERSION_HEADER)) is not None:
-                self.roster_version = int(roster_version)
+            async with asyncio.timeout(timeout_s):
+                status, reply_body = await self._transfer_bytes(path, body, max_reply_bytes)
         except TimeoutError:
             return None
         except (aiohttp.ClientError, OSError, ValueError) as error:
@@ -170,17 +166,27 @@ class Endpoint:
             self._is_unresponsive = False
             cause = error.__cause__ if isinstance(error, aiohttp.ClientConnectorError) and error.__cause__ else error
             is_safe = isinstance(cause, OSError | _ReplyTooLargeError)
-            self.report_problem(repr(cause) if is_safe else type(cause).__name__)
+            self._report_unreachable(repr(cause) if is_safe else type(cause).__name__)
             return None
         now = get_monotonic_time()
-        self._is_unresponsive = False
-        self._peak_latency_s = min(max(self._get_peak_latency(now), now - started_at), MAX_TIMEOUT_S)
+        self._is_unresponsive, self.is_reachable = False, True
+        self.problems.clear_problem(KeyProblemCause.UNREACHABLE)
+        self._peak_latency_s = min(max(self._get_peak_latency(now), now - sent_at), MAX_TIMEOUT_S)
         self._peak_latency_time = now
-        if response.status != 200 and not is_error_expected:
-            detail = bytes(reply_body[:200]) if response.status >= 400 else b""
-            self.report_problem(f"{path} returned status={response.status} {detail!r}")
-            return None
-        return reply_body
+        return Reply(status, reply_body, sent_at)
+
+    async def _transfer_bytes(self, path: str, body: bytes | None, max_reply_bytes: int) -> tuple[int, bytearray]:
+        """Return the reply's status and body."""
+        method = "GET" if body is None else "POST"
+        async with self._session.request(method, path, data=body, allow_redirects=False) as response:
+            reply_body = await _read_body(response, max(max_reply_bytes, MAX_ERROR_BYTES))
+        if (roster_version := response.headers.get(ROSTER_VERSION_HEADER)) is not None:
+            self.roster_version = int(roster_version)
+        if response.status == 429:
+            retry_after = response.headers.get("Retry-After", "")
+            delay_s = float(retry_after) if retry_after.isdecimal() else 0.0
+            self._paused_until = get_monotonic_time() + min(max(delay_s, MIN_RETRY_AFTER_S), MAX_RETRY_AFTER_S)
+        return response.status, reply_body
 
 
 class _ReplyTooLargeError(ValueError):
@@ -199,6 +205,6 @@ async def _read_body(response: aiohttp.ClientResponse, max_bytes: int) -> bytear
     return bytearray().join(chunks)
 
 
-def _discard_reply(task: asyncio.Task[bytearray | None]) -> None:
-    if not task.cancelled() and task.exception() is None and (body := task.result()) is not None:
-        zero_buffer(body)
+def _discard_reply(task: asyncio.Task[Reply | None]) -> None:
+    if not task.cancelled() and task.exception() is None and (reply := task.result()) is not None:
+        zero_buffer(reply.body)

@@ -1,8 +1,10 @@
-"""Estimates a link's key rate from the stock in its status replies."""
+"""Estimates the key rate of a device's pool from the stock in its status replies."""
 
-FIRST_WINDOW_S = 1.0
+FIRST_WINDOW_S = 0.5
 WINDOW_S = 4.0
 SMOOTHING = 0.5
+# A pool that stays within these fractions of its peak stock may be losing key by expiry.
+SATURATED_FRACTIONS = (0.9, 1.001)
 
 
 class RateEstimator:
@@ -10,35 +12,28 @@ class RateEstimator:
 
     def __init__(self) -> None:
         self.rate = 0.0
-        self._has_estimate = False
+        # Whether a window with a draw has ended. Before that, a full pool shows no rate.
+        self.has_sample = False
         self._window_start: tuple[float, int] | None = None
         self._drawn_bytes = 0
-        self._open_draw_count = 0
-        self._last_draw_time = float("-inf")
         self._peak_stock_bytes = 0
 
-    def start_draw(self) -> None:
-        self._open_draw_count += 1
-
-    def finish_draw(self, size_bytes: int, now: float) -> None:
-        self._open_draw_count -= 1
+    def record_draw(self, size_bytes: int) -> None:
         self._drawn_bytes += size_bytes
-        self._last_draw_time = now
 
-    def observe_stock(self, stock_bytes: int, requested_at: float, now: float) -> None:
-        """Ignore a reply that overlaps a draw, because it may show the stock before or after that draw."""
-        if self._open_draw_count or requested_at < self._last_draw_time:
-            return
-        self._peak_stock_bytes = max(self._peak_stock_bytes, stock_bytes)
+    def observe_stock(self, stock_bytes: int, is_full: bool, now: float) -> None:
+        """No draw may overlap the status call."""
         if self._window_start is not None:
             start_time, start_stock_bytes = self._window_start
-            if now - start_time < (WINDOW_S if self._has_estimate else FIRST_WINDOW_S):
+            if now - start_time < (WINDOW_S if self.rate else FIRST_WINDOW_S):
                 return
-            growth_bytes = stock_bytes + self._drawn_bytes - start_stock_bytes
-            # A full pool does not grow, and a peer that shares the pool shrinks it. Neither shows the rate.
-            if growth_bytes > 0 or (growth_bytes == 0 and 2 * stock_bytes <= self._peak_stock_bytes):
-                weight = SMOOTHING if self._has_estimate else 1.0
-                self.rate += weight * (growth_bytes / (now - start_time) - self.rate)
-                self._has_estimate = self.rate > 0
+            self.has_sample |= self._drawn_bytes > 0
+            sample = (stock_bytes + self._drawn_bytes - start_stock_bytes) / (now - start_time)
+            # A saturated pool shows only a lower bound, and a peer that shares the pool can make the sample negative.
+            min_bytes, max_bytes = (fraction * self._peak_stock_bytes for fraction in SATURATED_FRACTIONS)
+            is_saturated = is_full or min_bytes <= stock_bytes <= max_bytes
+            if sample >= (self.rate if is_saturated else 0):
+                self.rate += (SMOOTHING if self.rate else 1.0) * (sample - self.rate)
+        self._peak_stock_bytes = max(self._peak_stock_bytes, stock_bytes)
         self._window_start = (now, stock_bytes)
         self._drawn_bytes = 0

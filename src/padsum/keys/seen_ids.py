@@ -7,7 +7,7 @@ new key but never admit a repeated one.
 import asyncio
 import hashlib
 import time
-from collections.abc import Mapping
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -21,6 +21,8 @@ from padsum.storage import create_directory, remove_temporary_files, write_durab
 FILE_HEADER = b"padsum seen key IDs, version 1\n"
 SEGMENT_ID_COUNT = 32_768
 MAX_SEGMENT_COUNT = 128
+# The IDs that arrive within this time, from all links, share one write.
+WRITE_INTERVAL_S = 0.2
 
 
 class SeenKeyIdsFullError(PadsumError):
@@ -51,31 +53,45 @@ class SeenKeyIds:
         self._retention_s = retention_s
         self._segment_id_count = segment_id_count
         self._max_segment_count = max_segment_count
-        self._lock = asyncio.Lock()
+        self._queue: list[tuple[int, bytes, asyncio.Future[bool]]] = []
+        self._write_task: asyncio.Task[None] | None = None
         remove_temporary_files(directory)
         self._segments = [_read_segment(path) for path in sorted(directory.glob("*.ids"))]
 
-    async def admit_keys(self, key_ids_by_peer: Mapping[int, bytes]) -> set[int]:
-        """Record the IDs durably, and return the peers whose IDs were all new. Raise OSError if the disk fails."""
-        if not key_ids_by_peer:
-            return set()
-        # The shield keeps the lock held until the thread has ended, even if the caller is cancelled.
-        return await asyncio.shield(self._admit_exclusively(key_ids_by_peer))
+    async def admit_keys(self, peer_id: int, key_ids: bytes) -> bool:
+        """Record the IDs durably, and return whether all were new. Raise OSError if the disk fails."""
+        future: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        self._queue.append((peer_id, key_ids, future))
+        if self._write_task is None or self._write_task.done():
+            self._write_task = asyncio.create_task(self._write_queue())
+        return await future
 
-    async def _admit_exclusively(self, key_ids_by_peer: Mapping[int, bytes]) -> set[int]:
-        async with self._lock:
-            return await asyncio.to_thread(self._admit, key_ids_by_peer)
+    async def _write_queue(self) -> None:
+        while self._queue:
+            batch, self._queue = self._queue, []
+            try:
+                results = await asyncio.to_thread(self._admit_batch, [item[:2] for item in batch])
+            except Exception as error:
+                for _, _, future in batch:
+                    if not future.cancelled():
+                        future.set_exception(error)
+            else:
+                for (_, _, future), are_new in zip(batch, results, strict=True):
+                    if not future.cancelled():
+                        future.set_result(are_new)
+            await asyncio.sleep(WRITE_INTERVAL_S)
 
-    def _admit(self, key_ids_by_peer: Mapping[int, bytes]) -> set[int]:
-        per_peer = [_compute_fingerprints(peer_id, key_ids) for peer_id, key_ids in key_ids_by_peer.items()]
+    def _admit_batch(self, batch: Sequence[tuple[int, bytes]]) -> list[bool]:
+        per_peer = [_compute_fingerprints(peer_id, key_ids) for peer_id, key_ids in batch]
         fingerprints, inverse, counts = np.unique(np.concatenate(per_peer), return_inverse=True, return_counts=True)
         is_seen = np.zeros(len(fingerprints), np.bool_)
         for segment in self._segments:
             nearest = segment.fingerprints.take(segment.fingerprints.searchsorted(fingerprints), mode="clip")
             is_seen |= nearest == fingerprints
         self._append(fingerprints[~is_seen])
-        peer_ids = np.repeat(list(key_ids_by_peer), [len(each) for each in per_peer])
-        return set(key_ids_by_peer).difference(peer_ids[(is_seen | (counts > 1))[inverse]].tolist())
+        batch_indexes = np.repeat(np.arange(len(batch)), [len(each) for each in per_peer])
+        repeated_indexes = set(batch_indexes[(is_seen | (counts > 1))[inverse]].tolist())
+        return [index not in repeated_indexes for index in range(len(batch))]
 
     def _append(self, fingerprints: NDArray[np.uint64]) -> None:
         while len(fingerprints):

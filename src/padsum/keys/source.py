@@ -1,6 +1,7 @@
 """The interface that the key client needs of one key server or device."""
 
 from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -18,19 +19,32 @@ class Stock(NamedTuple):
     expired_bytes: int
 
 
-class KeySource(Protocol):
-    """The methods mean the same as those of KeyClient."""
+@dataclass
+class Demand:
+    """What the coming rounds need of buffered links. The key client updates it, and its sources read it."""
 
-    endpoint: Endpoint
+    round_interval_s: float
+    pad_bytes: int = 0
+    min_lifetime_s: float = 0.0
+    # For one direction of one link.
+    max_buffer_bytes: int = 0
+
+
+class KeySource(Protocol):
+    """The methods for pads and stock mean the same as those of KeyClient."""
+
+    @property
+    def endpoint(self) -> Endpoint: ...
 
     async def draw_pads(
         self, round_id: int, peer_ids: Sequence[int], size_bytes: int, min_lifetime_s: float, void_after_s: float
     ) -> dict[int, Pad]: ...
 
-    async def fetch_pads(
-        self, round_id: int, key_ids_by_peer: Mapping[int, bytes], size_bytes: int
-    ) -> dict[int, Pad]: ...
+    async def fetch_pads(self, round_id: int, references: Mapping[int, bytes], size_bytes: int) -> dict[int, Pad]: ...
 
-    def void_round(self, round_id: int, unfetched_key_ids_by_peer: Mapping[int, bytes]) -> None: ...
+    def void_round(self, round_id: int, unfetched_references: Mapping[int, bytes]) -> None: ...
 
     async def get_stock(self, peer_ids: Sequence[int], min_lifetime_s: float) -> Stock | None: ...
+
+    def start_due_tasks(self) -> None:
+        """Start the background work that is due. The key client calls this periodically."""

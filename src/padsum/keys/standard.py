@@ -1,288 +1,311 @@
-"""The links of one device that offers only the three calls of ETSI GS QKD 014."""
+"""The links of one device that offers only the three calls of ETSI GS QKD 014.
+
+A device is too slow, and its store too small, to deliver a pad during a round. Background tasks therefore move its key
+into each link's buffers, and rounds use only those (journal/key-buffering.md).
+"""
 
 import asyncio
-from collections import defaultdict
-from collections.abc import Awaitable, Iterable, Mapping, Sequence
+import math
+from collections import deque
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 from functools import partial
-from typing import NamedTuple, TypeVar
-from urllib.parse import quote
-from uuid import UUID
 
-import msgspec
 import numpy as np
 
 from padsum.clock import get_monotonic_time
 from padsum.config.keys import KeyDevice
-from padsum.keys.endpoint import Endpoint
-from padsum.keys.etsi import STANDARD_PREFIX, Key, KeyContainer, KeyId, KeyIds, KeyRequest, Status
+from padsum.keys.buffer import Block, destroy_blocks
+from padsum.keys.device import DeviceApi, choose_key_bytes
+from padsum.keys.endpoint import MAX_CONNECTIONS, Endpoint, is_task_running
+from padsum.keys.etsi import DeviceStatus
+from padsum.keys.health import QUARANTINE_S, HealthTests
+from padsum.keys.link import MAX_OFFER_KEY_COUNT, BufferedLink
 from padsum.keys.rate import RateEstimator
-from padsum.keys.repeat_guard import RepeatGuard
+from padsum.keys.repeat_guard import DeliveryCall, RepeatGuard
 from padsum.keys.seen_ids import SeenKeyIds, SeenKeyIdsFullError
-from padsum.keys.source import Stock
-from padsum.keys.wire import KEY_ID_SIZE, split_key_ids, zero_buffer
+from padsum.keys.source import Demand, Stock
 from padsum.masking.pad import Pad
-from padsum.protocol.manifests import MIN_KEY_BYTES
+from padsum.protocol.key_messages import KeyProblemCause
 
-Message = TypeVar("Message")
+# The margin covers a plan that changes shortly before its round.
+PAD_MARGIN_FACTOR = 1.1
+# Frequent rounds add their use of the last USAGE_WINDOW_S, which covers a refill and one lost message.
+USAGE_WINDOW_S = 6.0
+# Each process draws this much once without any demand, to test the link and estimate its rate.
+PROBE_BYTES = 2048
+# The time between a link's status calls while its pool is empty, and while its buffer needs no key.
+DRAW_INTERVAL_S = 2.0
+IDLE_STATUS_INTERVAL_S = 30.0
+# Unpaced rounds count as limited by the device's requests once a refill takes this long.
+MIN_SLOW_REFILL_S = 20.0
 
-MAX_STATUS_BYTES = 64 << 10
-# What one key may add to a reply beside its base64 text: its ID, white space and the vendor's extensions.
-_OVERHEAD_BYTES_PER_KEY = 1024
-_DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 
-
-class _JoinedKeys(NamedTuple):
-    key_ids: bytes
-    material: bytearray
-    requested_at: float
-
-
-def get_call_path(device: KeyDevice, peer_id: int, call: str) -> str:
-    return f"{STANDARD_PREFIX}/{quote(device.get_peer_sae_id(peer_id), safe='')}/{call}"
+@dataclass(eq=False)
+class _Peer:
+    peer_id: int
+    link: BufferedLink
+    estimator: RateEstimator = field(default_factory=RateEstimator)
+    status: DeviceStatus | None = None
+    status_requested_at: float = -math.inf
+    has_drawn: bool = False
+    # Set while the buffer needs key and the device has more than its requests have delivered.
+    backlog_started_at: float | None = None
+    refused_until: float = -math.inf
+    # The time and size of each recent pad.
+    recent_pads: deque[tuple[float, int]] = field(default_factory=deque)
+    draw_task: asyncio.Task[None] | None = None
+    fetch_task: asyncio.Task[None] | None = None
 
 
 class StandardSource:
-    """Joins each pad from keys of the device's sizes, and dates it by the configured `max_key_age_s`."""
+    """Every key counts as `max_key_age_s` old at its request."""
 
-    def __init__(self, endpoint: Endpoint, device: KeyDevice, seen_ids: SeenKeyIds, guard: RepeatGuard) -> None:
+    def __init__(
+        self,
+        endpoint: Endpoint,
+        device: KeyDevice,
+        demand: Demand,
+        health_tests: HealthTests,
+        seen_ids: SeenKeyIds,
+        guard: RepeatGuard,
+    ) -> None:
         self.endpoint = endpoint
+        self._problems = endpoint.problems
+        self._api = DeviceApi(endpoint, device)
         self._device = device
+        self._demand = demand
+        self._health_tests = health_tests
         self._seen_ids = seen_ids
         self._guard = guard
         self._remaining_lifetime_s = device.lifetime_s - device.max_key_age_s
-        self._statuses: dict[int, Status] = {}
-        self._estimators: defaultdict[int, RateEstimator] = defaultdict(RateEstimator)
+        self._peers: dict[int, _Peer] = {}
+        self._expired_bytes = 0
+
+    def set_peers(self, peer_ids: Sequence[int]) -> dict[int, BufferedLink]:
+        """Return the links to `peer_ids`, and destroy the key of all others."""
+        for peer_id in self._peers.keys() - set(peer_ids):
+            peer = self._peers.pop(peer_id)
+            peer.link.destroy_keys()
+            for task in filter(None, (peer.draw_task, peer.fetch_task)):
+                task.cancel()
+        for peer_id in peer_ids:
+            if peer_id not in self._peers:
+                self._peers[peer_id] = _Peer(peer_id, BufferedLink(self._remaining_lifetime_s))
+        self._api.concurrency = -(-MAX_CONNECTIONS // max(2 * len(self._peers), 1))
+        return {peer_id: peer.link for peer_id, peer in self._peers.items()}
 
     async def draw_pads(
         self, round_id: int, peer_ids: Sequence[int], size_bytes: int, min_lifetime_s: float, void_after_s: float
     ) -> dict[int, Pad]:
-        if not self._check_lifetime(min_lifetime_s):
-            return {}
-        requested_at = get_monotonic_time()
-        if not await self._guard.check_call("enc_keys", requested_at, partial(self._detect_repeated_draw, peer_ids)):
-            self._report_refusal(requested_at)
-            return {}
-        joined_by_peer = await _gather_keys(peer_ids, (self._draw_keys(peer_id, size_bytes) for peer_id in peer_ids))
-        return await self._admit_pads(joined_by_peer, requested_at)
-
-    async def fetch_pads(self, round_id: int, key_ids_by_peer: Mapping[int, bytes], size_bytes: int) -> dict[int, Pad]:
-        requested_at = get_monotonic_time()
-        joined_by_peer = await _gather_keys(
-            key_ids_by_peer,
-            (self._fetch_keys(peer_id, key_ids, size_bytes) for peer_id, key_ids in key_ids_by_peer.items()),
-        )
-        if await self._guard.check_call("dec_keys", requested_at, partial(self._detect_repeated_fetch, joined_by_peer)):
-            return await self._admit_pads(joined_by_peer, requested_at)
-        self._report_refusal(requested_at)
-        for joined in joined_by_peer.values():
-            zero_buffer(joined.material)
-        return {}
-
-    def void_round(self, round_id: int, unfetched_key_ids_by_peer: Mapping[int, bytes]) -> None:
-        """Fetch and discard the keys in the background: the standard has no call that voids a key."""
-        if unfetched_key_ids_by_peer:
-            self.endpoint.start_task(self._discard_keys(dict(unfetched_key_ids_by_peer)))
-
-    async def get_stock(self, peer_ids: Sequence[int], min_lifetime_s: float) -> Stock | None:
-        """Report the pool that this hospital draws from. A pool for the other direction is not visible."""
-        if not self._check_lifetime(min_lifetime_s) or self._guard.get_refusal_s(get_monotonic_time()):
-            return None
-        stock = Stock(np.zeros(len(peer_ids), np.int64), np.zeros(len(peer_ids)), 0)
-        statuses = await asyncio.gather(*(self._read_status(peer_id) for peer_id in peer_ids))
-        # The two keys of `_detect_repeated_draw` are not available to the first round.
-        test_key_count = 2 if self._guard.needs_test("enc_keys", get_monotonic_time()) else 0
-        for index, (peer_id, status) in enumerate(zip(peer_ids, statuses, strict=True)):
-            if status is not None:
-                stock.stock_bytes[index] = _get_stock_bytes(status, test_key_count)
-                stock.rates[index] = self._estimators[peer_id].rate
-        return stock
-
-    def _check_lifetime(self, min_lifetime_s: float) -> bool:
-        if min_lifetime_s > self._remaining_lifetime_s:
-            self.endpoint.report_problem(
-                f"lifetime_s={self._device.lifetime_s} minus max_key_age_s={self._device.max_key_age_s} is below "
-                f"min_lifetime_s={min_lifetime_s}, so no key outlives a round"
-            )
-        return min_lifetime_s <= self._remaining_lifetime_s
-
-    def _report_refusal(self, requested_at: float) -> None:
-        if refusal_s := self._guard.get_refusal_s(requested_at):
-            self.endpoint.report_problem(
-                f"the device delivers key more than once, so its key is refused for another {refusal_s:.0f} s, until "
-                f"lifetime_s={self._device.lifetime_s} has passed since this hospital's start"
-            )
-
-    async def _detect_repeated_draw(self, peer_ids: Sequence[int]) -> bool | None:
-        """Draw and discard two keys of one link. Return None if no link delivers them."""
-        for peer_id in peer_ids:
-            if (first := await self._draw_keys(peer_id, 0)) and (second := await self._draw_keys(peer_id, 0)):
-                return not set(split_key_ids(first.key_ids)).isdisjoint(split_key_ids(second.key_ids))
-        return None
-
-    async def _detect_repeated_fetch(self, joined_by_peer: Mapping[int, _JoinedKeys]) -> bool | None:
-        """Fetch one of the keys again. Return None if there is no key or no reply."""
-        if not joined_by_peer:
-            return None
-        peer_id, joined = next(iter(joined_by_peer.items()))
-        key_id = UUID(bytes=joined.key_ids[:KEY_ID_SIZE])
-        reply = await self.endpoint.request(
-            get_call_path(self._device, peer_id, "dec_keys"),
-            msgspec.json.encode(KeyIds([KeyId(key_id)])),
-            _get_max_reply_bytes(1, self._statuses[peer_id]),
-            "application/json",
-            is_error_expected=True,
-        )
-        if reply is None:
-            return None
-        try:
-            keys = msgspec.json.decode(reply.body, type=KeyContainer).keys
-        except _DECODE_ERRORS:
-            keys = []
-        for buffer in (reply.body, *(key.key for key in keys)):
-            zero_buffer(buffer)
-        return any(key.key_ID == key_id and key.key for key in keys)
-
-    async def _call(
-        self, peer_id: int, call: str, message: object, reply_type: type[Message], max_reply_bytes: int
-    ) -> Message | None:
-        body = None if message is None else msgspec.json.encode(message)
-        path = get_call_path(self._device, peer_id, call)
-        reply = await self.endpoint.request(path, body, max_reply_bytes, "application/json")
-        if reply is None:
-            return None
-        try:
-            return msgspec.json.decode(reply.body, type=reply_type)
-        except _DECODE_ERRORS as error:
-            self.endpoint.report_problem(f"the reply to {path} is invalid: {error}")
-            return None
-        finally:
-            zero_buffer(reply.body)
-
-    async def _read_status(self, peer_id: int) -> Status | None:
-        requested_at = get_monotonic_time()
-        status = await self._call(peer_id, "status", None, Status, MAX_STATUS_BYTES)
-        if status is None:
-            return None
-        if status.max_key_size < 8 * MIN_KEY_BYTES or status.max_key_per_request < 1:
-            self.endpoint.report_problem(
-                f"the status has the unusable limits max_key_size={status.max_key_size} and "
-                f"max_key_per_request={status.max_key_per_request}; expected at least {8 * MIN_KEY_BYTES} and 1"
-            )
-            return None
-        self._statuses[peer_id] = status
-        self._estimators[peer_id].observe_stock(_get_stock_bytes(status), requested_at, get_monotonic_time())
-        return status
-
-    async def _get_limits(self, peer_id: int) -> Status | None:
-        return self._statuses.get(peer_id) or await self._read_status(peer_id)
-
-    async def _request_keys(
-        self, peer_id: int, call: str, message: object, key_count: int, limits: Status
-    ) -> list[Key] | None:
-        container = await self._call(peer_id, call, message, KeyContainer, _get_max_reply_bytes(key_count, limits))
-        return None if container is None else container.keys
-
-    async def _draw_keys(self, peer_id: int, size_bytes: int) -> _JoinedKeys | None:
-        """With `size_bytes` 0, draw one key and return only its ID."""
-        if (limits := await self._get_limits(peer_id)) is None:
-            return None
-        # The fewest keys of one size that cover the pad.
-        key_count = max(-(-size_bytes // (limits.max_key_size // 8)), 1)
-        key_bytes = max(-(-size_bytes // key_count), -(-limits.min_key_size // 8), 1)
-        if limits.key_size % 8 == 0 and limits.key_size > 0:
-            # Devices store blocks of the default size, and many spend a whole block on a shorter key.
-            block_bytes = limits.key_size // 8
-            key_bytes = min(-(-key_bytes // block_bytes) * block_bytes, limits.max_key_size // 8)
-        requested_at = get_monotonic_time()
-        keys: list[Key] = []
-        self._estimators[peer_id].start_draw()
-        try:
-            while len(keys) < key_count:
-                number = min(key_count - len(keys), limits.max_key_per_request)
-                request = KeyRequest(number=number, size=8 * key_bytes)
-                if not (received := await self._request_keys(peer_id, "enc_keys", request, number, limits)):
-                    break
-                keys += received
-        finally:
-            self._estimators[peer_id].finish_draw(len(keys) * key_bytes, get_monotonic_time())
-        return _join_keys(keys, size_bytes, requested_at)
-
-    async def _fetch_keys(self, peer_id: int, key_ids: bytes, size_bytes: int | None) -> _JoinedKeys | None:
-        """Return the keys in the order of `key_ids`. With `size_bytes` None, discard them."""
-        if not key_ids or len(key_ids) % KEY_ID_SIZE or (limits := await self._get_limits(peer_id)) is None:
-            return None
-        expected_ids = [UUID(bytes=key_id) for key_id in split_key_ids(key_ids)]
-        requested_at = get_monotonic_time()
-        keys: list[Key] = []
-        for start in range(0, len(expected_ids), limits.max_key_per_request):
-            batch = expected_ids[start : start + limits.max_key_per_request]
-            request = KeyIds([KeyId(key_id) for key_id in batch])
-            received = await self._request_keys(peer_id, "dec_keys", request, len(batch), limits)
-            if received is None:
-                break
-            # The standard does not fix the order of the keys in a reply.
-            indexes = {key_id.int: index for index, key_id in enumerate(batch)}
-            keys += sorted(received, key=lambda key: indexes.get(key.key_ID.int, -1))
-        joined = _join_keys(keys, size_bytes or 0, requested_at)
-        if joined is not None and joined.key_ids != key_ids:
-            zero_buffer(joined.material)
-            return None
-        return joined
-
-    async def _discard_keys(self, key_ids_by_peer: Mapping[int, bytes]) -> None:
-        # One link at a time, so that the next round's requests find free connections.
-        for peer_id, key_ids in key_ids_by_peer.items():
-            await self._fetch_keys(peer_id, key_ids, None)
-
-    async def _admit_pads(self, joined_by_peer: Mapping[int, _JoinedKeys], requested_at: float) -> dict[int, Pad]:
-        """Return the pads whose key IDs are new, after those IDs are on disk."""
-        try:
-            new_peer_ids = await self._seen_ids.admit_keys(
-                {peer_id: joined.key_ids for peer_id, joined in joined_by_peer.items()}
-            )
-        except (OSError, SeenKeyIdsFullError) as error:
-            self.endpoint.report_problem(f"key is refused because its IDs cannot be recorded: {error}")
-            new_peer_ids = set()
-        else:
-            if repeated_ids := sorted(joined_by_peer.keys() - new_peer_ids):
-                self.endpoint.report_problem(f"refused key that was delivered before, from peer_ids={repeated_ids}")
-                self._guard.record_repeat()
-        if self._guard.get_refusal_s(requested_at):
-            self._report_refusal(requested_at)
-            new_peer_ids = set()
-        pads = {}
-        for peer_id, joined in joined_by_peer.items():
-            if peer_id in new_peer_ids:
-                pads[peer_id] = Pad(joined.key_ids, joined.material, joined.requested_at + self._remaining_lifetime_s)
-            else:
-                zero_buffer(joined.material)
+        now, pads = get_monotonic_time(), {}
+        for peer in filter(None, map(self._peers.get, peer_ids)):
+            if (pad := peer.link.draw_pad(round_id, size_bytes, min_lifetime_s, void_after_s, now)) is not None:
+                pads[peer.peer_id] = pad
+                peer.recent_pads.append((now, size_bytes))
         return pads
 
+    async def fetch_pads(self, round_id: int, references: Mapping[int, bytes], size_bytes: int) -> dict[int, Pad]:
+        return {
+            peer.peer_id: pad
+            for peer in filter(None, map(self._peers.get, references))
+            if (pad := peer.link.fetch_pad(references[peer.peer_id], size_bytes)) is not None
+        }
 
-async def _gather_keys(
-    peer_ids: Iterable[int], requests: Iterable[Awaitable[_JoinedKeys | None]]
-) -> dict[int, _JoinedKeys]:
-    results = zip(peer_ids, await asyncio.gather(*requests), strict=True)
-    return {peer_id: joined for peer_id, joined in results if joined is not None}
+    def void_round(self, round_id: int, unfetched_references: Mapping[int, bytes]) -> None:
+        for peer_id, peer in self._peers.items():
+            peer.link.void_round(round_id, unfetched_references.get(peer_id, b""))
 
+    async def get_stock(self, peer_ids: Sequence[int], min_lifetime_s: float) -> Stock:
+        """Report buffered key only.
 
-def _get_max_reply_bytes(key_count: int, limits: Status) -> int:
-    # An encoder may escape every "/" of the base64 text, so allow twice the key's size.
-    return key_count * (limits.max_key_size // 4 + _OVERHEAD_BYTES_PER_KEY)
+        The scheduler assumes one pool for both directions. The second direction therefore counts only once each
+        direction holds a whole pad, and only with that pad.
+        """
+        now, pad_bytes = get_monotonic_time(), self._demand.pad_bytes
+        stock = Stock(np.zeros(len(peer_ids), np.int64), np.zeros(len(peer_ids)), self._expired_bytes)
+        self._expired_bytes = 0
+        for index, peer_id in enumerate(peer_ids):
+            if (peer := self._peers.get(peer_id)) is not None:
+                stock_bytes = peer.link.get_stock_bytes(min_lifetime_s, now)
+                stock.stock_bytes[index] = stock_bytes + (pad_bytes if stock_bytes >= pad_bytes else 0)
+                stock.rates[index] = peer.link.get_total_rate()
+        return stock
 
+    def start_due_tasks(self) -> None:
+        now = get_monotonic_time()
+        is_usable = self._check_device(now)
+        for peer in self._peers.values():
+            link = peer.link
+            self._expired_bytes += link.expire_keys(now)
+            link.is_accepting = is_usable and peer.status is not None and now >= peer.refused_until
+            if link.received_offers and not is_task_running(peer.fetch_task):
+                peer.fetch_task = self.endpoint.start_task(self._fetch_copies(peer))
+            elapsed_s = now - peer.status_requested_at
+            if (
+                elapsed_s >= DRAW_INTERVAL_S
+                and not is_task_running(peer.draw_task)
+                and (
+                    elapsed_s >= IDLE_STATUS_INTERVAL_S
+                    or peer.status is None
+                    or self._count_missing_bytes(peer, now)
+                    or (peer.has_drawn and not peer.estimator.has_sample)
+                )
+            ):
+                peer.draw_task = self.endpoint.start_task(self._refill_buffer(peer))
 
-def _get_stock_bytes(status: Status, reserved_key_count: int = 0) -> int:
-    return min(max((status.stored_key_count - reserved_key_count) * status.key_size // 8, 0), 2**62)
+    def _check_device(self, now: float) -> bool:
+        """Return whether the device's key can be used at all, and report why not."""
+        has_lifetime = self._demand.min_lifetime_s < self._remaining_lifetime_s
+        if has_lifetime:
+            self._problems.clear_problem(KeyProblemCause.DEVICE_LIMITS)
+        else:
+            detail = self._device.describe_short_lifetime(self._demand.min_lifetime_s)
+            self._problems.report_problem(KeyProblemCause.DEVICE_LIMITS, detail)
+        if refusal_s := self._guard.get_refusal_s(now):
+            self._problems.report_problem(
+                KeyProblemCause.REPEATED_DELIVERY,
+                f"a key was delivered twice, so all key is refused for another {refusal_s:.0f} s, until "
+                f"lifetime_s={self._device.lifetime_s:g} has passed since the hospital's start",
+            )
+        else:
+            self._problems.clear_problem(KeyProblemCause.REPEATED_DELIVERY)
+        return has_lifetime and not refusal_s
 
+    def _count_missing_bytes(self, peer: _Peer, now: float) -> int:
+        """Return how much key to draw now."""
+        link, demand = peer.link, self._demand
+        if not (link.is_accepting and link.can_offer(now)):
+            return 0
+        while peer.recent_pads and peer.recent_pads[0][0] < now - USAGE_WINDOW_S:
+            peer.recent_pads.popleft()
+        recent_sizes = [size_bytes for _, size_bytes in peer.recent_pads]
+        target_bytes = int(PAD_MARGIN_FACTOR * demand.pad_bytes) + sum(recent_sizes[1:])
+        target_bytes = min(max(target_bytes, 0 if peer.has_drawn else PROBE_BYTES), demand.max_buffer_bytes)
+        # Key is replaced before it stops counting as stock, so that a round that is due then does not wait.
+        refill_s = 2 * DRAW_INTERVAL_S + target_bytes / max(peer.estimator.rate, 1.0)
+        margin_s = min(refill_s, (self._remaining_lifetime_s - demand.min_lifetime_s) / 4)
+        return max(target_bytes - link.count_outgoing_bytes(demand.min_lifetime_s + margin_s, now), 0)
 
-def _join_keys(keys: list[Key], size_bytes: int, requested_at: float) -> _JoinedKeys | None:
-    """Return the first `size_bytes` of the keys, or None if there are none or they hold fewer. Zero the keys."""
-    material = bytearray().join([key.key for key in keys])
-    for key in keys:
-        zero_buffer(key.key)
-    try:
-        if not keys or len(material) < size_bytes:
-            return None
-        return _JoinedKeys(b"".join([key.key_ID.bytes for key in keys]), material[:size_bytes], requested_at)
-    finally:
-        zero_buffer(material)
+    async def _refill_buffer(self, peer: _Peer) -> None:
+        """Read the status, and draw until the buffer is full or the pool is empty."""
+        while (status := await self._read_status(peer)) is not None:
+            started_at = get_monotonic_time()
+            key_bytes = choose_key_bytes(status, self._demand.pad_bytes)
+            missing_count = -(-self._count_missing_bytes(peer, started_at) // key_bytes)
+            key_count = min(missing_count, status.stock_bytes // key_bytes, MAX_OFFER_KEY_COUNT)
+            # A full store discards what the link generates, so a pause would lose key.
+            has_backlog = key_count < missing_count and (key_count == MAX_OFFER_KEY_COUNT or status.is_full)
+            self._track_backlog(peer, status, has_backlog, started_at)
+            if not key_count or not await self._draw_block(peer, key_count, key_bytes, status) or not has_backlog:
+                return
+
+    async def _read_status(self, peer: _Peer) -> DeviceStatus | None:
+        peer.status_requested_at = get_monotonic_time()
+        peer.status = await self._api.read_status(peer.peer_id)
+        if peer.status is not None:
+            peer.estimator.observe_stock(peer.status.stock_bytes, peer.status.is_full, get_monotonic_time())
+        peer.link.rate_bytes_per_s = 0.0 if peer.status is None else peer.estimator.rate
+        return peer.status
+
+    def _track_backlog(self, peer: _Peer, status: DeviceStatus, has_backlog: bool, now: float) -> None:
+        """Report a device whose requests, not its key rate, have delayed a refill beyond the round interval."""
+        if not has_backlog:
+            if peer.link.can_offer(now):
+                peer.backlog_started_at = None
+                self._problems.clear_problem(KeyProblemCause.DEVICE_LIMITS, peer.peer_id, "enc_keys")
+        elif peer.backlog_started_at is None:
+            peer.backlog_started_at = now
+        elif now - peer.backlog_started_at > max(self._demand.round_interval_s, MIN_SLOW_REFILL_S):
+            detail = (
+                f"the device has key, but its requests have not kept up with pad_bytes={self._demand.pad_bytes} for "
+                f"{now - peer.backlog_started_at:.0f} s ({status.describe_limits()}"
+                f"{', status 429' * self.endpoint.is_rate_limited})"
+            )
+            self._problems.report_problem(KeyProblemCause.DEVICE_LIMITS, detail, peer.peer_id, "enc_keys")
+
+    async def _draw_block(self, peer: _Peer, key_count: int, key_bytes: int, status: DeviceStatus) -> bool:
+        now = get_monotonic_time()
+        if self._guard.needs_test("enc_keys", now):
+            key_count = max(min(key_count, status.stock_bytes // key_bytes - 2), 1)  # The test draws two keys.
+        detect_repeat = partial(self._api.detect_repeated_draw, peer.peer_id, status)
+        if not await self._guard.check_call("enc_keys", now, detect_repeat):
+            self._apply_refusal(now)
+            return False
+        if (drawn := await self._api.draw_keys(peer.peer_id, key_count, key_bytes, status)) is None:
+            return False
+        peer.estimator.record_draw(len(drawn.block.material))
+        if not await self._admit_blocks(peer, "enc_keys", [drawn.block]):
+            return False
+        peer.link.add_drawn_keys(*drawn)
+        peer.has_drawn = True
+        return True
+
+    async def _fetch_copies(self, peer: _Peer) -> None:
+        link = peer.link
+        while link.received_offers and (status := peer.status) is not None:
+            if link.count_incoming_bytes() > 2 * self._demand.max_buffer_bytes:
+                return
+            received = link.received_offers.popleft()
+            offer = received.offer
+            blocks = await self._api.fetch_keys(
+                peer.peer_id, offer.first_index, offer.key_ids, status, received.received_at
+            )
+            if blocks:
+                key_id = offer.key_ids[blocks[0].first_index - offer.first_index]
+                detect_repeat = partial(self._api.detect_repeated_fetch, peer.peer_id, key_id, status)
+                has_passed = await self._guard.check_call("dec_keys", blocks[0].requested_at, detect_repeat)
+                if not (await self._admit_blocks(peer, "dec_keys", blocks) and has_passed):
+                    destroy_blocks(blocks)
+                    blocks = []
+            link.add_copies(received, blocks)
+
+    async def _admit_blocks(self, peer: _Peer, call: DeliveryCall, blocks: list[Block]) -> bool:
+        """Return whether the IDs are new and on disk, and the material is healthy. Otherwise destroy the blocks."""
+        is_admitted = False
+        try:
+            are_ids_new = await self._record_ids(peer, call, blocks)
+            is_admitted = (
+                not self._apply_refusal(blocks[0].requested_at)
+                and are_ids_new
+                and get_monotonic_time() >= peer.refused_until
+                and self._test_health(peer, call, blocks)
+            )
+        finally:
+            if not is_admitted:
+                destroy_blocks(blocks)
+        return is_admitted
+
+    def _apply_refusal(self, requested_at: float) -> bool:
+        """Return whether the device is refused for repeating deliveries, and if so destroy all of its key."""
+        if not self._guard.get_refusal_s(requested_at):
+            return False
+        for peer in self._peers.values():
+            peer.link.destroy_keys()
+        return True
+
+    async def _record_ids(self, peer: _Peer, call: DeliveryCall, blocks: list[Block]) -> bool:
+        try:
+            are_new = await self._seen_ids.admit_keys(peer.peer_id, b"".join([block.key_ids for block in blocks]))
+        except (OSError, SeenKeyIdsFullError) as error:
+            self._problems.report_problem(KeyProblemCause.STORAGE, getattr(error, "strerror", None) or str(error))
+            return False
+        self._problems.clear_problem(KeyProblemCause.STORAGE)
+        if are_new:
+            self._problems.clear_problem(KeyProblemCause.REPEATED_DELIVERY, peer.peer_id, call)
+        else:
+            detail = f"{call} returned a key ID that was delivered before"
+            self._problems.report_problem(KeyProblemCause.REPEATED_DELIVERY, detail, peer.peer_id, call)
+            self._guard.record_repeat()
+        return are_new
+
+    def _test_health(self, peer: _Peer, call: DeliveryCall, blocks: list[Block]) -> bool:
+        for block in blocks:
+            if failures := self._health_tests.find_failures(block.material, len(block.material), block.key_bytes):
+                self._problems.report_problem(KeyProblemCause.HEALTH_TEST, failures[0], peer.peer_id, call)
+                peer.refused_until = get_monotonic_time() + QUARANTINE_S
+                peer.link.is_accepting = False
+                peer.link.destroy_keys()
+                return False
+        self._problems.clear_problem(KeyProblemCause.HEALTH_TEST, peer.peer_id, call)
+        return True

@@ -1,15 +1,17 @@
 """The limits and padsum's own calls, which the key client and the key server share. `etsi` has the standard's."""
 
 import struct
-from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
 from msgspec import Meta, Struct
 
 KEY_ID_SIZE = 16
-MAX_KEY_BYTES = 32 << 20
-MAX_BATCH_BYTES = 64 << 20
+# Shorter keys are too short for the health tests.
+MIN_KEY_BYTES = 32
+# One stripe of 32 million symbols of 32 bits.
+MAX_KEY_BYTES = 128 << 20
+MAX_BATCH_BYTES = MAX_KEY_BYTES
 MAX_BATCH_LINKS = 4096
 MAX_VOID_ROUNDS = 64
 MAX_VOID_AFTER_S = 3600.0
@@ -19,6 +21,11 @@ EXTENSION_PREFIX = "/padsum/v1"
 HEALTH_PATH = f"{EXTENSION_PREFIX}/health"
 ROSTER_PATH = f"{EXTENSION_PREFIX}/roster"
 ROSTER_VERSION_HEADER = "Padsum-Roster-Version"
+SOCKET_PATH = f"{EXTENSION_PREFIX}/socket"
+# A WebSocket request is the index of its call as one byte, then the call's body.
+SOCKET_CALL_PATHS = tuple(f"{EXTENSION_PREFIX}/{call}" for call in ("draw", "fetch", "stock"))
+# A WebSocket reply is the call's body, then its HTTP status and the roster version.
+SOCKET_TRAILER = struct.Struct("<HQ")
 
 RoundId = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 Seconds = Annotated[float, Meta(ge=0, le=365 * 86400)]
@@ -74,10 +81,10 @@ _MAX_HEADER_BYTES_PER_LINK = 64
 _header_decoder = msgspec.msgpack.Decoder(DeliveryHeader)
 
 
-def encode_delivery(header: DeliveryHeader, materials: Sequence[bytearray | memoryview]) -> bytearray:
-    """Return the keys back to back, then the header, then the header's length."""
+def encode_delivery_header(header: DeliveryHeader) -> bytes:
+    """Return what follows the keys in a reply: the header, then the header's length."""
     encoded_header = msgspec.msgpack.encode(header)
-    return bytearray().join([*materials, encoded_header, _HEADER_LENGTH.pack(len(encoded_header))])
+    return encoded_header + _HEADER_LENGTH.pack(len(encoded_header))
 
 
 def get_max_reply_bytes(link_count: int, size_bytes: int = 0) -> int:
@@ -105,5 +112,5 @@ def split_key_ids(key_ids: bytes, part_size: int = KEY_ID_SIZE) -> list[bytes]:
     return [key_ids[start : start + part_size] for start in range(0, len(key_ids), part_size)]
 
 
-def zero_buffer(buffer: bytearray) -> None:
+def zero_buffer(buffer: bytearray | memoryview) -> None:
     buffer[:] = bytes(len(buffer))

@@ -1,0 +1,105 @@
+"""Device key that waits in memory for a round. Every operation that returns key removes it from the buffer."""
+
+from bisect import insort
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from padsum.keys.wire import KEY_ID_SIZE, zero_buffer
+
+
+@dataclass(frozen=True, slots=True)
+class Block:
+    """Keys of equal size with consecutive indexes. `requested_at` precedes the first request for them."""
+
+    first_index: int
+    key_ids: bytes
+    material: memoryview = field(repr=False)
+    requested_at: float
+
+    @property
+    def key_count(self) -> int:
+        return len(self.key_ids) // KEY_ID_SIZE
+
+    @property
+    def key_bytes(self) -> int:
+        return len(self.material) // self.key_count
+
+    @property
+    def end_index(self) -> int:
+        return self.first_index + self.key_count
+
+    def slice_keys(self, first_index: int, end_index: int) -> "Block":
+        """Return a view of the keys in [first_index, end_index), a non-empty part of this block."""
+        start, end, key_bytes = first_index - self.first_index, end_index - self.first_index, self.key_bytes
+        return Block(
+            first_index,
+            self.key_ids[start * KEY_ID_SIZE : end * KEY_ID_SIZE],
+            self.material[start * key_bytes : end * key_bytes],
+            self.requested_at,
+        )
+
+
+def destroy_blocks(blocks: Iterable[Block]) -> None:
+    for block in blocks:
+        zero_buffer(block.material)
+
+
+class KeyBuffer:
+    """The blocks of one direction of one link, in the order of their indexes."""
+
+    def __init__(self) -> None:
+        self._blocks: list[Block] = []
+
+    def add_block(self, block: Block) -> None:
+        insort(self._blocks, block, key=lambda each: each.first_index)
+
+    def take_range(self, first_index: int, end_index: int) -> list[Block]:
+        """Remove and return the keys that are present in [first_index, end_index)."""
+        kept, taken = [], []
+        scanned_count = 0
+        for block in self._blocks:
+            if block.first_index >= end_index:
+                break
+            scanned_count += 1
+            start, end = max(first_index, block.first_index), min(end_index, block.end_index)
+            if start >= end:
+                kept.append(block)
+                continue
+            taken.append(block.slice_keys(start, end))
+            if block.first_index < start:
+                kept.append(block.slice_keys(block.first_index, start))
+            if end < block.end_index:
+                kept.append(block.slice_keys(end, block.end_index))
+        self._blocks[:scanned_count] = kept
+        return taken
+
+    def take_bytes(self, first_index: int, end_index: int, size_bytes: int) -> list[Block]:
+        """Remove and return the first keys in [first_index, end_index) that cover `size_bytes`, or none at all."""
+        for block in self._blocks:
+            start, end = max(first_index, block.first_index), min(end_index, block.end_index)
+            if (end - start) * block.key_bytes >= size_bytes:
+                return self.take_range(first_index, start + -(-size_bytes // block.key_bytes))
+            size_bytes -= max(end - start, 0) * block.key_bytes
+        return []
+
+    def destroy_range(self, first_index: int, end_index: int) -> None:
+        destroy_blocks(self.take_range(first_index, end_index))
+
+    def destroy_older(self, min_requested_at: float) -> int:
+        """Destroy the blocks that were requested before `min_requested_at`, and return their size in bytes."""
+        old_blocks = [block for block in self._blocks if block.requested_at < min_requested_at]
+        if not old_blocks:
+            return 0
+        self._blocks = [block for block in self._blocks if block.requested_at >= min_requested_at]
+        destroy_blocks(old_blocks)
+        return sum(len(block.material) for block in old_blocks)
+
+    def find_first_index(self, min_requested_at: float, default: int) -> int:
+        return next((block.first_index for block in self._blocks if block.requested_at >= min_requested_at), default)
+
+    def count_bytes(self, first_index: int, end_index: int, min_requested_at: float) -> int:
+        return sum(
+            max(min(end_index, block.end_index) - max(first_index, block.first_index), 0) * block.key_bytes
+            for block in self._blocks
+            if block.requested_at >= min_requested_at
+        )

@@ -1,0 +1,197 @@
+"""The key check of `padsum doctor`: whether a hospital's links work, and whether its devices can sustain the job.
+
+It draws no key. Status calls stand in for the delivering calls when it measures a device's request rate.
+"""
+
+import asyncio
+import itertools
+import math
+import statistics
+from dataclasses import dataclass, field
+from typing import Literal, NamedTuple
+
+from padsum.clock import get_monotonic_time
+from padsum.config.keys import KeyDevice
+from padsum.config.nodes import HospitalConfig, read_latest_roster
+from padsum.formatting import format_bytes, format_ids
+from padsum.keys.batch import BatchSource
+from padsum.keys.client import create_endpoint
+from padsum.keys.device import DeviceApi, choose_key_bytes
+from padsum.keys.endpoint import MAX_CONNECTIONS, Endpoint
+from padsum.keys.etsi import DeviceStatus
+from padsum.keys.health import HealthTests
+from padsum.keys.seen_ids import MAX_SEGMENT_COUNT, SEGMENT_ID_COUNT, WRITE_INTERVAL_S
+from padsum.keys.tls import DeviceContexts
+from padsum.masking.layout import compute_pad_bytes
+from padsum.masking.task import Task
+from padsum.scheduling.settings import RoundSettings
+
+MEASUREMENT_S = 2.0
+MAX_MEASURED_REQUEST_COUNT = 2000
+MAX_LISTED_PEER_COUNT = 20
+# The round that the estimate assumes: at most this many holders, a tenth of them spare.
+TYPICAL_MAX_HOLDER_COUNT = 64
+TYPICAL_SPARE_FRACTION = 0.1
+
+Severity = Literal["ok", "warning", "failure"]
+
+
+class Limit(NamedTuple):
+    """One of a device's limits, and the shortest round interval that it allows."""
+
+    interval_s: float
+    description: str
+
+
+@dataclass
+class _SourceReport:
+    # The stock in bytes of each link that has or generates key.
+    stocks: dict[int, int] = field(default_factory=dict)
+    limit: Limit | None = None
+    # The longest time for which buffered key stays usable.
+    max_refill_s: float = math.inf
+    notes: list[str] = field(default_factory=list)
+
+
+async def check_key_links(config: HospitalConfig) -> tuple[Severity, str]:
+    """Return the severity and the text of the finding, for the load in `config.keys`."""
+    member_ids = read_latest_roster(config).roster.hospital_ids
+    groups = config.keys.group_links(config.hospital_id, member_ids)
+    contexts, pad_bytes = DeviceContexts(config.credentials), _estimate_pad_bytes(config, len(member_ids))
+    reports = await asyncio.gather(*(_check_source(config, contexts, *group, pad_bytes) for group in groups))
+    stocks = [stock_bytes for report in reports for stock_bytes in report.stocks.values()]
+    link_count = sum(len(peer_ids) for _, peer_ids in groups)
+    details = [f"{len(stocks)} of {link_count} have key, median stock {statistics.median(stocks or [0]):,.0f} B"]
+    details += itertools.chain.from_iterable(report.notes for report in reports)
+    severity: Severity = "ok"
+    if len(stocks) < link_count:
+        severity = "warning" if len(stocks) >= config.policy.min_participants - 1 else "failure"
+    if limits := [(report.limit, report.max_refill_s) for report in reports if report.limit is not None]:
+        interval_s, (limit, max_refill_s) = config.keys.round_interval_s, max(limits)
+        load = f"{config.keys.parameter_count:,} parameters (pads of up to {format_bytes(pad_bytes)})"
+        if limit.interval_s > min(interval_s or math.inf, max_refill_s):
+            severity = "failure"
+            goal = f"every {interval_s:g} s" if 0 < interval_s <= max_refill_s else "before its key expires"
+            verdict = f"the devices cannot sustain a round of {load} {goal}"
+        else:
+            verdict = f"the devices sustain rounds of {load}" + (f" every {interval_s:g} s" if interval_s else "")
+        details.append(f"{verdict}: a round's key takes {limit.interval_s:,.1f} s, limited by {limit.description}")
+    return severity, "; ".join(details)
+
+
+def find_tightest_limit(
+    device: KeyDevice, statuses: dict[int, DeviceStatus], rates: list[float], requests_per_s: float, pad_bytes: int
+) -> Limit:
+    """A round takes one pad in each direction of each link. `rates` has the bytes/s of the pools that showed one."""
+    key_counts = {peer_id: -(-pad_bytes // choose_key_bytes(status, pad_bytes)) for peer_id, status in statuses.items()}
+    request_count = 2 * sum(-(-count // statuses[peer_id].max_key_per_request) for peer_id, count in key_counts.items())
+    smallest = min(statuses.values(), key=lambda status: status.capacity_bytes)
+    id_count, max_id_count = 2 * sum(key_counts.values()), MAX_SEGMENT_COUNT * SEGMENT_ID_COUNT
+    limits = [
+        Limit(
+            request_count / requests_per_s,
+            f"its {request_count:,} requests ({smallest.describe_limits()}) at {requests_per_s:,.0f} requests/s",
+        ),
+        Limit(
+            pad_bytes / max(smallest.capacity_bytes, 1) * WRITE_INTERVAL_S,
+            f"a store of max_key_count={smallest.max_key_count} keys of key_size={smallest.key_size}",
+        ),
+        Limit(
+            device.lifetime_s * id_count / max_id_count,
+            f"its {id_count:,} keys of max_key_size={smallest.max_key_size}, since a hospital records at most "
+            f"{max_id_count:,} key IDs per lifetime_s={device.lifetime_s:g}",
+        ),
+    ]
+    if rates:
+        rate = statistics.median(rates)
+        limits.append(Limit(pad_bytes / rate, f"a median key rate of {format_bytes(rate)}/s per direction"))
+    return max(limits)
+
+
+def _estimate_pad_bytes(config: HospitalConfig, hospital_count: int) -> int:
+    """Assume the wide field, which every job needs at times."""
+    holder_count = min(hospital_count, config.keys.hub_count or hospital_count, TYPICAL_MAX_HOLDER_COUNT)
+    stripe_count = holder_count - round(TYPICAL_SPARE_FRACTION * holder_count) - config.policy.collusion_threshold
+    task = Task("estimate", config.keys.parameter_count, bound=127)
+    return compute_pad_bytes(task, hospital_count, holder_count, max(stripe_count, 1))
+
+
+async def _check_source(
+    config: HospitalConfig, contexts: DeviceContexts, device: KeyDevice, peer_ids: list[int], pad_bytes: int
+) -> _SourceReport:
+    endpoint = create_endpoint(config.keys, device, peer_ids[0], contexts.get_context(device))
+    min_lifetime_s = RoundSettings().stock_lifetime_s
+    try:
+        if device.standard_only:
+            report = await _check_device(endpoint, device, peer_ids, pad_bytes, min_lifetime_s)
+        else:
+            report = _SourceReport()
+            if (stock := await BatchSource(endpoint, HealthTests()).get_stock(peer_ids, min_lifetime_s)) is not None:
+                links = zip(peer_ids, stock.stock_bytes.tolist(), stock.rates, strict=True)
+                report.stocks = {peer_id: stock_bytes for peer_id, stock_bytes, rate in links if stock_bytes or rate}
+    finally:
+        await endpoint.close()
+    if dead_ids := set(peer_ids) - report.stocks.keys():
+        causes = report.notes + [problem.detail for problem in endpoint.problems.list_problems(dead_ids)]
+        report.notes = [
+            f"none for the links to {format_ids('hospital', dead_ids, MAX_LISTED_PEER_COUNT)} from "
+            f"{endpoint.problems.source_name} ({', '.join(causes) or 'the pools are empty'})"
+        ]
+    return report
+
+
+async def _check_device(
+    endpoint: Endpoint, device: KeyDevice, peer_ids: list[int], pad_bytes: int, min_lifetime_s: float
+) -> _SourceReport:
+    report = _SourceReport(max_refill_s=device.lifetime_s - device.max_key_age_s - min_lifetime_s)
+    if report.max_refill_s <= 0:
+        report.notes.append(device.describe_short_lifetime(min_lifetime_s))
+        return report
+    api = DeviceApi(endpoint, device)
+    first_statuses = await _read_statuses(api, peer_ids)
+    if not first_statuses:
+        return report
+    requests_per_s, _ = await asyncio.gather(
+        _measure_request_rate(api, list(first_statuses)), asyncio.sleep(MEASUREMENT_S)
+    )
+    statuses, rates = {}, []
+    for peer_id, (status, read_at) in (await _read_statuses(api, list(first_statuses))).items():
+        first_status, first_read_at = first_statuses[peer_id]
+        if stock_bytes := max(status.stock_bytes, first_status.stock_bytes):
+            statuses[peer_id], report.stocks[peer_id] = status, stock_bytes
+        if status.stock_bytes > first_status.stock_bytes and not status.is_full:
+            rates.append((status.stock_bytes - first_status.stock_bytes) / (read_at - first_read_at))
+    if statuses:
+        # Most pools show no growth if they are full or a running hospital drains them; the rest are then no evidence.
+        rates = rates if len(rates) >= 0.9 * len(statuses) else []
+        interval_s, description = find_tightest_limit(device, statuses, rates, requests_per_s, pad_bytes)
+        rate_limit = ", which replies with status 429" * endpoint.is_rate_limited
+        report.limit = Limit(interval_s, f"{description} on {endpoint.problems.source_name}{rate_limit}")
+    return report
+
+
+async def _read_statuses(api: DeviceApi, peer_ids: list[int]) -> dict[int, tuple[DeviceStatus, float]]:
+    """Return each link's status with the time of its arrival."""
+
+    async def read_status(peer_id: int) -> tuple[int, DeviceStatus | None, float]:
+        return peer_id, await api.read_status(peer_id), get_monotonic_time()
+
+    results = await asyncio.gather(*map(read_status, peer_ids))
+    return {peer_id: (status, read_at) for peer_id, status, read_at in results if status is not None}
+
+
+async def _measure_request_rate(api: DeviceApi, peer_ids: list[int]) -> float:
+    """Return the status calls per second over as many connections as a hospital uses."""
+    started_at, request_count = get_monotonic_time(), 0
+    remaining_peer_ids = itertools.islice(itertools.cycle(peer_ids), MAX_MEASURED_REQUEST_COUNT)
+
+    async def send_requests() -> None:
+        nonlocal request_count
+        for peer_id in remaining_peer_ids:
+            await api.read_status(peer_id)
+            request_count += 1
+            if get_monotonic_time() >= started_at + MEASUREMENT_S:
+                return
+
+    await asyncio.gather(*(send_requests() for _ in range(MAX_CONNECTIONS)))
+    return request_count / (get_monotonic_time() - started_at)

@@ -1,0 +1,162 @@
+"""Continuous health tests of key material (journal/key-health-tests.md).
+
+The repetition count and adaptive proportion tests are those of NIST SP 800-90B, section 4.4, on bytes of full entropy.
+They miss a stuck bit and a source that replays good key, so there are also tests for bias and for repeated content.
+"""
+
+import math
+import os
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+# The false alarm probability of one comparison is at most 2^-FALSE_ALARM_BITS.
+FALSE_ALARM_BITS = 64
+REPETITION_CUTOFF = 1 + FALSE_ALARM_BITS // 8
+PROPORTION_WINDOW_BYTES = 512
+PROPORTION_CUTOFF = 27
+SAMPLE_BYTES = 16
+# The history holds the start of every key, and about this many further samples of each tested material.
+HISTORY_SAMPLE_COUNT = 8
+HISTORY_BUCKET_BITS = 15
+HISTORY_BUCKET_SIZE = 8
+MAX_RECORDED_BATCH_COUNT = 64
+# A link whose key has failed is not used for this long, and is then tested again.
+QUARANTINE_S = 60.0
+
+Bytes = NDArray[np.uint8]
+Words = NDArray[np.uint64]
+Indexes = NDArray[np.intp]
+Mask = NDArray[np.bool_]
+
+
+class HealthTests:
+    """One instance tests all links of a hospital in both directions, so it also finds key that two of them share."""
+
+    def __init__(self) -> None:
+        self._multipliers = np.frombuffer(os.urandom(SAMPLE_BYTES), np.uint64) | np.uint64(1)
+        self._history = _FingerprintHistory()
+        # Fingerprints from `record_keys`, which enter the history together before the next test.
+        self._recorded: list[Words] = []
+
+    def find_failures(self, material: bytearray | memoryview, row_bytes: int, key_bytes: int) -> dict[int, str]:
+        """Test each `row_bytes` of `material`, which are whole keys of `key_bytes`. Return the reasons by row index."""
+        data = np.frombuffer(material, np.uint8)
+        if not len(data):
+            return {}
+        rows = data.reshape(-1, row_bytes)
+        pair_offsets = np.flatnonzero(data[1:] == data[:-1])
+        window_offsets, window_counts = _match_window_starts(rows)
+        failures: dict[int, str] = {}
+        for row_indexes, reason in (
+            (_find_runs(pair_offsets, row_bytes), f"repetition count test: {REPETITION_CUTOFF} equal bytes in a row"),
+            (
+                np.flatnonzero(window_counts >= PROPORTION_CUTOFF),
+                f"adaptive proportion test: one value {PROPORTION_CUTOFF} times in {PROPORTION_WINDOW_BYTES} bytes",
+            ),
+            (_find_biased_rows(rows), "bias test: a bit is stuck, or the share of set bits is far from one half"),
+        ):
+            failures = dict.fromkeys(row_indexes.tolist(), reason) | failures
+        if len(failures) == len(rows):
+            return failures
+        repeated_rows = self._find_repeated_rows(data, row_bytes, key_bytes, pair_offsets, window_offsets)
+        return dict.fromkeys(repeated_rows, f"repeated content test: {SAMPLE_BYTES} bytes occurred before") | failures
+
+    def record_keys(self, material: memoryview, key_bytes: int) -> None:
+        """Add the start of each key to the history, without a test."""
+        if len(material):
+            data = np.frombuffer(material, np.uint8)
+            self._recorded.append(self._compute_fingerprints(data, np.arange(0, len(data), key_bytes)))
+        if len(self._recorded) >= MAX_RECORDED_BATCH_COUNT:
+            self._store_recorded_keys()
+
+    def _store_recorded_keys(self) -> None:
+        if self._recorded:
+            self._history.add_fingerprints(np.concatenate(self._recorded))
+            self._recorded.clear()
+
+    def _compute_fingerprints(self, data: Bytes, offsets: Indexes) -> Words:
+        words = np.ndarray(len(data) - 7, np.uint64, data.data, strides=(1,))
+        fingerprints: Words = words[offsets] * self._multipliers[0] + words[offsets + 8] * self._multipliers[1]
+        return fingerprints
+
+    def _find_repeated_rows(
+        self, data: Bytes, row_bytes: int, key_bytes: int, pair_offsets: Indexes, window_offsets: Indexes
+    ) -> Sequence[int]:
+        """Compare samples with each other, and some of them with the history.
+
+        Samples at `pair_offsets` follow the content, so they find a repeat at any shift. Those at `window_offsets`
+        find a period that is too short to contain a pair.
+        """
+        offsets = np.sort(np.concatenate([np.arange(0, len(data), key_bytes), pair_offsets, window_offsets]))
+        is_kept = offsets % row_bytes <= row_bytes - SAMPLE_BYTES
+        is_kept[1:] &= offsets[1:] != offsets[:-1]
+        offsets = offsets[is_kept]
+        fingerprints = self._compute_fingerprints(data, offsets)
+        ordered = np.sort(fingerprints)
+        duplicates = ordered[1:][ordered[1:] == ordered[:-1]]
+        is_repeated = np.isin(fingerprints, duplicates) if len(duplicates) else np.zeros(len(offsets), np.bool_)
+        # One byte in 256 starts a pair. Selection by fingerprint picks the same pairs when the content returns.
+        threshold = 2**32 * 256 * HISTORY_SAMPLE_COUNT // row_bytes
+        is_stored = (data[offsets] == data[offsets + 1]) & (fingerprints & np.uint64(2**32 - 1) < threshold)
+        is_stored |= offsets % key_bytes == 0
+        self._store_recorded_keys()
+        is_repeated[is_stored] |= self._history.add_fingerprints(fingerprints[is_stored])
+        return list((offsets[is_repeated] // row_bytes).tolist())
+
+
+class _FingerprintHistory:
+    """A hash table of fixed size, in which each bucket overwrites its oldest fingerprint."""
+
+    def __init__(self) -> None:
+        self._table = np.zeros((2**HISTORY_BUCKET_BITS, HISTORY_BUCKET_SIZE), np.uint64)
+        self._next_slots = np.zeros(len(self._table), np.uint8)
+
+    def add_fingerprints(self, fingerprints: Words) -> Mask:
+        """Return which fingerprints were present."""
+        buckets = (fingerprints >> np.uint64(64 - HISTORY_BUCKET_BITS)).astype(np.intp)
+        is_present: Mask = np.any(self._table[buckets] == fingerprints[:, None], axis=1)
+        is_pending = ~is_present
+        while is_pending.any():
+            fingerprints, buckets = fingerprints[is_pending], buckets[is_pending]
+            slots = self._next_slots[buckets]
+            self._table[buckets, slots] = fingerprints
+            self._next_slots[buckets] = (slots + 1) % HISTORY_BUCKET_SIZE
+            # Of several fingerprints for one bucket, each pass stores one.
+            is_pending = self._table[buckets, slots] != fingerprints
+        return is_present
+
+
+def _find_runs(pair_offsets: Indexes, row_bytes: int) -> Indexes:
+    """Return the rows that contain REPETITION_CUTOFF equal bytes in a row."""
+    span = REPETITION_CUTOFF - 2
+    starts = pair_offsets[:-span][pair_offsets[span:] - pair_offsets[:-span] == span]
+    return np.flatnonzero(np.bincount(starts[starts % row_bytes <= row_bytes - REPETITION_CUTOFF] // row_bytes))
+
+
+def _match_window_starts(rows: Bytes) -> tuple[Indexes, Indexes]:
+    """Return the offsets of the bytes that equal the first byte of their window, and each row's highest count."""
+    row_count, row_bytes = rows.shape
+    window_count = -(-row_bytes // PROPORTION_WINDOW_BYTES)
+    full_bytes = row_bytes - row_bytes % PROPORTION_WINDOW_BYTES
+    windows = rows[:, :full_bytes].reshape(row_count, -1, PROPORTION_WINDOW_BYTES)
+    is_match = np.empty(rows.shape, np.bool_)
+    np.equal(windows, windows[:, :, :1], out=is_match[:, :full_bytes].reshape(windows.shape))
+    np.equal(rows[:, full_bytes:], rows[:, full_bytes : full_bytes + 1], out=is_match[:, full_bytes:])
+    offsets = np.flatnonzero(is_match)
+    row_indexes, columns = np.divmod(offsets, row_bytes)
+    counts = np.bincount(row_indexes * window_count + columns // PROPORTION_WINDOW_BYTES)
+    return offsets, counts.reshape(row_count, window_count).max(axis=1)
+
+
+def _find_biased_rows(rows: Bytes) -> Indexes:
+    word_count = rows.shape[1] // 8
+    words = rows[:, : 8 * word_count].view(np.uint64)
+    # Hoeffding's inequality for 64 * word_count fair bits.
+    max_deviation = math.sqrt(32 * word_count * (FALSE_ALARM_BITS + 1) * math.log(2))
+    is_biased = np.abs(np.bitwise_count(words).sum(axis=1, dtype=np.int64) - 32 * word_count) > max_deviation
+    # One of the 64 bit positions is constant with probability 2^(7 - word_count).
+    if word_count >= FALSE_ALARM_BITS + 7:
+        is_biased |= (np.bitwise_and.reduce(words, axis=1) | ~np.bitwise_or.reduce(words, axis=1)) != 0
+    return np.flatnonzero(is_biased)

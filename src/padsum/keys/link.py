@@ -1,0 +1,362 @@
+"""One end of a link whose key is buffered ahead of the rounds. It performs no I/O (journal/key-buffering.md).
+
+The sender of a direction numbers the keys that it draws and offers their device IDs. The recipient fetches its copies
+and returns a receipt. A pad then names its keys by the sender's random stream ID and their indexes.
+
+The leader carries the messages and may drop, repeat, redirect or forge them. That can destroy key but not reuse it: key
+enters a buffer only from the device, each direction has its own buffer, and a key leaves its buffer on its first use.
+Nor can it swap keys: a pad's reference, which the sender signs in its manifest, ends with a digest of the key IDs.
+"""
+
+import hashlib
+import math
+import secrets
+from collections import deque
+from dataclasses import dataclass
+from typing import Annotated, NamedTuple
+
+import msgspec
+from msgspec import Meta, Struct
+
+from padsum.keys.buffer import Block, KeyBuffer, destroy_blocks
+from padsum.keys.etsi import KeyIdText
+from padsum.keys.wire import KEY_ID_SIZE, split_key_ids, zero_buffer
+from padsum.masking.pad import Pad
+
+MAX_OFFER_KEY_COUNT = 1024
+# Bounds the keys that stay unfetched in the device if the peer stops.
+MAX_PENDING_OFFER_COUNT = 4
+MAX_KNOWN_OFFER_COUNT = 4096
+FIRST_RETRANSMISSION_TIMEOUT_S = 1.5
+HEARTBEAT_INTERVAL_S = 5.0
+PEER_TIMEOUT_S = 3 * HEARTBEAT_INTERVAL_S
+# No key is drawn for this long after the peer could fetch nothing of an offer. The time doubles per failure.
+FIRST_BACKOFF_S = 0.25
+MAX_BACKOFF_S = 60.0
+
+# A pad's reference has 16 bytes per range of keys: the stream ID, the first index and the key count.
+_DIGEST_BYTES = 16
+_INDEX_BITS = 40
+_COUNT_BITS = 24
+INDEX_LIMIT = 2**_INDEX_BITS
+
+Index = Annotated[int, Meta(ge=0, lt=INDEX_LIMIT)]
+
+
+class Offer(Struct, frozen=True, array_like=True):
+    first_index: Index
+    key_ids: Annotated[list[KeyIdText], Meta(min_length=1, max_length=MAX_OFFER_KEY_COUNT)]
+
+    @property
+    def end_index(self) -> int:
+        return self.first_index + len(self.key_ids)
+
+
+class Receipt(Struct, frozen=True, array_like=True):
+    """The ranges [first, end) of an offer that the recipient could not fetch."""
+
+    first_index: Index
+    missing_ranges: list[tuple[Index, Index]]
+
+
+class LinkState(Struct, frozen=True, array_like=True):
+    # Changes with the process. The indexes count this stream's keys.
+    stream_id: int = 0
+    # Changes whenever this end has lost its copies of the peer's keys.
+    copies_id: int = 0
+    peer_stream_id: int = 0
+    is_accepting: bool = False
+    # Keys below this index have expired or belong to ended rounds.
+    released_index: Index = 0
+    # The next pads come from [usable_index, confirmed_index).
+    usable_index: Index = 0
+    confirmed_index: Index = 0
+    rate_bytes_per_s: Annotated[float, Meta(ge=0)] = 0.0
+
+
+class LinkMessage(Struct, frozen=True, array_like=True):
+    state: LinkState
+    offers: list[Offer]
+    receipts: list[Receipt]
+
+
+class ReceivedOffer(NamedTuple):
+    offer: Offer
+    copies_id: int
+    received_at: float
+
+
+@dataclass(slots=True)
+class _PendingOffer:
+    offer: Offer
+    send_at: float = -math.inf
+    timeout_s: float = FIRST_RETRANSMISSION_TIMEOUT_S
+
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(LinkMessage).decode
+
+
+class BufferedLink:
+    """A key expires `lifetime_s` after its request. Call `expire_keys` and `build_payload` periodically."""
+
+    def __init__(self, lifetime_s: float) -> None:
+        self.is_accepting = True
+        self.rate_bytes_per_s = 0.0
+        # The offers whose copies the caller has yet to fetch and pass to `add_copies`.
+        self.received_offers: deque[ReceivedOffer] = deque()
+        self._lifetime_s = lifetime_s
+        self._stream_id, self._copies_id = _generate_id(), _generate_id()
+        self._outgoing, self._incoming = KeyBuffer(), KeyBuffer()
+        self._next_index = 0
+        self._pending_offers: dict[int, _PendingOffer] = {}
+        # By round ID: the first index of its pad, and when the peer may destroy its copy at the latest.
+        self._reservations: dict[int, tuple[int, float]] = {}
+        self._draw_allowed_at, self._backoff_s = -math.inf, FIRST_BACKOFF_S
+        self._peer = LinkState()
+        self._peer_usable_index = 0
+        self._heard_at = -math.inf
+        # By first index: the end index of each of the peer's offers, and its receipt once it is fetched.
+        self._known_offers: dict[int, tuple[int, Receipt | None]] = {}
+        self._unsent_receipts: dict[int, Receipt] = {}
+        self._sent_state: LinkState | None = None
+        self._sent_at = -math.inf
+
+    def can_offer(self, now: float) -> bool:
+        return (
+            self._peer.peer_stream_id == self._stream_id
+            and self._peer.is_accepting
+            and self._draw_allowed_at <= now < self._heard_at + PEER_TIMEOUT_S
+            and len(self._pending_offers) < MAX_PENDING_OFFER_COUNT
+        )
+
+    def count_outgoing_bytes(self, min_lifetime_s: float, now: float) -> int:
+        """Include the keys that the peer has not confirmed yet."""
+        return self._outgoing.count_bytes(0, INDEX_LIMIT, now + min_lifetime_s - self._lifetime_s)
+
+    def count_incoming_bytes(self) -> int:
+        return self._incoming.count_bytes(0, INDEX_LIMIT, -math.inf)
+
+    def get_stock_bytes(self, min_lifetime_s: float, now: float) -> int:
+        """Return the key that both ends hold, in the direction that has less."""
+        min_requested_at = now + min_lifetime_s - self._lifetime_s
+        return min(
+            self._outgoing.count_bytes(0, self._get_confirmed_index(), min_requested_at),
+            self._incoming.count_bytes(self._peer_usable_index, self._peer.confirmed_index, min_requested_at),
+        )
+
+    def get_total_rate(self) -> float:
+        """Return the bytes/s of both directions, or 0 while one end takes no key."""
+        is_usable = self.is_accepting and self._peer.is_accepting
+        return self.rate_bytes_per_s + self._peer.rate_bytes_per_s if is_usable else 0.0
+
+    def add_drawn_keys(self, block: Block, key_id_texts: list[str]) -> None:
+        """Give the keys of `block` the next indexes, and offer them to the peer."""
+        offer = Offer(self._next_index, key_id_texts)
+        self._outgoing.add_block(Block(offer.first_index, block.key_ids, block.material, block.requested_at))
+        self._pending_offers[offer.first_index] = _PendingOffer(offer)
+        self._next_index = offer.end_index
+
+    def add_copies(self, received: ReceivedOffer, blocks: list[Block]) -> None:
+        """Take the fetched keys of an offer, in the order of their indexes."""
+        offer = received.offer
+        if received.copies_id != self._copies_id:
+            destroy_blocks(blocks)
+            return
+        for block in blocks:
+            self._incoming.add_block(block)
+        gap_starts = [offer.first_index, *(block.end_index for block in blocks)]
+        gap_ends = [*(block.first_index for block in blocks), offer.end_index]
+        receipt = Receipt(offer.first_index, [gap for gap in zip(gap_starts, gap_ends, strict=True) if gap[0] < gap[1]])
+        self._known_offers[offer.first_index] = (offer.end_index, receipt)
+        self._unsent_receipts[offer.first_index] = receipt
+
+    def draw_pad(
+        self, round_id: int, size_bytes: int, min_lifetime_s: float, void_after_s: float, now: float
+    ) -> Pad | None:
+        first_index = self._find_usable_index(min_lifetime_s, now)
+        blocks = self._outgoing.take_bytes(first_index, self._get_confirmed_index(), size_bytes)
+        if not blocks:
+            return None
+        self._outgoing.destroy_range(0, first_index)
+        self._reservations.setdefault(round_id, (first_index, now + void_after_s))
+        return self._join_pad(blocks, size_bytes, _encode_reference(self._stream_id, blocks))
+
+    def fetch_pad(self, reference: bytes, size_bytes: int) -> Pad | None:
+        """Return the copy of a peer's pad. The keys that `reference` names are gone afterwards, on failure too."""
+        blocks = self._take_copies(reference)
+        if (
+            _encode_reference(self._peer.stream_id, blocks) != reference
+            or sum(len(block.material) for block in blocks) < size_bytes
+        ):
+            destroy_blocks(blocks)
+            return None
+        return self._join_pad(blocks, size_bytes, reference)
+
+    def void_round(self, round_id: int, unfetched_reference: bytes = b"") -> None:
+        """Let the peer destroy its copy of this end's pad, and destroy the copy of the peer's."""
+        self._reservations.pop(round_id, None)
+        destroy_blocks(self._take_copies(unfetched_reference))
+
+    def destroy_keys(self) -> None:
+        """Destroy all key of both directions. The next message makes the peer do the same."""
+        self._outgoing.destroy_range(0, INDEX_LIMIT)
+        self._pending_offers.clear()
+        self._destroy_copies()
+
+    def expire_keys(self, now: float) -> int:
+        """Destroy the expired keys, and return the bytes of those that this end drew."""
+        self._incoming.destroy_older(now - self._lifetime_s)
+        if expired_bytes := self._outgoing.destroy_older(now - self._lifetime_s):
+            first_index = self._find_usable_index(0.0, now)
+            self._pending_offers = {index: each for index, each in self._pending_offers.items() if index >= first_index}
+        if self._reservations:
+            self._reservations = {round_id: each for round_id, each in self._reservations.items() if now < each[1]}
+        return expired_bytes
+
+    def build_payload(self, min_lifetime_s: float, now: float) -> bytes | None:
+        """Return the next message for the peer, or None if none is due. It holds at most one offer."""
+        first_index = self._outgoing.find_first_index(-math.inf, self._next_index)
+        state = LinkState(
+            self._stream_id,
+            self._copies_id,
+            self._peer.stream_id,
+            self.is_accepting,
+            min([first_index, *(index for index, _ in self._reservations.values())]),
+            self._find_usable_index(min_lifetime_s, now),
+            self._get_confirmed_index(),
+            self.rate_bytes_per_s,
+        )
+        offers = []
+        if self._peer.is_accepting and now < self._heard_at + PEER_TIMEOUT_S:
+            for pending in self._pending_offers.values():
+                if now >= pending.send_at:
+                    pending.send_at = now + pending.timeout_s
+                    pending.timeout_s = min(2 * pending.timeout_s, HEARTBEAT_INTERVAL_S)
+                    offers.append(pending.offer)
+                    break
+        is_state_due = state != self._sent_state or now >= self._sent_at + HEARTBEAT_INTERVAL_S
+        if not (is_state_due or offers or self._unsent_receipts):
+            return None
+        receipts, self._unsent_receipts = list(self._unsent_receipts.values()), {}
+        self._sent_state, self._sent_at = state, now
+        return _encode(LinkMessage(state, offers, receipts))
+
+    def schedule_retransmission(self) -> None:
+        self._sent_state = None
+        for pending in self._pending_offers.values():
+            pending.send_at = -math.inf
+
+    def handle_payload(self, payload: bytes, now: float) -> None:
+        """Ignore a malformed `payload`."""
+        try:
+            message = _decode(payload)
+        except (msgspec.DecodeError, ValueError, RecursionError):
+            return
+        self._handle_state(message.state)
+        self._heard_at = now
+        if message.state.peer_stream_id == self._stream_id:
+            for receipt in message.receipts:
+                self._handle_receipt(receipt, now)
+        for offer in message.offers:
+            self._handle_offer(offer, now)
+
+    def _handle_state(self, state: LinkState) -> None:
+        previous, self._peer = self._peer, state
+        if state.stream_id != previous.stream_id:
+            self._destroy_copies()
+            self._peer_usable_index = 0
+        if state.copies_id != previous.copies_id:
+            # The peer can still fetch the pending offers, but has lost every other copy.
+            first_index = 0
+            for pending in self._pending_offers.values():
+                self._outgoing.destroy_range(first_index, pending.offer.first_index)
+                first_index = pending.offer.end_index
+            self._outgoing.destroy_range(first_index, INDEX_LIMIT)
+            self.schedule_retransmission()
+        if state.peer_stream_id != self._stream_id:
+            self._sent_state = None
+        self._peer_usable_index = max(self._peer_usable_index, state.usable_index)
+        self._incoming.destroy_range(0, state.released_index)
+        if state.released_index != previous.released_index:
+            self._known_offers = {
+                index: each for index, each in self._known_offers.items() if each[0] > state.released_index
+            }
+
+    def _handle_receipt(self, receipt: Receipt, now: float) -> None:
+        if (pending := self._pending_offers.pop(receipt.first_index, None)) is not None:
+            for first_index, end_index in receipt.missing_ranges:
+                self._outgoing.destroy_range(first_index, end_index)
+            if receipt.missing_ranges == [(pending.offer.first_index, pending.offer.end_index)]:
+                self._draw_allowed_at = now + self._backoff_s
+                self._backoff_s = min(2 * self._backoff_s, MAX_BACKOFF_S)
+            else:
+                self._backoff_s = FIRST_BACKOFF_S
+
+    def _handle_offer(self, offer: Offer, now: float) -> None:
+        if offer.first_index in self._known_offers:
+            if (receipt := self._known_offers[offer.first_index][1]) is not None:
+                self._unsent_receipts[offer.first_index] = receipt
+        elif (
+            self.is_accepting
+            and self._peer.released_index < offer.end_index < INDEX_LIMIT
+            and len(self.received_offers) < MAX_PENDING_OFFER_COUNT
+            and len(self._known_offers) < MAX_KNOWN_OFFER_COUNT
+        ):
+            self._known_offers[offer.first_index] = (offer.end_index, None)
+            self.received_offers.append(ReceivedOffer(offer, self._copies_id, now))
+
+    def _get_confirmed_index(self) -> int:
+        return next(iter(self._pending_offers), self._next_index)
+
+    def _find_usable_index(self, min_lifetime_s: float, now: float) -> int:
+        return self._outgoing.find_first_index(now + min_lifetime_s - self._lifetime_s, self._next_index)
+
+    def _destroy_copies(self) -> None:
+        self._incoming.destroy_range(0, INDEX_LIMIT)
+        self._known_offers, self._unsent_receipts = {}, {}
+        self._copies_id = _generate_id()
+
+    def _take_copies(self, reference: bytes) -> list[Block]:
+        blocks = []
+        for part in split_key_ids(reference[:-_DIGEST_BYTES]):
+            rest, key_count = divmod(int.from_bytes(part), 2**_COUNT_BITS)
+            stream_id, first_index = divmod(rest, INDEX_LIMIT)
+            if stream_id == self._peer.stream_id:
+                blocks += self._incoming.take_range(first_index, first_index + key_count)
+        if blocks:
+            self._peer_usable_index = max(self._peer_usable_index, blocks[-1].end_index)
+        return blocks
+
+    def _join_pad(self, blocks: list[Block], size_bytes: int, reference: bytes) -> Pad:
+        material = memoryview(bytearray().join([block.material for block in blocks]))
+        destroy_blocks(blocks)
+        zero_buffer(material[size_bytes:])
+        requested_at = min(block.requested_at for block in blocks)
+        return Pad(
+            b"".join([block.key_ids for block in blocks]),
+            material[:size_bytes],
+            requested_at + self._lifetime_s,
+            reference=reference,
+            requested_at=requested_at,
+        )
+
+
+def _generate_id() -> int:
+    return secrets.randbits(62) + 1
+
+
+def _encode_reference(stream_id: int, blocks: list[Block]) -> bytes:
+    """Merge adjacent blocks, because the two ends may have cut the same keys into different blocks."""
+    ranges: list[list[int]] = []
+    for block in blocks:
+        if ranges and ranges[-1][1] == block.first_index:
+            ranges[-1][1] = block.end_index
+        else:
+            ranges.append([block.first_index, block.end_index])
+    parts = [
+        ((stream_id << _INDEX_BITS | first_index) << _COUNT_BITS | end_index - first_index).to_bytes(KEY_ID_SIZE)
+        for first_index, end_index in ranges
+    ]
+    digest = hashlib.blake2b(b"".join([block.key_ids for block in blocks]), digest_size=_DIGEST_BYTES).digest()
+    return b"".join([*parts, digest])

@@ -1,0 +1,72 @@
+"""A key server's batch calls over WebSockets, which cost less CPU than requests (journal/key-delivery-speed.md)."""
+
+import ssl
+
+import aiohttp
+
+from padsum.clock import get_monotonic_time
+from padsum.keys.endpoint import KEEPALIVE_TIMEOUT_S, Endpoint
+from padsum.keys.wire import (
+    HEALTH_PATH,
+    MAX_BATCH_BYTES,
+    MAX_BATCH_LINKS,
+    SOCKET_CALL_PATHS,
+    SOCKET_PATH,
+    SOCKET_TRAILER,
+    get_max_reply_bytes,
+)
+from padsum.transport.tls import Address
+
+_MAX_MESSAGE_BYTES = MAX_BATCH_BYTES + get_max_reply_bytes(MAX_BATCH_LINKS)
+_CLOSE_TIMEOUT = aiohttp.ClientWSTimeout(ws_close=0.1)
+
+
+class SocketEndpoint(Endpoint):
+    """A socket carries one call at a time, so replies need no IDs and a failed call ends only its own socket."""
+
+    def __init__(self, name: str, address: Address, context: ssl.SSLContext) -> None:
+        super().__init__(name, address, context, HEALTH_PATH)
+        # With the time of their last use, the most recent one last.
+        self._idle_sockets: list[tuple[aiohttp.ClientWebSocketResponse, float]] = []
+
+    async def _transfer_bytes(self, path: str, body: bytes | None, max_reply_bytes: int) -> tuple[int, bytearray]:
+        if body is None or path not in SOCKET_CALL_PATHS:
+            return await super()._transfer_bytes(path, body, max_reply_bytes)
+        request = bytes([SOCKET_CALL_PATHS.index(path)]) + body
+        while self._idle_sockets:
+            socket, used_at = self._idle_sockets.pop()
+            if get_monotonic_time() - used_at > KEEPALIVE_TIMEOUT_S:
+                self.start_task(socket.close())
+                continue
+            try:
+                return await self._send_call(socket, request)
+            except ConnectionResetError:
+                pass  # The server has closed the idle socket. If it did read the call, only that call's key is lost.
+        try:
+            socket = await self._session.ws_connect(
+                SOCKET_PATH, max_msg_size=_MAX_MESSAGE_BYTES, timeout=_CLOSE_TIMEOUT
+            )
+        except aiohttp.WSServerHandshakeError as error:
+            raise ConnectionError(
+                f"{SOCKET_PATH} returned status={error.status}: the server is standard-only or of an older release"
+            ) from None
+        return await self._send_call(socket, request)
+
+    async def _send_call(self, socket: aiohttp.ClientWebSocketResponse, request: bytes) -> tuple[int, bytearray]:
+        try:
+            await socket.send_bytes(request)
+            message = await socket.receive()
+            if message.type is not aiohttp.WSMsgType.BINARY or len(message.data) < SOCKET_TRAILER.size:
+                raise ConnectionResetError("the socket closed before the reply")
+        except BaseException:
+            self.start_task(socket.close())
+            raise
+        self._idle_sockets.append((socket, get_monotonic_time()))
+        status, self.roster_version = SOCKET_TRAILER.unpack(message.data[-SOCKET_TRAILER.size :])
+        return status, bytearray(memoryview(message.data)[: -SOCKET_TRAILER.size])
+
+    def _handle_timeout(self, timeout_s: float) -> None:
+        """The idle sockets may be dead too, and each would cost another timeout."""
+        while self._idle_sockets:
+            self.start_task(self._idle_sockets.pop()[0].close())
+        super()._handle_timeout(timeout_s)

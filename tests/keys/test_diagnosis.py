@@ -1,0 +1,59 @@
+import pytest
+from aiohttp import web
+from msgspec.structs import replace
+
+from padsum.config.keys import KeyDevice
+from padsum.keys import diagnosis
+from padsum.keys.etsi import DeviceStatus
+from padsum.transport.tls import Address
+from tests.support.key_device import start_mock_device
+
+
+@pytest.mark.parametrize(
+    ("status_changes", "rates", "requests_per_s", "expected_interval_s", "expected_text"),
+    [
+        ({}, [], 800, 27.5, "22,000 requests (max_key_per_request=1"),
+        ({}, [100, 100, 9000], 800, 320, "key rate of 100 B/s"),
+        ({"max_key_count": 2}, [], 800, 100, "store of max_key_count=2"),
+        ({"max_key_per_request": 128}, [], 800, 4.72, "key IDs"),
+    ],
+)
+def test_tightest_limit_is_named(status_changes, rates, requests_per_s, expected_interval_s, expected_text):
+    status = DeviceStatus(**{"stored_key_count": 2, "max_key_count": 100} | status_changes)
+    device = KeyDevice(address=Address("127.0.0.1", 1))
+    limit = diagnosis.find_tightest_limit(device, dict.fromkeys(range(11), status), rates, requests_per_s, 32_000)
+    assert limit.interval_s == pytest.approx(expected_interval_s, rel=0.01)
+    assert expected_text in limit.description
+
+
+@pytest.mark.parametrize(
+    ("parameter_count", "interval_s", "expected_severity", "expected_text"),
+    [
+        (1000, 180, "ok", "the devices sustain rounds of 1,000 parameters"),
+        (30_000_000, 60, "failure", "cannot sustain a round of 30,000,000 parameters"),
+        (30_000_000, 0, "failure", "before its key expires"),
+    ],
+)
+async def test_devices_are_judged_against_the_job_without_drawing_key(
+    network, monkeypatch, parameter_count, interval_s, expected_severity, expected_text
+):
+    monkeypatch.setattr(diagnosis, "MEASUREMENT_S", 0.1)
+    config = network.load_config("hospital-0")
+    async with start_mock_device(network.load_config("key-server-0").credentials) as device:
+        device.intercept = lambda call, request: web.Response(status=429) if device.call_counts[call] == 1 else None
+        keys = replace(
+            config.keys, devices=(device.settings,), parameter_count=parameter_count, round_interval_s=interval_s
+        )
+        severity, detail = await diagnosis.check_key_links(replace(config, keys=keys))
+    assert (severity, list(device.call_counts)) == (expected_severity, ["status"])
+    assert expected_text in detail
+    assert "status 429" in detail
+
+
+async def test_dead_key_server_is_named(network):
+    config = network.load_config("hospital-5")
+    assert await diagnosis.check_key_links(config) == ("ok", "11 of 11 have key, median stock 1,000,000 B")
+    await network.stop_server(0)
+    severity, detail = await diagnosis.check_key_links(config)
+    assert severity == "failure"
+    assert "hospitals 0, 1, 2 from key-server-0 at" in detail

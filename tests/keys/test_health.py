@@ -1,0 +1,85 @@
+import math
+import os
+from fractions import Fraction
+
+import numpy as np
+import pytest
+
+from padsum.keys import health
+from padsum.keys.health import HealthTests
+
+SIZE = 4001
+
+
+def find_failures(*rows, tests=None, key_bytes=None):
+    return (tests or HealthTests()).find_failures(bytearray(b"".join(rows)), len(rows[0]), key_bytes or len(rows[0]))
+
+
+def generate_bytes(size=SIZE, seed=0):
+    return np.random.default_rng(seed).bytes(size)
+
+
+def test_proportion_cutoff_is_the_smallest_within_the_false_alarm_probability():
+    def compute_tail(cutoff):
+        count = health.PROPORTION_WINDOW_BYTES - 1
+        terms = (math.comb(count, matches) * 255 ** (count - matches) for matches in range(cutoff - 1, count + 1))
+        return Fraction(sum(terms), 256**count)
+
+    assert compute_tail(health.PROPORTION_CUTOFF) <= 2**-64 < compute_tail(health.PROPORTION_CUTOFF - 1)
+
+
+@pytest.mark.parametrize("row_bytes", [32, 33, 511, 512, 513, SIZE, 1_000_000])
+def test_random_key_passes(row_bytes):
+    tests = HealthTests()
+    for _ in range(5):
+        assert (
+            tests.find_failures(bytearray(os.urandom(2_000_000 // row_bytes * row_bytes)), row_bytes, row_bytes) == {}
+        )
+
+
+@pytest.mark.parametrize(
+    ("material", "expected_test"),
+    [
+        (bytes(SIZE), "repetition count"),
+        (b"\xff" * SIZE, "repetition count"),
+        (generate_bytes(SIZE - 9) + bytes(9), "repetition count"),
+        (bytes(7 if index % 16 == 0 else value for index, value in enumerate(generate_bytes())), "adaptive"),
+        (bytes(value & 0x7F for value in generate_bytes()), "bias"),
+        (bytes(value | (index % 8 == 3) for index, value in enumerate(generate_bytes())), "bias"),
+        (bytes(index % 256 for index in range(SIZE)), "bias"),
+        *(((generate_bytes(period) * SIZE)[:SIZE], "repeated content") for period in (101, 255, 511, 1777)),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+def test_faulty_key_fails_alone(material, expected_test):
+    failures = find_failures(os.urandom(SIZE - 1) + material[:1], material, os.urandom(SIZE))
+    assert list(failures) == [1]
+    assert failures[1].startswith(expected_test)
+
+
+def test_every_short_period_fails():
+    for period in range(1, 512):
+        assert find_failures((generate_bytes(period, period) * SIZE)[:SIZE])
+
+
+def test_run_below_the_cutoff_passes():
+    assert find_failures(generate_bytes() + b"\1" + bytes(8) + b"\1") == {}
+
+
+def test_two_links_with_the_same_key_both_fail():
+    assert sorted(find_failures(generate_bytes(), os.urandom(SIZE), generate_bytes())) == [0, 2]
+
+
+@pytest.mark.parametrize("shift", [0, 1, 333])
+def test_replay_of_earlier_key_fails_at_any_shift(shift):
+    tests, material = HealthTests(), generate_bytes(2000)
+    assert find_failures(material, tests=tests) == {}
+    assert tests.find_failures(bytearray(os.urandom(4_000_000)), 2000, 2000) == {}
+    assert find_failures((os.urandom(shift) + material)[:2000], tests=tests)
+
+
+def test_one_repeated_key_of_256_bits_fails():
+    tests, material = HealthTests(), os.urandom(32 * 2000)
+    assert find_failures(material, tests=tests, key_bytes=32) == {}
+    for start in range(0, len(material), 32 * 7):
+        assert find_failures(os.urandom(64) + material[start : start + 32], tests=tests, key_bytes=32)
