@@ -10,7 +10,7 @@ from pydicom.pixels import get_decoder
 from pydicom.uid import JPEGLSLossless, RLELossless
 
 from padsum.datasets.images import decode_image, find_images
-from padsum.datasets.pixels import ImageError
+from padsum.datasets.pixels import ImageError, prepare_pixels
 from tests.support.images import draw_image, encode_dicom, encode_image
 
 PIXELS = draw_image()
@@ -33,6 +33,7 @@ WIDE = PIXELS.astype(np.uint16)
         pytest.param(encode_dicom(PIXELS.astype(np.int16) * 16 - 2048, bits_stored=12), id="dicom-signed"),
         pytest.param(encode_dicom(4095 - WIDE * 16, "MONOCHROME1", bits_stored=12), id="dicom-monochrome1"),
         pytest.param(encode_dicom(255 - WIDE, RescaleSlope=-2, RescaleIntercept=600), id="dicom-rescale"),
+        pytest.param(encode_dicom(WIDE, BitsAllocated=32, PixelData=PIXELS.astype("<u4").tobytes()), id="dicom-32-bit"),
         pytest.param(encode_dicom(np.dstack([PIXELS] * 3), "RGB"), id="dicom-rgb"),
     ],
 )
@@ -57,6 +58,13 @@ def test_voi_lookup_table_applies():
     squares = WIDE.astype(float) ** 2
     actual = decode_image(encode_dicom(WIDE, bits_stored=12, VOILUTSequence=[table]), 96).pixels
     np.testing.assert_allclose(actual, (squares - squares.min()) / np.ptp(squares), atol=1e-5)
+
+
+@pytest.mark.parametrize("shape", [(1501, 1103), (40, 2000), (100, 100)])
+def test_resizing_in_strips_equals_that_of_pillow(shape):
+    pixels = np.random.default_rng(0).random(shape, np.float32)
+    expected = np.asarray(Image.fromarray(pixels).resize((96, 96), Image.Resampling.LANCZOS, reducing_gap=3))
+    np.testing.assert_allclose(prepare_pixels(pixels, 96), (expected - expected.min()) / np.ptp(expected), atol=1e-6)
 
 
 def test_large_rotated_jpeg_is_upright_after_decoding():

@@ -145,6 +145,8 @@ def test_list_cells_are_preferred_to_other_columns(parse_labels):
         ("file,finding,value\na,edema,0\nb,edema,1\n", ("edema",), "give each finding its own column"),
         ("file,finding,seen\na,edema,0\na,mass,1\n", ("edema",), "give each finding its own column"),
         ('file,labels\na,"[0, 1]"\n', (), "line 2: column 'labels' has the value '0', which is not the name"),
+        ("file,edema,mass\na,1,1 (yes)\n", (), r"line 2: column 'mass' has the value '1 \(yes\)'"),
+        ("file,label\na,\n", (), "has 0 labels"),
         ("file,class\na,2\nb,3\n", (), "'2', which is not the name"),
         ("file,finding\na,edema (-)\n", (), "whose sign is ambiguous"),
     ],

@@ -10,9 +10,15 @@ from numpy.typing import NDArray
 from pydicom.pixels.decoders.base import get_decoder
 from pydicom.pixels.processing import apply_color_lut
 
-from padsum.datasets.pixels import ImageError, ImageMetadata, check_pixel_count
+from padsum.datasets.pixels import (
+    GrayTransform,
+    ImageError,
+    ImageMetadata,
+    check_pixel_count,
+    convert_to_gray,
+    iterate_strips,
+)
 
-_STRIP_PIXEL_COUNT: Final = 2**16  # np.take widens its indices to 64 bits; those of one strip fit in the L2 cache.
 # For files without Modality. Each key occurs in the names of that modality's SOP classes (PS3.4 B.5).
 _MODALITIES_BY_CLASS_NAME: Final = {
     "CT Image": "CT",
@@ -36,8 +42,7 @@ class _LookupTable:
         return self.entries.take(np.floor(values - self.first_input).astype(np.intp), mode="clip")
 
 
-def decode_dicom(content: bytes) -> tuple[NDArray[Any], ImageMetadata]:
-    """Return gray or RGB pixels in which a higher value is brighter."""
+def decode_dicom(content: bytes) -> tuple[NDArray[Any], GrayTransform, ImageMetadata]:
     dicom = pydicom.dcmread(io.BytesIO(content))
     if "PixelData" not in dicom:
         raise ImageError("the DICOM file has no pixel data")
@@ -52,10 +57,9 @@ def decode_dicom(content: bytes) -> tuple[NDArray[Any], ImageMetadata]:
     pixels = _read_stored_values(dicom)
     if dicom.PhotometricInterpretation == "PALETTE COLOR":
         pixels = apply_color_lut(pixels, dicom)[..., :3]
-    elif pixels.ndim == 2:
-        pixels = _render_grayscale(dicom, pixels)
+    transform = _create_gray_transform(dicom, pixels) if pixels.ndim == 2 else convert_to_gray
     patient_id, view = (str(dicom.get(keyword) or "") for keyword in ("PatientID", "ViewPosition"))
-    return pixels, ImageMetadata(patient_id, _get_modality(dicom), view)
+    return pixels, transform, ImageMetadata(patient_id, _get_modality(dicom), view)
 
 
 def _get_modality(dicom: pydicom.Dataset) -> str:
@@ -95,30 +99,29 @@ def _read_stored_values(dicom: pydicom.Dataset) -> NDArray[Any]:
     return pixels >> shift if shift else pixels
 
 
-def _render_grayscale(dicom: pydicom.Dataset, pixels: NDArray[Any]) -> NDArray[np.float32]:
-    if pixels.itemsize > 2:
-        rendered = _transform_values(dicom, pixels.astype(np.float64))
-    else:
-        # A table of all stored values avoids float64 copies of the image. Negative values index it from the end.
-        stored_values = np.arange(2 ** (8 * pixels.itemsize)).astype(pixels.dtype)
-        table = _transform_values(dicom, stored_values.astype(np.float64))
-        rendered = np.empty(pixels.shape, np.float32)
-        row_count = _STRIP_PIXEL_COUNT // pixels.shape[1]
-        for start in range(0, len(pixels), row_count):
-            table.take(pixels[start : start + row_count], out=rendered[start : start + row_count], mode="wrap")
-    if (is_padding := _find_padding(dicom, pixels)) is not None:
-        # Padding is no part of the image (PS3.3 C.7.5.1.1.2), so it must not widen the range that is stretched.
-        rendered[is_padding] = rendered.min(where=~is_padding, initial=rendered.max())
-    return rendered
+def _create_gray_transform(dicom: pydicom.Dataset, pixels: NDArray[Any]) -> GrayTransform:
+    """Evaluate the pipeline once per stored value, into a table. Negative 8 and 16-bit values index it from the end."""
+    is_wide = pixels.itemsize > 2
+    stored_values = np.unique(pixels) if is_wide else np.arange(2 ** (8 * pixels.itemsize)).astype(pixels.dtype)
+    table = _transform_values(dicom, stored_values.astype(np.float64))
+
+    def transform_strip(strip: NDArray[Any]) -> NDArray[np.float32]:
+        return table.take(np.searchsorted(stored_values, strip) if is_wide else strip, mode="wrap")
+
+    if (is_padding := _find_padding(dicom, stored_values)) is not None:
+        # Padding is no part of the image (PS3.3 C.7.5.1.1.2), so it takes the darkest value of the other pixels.
+        table[is_padding] = table.max()
+        table[is_padding] = min(transform_strip(strip).min() for strip in iterate_strips(pixels))
+    return transform_strip
 
 
-def _find_padding(dicom: pydicom.Dataset, pixels: NDArray[Any]) -> NDArray[np.bool_] | None:
+def _find_padding(dicom: pydicom.Dataset, values: NDArray[Any]) -> NDArray[np.bool_] | None:
     value, range_limit = _get_number(dicom, "PixelPaddingValue"), _get_number(dicom, "PixelPaddingRangeLimit")
     if value is None:
         return None
     is_signed = dicom.PixelRepresentation == 1
     limits = [_convert_word(int(limit), is_signed) for limit in (value, range_limit) if limit is not None]
-    return (pixels >= min(limits)) & (pixels <= max(limits))
+    return (values >= min(limits)) & (values <= max(limits))
 
 
 def _convert_word(value: int, is_signed: bool) -> int:

@@ -62,8 +62,8 @@ def decode_image(content: bytes, image_size: int) -> DecodedImage:
         if content.startswith(_DICOM_MAGIC, _DICOM_MAGIC_OFFSET):
             from padsum.datasets.dicom import decode_dicom
 
-            pixels, metadata = decode_dicom(content)
-            return DecodedImage(prepare_pixels(pixels, image_size), metadata)
+            pixels, transform, metadata = decode_dicom(content)
+            return DecodedImage(prepare_pixels(pixels, image_size, transform), metadata)
         return DecodedImage(prepare_pixels(_decode_png_or_jpeg(content, image_size), image_size))
     except ImageError:
         raise

@@ -15,7 +15,7 @@ _CODES_BY_WORD: Final = {
     **dict.fromkeys(("", "nan", "na", "n/a", "#n/a", "null"), BLANK),
     **dict.fromkeys(("missing", "unknown"), UNKNOWN),
 }
-_LIST_ITEM_PATTERN: Final = re.compile(r"""'([^']*)'|"([^"]*)"|([^\s,;][^,;]*)""")
+_LIST_ITEM_PATTERN: Final = re.compile(r"""'([^']*)'|"([^"]*)"|([^\s,;|][^,;|]*)""")
 
 
 @lru_cache(maxsize=256)

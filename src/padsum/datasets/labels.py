@@ -1,5 +1,6 @@
 """The choice of the columns that hold a table's labels. See journal/label-tables.md."""
 
+import re
 from typing import Final
 
 from padsum.datasets.dataset import DataError
@@ -37,6 +38,7 @@ _METADATA_COLUMNS: Final = (
     *("follow_up", "date", "study_date", "site", "site_id", "comment", "comments", "notes"),
     *("x", "y", "width", "height", "x_min", "y_min", "x_max", "y_max"),
 )
+_ANNOTATED_VALUE_PATTERN: Final = re.compile(r"[01]([.,]0*)? +\D+")  # Such as "1 (yes)".
 
 
 def read_labels(table: LabelTable, options: SourceOptions) -> Labels:
@@ -54,7 +56,8 @@ def read_labels(table: LabelTable, options: SourceOptions) -> Labels:
     if len(names) == len(binary_columns) == 1 and binary_columns[0] in (*_FINDING_COLUMNS, "target"):
         table = table.rename_column(binary_columns[0], names[0])  # Its own name says nothing about the finding.
         return read_label_columns(table, [names[0]], label_map, options)
-    labels = read_label_columns(table, binary_columns + empty_columns, label_map, options)
+    columns = binary_columns + empty_columns if binary_columns or names else []
+    labels = read_label_columns(table, columns, label_map, options)
     if text_columns:
         labels.notes.append(f"These columns hold no 0 or 1 and are not labels: {', '.join(text_columns)}.")
     return labels
@@ -65,15 +68,18 @@ def _classify_columns(table: LabelTable, options: SourceOptions) -> tuple[list[s
     metadata_names = (*_METADATA_COLUMNS, options.patient_column, options.reader_column, options.view_column)
     metadata_keys = {get_name_key(name or "") for name in (*metadata_names, table.columns[table.key_index], "")}
     candidate_indices = {index for index, name in enumerate(table.columns) if get_name_key(name) not in metadata_keys}
-    undecided_indices, text_indices = set(candidate_indices), set()
+    undecided_indices = set(candidate_indices)
+    text_indices: set[int] = set()
+    annotated_indices: set[int] = set()
     for _, cells in table.iterate_rows():
         for index in tuple(undecided_indices):
-            if (code := parse_code(cells[index])) is None:
-                text_indices.add(index)
-            elif code in (NEGATIVE, POSITIVE):
+            if (code := parse_code(cells[index])) in (NEGATIVE, POSITIVE):
                 undecided_indices.remove(index)
+            elif code is None and index not in text_indices:
+                (annotated_indices if _ANNOTATED_VALUE_PATTERN.fullmatch(cells[index]) else text_indices).add(index)
         if not undecided_indices:
             break
+    undecided_indices -= annotated_indices - text_indices  # Reading such a column names its first value in an error.
     binary_columns, text_columns, empty_columns = (
         [table.columns[index] for index in sorted(indices)]
         for indices in (

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from padsum.datasets.backbones.backbone import DEFAULT_IMAGE_SIZE, BackboneError
 
 _STAGE_COUNT: Final = 3
+_BATCH_PIXEL_COUNT: Final = 4 * 224**2  # Larger batches of activations leave the cache (journal/data-import.md).
 
 
 class _FeatureModule(torch.nn.Module):  # type: ignore[misc, unused-ignore]
@@ -51,6 +52,7 @@ class TimmBackbone:
         else:
             model = timm.create_model(name, pretrained=True, features_only=True)
         self._module = _FeatureModule(model, config.mean, config.std).eval()
+        self._module.to(memory_format=torch.channels_last)  # type: ignore[call-overload, unused-ignore]
         # The tag is always explicit, because the default weights of an architecture change between timm releases.
         tag = f".{config.tag}" if config.tag else ""
         self.identity = f"timm:{name.partition('.')[0]}{tag}@{self.image_size}"
@@ -58,8 +60,9 @@ class TimmBackbone:
         self.feature_count: int = self.compute_features(probe).shape[1]
 
     def compute_features(self, images: NDArray[np.float32]) -> NDArray[np.float32]:
+        batches = torch.split(torch.tensor(images).unsqueeze(1), max(_BATCH_PIXEL_COUNT // self.image_size**2, 1))
         with torch.inference_mode():
-            return np.asarray(self._module(torch.tensor(images).unsqueeze(1)), np.float32)
+            return np.asarray(torch.cat([self._module(batch) for batch in batches]), np.float32)
 
     def serialize_onnx(self) -> bytes:
         # The exporter would treat a batch size of 1 as a constant.
