@@ -5,8 +5,11 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+import safetensors.numpy
 
 from padsum.datasets.dataset import load_dataset
+from padsum.datasets.images import decode_image
+from padsum.datasets.policy import LabelPolicy
 from padsum.datasets.source import NIH_LABEL_NAMES
 from padsum.datasets.synthetic import draw_examples
 from padsum.datasets.writer import save_dataset
@@ -40,7 +43,7 @@ def read_test_aucs(*arguments):
 
 
 def test_dicom_and_png_files_with_14_labels_train_on_an_onnx_backbone_and_mismatches_are_named(tmp_path):
-    pytest.importorskip("onnxruntime")
+    onnxruntime = pytest.importorskip("onnxruntime")
     images, data, backbone = tmp_path / "images", tmp_path / "imported", f"onnx:{tmp_path}/backbone.onnx"
     images.mkdir()
     write_onnx_backbone(tmp_path / "backbone.onnx", ("batch", 1, 96, 96))
@@ -55,24 +58,34 @@ def test_dicom_and_png_files_with_14_labels_train_on_an_onnx_backbone_and_mismat
     dataset = load_dataset(data)
     save_dataset(tmp_path / "backbone", replace(dataset, backbone="builtin-v1"))
     save_dataset(tmp_path / "labels", replace(dataset, label_names=(*NIH_LABEL_NAMES[:-1], "fracture")))
-    hospitals = [{"learning": {"data": str(tmp_path / name)}} for name in ("backbone", "labels")]
+    save_dataset(tmp_path / "policy", replace(dataset, label_policy=LabelPolicy(uncertain="positive")))
+    save_dataset(tmp_path / "patients", replace(dataset, train=replace(dataset.train, patient_indices=None)))
+    hospitals = [{"learning": {"data": str(tmp_path / name)}} for name in ("backbone", "labels", "policy", "patients")]
 
-    with start_idle_cluster(tmp_path, {"data": str(data)}, HOSPITAL_COUNT + 2, hospital=hospitals) as cluster:
+    with start_idle_cluster(tmp_path, {"data": str(data)}, HOSPITAL_COUNT + 4, hospital=hospitals) as cluster:
         start_job(cluster, data, "rounds=40", "parameter_count=16000")
         status = cluster.wait_for_status(
-            lambda status: all(hospital.problem for hospital in status.hospitals[:2]), "two hospitals refuse the job"
+            lambda status: all(hospital.problem for hospital in status.hospitals[:4]), "four hospitals refuse the job"
         )
         assert (
             f"job.backbone='{dataset.backbone}' differs from this hospital's 'builtin-v1'"
             in status.hospitals[0].problem
         )
         assert "job.labels=" in status.hospitals[1].problem and "fracture" in status.hospitals[1].problem
+        assert "label policy is --uncertain positive" in status.hospitals[2].problem
+        assert "no patient index" in status.hospitals[3].problem
         status, model_path = export_finished_model(cluster)
-    assert [hospital.last_included_round_id for hospital in status.hospitals[:2]] == [None, None]
+        run_padsum("export", cluster.directory, "-o", tmp_path / "model.onnx", "--backbone", backbone)
+    assert [hospital.last_included_round_id for hospital in status.hospitals[:4]] == [None] * 4
     assert len(status.job.evaluations[-1].labels) == 14
     assert np.mean(read_test_aucs(model_path, data)) > 0.65
     output = run_padsum("predict", model_path, images / "0.png", images / "1.dcm", "--backbone", backbone).stdout
     assert [len(row) for row in csv.reader(output.splitlines())] == [15, 15, 15]
+    batch = np.stack([decode_image((images / name).read_bytes(), 96).pixels[None] for name in ("0.png", "1.dcm")])
+    (probabilities,) = onnxruntime.InferenceSession(tmp_path / "model.onnx").run(None, {"images": batch})
+    expected = np.array([row[1:] for row in csv.reader(output.splitlines()[1:])], float)
+    np.testing.assert_allclose(probabilities, expected, atol=1e-4)
+    assert safetensors.numpy.load_file(model_path)["center"].shape == (dataset.feature_count,)
 
 
 def test_pytorch_trainer_learns(tmp_path):
@@ -124,10 +137,10 @@ def test_failing_trainers_cost_only_their_own_turns(tmp_path):
     problems = {"hang": "no result within timeout_s=5", "raise": "RuntimeError", "nan": "NaN"}
     for hospital_id, fault in enumerate(problems):
         (tmp_path / str(hospital_id)).write_text(fault)
-    learning = {"trainer": trainer, "trainer_timeout_s": 5}
+    learning = {"trainer": trainer, "trainer_timeout_s": 5, "privacy": {"enabled": False}}
     with start_idle_cluster(tmp_path, learning, HOSPITAL_COUNT + 3, rounds={"interval_s": 0.5}) as cluster:
         assignments = (f'trainer="{trainer}"', f'trainer_options.fault_directory="{tmp_path}"', "evaluation_interval=0")
-        start_job(cluster, tmp_path / "dataset", "rounds=100000", *assignments)
+        start_job(cluster, tmp_path / "dataset", "rounds=100000", "privacy.enabled=false", *assignments)
         for hospital_id, problem in enumerate(problems.values()):
             cluster.wait_for_status(
                 lambda status, index=hospital_id, text=problem: text in status.hospitals[index].problem, problem

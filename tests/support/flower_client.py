@@ -27,6 +27,7 @@ class ScoringClient(LogisticClient):
 
 
 def get_data_path(context):
+    assert context.node_config["partition-id"] < context.node_config["num-partitions"]
     return f"{context.run_config['data-directory']}/{context.node_config['partition-id']}.npz"
 
 

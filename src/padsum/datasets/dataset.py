@@ -133,7 +133,8 @@ def assume_one_image_per_patient(dataset: Dataset) -> Dataset:
 
 def get_job_fields(dataset: Dataset | DatasetManifest) -> dict[str, Any]:
     """Return the keys of a job table that must match the data set."""
-    return {"backbone": dataset.backbone, "feature_count": dataset.feature_count, "labels": list(dataset.label_names)}
+    fields = {"backbone": dataset.backbone, "feature_count": dataset.feature_count, "labels": list(dataset.label_names)}
+    return fields | {"label_policy": msgspec.to_builtins(dataset.label_policy)} if dataset.label_policy else fields
 
 
 def get_array_path(directory: Path, revision: str, split_name: str, array_name: str) -> Path:

@@ -1,0 +1,44 @@
+# Label tables, patients and the label policy
+
+## Problem
+
+The layouts of three public collections gave plausible wrong results. PadChest's imported `imagedir` and `pediatric` as its
+labels, and a `--label` that never occurs made every image negative. In VinDr's, an image's second finding was a contradiction,
+so `--skip-invalid` dropped exactly the abnormal images. MIMIC-CXR's was refused.
+
+## Rule
+
+Recognizing these three by their headers would leave each hospital's own export exposed. The rule is instead: where a table has
+two readings, stop and name the option that decides. Looking for second readings found more:
+
+| Table | The wrong reading |
+|---|---|
+| `file,finding,value` with a value of 0 | The listed finding is positive |
+| `file,label,effusion` with `--label efusion` | The column `label` takes the misspelled name |
+| `Nodule/Mass` or `pnuemonia`, with `--label mass` or `pneumonia` | Those images are negative |
+| `edema?`, `edema (-)` | Punctuation is removed, and the finding is positive |
+| Study 2 of patient 1, with directories named after patients | Patient 2's images take the labels |
+
+Disagreement among readers is an error that `--skip-invalid` cannot skip, since it would again drop abnormal images. Rows of one
+image complement each other only if no cell of the table lists several findings.
+
+Of 266 mechanically altered copies of four tables and a label map, one differed without an error: a label column whose every
+cell had a suffix ("1.0 kg") was left out with a note. It is now an error, and so is a table whose only label column is empty.
+
+## What sites must share
+
+| Option | Result |
+|---|---|
+| Compare only the rules that changed a cell | No needless refusal, but the refusal would tell the coordinators, without noise, whether any record is uncertain |
+| Compare mapping and filters too | Sites with different tables, or without view information, could never match |
+| Compare `--uncertain`, `--blank` and `--vote` as given | Chosen. A site may have to repeat its import, from the cache |
+
+Mapping and filters are recorded but not compared.
+
+## Patients
+
+A hash of a record number can be reversed by enumeration, so the data set stores numbers in order of first occurrence. Only the
+deletable cache holds hashes, of DICOM IDs. A patient's rows are adjacent, so that a batch can end at a patient's boundary.
+
+Format 1 stored neither patients nor file names, so no table can be joined to it afterwards. Treating its rows as patients would
+silently multiply epsilon. Its patients are therefore unknown until a new import or an explicit declaration.
