@@ -14,6 +14,12 @@ def check_installation(
         Path, typer.Argument(metavar="BUNDLE", help="A node's bundle, or the whole output directory of `padsum init`.")
     ],
     offline: Annotated[bool, typer.Option("--offline", help="Omit the checks that need other nodes.")] = False,
+    parameter_count: Annotated[
+        int | None, typer.Option("--parameters", min=1, max=2**31, help="Judge the key links for this model size.")
+    ] = None,
+    interval_s: Annotated[
+        int | None, typer.Option("--interval", min=0, max=86_400, help="And for rounds this many seconds apart.")
+    ] = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print the findings as JSON.")] = False,
 ) -> None:
     """Check certificates, disk, data, reachability and key links before a start. Exits with 1 if a check fails."""
@@ -38,8 +44,10 @@ def check_installation(
         # Only an operator can ask the coordinators for their etcd versions.
         with contextlib.suppress(ConfigError):
             bundle_directories.append(load_operator_config(directory).bundle_directory)
+    options = {"parameter_count": parameter_count, "round_interval_s": interval_s}
+    workload: dict[str, float] = {key: value for key, value in options.items() if value is not None}
     with ThreadPoolExecutor(MAX_PARALLEL_BUNDLES) as executor:
-        results = executor.map(partial(check_bundle, is_offline=offline), bundle_directories)
+        results = executor.map(partial(check_bundle, is_offline=offline, workload=workload), bundle_directories)
         findings = [finding for result in results for finding in result]
     counts = Counter(finding.severity for finding in findings)
     if as_json:

@@ -4,20 +4,28 @@ from pathlib import Path
 
 from padsum.coordinator.job_index import JobIndex
 from padsum.coordinator.log_reader import LogReader, bisect_saved_rounds, iterate_entries_backwards
-from padsum.coordinator.models import load_checkpoint, replay_entries
+from padsum.coordinator.models import ModelLoader, load_checkpoint, replay_entries
 from padsum.coordinator.requests import JobInfo, NoJobError, PrunedError, RoundInfo, StoredAggregate, StoredModel
 from padsum.errors import PadsumError
 from padsum.learning.model import load_model
 from padsum.learning.progress import JobProgress
 from padsum.protocol.log import Entry, JobChanged, RoundAbandoned, RoundSaved
+from padsum.storage import FileWriter, write_durably
 
 _PRUNED_ADVICE = "has been pruned; give this command a backup directory as DIR"
 
 
 class Archive:
-    def __init__(self, log: LogReader, index_directory: Path) -> None:
+    def __init__(
+        self,
+        log: LogReader,
+        index_directory: Path,
+        load_model: ModelLoader = load_model,
+        write_file: FileWriter = write_durably,
+    ) -> None:
+        self._load_model = load_model
         self._log = log
-        self.job_index = JobIndex(log, index_directory)
+        self.job_index = JobIndex(log, index_directory, write_file)
 
     async def list_jobs(self) -> list[JobInfo]:
         return list(await self.job_index.list_jobs())
@@ -66,6 +74,8 @@ class Archive:
         async for entry in iterate_entries_backwards(self._log, max(self._log.state.pruned_index, 1), index):
             body = entry.body
             if isinstance(body, JobChanged) or (isinstance(body, RoundSaved) and body.has_checkpoint):
-                history = await load_checkpoint(self._log, body.model_digest)
-                return (await replay_entries(self._log, history, entry.index + 1, index)).model.serialize()
+                history = await load_checkpoint(self._log, body.model_digest, self._load_model)
+                return (
+                    await replay_entries(self._log, history, entry.index + 1, index, self._load_model)
+                ).model.serialize()
         raise PrunedError(f"the model of {description} {_PRUNED_ADVICE}")

@@ -12,7 +12,7 @@ from padsum.coordinator.requests import JobInfo
 from padsum.errors import PadsumError
 from padsum.learning.model import load_model
 from padsum.protocol.log import Entry, JobChanged, RoundSaved
-from padsum.storage import write_durably
+from padsum.storage import FileWriter, write_durably
 
 FORMAT_VERSION = 1
 FILE_NAME = "jobs.json"
@@ -30,7 +30,8 @@ class _IndexFile(msgspec.Struct, frozen=True):
 
 
 class JobIndex:
-    def __init__(self, log: LogReader, directory: Path) -> None:
+    def __init__(self, log: LogReader, directory: Path, write_file: FileWriter = write_durably) -> None:
+        self._write_file = write_file
         self._log = log
         self._path = directory / FILE_NAME
         self._content = self._saved_content = _read_file(self._path)
@@ -56,7 +57,7 @@ class JobIndex:
         if abs(self._log.state.index - self._saved_content.index) >= min_entry_count:
             await self.list_jobs()
             self._saved_content = self._content
-            await asyncio.to_thread(write_durably, self._path, msgspec.json.encode(self._content))
+            await asyncio.to_thread(self._write_file, self._path, msgspec.json.encode(self._content))
 
     async def _read_settings(self, job: JobInfo) -> JobInfo:
         if job.name is None and job.settings_index >= self._log.state.pruned_index:

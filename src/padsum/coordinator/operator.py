@@ -24,6 +24,7 @@ from padsum.protocol.operators import compute_key_digest, is_read_only
 from padsum.protocol.roster import SignedRoster, verify_roster
 from padsum.replication import messages
 from padsum.replication.errors import LeadershipLostError
+from padsum.storage import FileWriter, write_durably
 from padsum.transport.connection import Connection
 from padsum.transport.rpc import AccessDeniedError, NotLeaderError, serve_requests
 from padsum.transport.sessions import get_peer_expiry_times
@@ -59,12 +60,13 @@ class OperatorService:
         replica: RoundReplica,
         models: ModelStore,
         get_term: Callable[[], LeaderTerm | None],
+        write_file: FileWriter = write_durably,
     ) -> None:
         self._config = config
         self._replica = replica
-        self.archive = Archive(replica, config.data_directory)
+        self.archive = Archive(replica, config.data_directory, models.load_model, write_file)
         self._get_term = get_term
-        self.rosters = LatestRoster(config)
+        self.rosters = LatestRoster(config, write_file)
 
     async def run(self) -> None:
         """Maintain the roster and the job index until cancelled."""

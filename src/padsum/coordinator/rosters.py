@@ -10,7 +10,7 @@ import msgspec
 
 from padsum.config.nodes import ROSTER_FILE_NAME, CoordinatorConfig, read_latest_roster
 from padsum.protocol.roster import SignedRoster, verify_roster
-from padsum.storage import write_durably
+from padsum.storage import FileWriter, write_durably
 from padsum.transport.pem import build_revocation_list
 from padsum.transport.sessions import revoke_keys
 
@@ -18,7 +18,8 @@ logger = logging.getLogger(__name__)
 
 
 class LatestRoster:
-    def __init__(self, config: CoordinatorConfig) -> None:
+    def __init__(self, config: CoordinatorConfig, write_file: FileWriter = write_durably) -> None:
+        self._write_file = write_file
         self._config = config
         self.signed_roster = read_latest_roster(config)
         revoke_keys(self.signed_roster.roster.revoked_keys or ())
@@ -31,9 +32,9 @@ class LatestRoster:
         self.signed_roster = signed_roster
         revoke_keys(roster.revoked_keys or ())
         try:
-            write_durably(self._config.data_directory / ROSTER_FILE_NAME, msgspec.json.encode(signed_roster))
+            self._write_file(self._config.data_directory / ROSTER_FILE_NAME, msgspec.json.encode(signed_roster))
             if roster.revoked_etcd_serials:
-                write_durably(self._config.etcd_crl_path, build_revocation_list(roster.revoked_etcd_serials))
+                self._write_file(self._config.etcd_crl_path, build_revocation_list(roster.revoked_etcd_serials))
         except OSError as error:
             # A full disk must not delay a revocation.
             logger.error("cannot store roster version=%d: %s", roster.version, error)

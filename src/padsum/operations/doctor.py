@@ -9,8 +9,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Literal
 
-import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from padsum.config.address import Address
 from padsum.config.nodes import (
@@ -21,13 +21,11 @@ from padsum.config.nodes import (
     check_secret_permissions,
     list_listen_addresses,
     load_node_config,
-    read_latest_roster,
 )
 from padsum.config.ports import can_listen
 from padsum.datasets.dataset import check_patients, load_dataset
 from padsum.errors import ConfigError, PadsumError
-from padsum.formatting import format_ids
-from padsum.keys.client import KeyClient
+from padsum.keys.diagnosis import check_key_links
 from padsum.learning.job import BUILTIN_TRAINER
 from padsum.operations.client import OperatorClient
 from padsum.operations.limits import check_limits
@@ -35,7 +33,6 @@ from padsum.operations.probes import probe_coordinators
 from padsum.operations.renewal import check_credentials
 from padsum.replication.etcd.installation import find_etcd
 from padsum.replication.etcd.versions import describe_version_problems, parse_version, read_etcd_version
-from padsum.scheduling.settings import RoundSettings
 from padsum.storage import write_durably
 from padsum.transport.pem import describe_expiry, format_time
 
@@ -43,7 +40,6 @@ MIN_FREE_BYTES = 256 * 10**6
 # Six weeks of three-minute rounds store about 5 GB of aggregates.
 RECOMMENDED_COORDINATOR_FREE_BYTES = 10 * 10**9
 SLOW_FSYNC_S = 0.25
-MAX_LISTED_PEER_COUNT = 20
 
 Severity = Literal["ok", "warning", "failure"]
 Outcome = tuple[Severity, str]
@@ -56,8 +52,13 @@ class Finding(Struct, frozen=True):
     detail: str
 
 
-def check_bundle(bundle_directory: Path, *, is_offline: bool = False) -> list[Finding]:
-    """Run every check that applies to the bundle's role. `is_offline` omits those that need other nodes."""
+def check_bundle(
+    bundle_directory: Path, *, is_offline: bool = False, workload: dict[str, float] | None = None
+) -> list[Finding]:
+    """Run every check that applies to the bundle's role. `is_offline` omits those that need other nodes.
+
+    `workload` overrides the `parameter_count` and `round_interval_s` that the key links must supply.
+    """
     try:
         config = load_node_config(bundle_directory, NodeConfig)
     except PadsumError as error:
@@ -88,7 +89,10 @@ def check_bundle(bundle_directory: Path, *, is_offline: bool = False) -> list[Fi
     if can_connect and isinstance(config, OperatorConfig):
         run_check("etcd", lambda: asyncio.run(_check_etcd_versions(config)))
     if can_connect and isinstance(config, HospitalConfig):
-        run_check("key links", lambda: asyncio.run(_check_key_links(config)))
+        run_check(
+            "key links",
+            lambda: asyncio.run(check_key_links(replace(config, keys=replace(config.keys, **(workload or {}))))),
+        )
     return findings
 
 
@@ -192,26 +196,3 @@ async def _check_coordinators(config: HospitalConfig | CoordinatorConfig | Opera
     # One coordinator has to be the first to start.
     can_run = isinstance(config, CoordinatorConfig) or len(problems) < len(results) / 2
     return "warning" if can_run else "failure", detail
-
-
-async def _check_key_links(config: HospitalConfig) -> Outcome:
-    signed_roster = read_latest_roster(config)
-    peer_ids = sorted(signed_roster.roster.hospital_ids - {config.hospital_id})
-    # A running daemon owns the files in the real data directory.
-    with tempfile.TemporaryDirectory() as data_directory:
-        client = KeyClient(config.hospital_id, config.keys, config.credentials, Path(data_directory))
-        try:
-            client.set_roster(signed_roster)
-            stock_bytes, rates = await client.get_stock(peer_ids, RoundSettings().stock_lifetime_s)
-        finally:
-            await client.close()
-    dead_ids = [peer_ids[index] for index in np.flatnonzero((stock_bytes == 0) & (rates == 0))]
-    detail = (
-        f"{len(peer_ids) - len(dead_ids)} of {len(peer_ids)} have key, median stock {np.median(stock_bytes):,.0f} B"
-    )
-    if not dead_ids:
-        return "ok", detail
-    addresses = sorted({str(config.keys.get_device(config.hospital_id, peer_id).address) for peer_id in dead_ids})
-    dead_peers = format_ids("hospital", dead_ids, MAX_LISTED_PEER_COUNT)
-    detail += f"; none for the links to {dead_peers} at {', '.join(addresses)}"
-    return "warning" if len(peer_ids) - len(dead_ids) >= config.policy.min_participants - 1 else "failure", detail
