@@ -86,7 +86,7 @@ async def send_random_messages(connection, fuzzer, stock, received_counts):
         if isinstance(message, round_messages.Open | round_messages.LeaderRoundMessage):
             for _ in range(4):
                 connection.send(generate_frame(fuzzer, round_messages.HospitalRoundMessage | messages.Witness))
-        elif task_id and not isinstance(message, messages.Refusal):
+        elif "ended_round_id" in fuzzer.hints and task_id and not isinstance(message, messages.Refusal):
             round_id = fuzzer.hints["ended_round_id"]
             if round_id >= fuzzer.hints.get("round_id", round_id + 1):
                 return

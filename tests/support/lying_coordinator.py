@@ -6,7 +6,7 @@ from collections import defaultdict
 import numpy as np
 from msgspec.structs import replace
 
-from padsum.learning.model import create_model
+from padsum.coordinator.models import create_configured_model
 from padsum.masking.field import Field
 from padsum.masking.graph import GraphScheme
 from padsum.masking.layout import Layout
@@ -31,7 +31,7 @@ class LyingCoordinator:
     def __init__(self, config):
         self.config = config
         self.hospital_ids = tuple(sorted(config.roster.hospital_ids))
-        self.model = create_model(config.job)
+        self.model = create_configured_model(config, config.job)
         self.version = ModelVersion(0, 1, self.model.digest)
         self.round_id = 0
         self.boot_nonces = {}
@@ -64,7 +64,7 @@ class LyingCoordinator:
     async def start_round(self):
         """Abandon the last round, and wait until every hospital has a new update."""
         self.send(tuple(self.statuses), round_messages.Abandon(self.round_id))
-        expected = messages.Status(self.round_id, self.model.digest, is_ready=True)
+        expected = self.round_id, self.model.task.task_id, True
         await wait_until_async(lambda: all(self.statuses.get(key) == expected for key in self.hospital_ids))
         self.round_id += 1
 
@@ -184,7 +184,7 @@ class LyingCoordinator:
                 self.hellos[hospital_id], self.boot_nonces[hospital_id] = message, message.boot_nonce
                 self.send_welcome([hospital_id], self.version, self.model)
             elif isinstance(message, messages.Status):
-                self.statuses[hospital_id] = message
+                self.statuses[hospital_id] = message.ended_round_id, message.task_id, message.is_ready
             elif isinstance(message, round_messages.HospitalRoundMessage):
                 self.received[message.round_id, hospital_id, type(message)].append(message)
                 self._transcript.append((hospital_id, message))

@@ -17,7 +17,7 @@ from padsum.protocol.leader.widths import WidthController
 from padsum.protocol.messages import StockReport
 from padsum.protocol.model import Model
 from padsum.protocol.plan import RoundPlan
-from padsum.scheduling.decisions import Wait
+from padsum.scheduling.decisions import Link, Wait
 from padsum.scheduling.scheduler import Scheduler
 
 DECISION_INTERVAL_S_PER_HOSPITAL = 1e-4
@@ -28,6 +28,8 @@ class RoundPlanner:
         self, term: int, policy: Policy, sessions: Sessions, scheduler: Scheduler, health: Health, timing: Timing
     ) -> None:
         self.widths = WidthController()
+        # The links whose key fails a health test at either end.
+        self.unhealthy_links: Set[Link] = frozenset()
         self.next_decision_at = -math.inf
         self._term = term
         # The policy of the last plan, whose `min_participants` may exceed the federation's.
@@ -64,7 +66,7 @@ class RoundPlanner:
             sessions.member_ids,
             usable_ids,
             ready_ids,
-            self._health.get_blocked_links(now),
+            self._health.get_blocked_links(now) | self.unhealthy_links,
         )
         timing.key_period_s = self._scheduler.period_s
         if isinstance(decision, Wait):
