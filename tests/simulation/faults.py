@@ -27,6 +27,10 @@ WEIGHTS = {
     "total_power_loss": 1,
     "majority_crash": 2,
     "stale_majority": 1,
+    "interrupted_recovery": 0.7,
+    "overlap_failover": 1,
+    "faulty_hospital": 1.5,
+    "large_updates": 1.5,
     "deposed_leader": 0.7,
     "torn_write": 1,
     "full_disk": 2,
@@ -132,7 +136,7 @@ class Faults:
 
     def _crash(self, machine, duration_s, *, is_power_loss, files=None):
         """The machine may return with an old or empty disk, unless a majority of the replicas would then have one."""
-        machine.stop(is_power_loss=is_power_loss)
+        self._stop_machine(machine, duration_s, is_power_loss=is_power_loss)
         coordinators = self._simulation.coordinators
         loss_count = sum(item.has_lost_writes or item is machine for item in coordinators)
         if files is None and self._generator.random() < 0.5:
@@ -142,12 +146,16 @@ class Faults:
             self._simulation.log(f"  {machine.name} gets a disk with file_count={len(files)}")
             machine.disk.restore(files)
             machine.has_lost_writes = True
+
+    def _stop_machine(self, machine, duration_s, *, is_power_loss=False):
+        machine.stop(is_power_loss=is_power_loss)
         self._repair_after(duration_s * self._generator.uniform(0.5, 1), lambda: machine.start())
 
     def _partition(self, inside, outside, duration_s, directions=(1, -1)):
         network = self._simulation.network
         cut = network.add_partition(inside, outside, directions)
-        self._repair_after(duration_s, lambda: network.partitions.remove(cut))
+        self._repair_after(duration_s, repair := lambda: network.partitions.remove(cut))
+        return repair
 
     def _continue_after(self, delay_s, callback, duration_s):
         """Run the second step of a fault, and keep the faults going for `duration_s` after it."""
@@ -246,6 +254,16 @@ class Faults:
         if self._generator.random() < 0.5:
             original.process.pause(2 * duration_s)
         self._repair_after(3 * duration_s, copy.stop)
+
+    def inject_faulty_hospital(self, duration_s):
+        """A faulty hospital is left out for an hour, so each fault hits the same one, if rounds can do without it."""
+        hospitals = self._simulation.hospitals
+        if len(hospitals) > self._simulation.policy.min_participants:
+            probability = self._generator.choice((0.3, 1.0))
+            self._set_temporarily(hospitals[-1], "corruption_probability", probability, 0.0, 2 + duration_s)
+
+    def inject_large_updates(self, duration_s):
+        self._set_temporarily(self._simulation, "has_large_updates", True, False, 2 + duration_s)
 
     def inject_full_disk(self, duration_s):
         for machine in self._select_machines():

@@ -11,12 +11,14 @@ from padsum.protocol.roster import Member, Roster, sign_roster
 from padsum.protocol.signing import Signer
 from padsum.scheduling.settings import RoundSettings
 from tests.simulation.checker import Checker, decode_frame
-from tests.simulation.faults import Faults
 from tests.simulation.keys import KeyService
+from tests.simulation.learning import Contributor, TinyModel
+from tests.simulation.long_updates import LongContributor, LongModel
 from tests.simulation.loop import Timeline
 from tests.simulation.machines import AUTHORITY_KEY, CoordinatorMachine, HospitalMachine
 from tests.simulation.network import Network
 from tests.simulation.patches import patch_product
+from tests.simulation.staged_faults import StagedFaults
 
 PROGRESS_TIMEOUT_S = 45.0
 LONG_FAULT_PERIOD_S = 40
@@ -53,15 +55,22 @@ class Simulation:
         )
         # Without pacing, the key supply limits the rounds.
         rate, sigma = 600 if self.settings.interval_s else 130, generator.choice((0, 0.3))
+        self.model_type, self.contributor_type = TinyModel, Contributor
+        if self.settings.scheme == "striped" and generator.random() < 0.4:
+            self.model_type, self.contributor_type, rate = LongModel, LongContributor, 2 * rate
         links = itertools.combinations(range(hospital_count), 2)
         rates = {link: rate * max(generator.lognormvariate(0, sigma), 0.7) for link in links}
+        if self.settings.scheme == "striped" and generator.random() < 0.25:
+            # These links never deliver key.
+            rates |= dict.fromkeys(generator.sample(list(rates), generator.randint(1, 6)), 1e-9)
+        self.key_rates, self.has_large_updates = rates, False
         self.key_service = KeyService(self.timeline, rates, self.settings.stock_lifetime_s + 3)
         self.mean_training_time_s = generator.choice((0.01, 0.1))
         self.coordinators = [CoordinatorMachine(self, key) for key in range(generator.choice((3,) * 7 + (5,)))]
         self.hospitals = [HospitalMachine(self, key) for key in range(hospital_count)]
         disks = [machine.disk for machine in self.coordinators]
         self.checker = Checker(self.timeline, threshold, self.policy.min_participants, self.key_service.keys, disks)
-        self.faults = Faults(self, fault_kinds)
+        self.faults = StagedFaults(self, fault_kinds)
         self.signed_roster = None
         # A round may need a quarantined link, so the progress timeout starts after the last quarantine.
         self.quarantine_end_time = 0.0
@@ -123,20 +132,22 @@ class Simulation:
             virtual_seconds=round(timeline.now),
             opened_rounds=len(checker.rounds),
             saved_rounds=len(checker.saved_rounds),
+            narrow_rounds=sum("width" in round_.plan["task"] for round_ in checker.rounds.values()),
             generations=len(self.etcd_clusters),
             witness_recoveries=leader.state.recovery_term > 0,
         )
         return Result(self._trace.hexdigest(), timeline.now - repaired_at, counts + self.faults.counts)
 
     def _find_missing_progress(self, repaired_at):
-        """Every hospital must be listed in and show a round opened after the repairs, and every replica must vote."""
+        """Every hospital must show a round opened after the repairs and, unless faulty, be listed in one."""
         checker = self.checker
         round_ids = [key for key in checker.saved_rounds if checker.rounds[key].opened_at > repaired_at]
         listed_ids = {key for round_id in round_ids for key in checker.saved_rounds[round_id]["participant_ids"]}
         idle_ids = [
             machine.node_id
             for machine in self.hospitals
-            if machine.node_id not in listed_ids or checker.shown_round_ids[machine.name] < min(round_ids)
+            if machine.node_id not in listed_ids | self.network.faulty_ids
+            or checker.shown_round_ids[machine.name] < min(round_ids, default=0)
         ]
         states = Counter(machine.replica_state for machine in self.coordinators)
         leaders = [machine.term.leader for machine in self.coordinators if machine.term]

@@ -13,7 +13,6 @@ from padsum.transport.tls import Address
 from tests.simulation.disk import REPLICA_DISK, Disk, DiskPath
 from tests.simulation.etcd import EtcdServer
 from tests.simulation.keys import KeyClient
-from tests.simulation.learning import Contributor, TinyModel
 from tests.simulation.loop import Process
 
 AUTHORITY_KEY = b"authority"
@@ -31,6 +30,7 @@ class Machine:
         self.snapshots = []
         self.latency_s = simulation.generator.choice((0.001, 0.005, 0.02))
         self.is_powered = True
+        self.corruption_probability = 0.0
         self.process = None
         self.network.machines[self.name] = self
 
@@ -85,7 +85,7 @@ class HospitalMachine(Machine):
         config = self.build_config(
             process, hospital_id=self.node_id, max_staleness_s=5.0, coordinator_addresses=addresses, keys=keys
         )
-        contributor = Contributor(simulation.generator, simulation.checker, process)
+        contributor = simulation.contributor_type(simulation.generator, simulation.checker, process)
         await run_hospital(
             config,
             observer=observer,
@@ -109,13 +109,23 @@ class CoordinatorMachine(Machine):
     replica_state = coordinator = etcd = None
 
     @property
+    def is_serving(self):
+        return self.process.is_alive and self.coordinator is not None
+
+    @property
     def term(self):
         """The LeaderTerm, while this machine believes that it leads."""
-        return self.coordinator.hospitals.term if self.process.is_alive and self.coordinator else None
+        return self.coordinator.hospitals.term if self.is_serving else None
 
     @property
     def replica_machine(self):
         return self.coordinator.replica._machine
+
+    def hold_rounds(self):
+        """Let this term open no round until the returned function is called."""
+        leadership = self.term._leadership
+        leadership.is_handing_over = True
+        return lambda: setattr(leadership, "is_handing_over", False)
 
     def is_committing(self, body_type):
         """Return whether the current etcd transaction commits an entry of `body_type`."""
@@ -155,7 +165,9 @@ class CoordinatorMachine(Machine):
             # Polling takes most of a seed's CPU time. All timeouts keep their values.
             **({} if simulation.is_long else {"tick_s": 0.4, "report_interval_s": 0.6}),
         )
-        self.coordinator = Coordinator(config, observer, environment, lambda *_: TinyModel(), checkpoint_period=3)
+        self.coordinator = Coordinator(
+            config, observer, environment, lambda *_: simulation.model_type(), checkpoint_period=3
+        )
         await self.coordinator.run(context=None)
 
     async def handle_operator_request(self, request):
@@ -164,6 +176,8 @@ class CoordinatorMachine(Machine):
     def handle_event(self, process, event):
         if isinstance(event, events.LinkQuarantined):
             self.simulation.quarantine_end_time = process.get_local_time() + event.duration_s
+        elif isinstance(event, events.RoundAbandonCommitted) and "does not fit" in event.reason:
+            self.simulation.faults.counts["overflows"] += 1
         elif isinstance(event, events.ReplicaStateChanged):
             self.replica_state = event.state
             self.has_lost_writes = self.has_lost_writes and event.state not in ("leader", "follower")

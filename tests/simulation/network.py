@@ -5,6 +5,8 @@ import math
 from collections import deque
 from types import SimpleNamespace
 
+import msgspec
+
 RETRANSMISSION_INTERVAL_S = 0.3
 
 
@@ -39,7 +41,7 @@ class Endpoint:
         if self.process.is_alive:
             network = self.network
             network.observe_frame(self.process, self.peer.process, parts[1])
-            self.transmit(b"".join(parts))
+            self.transmit(parts[0] + network.corrupt_frame(self.process.machine, parts[1]))
             if network.disorder_probability and network.generator.random() < network.disorder_probability:
                 self._disorder_packets()
 
@@ -95,6 +97,8 @@ class Network:
     def __init__(self, timeline, observe_frame):
         self.timeline, self.generator, self.observe_frame = timeline, timeline.generator, observe_frame
         self.machines = {}
+        # The hospitals that have sent a wrong payload.
+        self.faulty_ids = set()
         self.endpoints, self.disordered_endpoints = {}, {}
         self.disorder_probability = 0.0
         # Each partition is a set of (sender name, recipient name).
@@ -115,6 +119,17 @@ class Network:
 
     def draw_latency(self, sender, recipient):
         return (sender.machine.latency_s + recipient.machine.latency_s) * (0.5 - math.log(1 - self.generator.random()))
+
+    def corrupt_frame(self, machine, frame):
+        """Decrement a byte in the payload of an upload or a response. Packed symbols then stay inside the field."""
+        if not machine.corruption_probability or self.generator.random() >= machine.corruption_probability:
+            return frame
+        payload = msgspec.msgpack.decode(frame).get("payload", b"")
+        if not any(payload):
+            return frame
+        self.faulty_ids.add(machine.node_id)
+        index = frame.index(payload) + self.generator.choice([index for index, byte in enumerate(payload) if byte])
+        return frame[:index] + bytes([frame[index] - 1]) + frame[index + 1 :]
 
     def listen(self, process, create_protocol):
         self._listeners[process] = create_protocol

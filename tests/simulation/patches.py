@@ -79,7 +79,7 @@ def _build_replacements(simulation):
         "create_client_context": lambda credentials: None,
         "lock_directory": lambda directory: contextlib.nullcontext(),
         "GlobalModel": learning.TinyModel,
-        "load_model": learning.load_model,
+        "load_model": lambda data: simulation.model_type(learning.load_model(data).steps),
     }
     return {
         **{f"{module}.{name}": value for name, value in imported_names.items() for module in _find_importers(name)},

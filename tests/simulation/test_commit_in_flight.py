@@ -9,8 +9,9 @@ from padsum.protocol.log import RoundSaved
 from padsum.replication import driver
 from padsum.transport.rpc import NotLeaderError
 from tests.simulation.loop import ViolationError
-from tests.simulation.test_planted_bugs import BUGS, edit_function
+from tests.simulation.test_planted_bugs import BUGS
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy
+from tests.support.planting import plant_wrappers
 
 PAUSE_S = 12.0
 
@@ -51,8 +52,8 @@ def run_sequence(monkeypatch, restart_files=None):
         simulation.network.add_partition([leader], followers)
         run_until(simulation, lambda: checker.shown_round_ids[hospital.name] >= round_ids[0], PAUSE_S)
         # The successor saves no further round, so the deposed leader lacks only the round in flight.
-        [successor] = [machine.term.leader for machine in followers if machine.term]
-        successor.is_held = True
+        [successor] = [machine for machine in followers if machine.term]
+        release_rounds = successor.hold_rounds()
         assert max(checker.saved_rounds) == round_ids[0]
         monkeypatch.setattr(checker, "observe_message", record_welcome)
         simulation.network.add_partition([hospital], followers)
@@ -64,7 +65,7 @@ def run_sequence(monkeypatch, restart_files=None):
         leader.process.start(request_model(), may_return=True)
         run_until(simulation, lambda: leader.term is None and replies)
         monkeypatch.setattr(checker, "observe_message", observe_message)
-        successor.is_held = False
+        release_rounds()
         simulation.network.partitions.clear()
 
     simulation.run(run_faults)
@@ -83,7 +84,6 @@ def test_restarted_hospital_is_offered_no_version(monkeypatch, restart_files):
 
 
 def test_checker_catches_a_missing_fence_although_the_hospital_refuses_the_version(monkeypatch):
-    for edit in BUGS["version_confirmed_without_a_fence"].edits:
-        edit_function(monkeypatch, *edit)
+    plant_wrappers(monkeypatch, BUGS["version_confirmed_without_a_fence"].wrappers)
     with pytest.raises(ViolationError, match="is offered round_id"):
         run_sequence(monkeypatch, dict)

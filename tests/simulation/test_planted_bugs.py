@@ -1,162 +1,154 @@
-"""Each bug is an edit of the product's source. Random seeds with the named kinds of fault must expose it."""
+"""Random seeds with the named kinds of fault must expose each planted bug as a violation of the named promise."""
 
-import inspect
-import pkgutil
-import textwrap
+import copy
+import math
+import random
 from typing import NamedTuple
 
 import pytest
+from msgspec.structs import force_setattr, replace
 
+from padsum.masking.pad import Pad
+from padsum.protocol.messages import Welcome
+from tests.replication.exploration.bugs import REPLICA_BUGS
 from tests.simulation.federation import Simulation
 from tests.simulation.loop import ViolationError
+from tests.support.planting import plant_wrappers, return_constant
 
 MAX_SEED_COUNT = 80
 ROUND = "protocol.hospital.round.HospitalRound"
-OPEN_ROUND = "protocol.leader.collection.OpenRound"
-HOSPITAL = "protocol.hospital.machine.Hospital"
+LEADER = "protocol.leader.machine.Leader"
 
 
 class Bug(NamedTuple):
-    """`edits` are (function, old text, new text)."""
-
     promise: str
     fault_kinds: tuple
-    edits: list
+    wrappers: dict
+
+
+def zero_pads(mask_update, self, sender_id, vector, pad_symbols, *arguments):
+    for symbols in pad_symbols:
+        symbols.fill(0)
+    return mask_update(self, sender_id, vector, pad_symbols, *arguments)
+
+
+def keep_update(take_update, self, *arguments):
+    pending = copy.copy(self._pending)
+    result, self._pending = take_update(self, *arguments), pending
+    return result
+
+
+def omit_missing_pads(find_sender_ids, self, expected_ids):
+    sender_ids = find_sender_ids(self, self.plan.layout.contributor_ids)
+    return sender_ids and tuple(key for key in sender_ids if key in self._held_symbols)
+
+
+def subtract_a_pad_twice(initialize, self, *arguments):
+    initialize(self, *arguments)
+    compute_response, self._coder = self._coder.compute_response, copy.copy(self._coder)
+    self._coder.compute_response = lambda key, ids, pads, share: compute_response(key, ids, pads + pads[:1], share)
+
+
+def offer_the_checkpoint(build_welcome, self, hospital_id, state, *arguments):
+    messages = build_welcome(self, hospital_id, state, *arguments)
+    return [replace(item, version=state.checkpoint) if isinstance(item, Welcome) else item for item in messages]
+
+
+def skip_confirmation(handle_welcome, self, welcome):
+    self.is_confirmed = self.is_confirmed or welcome.version != self.durable.version
+    return handle_welcome(self, welcome)
+
+
+def skip_the_fence(handle_hello, self, hospital_id, hello, now):
+    handle_hello(self, hospital_id, replace(hello, is_confirmed=True), now)
+
+
+def lower_minimum(plan):
+    """Return a plan with the same hash."""
+    lowered = replace(plan, policy=copy.copy(plan.policy))
+    force_setattr(lowered.policy, "min_participants", plan.policy.min_participants - 1)
+    vars(lowered)["plan_hash"] = plan.plan_hash
+    return lowered
+
+
+def initialize_with_lower_minimum(initialize, self, plan, *arguments):
+    initialize(self, lower_minimum(plan), *arguments)
+
+
+def invent_missing_pads(handle_pads, self, request, pads):
+    generator, peer_ids = random.Random(0), getattr(request, "peer_ids", ())
+    invented = {key: Pad(bytes(16), bytearray(generator.randbytes(request.size_bytes)), math.inf) for key in peer_ids}
+    handle_pads(self, request, invented | pads)
 
 
 BUGS = {
-    "pads_zeroed_before_masking": Bug(
-        "P1",
-        (),
-        [(f"{ROUND}.mask_update", "tags = self._coder", "_zero_symbols(pad_symbols); tags = self._coder")],
-    ),
-    "update_kept_after_masking": Bug(
-        "P1",
-        (),
-        [("protocol.hospital.updates.Updates.take_update", "self._pending.pop(", "self._pending.get(")],
-    ),
+    "pads_zeroed_before_masking": Bug("P1", (), {"masking.coder.RoundCoder.mask_update": zero_pads}),
+    "update_kept_after_masking": Bug("P1", (), {"protocol.hospital.updates.Updates.take_update": keep_update}),
     "response_without_a_missing_pad": Bug(
-        "P1",
-        ("key_server_restart", "connection_resets"),
-        [
-            (
-                f"{ROUND}._find_sender_ids",
-                "sender_ids if available_ids.issuperset(sender_ids)",
-                "tuple(key for key in sender_ids if key in self._held_pads) if True",
-            )
-        ],
+        "P1", ("key_server_restart", "connection_resets"), {f"{ROUND}._find_sender_ids": omit_missing_pads}
     ),
     "no_expiry_check_after_the_arithmetic": Bug(
-        "P2", ("arithmetic_pause",), [(f"{ROUND}.mask_update", "check_expiry(ordered_pads, used_at)", "pass")]
+        "P2", ("arithmetic_pause",), {"protocol.hospital.round.check_expiry": return_constant(None)}
     ),
-    "pads_kept_after_an_abandoned_round": Bug(
-        "P2", ("coordinator_crash",), [(f"{ROUND}.end", "*self._destroy_secrets(), ", "")]
-    ),
-    "response_consumes_a_used_key": Bug(
-        "P2",
-        (),
-        [
-            (
-                f"{ROUND}.compute_response",
-                "[self._held_symbols[sender_id] for sender_id in sender_ids]",
-                "[self._held_symbols[sender_id] for sender_id in sender_ids + sender_ids[:1]]",
-            )
-        ],
-    ),
-    "commit_without_a_majority": Bug(
-        "P3",
-        ("partition", "slow_machine"),
-        [
-            (
-                "replication.machine.leader._get_quorum_value",
-                "[-view.majority]",
-                "[-1]",
-            )
-        ],
-    ),
+    "pads_kept_after_an_abandoned_round": Bug("P2", ("coordinator_crash",), {f"{ROUND}.end": return_constant([])}),
+    "response_consumes_a_used_key": Bug("P2", (), {f"{ROUND}.__init__": subtract_a_pad_twice}),
+    "commit_without_a_majority": Bug("P3", ("partition", "slow_machine"), REPLICA_BUGS["commit_without_a_majority"]),
     "restarted_replica_trusts_its_disk": Bug(
         "P3",
         ("stale_majority",),
-        [
-            ("replication.machine.recovery.has_complete_log", "sum(not report.is_trusted for report in present)", "0"),
-            ("coordinator.witnesses.Witnesses.observe_entry", "get_monotonic_time(), entry", "0.0, None"),
-        ],
+        REPLICA_BUGS["restarted_replica_trusts_its_disk"]
+        | {"coordinator.witnesses.Witnesses.observe_entry": return_constant(None)},
+    ),
+    "trust_before_the_recovery_is_recorded": Bug(
+        "P3", ("interrupted_recovery",), REPLICA_BUGS["trust_before_the_recovery_is_recorded"]
     ),
     "welcome_without_the_rounds_of_this_term": Bug(
-        "P3",
-        ("hospital_crash",),
-        [("protocol.leader.sessions.Sessions.build_welcome", "version=state.version,", "version=state.checkpoint,")],
+        "P3", ("hospital_crash",), {"protocol.leader.sessions.Sessions.build_welcome": offer_the_checkpoint}
     ),
     "version_shown_after_a_restart": Bug(
-        "P4",
-        ("hospital_crash",),
-        [("protocol.hospital.versions.Versions.handle_welcome", "was_confirmed and is_saved_round", "is_saved_round")],
+        "P4", ("hospital_crash",), {"protocol.hospital.versions.Versions.handle_welcome": skip_confirmation}
     ),
-    "version_confirmed_without_a_fence": Bug(
-        "P4", ("deposed_leader",), [("protocol.leader.machine.Leader.handle_hello", "if hello.is_confirmed", "if True")]
-    ),
-    "field_too_small_for_the_sum": Bug(
-        "P5",
-        (),
-        [
-            ("masking.segments.choose_vector_format", "task.bound * contributor_count", "task.bound * 3"),
-            ("masking.checksum.ChecksumContext.verify_sum", "if not np.array_equal(", "if False and np.array_equal("),
-        ],
+    "version_confirmed_without_a_fence": Bug("P4", ("deposed_leader",), {f"{LEADER}.handle_hello": skip_the_fence}),
+    "overflow_of_the_narrow_field_is_saved": Bug(
+        "P5", ("large_updates",), {"masking.checksum.ChecksumContext.verify_sum": return_constant(None)}
     ),
     "minimum_list_size_off_by_one": Bug(
         "P6",
         ("hospital_crash", "hospital_pause"),
-        [
-            (f"{OPEN_ROUND}.poll", ">= self.plan.policy.min_participants", ">= self.plan.policy.min_participants - 1"),
-            (
-                "protocol.leader.summation.Summation.close_round",
-                "policy.min_participants",
-                "policy.min_participants - 1",
+        {
+            "protocol.leader.collection.OpenRound.__init__": initialize_with_lower_minimum,
+            "protocol.leader.summation.Summation.__init__": initialize_with_lower_minimum,
+            "protocol.hospital.round.check_list": (
+                lambda check_list, ids, groups, plan, *rest: check_list(ids, groups, lower_minimum(plan), *rest)
             ),
-            ("protocol.hospital.checks.check_list", "< plan.policy.min_participants", "< 9"),
-        ],
+        },
     ),
     "local_randomness_replaces_missing_key": Bug(
         "P7",
         ("key_outage", "key_server_restart"),
-        [
-            (
-                f"{HOSPITAL}.handle_pads",
-                "self._upload_update(round_, pads)",
-                "self._upload_update(round_, {key: pads.get(key) or Pad(bytes(16), "
-                "bytearray(np.random.default_rng(key).bytes(request.size_bytes)), math.inf) "
-                "for key in request.peer_ids})",
-            )
-        ],
+        {"protocol.hospital.machine.Hospital.handle_pads": invent_missing_pads},
     ),
     "skips_beyond_the_limit": Bug(
         "P7",
         ("key_outage", "key_server_restart"),
-        [("masking.striped.StripedScheme._check_skips", "> self.skip_limit", "> self.skip_limit + 1")],
+        {"masking.striped.StripedScheme._check_skips": lambda check, self, key, ids: check(self, key, tuple(ids)[1:])},
     ),
-    "skipped_round_ids_not_announced": Bug(
+    "new_leader_never_ends_an_inherited_round": Bug(
         "progress",
-        ("majority_crash",),
-        [("protocol.leader.machine.Leader._end_round", "self._welcome(hospital_id)", "pass")],
+        ("coordinator_crash",),
+        {
+            "protocol.leader.rounds.LeaderRound.build_final_commit": (
+                lambda build_commit, self, *arguments: self.open_phase and build_commit(self, *arguments)
+            )
+        },
     ),
 }
-
-
-def edit_function(monkeypatch, name, old_text, new_text):
-    """Replace the function's code object, which also reaches the modules that have imported it by name."""
-    function = pkgutil.resolve_name(f"padsum.{name}")
-    source = textwrap.dedent(inspect.getsource(function))
-    assert source.count(old_text) == 1, f"{name} must contain old_text={old_text!r} once"
-    namespace = dict(function.__globals__)
-    exec(source.replace(old_text, new_text), namespace)
-    monkeypatch.setattr(function, "__code__", namespace[function.__name__].__code__)
 
 
 @pytest.mark.parametrize("name", BUGS)
 def test_simulation_catches_planted_bug(monkeypatch, name):
     bug, violations = BUGS[name], []
-    for edit in bug.edits:
-        edit_function(monkeypatch, *edit)
+    plant_wrappers(monkeypatch, bug.wrappers)
     for seed in range(MAX_SEED_COUNT):
         try:
             Simulation(seed, fault_kinds=bug.fault_kinds).run()
@@ -164,5 +156,7 @@ def test_simulation_catches_planted_bug(monkeypatch, name):
             violations.append(f"seed {seed}: {violation}")
             if violation.promise == bug.promise:
                 print(name, violations[-1])
+                monkeypatch.undo()
+                Simulation(seed, fault_kinds=bug.fault_kinds).run()
                 return
     pytest.fail(f"no seed violates {bug.promise}; other violations: {violations[:5]}")

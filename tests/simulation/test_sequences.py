@@ -153,7 +153,7 @@ def test_roster_change_on_one_absent_and_one_old_disk_is_awaited():
         timeline = simulation.timeline
         first, second, stale = run_until_healthy(simulation)
         leader = first.term.leader
-        leader.is_held = True
+        first.hold_rounds()
         run_until(simulation, lambda: leader.is_idle)
         timeline.run_until(timeline.now + 1)
         old_files = dict(second.disk.files)
@@ -161,7 +161,6 @@ def test_roster_change_on_one_absent_and_one_old_disk_is_awaited():
         simulation.faults.counts["roster_change"] = 1
         simulation.faults.inject_roster_change(0)
         run_until(simulation, lambda: leader.sessions.roster.version == 2)
-        leader.is_held = True
         timeline.run_until(timeline.now + 1)
         first.stop()
         second.stop()

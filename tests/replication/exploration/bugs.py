@@ -1,0 +1,51 @@
+"""Each bug removes one safeguard of the replica machine."""
+
+from msgspec.structs import replace
+
+from tests.support.planting import return_constant
+
+REPLICA = "replication.machine.replica.ReplicaMachine"
+LEADER = "replication.machine.leader.LeaderRole"
+
+
+def _trust_every_disk(has_complete_log, replica_ids, writer_ids, reports):
+    return has_complete_log(replica_ids, writer_ids, [replace(report, is_trusted=True) for report in reports])
+
+
+def _ignore_exclusions(get_voters, self, view):
+    return get_voters(self, replace(view, own=replace(view.own, local=replace(view.own.local, excluded_id_sets=((),)))))
+
+
+def _skip_catch_up(stop_voting, self, min_generation, catch_up=None):
+    if catch_up is not None and not catch_up.is_installation:
+        catch_up = replace(catch_up, position=self.view.own.local.last)
+    stop_voting(self, min_generation, catch_up)
+
+
+def _accept_any_term(store_append, self, view):
+    term = self._term
+    if self.append is not None:
+        self._term = self.append.ballot.term
+        last_ballot = min(view.own.local.last_ballot, replace(self.append.ballot, sequence=0))
+        if view.own.local.last_ballot.term > self._term:
+            view = replace(view, own=replace(view.own, local=replace(view.own.local, last_ballot=last_ballot)))
+    store_append(self, view)
+    self._term = term
+
+
+REPLICA_BUGS = {
+    "trust_before_the_recovery_is_recorded": {
+        f"{REPLICA}._has_proven_log": lambda _, self, view: view.own.generation is not None
+    },
+    "restarted_replica_trusts_its_disk": {"replication.machine.recovery.has_complete_log": _trust_every_disk},
+    "commit_without_a_majority": {
+        "replication.machine.leader._get_quorum_value": lambda _, view, values: max(values, default=0)
+    },
+    "excluded_replica_counts_for_commits": {f"{LEADER}._get_voters": _ignore_exclusions},
+    "vote_without_catching_up": {f"{REPLICA}._stop_voting": _skip_catch_up},
+    "append_of_a_deposed_leader": {f"{REPLICA}._store_append": _accept_any_term},
+    "admission_without_a_majority": {f"{LEADER}._may_admit": lambda call, self, sequence, _: call(self, sequence, 0)},
+    "promises_not_asked_twice": {
+        "replication.machine.proposer.Proposer._have_promises_overlapped": return_constant(True)
+    },
+}
