@@ -12,7 +12,7 @@ from padsum.protocol.signing import Signer
 from padsum.scheduling.settings import RoundSettings
 from tests.simulation.checker import Checker, decode_frame
 from tests.simulation.keys import KeyService
-from tests.simulation.learning import Contributor, TinyModel
+from tests.simulation.learning import Contributor, TinyModel, load_model
 from tests.simulation.long_updates import LongContributor, LongModel
 from tests.simulation.loop import Timeline
 from tests.simulation.machines import AUTHORITY_KEY, CoordinatorMachine, HospitalMachine
@@ -76,6 +76,9 @@ class Simulation:
         self.quarantine_end_time = 0.0
         self._trace = hashlib.blake2s()
         self._last_frame = None
+
+    def load_model(self, data):
+        return self.model_type(load_model(data).steps)
 
     def log(self, text):
         if self.is_verbose:

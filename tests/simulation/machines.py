@@ -5,10 +5,9 @@ from types import SimpleNamespace
 
 from padsum import events
 from padsum.config.keys import KeySettings, KeyShard
-from padsum.coordinator.daemon import Coordinator
+from padsum.coordinator.daemon import Coordinator, CoordinatorEnvironment
 from padsum.hospital.daemon import run_hospital
 from padsum.protocol.signing import Signer
-from padsum.replication.environment import Environment
 from padsum.transport.tls import Address
 from tests.simulation.disk import REPLICA_DISK, Disk, DiskPath
 from tests.simulation.etcd import EtcdServer
@@ -57,6 +56,7 @@ class Machine:
             roster=simulation.signed_roster.roster,
             authority_public_key=AUTHORITY_KEY,
             policy=simulation.policy,
+            load_authority_certificate=lambda: None,
             load_signer=lambda: Signer(self.certificate_name.encode()),
             **fields,
         )
@@ -155,7 +155,10 @@ class CoordinatorMachine(Machine):
             job="tiny",
         )
         simulation, generator = self.simulation, self.simulation.generator
-        environment = Environment(
+        environment = CoordinatorEnvironment(
+            create_model=lambda *_: simulation.model_type(),
+            load_model=simulation.load_model,
+            checkpoint_period=3,
             disk=REPLICA_DISK,
             create_etcd=lambda _: EtcdServer(simulation, process),
             create_client_context=lambda _: None,
@@ -165,9 +168,7 @@ class CoordinatorMachine(Machine):
             # Polling takes most of a seed's CPU time. All timeouts keep their values.
             **({} if simulation.is_long else {"tick_s": 0.4, "report_interval_s": 0.6}),
         )
-        self.coordinator = Coordinator(
-            config, observer, environment, lambda *_: simulation.model_type(), checkpoint_period=3
-        )
+        self.coordinator = Coordinator(config, observer, environment)
         await self.coordinator.run(context=None)
 
     async def handle_operator_request(self, request):

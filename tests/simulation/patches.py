@@ -48,7 +48,7 @@ class HashKey:
 
 @cache
 def _find_importers(name):
-    prefixes = ("padsum.coordinator.", "padsum.hospital.")
+    prefixes = ("padsum.hospital.",)
     return [
         key.removeprefix("padsum.")
         for key, item in sys.modules.items()
@@ -79,7 +79,7 @@ def _build_replacements(simulation):
         "create_client_context": lambda credentials: None,
         "lock_directory": lambda directory: contextlib.nullcontext(),
         "GlobalModel": learning.TinyModel,
-        "load_model": lambda data: simulation.model_type(learning.load_model(data).steps),
+        "load_model": simulation.load_model,
     }
     return {
         **{f"{module}.{name}": value for name, value in imported_names.items() for module in _find_importers(name)},

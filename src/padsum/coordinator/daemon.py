@@ -4,6 +4,7 @@ import asyncio
 import logging
 import ssl
 from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
 from typing import Any
 
 from padsum.audit.log import AuditLog
@@ -20,7 +21,8 @@ from padsum.dashboard.snapshot import GetSnapshot, SnapshotSource
 from padsum.errors import PadsumError
 from padsum.events import LeadershipGained, MessageRefused, NodeStarted, Observer
 from padsum.learning.job import JobSpec
-from padsum.protocol.leader.machine import Leader
+from padsum.learning.model import GlobalModel, load_model
+from padsum.protocol.leader.machine import CHECKPOINT_PERIOD, Leader
 from padsum.protocol.log import JobChanged, RosterChanged, RoundClosed
 from padsum.protocol.model import Model
 from padsum.protocol.roster import Roster
@@ -36,23 +38,23 @@ RETRY_INTERVAL_S = 0.5
 logger = logging.getLogger(__name__)
 
 
-class Coordinator:
-    """`create_model` returns the first model of the configured job."""
+@dataclass(frozen=True, kw_only=True)
+class CoordinatorEnvironment(Environment):
+    create_model: Callable[[CoordinatorConfig, JobSpec], Model] = create_configured_model
+    load_model: Callable[[bytes], GlobalModel] = load_model
+    checkpoint_period: int = CHECKPOINT_PERIOD
 
-    def __init__(
-        self,
-        config: CoordinatorConfig,
-        observer: Observer,
-        environment: Environment | None = None,
-        create_model: Callable[[CoordinatorConfig, JobSpec], Model] = create_configured_model,
-        checkpoint_period: int | None = None,
-    ) -> None:
-        self._create_model, self._checkpoint_period = create_model, checkpoint_period
+
+class Coordinator:
+    def __init__(self, config: CoordinatorConfig, observer: Observer, environment: CoordinatorEnvironment) -> None:
+        self._environment = environment
         self._config = config
         self._observer = observer
         self.replica = RoundReplica(config, observer, environment)
-        self._models = ModelStore(self.replica)
-        self.operators = OperatorService(config, self.replica, self._models, lambda: self.hospitals.term)
+        self._models = ModelStore(self.replica, environment.load_model)
+        self.operators = OperatorService(
+            config, self.replica, self._models, lambda: self.hospitals.term, write_file=environment.disk.write_durably
+        )
         self.hospitals: HospitalConnections = HospitalConnections(
             self.replica, self._get_roster, observer, self.operators.rosters.offer_roster
         )
@@ -128,7 +130,7 @@ class Coordinator:
         if replica.state.signed_roster is None:
             await leadership.commit(RosterChanged(config.signed_roster))
         if replica.state.job_status is None and config.job is not None:
-            model = await asyncio.to_thread(self._create_model, config, config.job)
+            model = await asyncio.to_thread(self._environment.create_model, config, config.job)
             await leadership.commit(JobChanged("running", model.digest, is_new_job=True), [model.serialize()])
         state = replica.state
         masked_sums = {}
@@ -140,10 +142,8 @@ class Coordinator:
                     # The round was never saved, so the leader may abandon it.
                     logger.warning("the masked sum of round_id=%d is unavailable: %s", closed.round_id, error)
         history = await self._models.take_history(state)
-        now = get_monotonic_time()
-        return Leader(
-            leadership.term, state, history, masked_sums, config.policy, config.rounds, now, self._checkpoint_period
-        )
+        now, period = get_monotonic_time(), self._environment.checkpoint_period
+        return Leader(leadership.term, state, history, masked_sums, config.policy, config.rounds, now, period)
 
 
 async def run_coordinator(config: CoordinatorConfig, *, observer: Observer | None = None) -> None:
@@ -151,7 +151,7 @@ async def run_coordinator(config: CoordinatorConfig, *, observer: Observer | Non
     with lock_directory(config.data_directory):
         observer = observer or AuditLog(config.audit_directory)
         observer.record(NodeStarted(config.name))
-        coordinator = Coordinator(config, observer)
+        coordinator = Coordinator(config, observer, CoordinatorEnvironment())
         snapshots = SnapshotSource(config, coordinator.replica, coordinator.operators)
         coordinator.peer_handlers[GetSnapshot] = snapshots.get_local_snapshot
         with unwrap_task_errors():
