@@ -39,8 +39,8 @@ def replace_hospital(cluster, hospital_id, alter_message):
     async def connect_altering(address, context, peer):
         connection = await connect(address, context, peer)
         send = connection.send
-        connection.send = lambda frame: send(
-            messages.encode_message(alter_message(messages.decode_hospital_message(frame), signer))
+        connection.send = lambda frame, is_urgent=False: send(
+            messages.encode_message(alter_message(messages.decode_hospital_message(frame), signer)), is_urgent
         )
         return connection
 
@@ -116,13 +116,15 @@ def test_wrong_symbols_name_their_hospital_and_cost_no_round(cluster, hospital_i
 )
 def test_broken_hospital_is_named_and_left_out(cluster, hospital_id, alter_message, expected_problem):
     with replace_hospital(cluster, hospital_id, alter_message):
-        status = cluster.wait_for_status(
+        cluster.wait_for_status(
             lambda status: (
                 status.hospitals[hospital_id].state == "left out"
                 and expected_problem in status.hospitals[hospital_id].problem
             ),
             "the broken hospital is left out",
         )
+        # Rounds that were already active may still include it.
+        status = cluster.wait_for_rounds(2)
         later_status = cluster.wait_for_rounds(5)
     included_round_ids = [item.hospitals[hospital_id].last_included_round_id for item in (status, later_status)]
     assert included_round_ids[0] == included_round_ids[1]
