@@ -2,7 +2,13 @@ import numpy as np
 import pytest
 from scipy.stats import mannwhitneyu
 
-from padsum.learning.evaluation import build_histograms, compute_exact_auc, compute_label_results
+from padsum.learning.evaluation import (
+    Evaluation,
+    LabelResult,
+    build_histograms,
+    compute_exact_auc,
+    compute_label_results,
+)
 
 
 def build_scores(count):
@@ -39,3 +45,27 @@ def test_noisy_auc_is_unbiased_and_has_the_reported_error():
     assert np.mean(aucs) == pytest.approx(compute_exact_auc(scores, labels)[0], abs=0.005)
     assert np.mean([result[0].standard_error for result in results]) == pytest.approx(np.std(aucs), rel=0.25)
     assert all(result[1].auc is None for result in results)
+
+
+def build_evaluation(*results):
+    return Evaluation(1, 1, 14, 0.0, tuple(LabelResult(auc, error, 100, 100) for auc, error in results))
+
+
+@pytest.mark.parametrize(
+    ("results", "expected_text"),
+    [
+        ([(1.0, 0.05)] + [(None, 0)] * 13, "undefined"),
+        ([(0.817, 0.758)], "undefined"),
+        ([(0.9, 0.03)], "0.900 +- 0.030"),
+        ([(0.8, 0.12)] * 9 + [(None, 0)] * 5, "0.800 +- 0.040 over 9 of 14 labels"),
+    ],
+)
+def test_mean_that_is_mostly_noise_is_undefined(results, expected_text):
+    evaluation = build_evaluation(*results)
+    assert evaluation.format_mean_auc() == expected_text
+    assert (evaluation.mean_auc is None) == (expected_text == "undefined")
+
+
+def test_evaluations_are_compared_on_their_common_labels():
+    earlier, later = build_evaluation((0.9, 0.01), (None, 0)), build_evaluation((0.92, 0.01), (0.6, 0.01))
+    assert later.compute_advantage(earlier) == pytest.approx(2**0.5)

@@ -8,6 +8,7 @@ from padsum.datasets.partition import partition_dataset
 from padsum.learning.curve import draw_curve, format_history
 from padsum.learning.evaluation import compute_exact_auc
 from padsum.learning.head import BuiltinHead
+from padsum.learning.job import PrivacySettings
 from padsum.learning.leakage import LeakageProbe
 from padsum.learning.model import GlobalModel, create_model
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
@@ -36,12 +37,43 @@ def compute_test_aucs(model, dataset):
     ids=str,
 )
 def test_job_learns_with_dropouts_and_slow_hospitals(fields):
-    dataset = build_dataset()
-    model = simulate_job(build_job(**fields), dataset, delays={0: 3, 1: 8})[-1].model
+    dataset, job = build_dataset(), build_job(**{"privacy": PrivacySettings(hospital_level="off")} | fields)
+    model = simulate_job(job, dataset, delays={0: 3, 1: 8})[-1].model
     (auc,) = compute_test_aucs(model, dataset)
     assert model.progress.rejected_sums is None
     assert auc > 0.95
     assert model.progress.evaluations[-1].mean_auc == pytest.approx(auc, abs=0.06)
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {},
+        {"optimizer": "adam"},
+        {"bits": 4},
+        {"coordinate_fraction": 0.25},
+        {"privacy": PrivacySettings(hospital_level="vector")},
+    ],
+    ids=str,
+)
+def test_job_learns_with_bounded_hospitals_and_overlapping_rounds(fields):
+    dataset = build_dataset()
+    model = simulate_job(build_job(**fields), dataset, hospital_count=40, pending_count=2)[-1].model
+    assert model.progress.rejected_sums is None
+    assert compute_test_aucs(model, dataset)[0] > (0.85 if "privacy" in fields else 0.93)
+
+
+@pytest.mark.parametrize(("level", "is_hidden"), [("off", False), ("label", True)])
+def test_prevalences_of_large_hospitals_are_hidden_by_default(level, is_hidden):
+    job = build_job(14, rounds=150, parameter_count=700, privacy=PrivacySettings(hospital_level=level))
+    datasets = partition_dataset(build_dataset(20_000, 14), 40)
+    model, contributors = create_model(job), create_contributors(job, datasets)
+    probe = LeakageProbe(model, contributors)
+    for saved_round in simulate_rounds(model, contributors, Participation(5)):
+        probe.observe_round(saved_round)
+    correlation = probe.compute_prevalence_correlation([dataset.train.labels for dataset in datasets])
+    # One run has a standard error of 0.04.
+    assert correlation < 0.4 if is_hidden else correlation > 0.7
 
 
 def test_fourteen_labels_train_and_one_without_positives_is_undefined():
@@ -52,7 +84,7 @@ def test_fourteen_labels_train_and_one_without_positives_is_undefined():
     model = simulate_job(job, dataset)[-1].model
     assert min(compute_test_aucs(model, dataset)[:13]) > 0.9
     assert [label.auc is None for label in model.progress.evaluations[-1].labels] == [False] * 13 + [True]
-    assert "undefined" in format_history(model.progress).splitlines()[-3]
+    assert "undefined" in format_history(model.progress).splitlines()[-4]
     plot = ElementTree.fromstring(draw_curve(model.progress))
     assert len(plot.findall("{*}circle")) == 4
     assert plot.find("{*}text").text.startswith("<b> :")

@@ -35,6 +35,9 @@ def build_dataset(count=4000, label_count=1):
 
 
 def build_contributor(data_directory=None, trainer=None, dataset=None, **settings):
+    """`trainer` is a Trainer object or a plug-in's import path."""
+    if isinstance(trainer, str):
+        settings["trainer"], trainer = trainer, None
     dataset = dataset or build_dataset(50)
     return Contributor(LearningSettings(**settings), create_policy(40), data_directory, 0, dataset, trainer)
 

@@ -63,7 +63,7 @@ class Contributor:
         self._hospital_id = hospital_id
         self._dataset = dataset
         self._given_trainer = trainer
-        self._plugin: tuple[TrainerContext, Trainer] | None = None
+        self._plugin: tuple[TrainerContext, bool, Trainer] | None = None
         self._plugin_stack = ExitStack()
         self._verifier = JobVerifier(None)
         self._budget = HospitalBudget(settings, data_directory)
@@ -148,15 +148,18 @@ class Contributor:
         if self._given_trainer or job.has_builtin_head:
             return self._given_trainer
         context = TrainerContext(job.feature_count, job.labels, job.trainer_options, self._hospital_id)
-        if self._plugin is None or self._plugin[0] != context:
+        if self._plugin is None or self._plugin[:2] != (context, job.privacy.enabled):
             from padsum.learning.plugins.isolation import IsolatedTrainer
+            from padsum.learning.plugins.separation import SeparatedTrainer
 
             self._plugin = None
             self._plugin_stack.close()
-            trainer = IsolatedTrainer(self._settings.trainer, context, self._settings.trainer_timeout_s)
+            trainer_type = SeparatedTrainer if job.privacy.enabled else IsolatedTrainer
+            trainer = trainer_type(self._settings.trainer, context, self._settings.trainer_timeout_s)
             self._plugin_stack.callback(trainer.close)
-            self._plugin = context, trainer
-        return self._plugin[1]
+            trainer.load_plugin()
+            self._plugin = context, job.privacy.enabled, trainer
+        return self._plugin[2]
 
     def _synchronize_feedback(self, model: GlobalModel) -> None:
         """Store the feedback of the model's task, or load it if this process has none yet."""

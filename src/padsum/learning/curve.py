@@ -5,6 +5,7 @@ from typing import Final
 from xml.etree import ElementTree
 
 from padsum.formatting import replace_control_characters
+from padsum.learning.evaluation import MAX_STANDARD_ERROR, format_auc
 from padsum.learning.progress import JobProgress, get_evaluation_interval
 
 _BAR_WIDTH: Final = 30
@@ -20,11 +21,16 @@ def format_history(progress: JobProgress) -> str:
         return f"{lines[0]}\n" + (
             f"No evaluation yet; one runs every {interval} rounds." if interval else "No evaluation."
         )
-    lines += ["", f"{'Round':>8}  {'Hospitals':>9}  {'Clipped':>7}  {'Mean AUC':<14}  0.5{'1':>{_BAR_WIDTH - 3}}"]
+    lines += [
+        "",
+        f"{'Round':>8}  {'Hospitals':>9}  {'Clipped':>7}  {'Labels':>6}  {'Mean AUC':<14}  0.5{'1':>{_BAR_WIDTH - 3}}",
+    ]
     for evaluation in progress.evaluations:
         bar = "#" * round(max((evaluation.mean_auc or 0) - 0.5, 0) * 2 * _BAR_WIDTH)
+        clipped = "unknown" if evaluation.clipped_fraction is None else f"{evaluation.clipped_fraction:.2%}"
         line = (
-            f"{evaluation.round_count:>8}  {evaluation.participant_count:>9}  {evaluation.clipped_fraction:>7.2%}  "
+            f"{evaluation.round_count:>8}  {evaluation.participant_count:>9}  {clipped:>7}  "
+            f"{evaluation.defined_label_count:>6}  "
             f"{_format_auc(evaluation.mean_auc, evaluation.standard_error)}  {bar:<{_BAR_WIDTH}}"
         )
         lines.append(f"{line}  best" if evaluation == progress.best_evaluation else line.rstrip())
@@ -35,7 +41,11 @@ def format_history(progress: JobProgress) -> str:
     for name, result in zip(job.labels, progress.evaluations[-1].labels, strict=True):
         counts = f"{max(result.positive_count, 0):>9.0f}  {max(result.negative_count, 0):>9.0f}"
         lines.append(f"{_format_auc(result.auc, result.standard_error)}  {counts}  {replace_control_characters(name)}")
-    lines += ["", "+- is the standard error from noise. A label is undefined if noise could explain either count."]
+    lines += [
+        "",
+        f"+- is the standard error from noise. An AUC is undefined if that exceeds {MAX_STANDARD_ERROR}, or if noise",
+        "could explain either count. A mean needs half of the labels. Counts are weighted: large hospitals count less.",
+    ]
     return "\n".join(lines)
 
 
@@ -71,7 +81,8 @@ def draw_curve(progress: JobProgress) -> bytes:
     for round_count in sorted({progress.job.rounds * index // 5 for index in range(6)}):
         add_element("text", str(round_count), x=get_x(round_count), y=_HEIGHT - _MARGIN + 20, text_anchor="middle")
     for index in range(len(progress.job.labels)):
-        add_line([(item.round_count, item.labels[index].auc) for item in evaluations], _LABEL_COLOR, 1)
+        precise_items = [item for item in evaluations if item.labels[index].standard_error <= MAX_STANDARD_ERROR]
+        add_line([(item.round_count, item.labels[index].auc) for item in precise_items], _LABEL_COLOR, 1)
     add_line([(item.round_count, item.mean_auc) for item in evaluations], _MEAN_COLOR, 2)
     for item in evaluations:
         auc = item.mean_auc or 0.0
@@ -81,4 +92,4 @@ def draw_curve(progress: JobProgress) -> bytes:
 
 
 def _format_auc(auc: float | None, standard_error: float) -> str:
-    return f"{'undefined':<14}" if auc is None else f"{auc:.3f} +- {standard_error:.3f}"
+    return f"{format_auc(auc, standard_error):<14}"

@@ -18,6 +18,7 @@ _ROW_LENGTH: Final = len(_THRESHOLDS) + 1
 _COUNT_WEIGHT: Final = math.sqrt(1 / 3)
 _THRESHOLD_WEIGHT: Final = math.sqrt(2 / 3 / len(_THRESHOLDS))
 _MIN_COUNT_DEVIATIONS: Final = 4
+MAX_STANDARD_ERROR: Final = 0.1  # Above it, an interval of two standard errors covers most of the range from 0.5 to 1.
 
 
 class LabelResult(msgspec.Struct, frozen=True):
@@ -42,14 +43,38 @@ class Evaluation(msgspec.Struct, frozen=True):
     labels: tuple[LabelResult, ...]
 
     @property
+    def defined_label_count(self) -> int:
+        return sum(label.auc is not None for label in self.labels)
+
+    @property
     def mean_auc(self) -> float | None:
+        """The mean over the defined labels, or None if they are a minority or the mean is mostly noise."""
         values = [label.auc for label in self.labels if label.auc is not None]
-        return math.fsum(values) / len(values) if values else None
+        is_defined = values and 2 * len(values) >= len(self.labels) and self.standard_error <= MAX_STANDARD_ERROR
+        return math.fsum(values) / len(values) if is_defined else None
 
     @property
     def standard_error(self) -> float:
         errors = [label.standard_error for label in self.labels if label.auc is not None]
         return math.sqrt(math.fsum(error * error for error in errors)) / max(len(errors), 1)
+
+    def format_mean_auc(self) -> str:
+        text = format_auc(self.mean_auc, self.standard_error)
+        has_label_count = self.mean_auc is not None and len(self.labels) > 1
+        return f"{text} over {self.defined_label_count} of {len(self.labels)} labels" if has_label_count else text
+
+    def compute_advantage(self, other: "Evaluation") -> float | None:
+        """Return by how many standard errors the mean AUC exceeds that of `other`, on the labels that both define."""
+        differences, variances = [], []
+        for own, theirs in zip(self.labels, other.labels, strict=True):
+            if own.auc is not None and theirs.auc is not None:
+                differences.append(own.auc - theirs.auc)
+                variances += [item.standard_error * item.standard_error for item in (own, theirs)]
+        return math.fsum(differences) / max(math.sqrt(math.fsum(variances)), 1e-12) if differences else None
+
+
+def format_auc(auc: float | None, standard_error: float) -> str:
+    return "undefined" if auc is None or standard_error > MAX_STANDARD_ERROR else f"{auc:.3f} +- {standard_error:.3f}"
 
 
 def get_histogram_length(label_count: int) -> int:

@@ -64,7 +64,12 @@ def apply_round(
     if not results:
         return progress, {}
     standard_error = math.sqrt(math.fsum(error * error for _, error in results)) / len(results)
-    return rounds.choose_best(progress, arrays, math.fsum(auc for auc, _ in results) / len(results), standard_error)
+    mean_auc = math.fsum(auc for auc, _ in results) / len(results)
+    if mean_auc < progress.highest_auc - 2 * math.sqrt(2) * standard_error:
+        return progress, {}
+    highest_auc = max(progress.highest_auc, mean_auc)
+    progress = replace(progress, best_evaluation=progress.evaluations[-1], highest_auc=highest_auc)
+    return progress, {"best_parameters": arrays["parameters"]}
 
 
 def _compute_round_cost(progress: JobProgress) -> float:

@@ -154,6 +154,8 @@ class GlobalModel:
         )
         if (job.bits, job.block_count) != (self.job.bits, self.job.block_count) or job.privacy.enabled:
             progress = replace(progress, adaptive_step=0.0)
+        if self.progress.format_version == 1 and (best := progress.best_evaluation) and best.mean_auc is not None:
+            progress = replace(progress, highest_evaluation=best)
         state = _create_state(job)
         kept_names = {"parameters", "best_parameters", *state}
         return GlobalModel(progress, state | {name: self._arrays[name] for name in kept_names & set(self._arrays)})

@@ -42,9 +42,7 @@ def apply_round(
             scale = optimizers.get_direction_scale(base, quantizer, participant_count)
             return progress, apply_training(base, arrays, total, quantizer.step, scale)
         case "evaluation":
-            progress = record_evaluation(base, progress, total, summary, quantizer.step)
-            evaluation = progress.evaluations[-1]
-            return choose_best(progress, arrays, evaluation.mean_auc, evaluation.standard_error)
+            return _choose_best(record_evaluation(base, progress, total, summary, quantizer.step), arrays)
 
 
 def apply_centering(
@@ -101,11 +99,13 @@ def record_evaluation(
     return replace(progress, evaluations=(*progress.evaluations, evaluation)[-MAX_STORED_EVALUATIONS:])
 
 
-def choose_best(progress: JobProgress, arrays: Arrays, auc: float | None, standard_error: float) -> RoundResult:
+def _choose_best(progress: JobProgress, arrays: Arrays) -> RoundResult:
     """The highest of several noisy scores is mostly luck, so the latest version wins unless significantly worse."""
-    if auc is None or auc < progress.highest_auc - _SIGNIFICANT_DEVIATIONS * math.sqrt(2) * standard_error:
+    latest, highest = progress.evaluations[-1], progress.highest_evaluation
+    advantage = 0.0 if highest is None else latest.compute_advantage(highest)
+    if latest.mean_auc is None or advantage is None or advantage < -_SIGNIFICANT_DEVIATIONS:
         return progress, {}
-    progress = replace(progress, best_evaluation=progress.evaluations[-1], highest_auc=max(progress.highest_auc, auc))
+    progress = replace(progress, best_evaluation=latest, highest_evaluation=latest if advantage >= 0 else highest)
     return progress, {"best_parameters": arrays["parameters"]}
 
 

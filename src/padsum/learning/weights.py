@@ -33,9 +33,10 @@ def get_weights(model: GlobalModel, best: bool = False) -> Weights:
     """Return the latest parameters, or with `best` those of the best evaluation."""
     if not best:
         return Weights(model.job, model.parameters, model.round_count)
-    if model.best_parameters is None or model.progress.best_evaluation is None:
+    evaluation = model.progress.best_evaluation
+    if model.best_parameters is None or evaluation is None or evaluation.mean_auc is None:
         raise PadsumError(f"job {model.job.name!r} has no best version, because no evaluation has a defined AUC yet")
-    return Weights(model.job, model.best_parameters, model.progress.best_evaluation.round_count)
+    return Weights(model.job, model.best_parameters, evaluation.round_count)
 
 
 def serialize_weights(weights: Weights) -> bytes:

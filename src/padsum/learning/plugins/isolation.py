@@ -83,6 +83,10 @@ class IsolatedTrainer:
         self._state_lock = threading.Lock()
         self._is_closed = False
 
+    def load_plugin(self) -> None:
+        """Start the process now. It has seen no examples yet, so a failure here reveals nothing about them."""
+        self._call_method("loading", None, None)
+
     def get_initial_parameters(self) -> FloatArray:
         return self._call_method("get_initial_parameters", InitialParametersRequest(), None)
 
@@ -104,11 +108,15 @@ class IsolatedTrainer:
         with self._call_lock:
             self._kill_process()
 
-    def _call_method(self, method_name: str, request: Request, expected_shape: tuple[int, ...] | None) -> FloatArray:
+    def _call_method(
+        self, method_name: str, request: Request | None, expected_shape: tuple[int, ...] | None
+    ) -> FloatArray:
         with self._call_lock:
             stage, timeout_s = "loading", max(self._timeout_s, MIN_LOAD_TIMEOUT_S)
             try:
                 process = self._process or self._start_process(timeout_s)
+                if request is None:
+                    return np.empty(0, np.float32)
                 stage, timeout_s = method_name, self._timeout_s
                 result = _exchange_messages(process, request, timeout_s)
                 _check_result(result, expected_shape, is_probability=isinstance(request, PredictRequest))
