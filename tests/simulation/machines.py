@@ -1,15 +1,16 @@
 """The machines of a simulated federation. A machine keeps its disk while its processes come and go."""
 
+import contextlib
 from functools import partial
 from types import SimpleNamespace
 
 from padsum import events
 from padsum.config.keys import KeySettings, KeyShard
 from padsum.coordinator.daemon import Coordinator, CoordinatorEnvironment
-from padsum.hospital.daemon import run_hospital
+from padsum.hospital.daemon import HospitalEnvironment, run_hospital
 from padsum.protocol.signing import Signer
 from padsum.transport.tls import Address
-from tests.simulation.disk import REPLICA_DISK, Disk, DiskPath
+from tests.simulation.disk import REPLICA_DISK, Disk, DiskPath, write_durably
 from tests.simulation.etcd import EtcdServer
 from tests.simulation.keys import KeyClient
 from tests.simulation.loop import Process
@@ -86,14 +87,16 @@ class HospitalMachine(Machine):
             process, hospital_id=self.node_id, max_staleness_s=5.0, coordinator_addresses=addresses, keys=keys
         )
         contributor = simulation.contributor_type(simulation.generator, simulation.checker, process)
-        await run_hospital(
-            config,
-            observer=observer,
-            contributor=contributor,
-            key_client=KeyClient(simulation.key_service, simulation.checker, process),
+        environment = HospitalEnvironment(
+            create_key_client=lambda *_: KeyClient(simulation.key_service, simulation.checker, process),
             random_bytes=simulation.generator.randbytes,
             start_thread=lambda target: process.call_later(self.draw_training_time(), target),
+            create_tls_context=lambda _: None,
+            load_model=simulation.load_model,
+            write_file=write_durably,
+            lock_directory=lambda _: contextlib.nullcontext(),
         )
+        await run_hospital(config, observer=observer, contributor=contributor, environment=environment)
 
     def handle_event(self, process, event):
         if isinstance(event, events.VersionShown | events.VersionAdopted):

@@ -5,7 +5,6 @@ import hashlib
 import logging
 import random
 import sys
-from functools import cache
 from types import SimpleNamespace
 
 import pytest
@@ -15,8 +14,6 @@ import padsum.coordinator.daemon
 import padsum.hospital.daemon  # noqa: F401
 from padsum.masking.coder import RoundCoder
 from padsum.masking.pad import consume_pads
-from tests.simulation import learning
-from tests.simulation.disk import STORAGE_FUNCTIONS
 
 # Polling takes most of a seed's CPU time, so it is slower here. All timeouts keep their values.
 POLLING_INTERVALS_S = {
@@ -46,20 +43,6 @@ class HashKey:
             raise InvalidSignature
 
 
-@cache
-def _find_importers(name):
-    prefixes = ("padsum.hospital.",)
-    return [
-        key.removeprefix("padsum.")
-        for key, item in sys.modules.items()
-        if key.startswith(prefixes) and name in vars(item)
-    ]
-
-
-async def _do_nothing(*arguments):
-    pass
-
-
 def _build_replacements(simulation):
     timeline, checker = simulation.timeline, simulation.checker
 
@@ -75,14 +58,7 @@ def _build_replacements(simulation):
             simulation.faults.handle_trigger("arithmetic", timeline.process)
             return super().compute_response(holder_id, participant_ids, pads, retained)
 
-    imported_names = STORAGE_FUNCTIONS | {
-        "create_client_context": lambda credentials: None,
-        "lock_directory": lambda directory: contextlib.nullcontext(),
-        "GlobalModel": learning.TinyModel,
-        "load_model": simulation.load_model,
-    }
     return {
-        **{f"{module}.{name}": value for name, value in imported_names.items() for module in _find_importers(name)},
         **({} if simulation.is_long else POLLING_INTERVALS_S),
         "clock.time": SimpleNamespace(CLOCK_BOOTTIME=None, clock_gettime=lambda _: timeline.process.time()),
         "protocol.hospital.round.consume_pads": consume_observed_pads,

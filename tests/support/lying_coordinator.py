@@ -1,6 +1,7 @@
 """A coordinator with real credentials that sends whatever a test tells it to, and keeps all that it receives."""
 
 import asyncio
+import math
 from collections import defaultdict
 
 import numpy as np
@@ -64,7 +65,7 @@ class LyingCoordinator:
     async def start_round(self):
         """Abandon the last round, and wait until every hospital has a new update."""
         self.send(tuple(self.statuses), round_messages.Abandon(self.round_id))
-        expected = self.round_id, self.model.task.task_id, True
+        expected = messages.Status(self.round_id, self.model.task.task_id, is_ready=True)
         await wait_until_async(lambda: all(self.statuses.get(key) == expected for key in self.hospital_ids))
         self.round_id += 1
 
@@ -122,7 +123,7 @@ class LyingCoordinator:
         """Return the publication of a made-up aggregate for the current round, and the model that it leads to."""
         aggregate_values = np.full(self.model.task.length, value, np.int16)
         aggregate = build_aggregate(aggregate_values, self.round_id, self.hospital_ids)
-        summary = RoundSummary(self.round_id, len(self.hospital_ids), self.round_id)
+        summary = RoundSummary(self.round_id, len(self.hospital_ids), self.round_id, b"", self.hospital_ids)
         model = self.model.apply_aggregate(aggregate_values, summary)
         body = RoundSaved(
             self.round_id, self.hospital_ids, self.round_id, compute_digest(aggregate), model.digest, False
@@ -184,7 +185,7 @@ class LyingCoordinator:
                 self.hellos[hospital_id], self.boot_nonces[hospital_id] = message, message.boot_nonce
                 self.send_welcome([hospital_id], self.version, self.model)
             elif isinstance(message, messages.Status):
-                self.statuses[hospital_id] = message.ended_round_id, message.task_id, message.is_ready
+                self.statuses[hospital_id] = replace(message, plan_round_id=0, training_s=0.0, remaining_cost=math.inf)
             elif isinstance(message, round_messages.HospitalRoundMessage):
                 self.received[message.round_id, hospital_id, type(message)].append(message)
                 self._transcript.append((hospital_id, message))

@@ -6,9 +6,13 @@ import errno
 import logging
 import math
 import os
+import ssl
 import threading
 from collections.abc import Callable, Iterable
+from dataclasses import dataclass
 from functools import partial
+from pathlib import Path
+from typing import cast
 
 from padsum.audit.log import AuditLog
 from padsum.clock import get_monotonic_time
@@ -17,7 +21,7 @@ from padsum.config.nodes import HospitalConfig, read_latest_roster
 from padsum.errors import PadsumError
 from padsum.events import MessageRefused, NodeStarted, Observer, VersionShown
 from padsum.hospital.dialer import Dialer
-from padsum.hospital.state import read_state, write_roster, write_state
+from padsum.hospital.state import FileWriter, read_state, write_roster, write_state
 from padsum.keys.client import KeyClient
 from padsum.learning.contributor import Contributor, create_contributor
 from padsum.learning.model import GlobalModel, load_model
@@ -37,14 +41,15 @@ from padsum.protocol.messages import (
     decode_coordinator_message,
     encode_message,
 )
+from padsum.protocol.model import Model
 from padsum.protocol.roster import SignedRoster
 from padsum.protocol.round_messages import Decline, Upload
-from padsum.storage import lock_directory
+from padsum.storage import lock_directory, write_durably
 from padsum.tasks import unwrap_task_errors, wait_for_event
 from padsum.transport.connection import Connector
 from padsum.transport.connection import connect as connect_tls
 from padsum.transport.sessions import revoke_keys
-from padsum.transport.tls import create_client_context
+from padsum.transport.tls import Credentials, create_client_context
 
 MAX_SLEEP_S = 1.0
 
@@ -64,6 +69,19 @@ def _get_key_lifetime(settings: KeySettings) -> float:
     return min(source.lifetime_s - source.max_key_age_s * source.standard_only for source in sources)
 
 
+@dataclass(frozen=True)
+class HospitalEnvironment:
+    """What a simulation replaces."""
+
+    create_key_client: Callable[[int, KeySettings, Credentials, Path], KeyClient] = KeyClient
+    random_bytes: Callable[[int], bytes] = os.urandom
+    start_thread: Callable[[Callable[[], None]], object] = _start_daemon_thread
+    create_tls_context: Callable[[Credentials], ssl.SSLContext] = create_client_context
+    load_model: Callable[[bytes], Model] = load_model
+    write_file: FileWriter = write_durably
+    lock_directory: Callable[[Path], contextlib.AbstractContextManager[None]] = lock_directory
+
+
 class HospitalDaemon:
     def __init__(
         self,
@@ -72,30 +90,31 @@ class HospitalDaemon:
         connect: Connector,
         contributor: Contributor,
         tasks: asyncio.TaskGroup,
-        key_client: KeyClient,
-        boot_nonce: bytes,
-        start_thread: Callable[[Callable[[], None]], object],
+        environment: HospitalEnvironment,
     ) -> None:
         self._config = config
         self._observer = observer
         self._contributor = contributor
         self._tasks = tasks
-        self._keys = key_client
-        self._start_thread = start_thread
+        self._environment = environment
+        self._keys = environment.create_key_client(
+            config.hospital_id, config.keys, config.credentials, config.data_directory
+        )
+        self._authority_certificate = config.load_authority_certificate()
         signed_roster = read_latest_roster(config)
         identity = HospitalIdentity(
             config.hospital_id,
-            boot_nonce,
+            environment.random_bytes(NONCE_BYTES),
             config.load_signer(),
             config.authority_public_key,
             config.policy,
             _get_key_lifetime(config.keys),
             has_higher_peers=has_link(config.hospital_id, config.hospital_id + 1, config.keys.hub_count),
         )
-        versions = Versions(read_state(config.data_directory), load_model)
+        versions = Versions(read_state(config.data_directory), environment.load_model)
         updates = Updates(contributor, config.max_staleness_s)
         self._machine = Hospital(identity, signed_roster, versions, updates, get_monotonic_time)
-        context = create_client_context(config.credentials)
+        context = environment.create_tls_context(config.credentials)
         self._dialers = {
             coordinator_id: Dialer(coordinator_id, address, context, connect)
             for coordinator_id, address in config.coordinator_addresses.items()
@@ -145,6 +164,7 @@ class HospitalDaemon:
     def _install_roster(self, signed_roster: SignedRoster) -> None:
         revoke_keys(signed_roster.roster.revoked_keys or ())
         self._keys.set_roster(signed_roster)
+        self._contributor.set_trust(self._authority_certificate, signed_roster.roster)
 
     def _handle_connect(self, coordinator_id: int) -> None:
         if (beacon := self._machine.following.predict_beacon(coordinator_id)) is not None:
@@ -188,7 +208,7 @@ class HospitalDaemon:
                     self._observer.record_update(round_id, vector)
                 case effects.Persist(state, dependents):
                     try:
-                        write_state(self._config.data_directory, state)
+                        write_state(self._config.data_directory, state, self._environment.write_file)
                     except OSError as error:
                         logger.error("cannot write to the data directory, so nothing is confirmed or shown: %s", error)
                     else:
@@ -196,9 +216,9 @@ class HospitalDaemon:
                 case effects.InstallRoster(signed_roster):
                     self._install_roster(signed_roster)
                     with contextlib.suppress(OSError):  # The leader delivers it again after a restart.
-                        write_roster(self._config.data_directory, signed_roster)
-                case effects.Compute(GlobalModel() as model):
-                    self._start_training(model)
+                        write_roster(self._config.data_directory, signed_roster, self._environment.write_file)
+                case effects.Compute(model):
+                    self._start_training(cast(GlobalModel, model))
                 case effects.DrawPads() | effects.FetchPads() | effects.VoidPads() | effects.ReportStock():
                     self._tasks.create_task(self._call_key_servers(effect))
 
@@ -245,7 +265,7 @@ class HospitalDaemon:
             with contextlib.suppress(RuntimeError):  # The event loop has closed.
                 loop.call_soon_threadsafe(results.put_nowait, result)
 
-        self._start_thread(compute)
+        self._environment.start_thread(compute)
         self._tasks.create_task(self._await_contribution(results))
 
     async def _await_contribution(self, results: asyncio.Queue[object]) -> None:
@@ -259,12 +279,11 @@ async def run_hospital(
     observer: Observer | None = None,
     connect: Connector = connect_tls,
     contributor: Contributor | None = None,
-    key_client: KeyClient | None = None,
-    random_bytes: Callable[[int], bytes] | None = None,
-    start_thread: Callable[[Callable[[], None]], object] = _start_daemon_thread,
+    environment: HospitalEnvironment | None = None,
 ) -> None:
     """Serve until cancelled."""
-    with lock_directory(config.data_directory):
+    environment = environment or HospitalEnvironment()
+    with environment.lock_directory(config.data_directory):
         observer = observer or AuditLog(config.audit_directory)
         observer.record(NodeStarted(config.name))
         contributor = contributor or create_contributor(
@@ -272,8 +291,4 @@ async def run_hospital(
         )
         with contextlib.closing(contributor), unwrap_task_errors():
             async with asyncio.TaskGroup() as tasks:
-                keys = key_client or KeyClient(
-                    config.hospital_id, config.keys, config.credentials, config.data_directory
-                )
-                nonce = (random_bytes or os.urandom)(NONCE_BYTES)
-                await HospitalDaemon(config, observer, connect, contributor, tasks, keys, nonce, start_thread).run()
+                await HospitalDaemon(config, observer, connect, contributor, tasks, environment).run()

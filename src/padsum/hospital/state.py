@@ -1,6 +1,7 @@
 """A hospital's data directory: its durable model version and its latest roster."""
 
 import logging
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -13,6 +14,8 @@ from padsum.storage import write_durably
 
 STATE_FORMAT_VERSION = 1
 STATE_FILE_NAME = "version.msgpack"
+
+FileWriter = Callable[[Path, bytes], None]
 
 logger = logging.getLogger(__name__)
 
@@ -36,10 +39,10 @@ def read_state(data_directory: Path) -> DurableState:
         return DurableState()
 
 
-def write_state(data_directory: Path, state: DurableState) -> None:
+def write_state(data_directory: Path, state: DurableState, write_file: FileWriter = write_durably) -> None:
     content = msgspec.msgpack.encode({"format_version": STATE_FORMAT_VERSION, "state": state})
-    write_durably(data_directory / STATE_FILE_NAME, content)
+    write_file(data_directory / STATE_FILE_NAME, content)
 
 
-def write_roster(data_directory: Path, signed_roster: SignedRoster) -> None:
-    write_durably(data_directory / ROSTER_FILE_NAME, msgspec.json.encode(signed_roster))
+def write_roster(data_directory: Path, signed_roster: SignedRoster, write_file: FileWriter = write_durably) -> None:
+    write_file(data_directory / ROSTER_FILE_NAME, msgspec.json.encode(signed_roster))

@@ -32,6 +32,7 @@ class RoundPlanner:
         self.unhealthy_links: Set[Link] = frozenset()
         self.next_decision_at = -math.inf
         self._term = term
+        self._min_participants = policy.min_participants
         # The policy of the last plan, whose `min_participants` may exceed the federation's.
         self._policy = policy
         self._sessions = sessions
@@ -56,7 +57,7 @@ class RoundPlanner:
     ) -> RoundPlan | Wait:
         sessions, timing = self._sessions, self._timing
         self.next_decision_at = now + DECISION_INTERVAL_S_PER_HOSPITAL * len(sessions.member_ids)
-        usable_ids = self._health.select_usable_ids(live_ids, self._policy.min_participants, now)
+        usable_ids = self._health.select_usable_ids(live_ids, self._min_participants, now)
         ready_ids = sessions.select_ready_ids(usable_ids, model.task.task_id, timing.transferring_ids)
         task = self._narrow_task(model, len(ready_ids))
         decision = self._scheduler.plan_next_round(
