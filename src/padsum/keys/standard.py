@@ -30,8 +30,10 @@ from padsum.protocol.key_messages import KeyProblemCause
 
 # The margin covers a plan that changes shortly before its round.
 PAD_MARGIN_FACTOR = 1.1
-# Frequent rounds add their use of the last USAGE_WINDOW_S, which covers a refill and one lost message.
-USAGE_WINDOW_S = 6.0
+# Frequent rounds add a multiple of their use in the last USAGE_WINDOW_S. That covers refills and lost messages, and
+# lets rounds that wait for refills become more frequent.
+USAGE_WINDOW_S = 10.0
+USAGE_FACTOR = 2
 # Each process draws this much once without any demand, to test the link and estimate its rate.
 PROBE_BYTES = 2048
 # The time between a link's status calls while its pool is empty, and while its buffer needs no key.
@@ -52,8 +54,6 @@ class _Peer:
     # Set while the buffer needs key and the device has more than its requests have delivered.
     backlog_started_at: float | None = None
     refused_until: float = -math.inf
-    # The time and size of each recent pad.
-    recent_pads: deque[tuple[float, int]] = field(default_factory=deque)
     draw_task: asyncio.Task[None] | None = None
     fetch_task: asyncio.Task[None] | None = None
 
@@ -80,6 +80,9 @@ class StandardSource:
         self._guard = guard
         self._remaining_lifetime_s = device.lifetime_s - device.max_key_age_s
         self._peers: dict[int, _Peer] = {}
+        # The time and pad size of each draw within USAGE_WINDOW_S.
+        self._recent_draws: deque[tuple[float, int]] = deque()
+        self._target_bytes = 0
         self._expired_bytes = 0
 
     def set_peers(self, peer_ids: Sequence[int]) -> dict[int, BufferedLink]:
@@ -99,10 +102,10 @@ class StandardSource:
         self, round_id: int, peer_ids: Sequence[int], size_bytes: int, min_lifetime_s: float, void_after_s: float
     ) -> dict[int, Pad]:
         now, pads = get_monotonic_time(), {}
+        self._recent_draws.append((now, size_bytes))
         for peer in filter(None, map(self._peers.get, peer_ids)):
             if (pad := peer.link.draw_pad(round_id, size_bytes, min_lifetime_s, void_after_s, now)) is not None:
                 pads[peer.peer_id] = pad
-                peer.recent_pads.append((now, size_bytes))
         return pads
 
     async def fetch_pads(self, round_id: int, references: Mapping[int, bytes], size_bytes: int) -> dict[int, Pad]:
@@ -135,6 +138,7 @@ class StandardSource:
     def start_due_tasks(self) -> None:
         now = get_monotonic_time()
         is_usable = self._check_device(now)
+        self._update_target(now)
         for peer in self._peers.values():
             link = peer.link
             self._expired_bytes += link.expire_keys(now)
@@ -153,6 +157,13 @@ class StandardSource:
                 )
             ):
                 peer.draw_task = self.endpoint.start_task(self._refill_buffer(peer))
+
+    def _update_target(self, now: float) -> None:
+        while self._recent_draws and self._recent_draws[0][0] < now - USAGE_WINDOW_S:
+            self._recent_draws.popleft()
+        # A single draw does not count, so that paced rounds buffer one pad and none of it expires.
+        usage_bytes = sum([size_bytes for _, size_bytes in self._recent_draws][1:])
+        self._target_bytes = int(PAD_MARGIN_FACTOR * self._demand.pad_bytes) + USAGE_FACTOR * usage_bytes
 
     def _check_device(self, now: float) -> bool:
         """Return whether the device's key can be used at all, and report why not."""
@@ -177,11 +188,7 @@ class StandardSource:
         link, demand = peer.link, self._demand
         if not (link.is_accepting and link.can_offer(now)):
             return 0
-        while peer.recent_pads and peer.recent_pads[0][0] < now - USAGE_WINDOW_S:
-            peer.recent_pads.popleft()
-        recent_sizes = [size_bytes for _, size_bytes in peer.recent_pads]
-        target_bytes = int(PAD_MARGIN_FACTOR * demand.pad_bytes) + sum(recent_sizes[1:])
-        target_bytes = min(max(target_bytes, 0 if peer.has_drawn else PROBE_BYTES), demand.max_buffer_bytes)
+        target_bytes = min(max(self._target_bytes, 0 if peer.has_drawn else PROBE_BYTES), demand.max_buffer_bytes)
         # Key is replaced before it stops counting as stock, so that a round that is due then does not wait.
         refill_s = 2 * DRAW_INTERVAL_S + target_bytes / max(peer.estimator.rate, 1.0)
         margin_s = min(refill_s, (self._remaining_lifetime_s - demand.min_lifetime_s) / 4)
