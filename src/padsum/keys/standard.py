@@ -37,7 +37,7 @@ USAGE_FACTOR = 2
 # Each process draws this much once without any demand, to test the link and estimate its rate.
 PROBE_BYTES = 2048
 # The time between a link's status calls while its pool is empty, and while its buffer needs no key.
-DRAW_INTERVAL_S = 2.0
+DRAW_INTERVAL_S = 3.0
 IDLE_STATUS_INTERVAL_S = 30.0
 # Unpaced rounds count as limited by the device's requests once a refill takes this long.
 MIN_SLOW_REFILL_S = 20.0
@@ -50,6 +50,7 @@ class _Peer:
     estimator: RateEstimator = field(default_factory=RateEstimator)
     status: DeviceStatus | None = None
     status_requested_at: float = -math.inf
+    draw_interval_s: float = 0.0
     has_drawn: bool = False
     # Set while the buffer needs key and the device has more than its requests have delivered.
     backlog_started_at: float | None = None
@@ -147,7 +148,7 @@ class StandardSource:
                 peer.fetch_task = self.endpoint.start_task(self._fetch_copies(peer))
             elapsed_s = now - peer.status_requested_at
             if (
-                elapsed_s >= DRAW_INTERVAL_S
+                elapsed_s >= peer.draw_interval_s
                 and not is_task_running(peer.draw_task)
                 and (
                     elapsed_s >= IDLE_STATUS_INTERVAL_S
@@ -213,6 +214,10 @@ class StandardSource:
         if peer.status is not None:
             peer.estimator.observe_stock(peer.status.stock_bytes, peer.status.is_full, get_monotonic_time())
         peer.link.rate_bytes_per_s = 0.0 if peer.status is None else peer.estimator.rate
+        peer.draw_interval_s = DRAW_INTERVAL_S
+        if peer.status is not None and peer.status.max_key_count > 0 and peer.estimator.rate:
+            # A small store is emptied when it is half full.
+            peer.draw_interval_s = min(peer.status.capacity_bytes / 2 / peer.estimator.rate, DRAW_INTERVAL_S)
         return peer.status
 
     def _track_backlog(self, peer: _Peer, status: DeviceStatus, has_backlog: bool, now: float) -> None:
