@@ -65,15 +65,19 @@ def test_job_learns_with_bounded_hospitals_and_overlapping_rounds(fields):
 
 @pytest.mark.parametrize(("level", "is_hidden"), [("off", False), ("label", True)])
 def test_prevalences_of_large_hospitals_are_hidden_by_default(level, is_hidden):
-    job = build_job(14, rounds=150, parameter_count=700, privacy=PrivacySettings(hospital_level=level))
-    datasets = partition_dataset(build_dataset(20_000, 14), 40)
+    job = build_job(
+        14, rounds=150, parameter_count=700, learning_rate=10, privacy=PrivacySettings(hospital_level=level)
+    )
+    dataset = build_dataset(20_000, 14)
+    dataset.train.labels[np.random.default_rng(0).random(dataset.train.labels.shape) < 0.7] = 0
+    datasets = partition_dataset(dataset, 40)
     model, contributors = create_model(job), create_contributors(job, datasets)
     probe = LeakageProbe(model, contributors)
     for saved_round in simulate_rounds(model, contributors, Participation(5)):
         probe.observe_round(saved_round)
     correlation = probe.compute_prevalence_correlation([dataset.train.labels for dataset in datasets])
     # One run has a standard error of 0.04.
-    assert correlation < 0.4 if is_hidden else correlation > 0.7
+    assert correlation < 0.4 if is_hidden else correlation > 0.7, correlation
 
 
 def test_fourteen_labels_train_and_one_without_positives_is_undefined():

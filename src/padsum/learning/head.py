@@ -19,8 +19,10 @@ COUNT_WEIGHT: Final = 0.3
 FEATURE_WEIGHT: Final = math.sqrt(1 - COUNT_WEIGHT**2)
 BIAS_INPUT: Final = 0.3
 _MAX_INPUT_NORM: Final = math.hypot(1, BIAS_INPUT)
-_BOUNDED_BIAS_SCALE = 0.5
-_BOUNDED_UNIT_SCALE = 0.2
+# Under a bound on a hospital's norm, two parts of its sum are scaled down, because they mostly reflect its prevalences:
+# the bias input's, and the differences between one label's units.
+_BOUNDED_BIAS_SCALE: Final = 0.5
+_BOUNDED_UNIT_SCALE: Final = 0.2
 NEGATIVE_SLOPE: Final = 0.5
 _INITIAL_DEVIATION: Final = 0.1
 _BATCH_SIZE: Final = 512

@@ -7,10 +7,9 @@ from typing import Final
 import numpy as np
 
 from padsum.learning.job import JobSpec
-from padsum.learning.privacy.hospital_bound import get_max_norm
 from padsum.learning.progress import JobProgress
-from padsum.learning.quantizer import Quantizer
 from padsum.learning.trainer import FloatArray
+from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 
 MAX_MAGNITUDE: Final = 1e9  # Directions and parameters are clamped to it, so no square or product overflows.
 STATE_NAMES: Final[Mapping[str, tuple[str, ...]]] = {
@@ -23,16 +22,17 @@ _SECOND_MOMENT_ROUNDS: Final = 100
 # Keeps Adam from inflating tiny directions. The built-in head's value is about the default noise in a direction.
 _BUILTIN_ADAM_OFFSET: Final = 0.005
 _PLUGIN_ADAM_OFFSET: Final = 1e-6
-# A hospital's projected sum stands for a mean gradient of this norm, so that the same learning rates apply.
-_PROJECTED_GRADIENT_NORM = 0.025
-_MOMENT_SHARE = 20
+# Makes the same learning rates apply to bounded hospitals, whose sums say nothing of their numbers of patients.
+_BOUNDED_DIRECTION_SCALE: Final = 0.015
+# A bounded sum does not shrink near the optimum, so momentum may span only a small share of a short job.
+_BOUNDED_MOMENT_SHARE: Final = 0.05
 
 
 def get_state_names(job: JobSpec) -> tuple[str, ...]:
     return STATE_NAMES[job.optimizer] + (("control",) if job.control_variates else ())
 
 
-def get_direction_scale(progress: JobProgress, quantizer: Quantizer, participant_count: int) -> float:
+def get_direction_scale(progress: JobProgress, participant_count: int) -> float:
     """Return the factor from the participants' summed values to the descent direction."""
     job = progress.job
     if not job.clips_patients:
@@ -40,8 +40,8 @@ def get_direction_scale(progress: JobProgress, quantizer: Quantizer, participant
     if job.hospital_level == "off":
         # The mean weight per hospital is known from the centering round, so no later round reveals counts.
         return progress.centering_update_count / max(progress.centering_weight, 1.0) / participant_count
-    norm = _PROJECTED_GRADIENT_NORM * math.sqrt(math.sqrt(len(job.labels)))
-    return norm / get_max_norm(job, "training") / participant_count
+    noise_factor = 1 if job.can_share_noise else math.sqrt(MIN_HONEST_PARTICIPANTS)
+    return _BOUNDED_DIRECTION_SCALE / math.sqrt(math.sqrt(len(job.labels))) / noise_factor / participant_count
 
 
 def get_learning_rate(progress: JobProgress) -> float:
@@ -68,7 +68,7 @@ def compute_step(progress: JobProgress, direction: FloatArray, state: Mapping[st
     first_moment = state["first_moment"]
     moment_rounds: float = _FIRST_MOMENT_ROUNDS
     if progress.format_version > 1 and job.hospital_level != "off":
-        moment_rounds = min(moment_rounds, job.rounds / _MOMENT_SHARE)
+        moment_rounds = min(moment_rounds, job.rounds * _BOUNDED_MOMENT_SHARE)
     first_moment += (direction - first_moment) * np.float32(min(job.block_count / moment_rounds, 1))
     if job.optimizer == "momentum":
         return first_moment * rate

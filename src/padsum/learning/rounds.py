@@ -39,7 +39,7 @@ def apply_round(
                 clipped_fraction=quantizer.read_clipped_fraction(total, participant_count),
                 adaptive_step=encoding.choose_adaptive_step(base.job, quantizer, total, participant_count),
             )
-            scale = optimizers.get_direction_scale(base, quantizer, participant_count)
+            scale = optimizers.get_direction_scale(base, participant_count)
             return progress, apply_training(base, arrays, total, quantizer.step, scale)
         case "evaluation":
             return _choose_best(record_evaluation(base, progress, total, summary, quantizer.step), arrays)

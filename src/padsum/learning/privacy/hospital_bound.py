@@ -13,9 +13,12 @@ from padsum.learning.job import JobSpec
 from padsum.learning.progress import RoundKind
 from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 
-_LABEL_NORM = 1.3
-_CENTERING_NORM = 20.0
-_CLASS_NORM: Final = 8.0
+# One label's norm in a training round, with one label and with very many. In the second case less of that norm lies in
+# the direction of the label's prevalence, so that both reveal equally little.
+_SINGLE_LABEL_NORM: Final = 0.85
+_MULTI_LABEL_NORM: Final = 1.4
+_CENTERING_NORM: Final = 24.0
+_CLASS_NORM: Final = 8.0  # Of the histogram of one label's positives, or of its negatives.
 _VALIDATION_WEIGHT_SHARE: Final = 0.25
 
 
@@ -46,7 +49,8 @@ def get_max_norm(job: JobSpec, kind: RoundKind) -> float:
         return _CLASS_NORM * math.sqrt(2 * len(job.labels))
     # If each hospital adds all of the noise, a sum has at least this many times the variance.
     variance_factor = 1 if job.can_share_noise else MIN_HONEST_PARTICIPANTS
-    return _LABEL_NORM * math.sqrt(len(job.labels) * variance_factor)
+    label_norm = _MULTI_LABEL_NORM - (_MULTI_LABEL_NORM - _SINGLE_LABEL_NORM) / len(job.labels)
+    return label_norm * math.sqrt(len(job.labels) * variance_factor)
 
 
 def limit_values(groups: NDArray[np.floating], job: JobSpec, kind: RoundKind, patient_count: int) -> None:
