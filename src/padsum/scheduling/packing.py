@@ -1,7 +1,8 @@
 """Assigns contributors, holders and skips for one striped round, given the pads that each link holds."""
 
+import math
 from collections import deque
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -15,8 +16,6 @@ HOLDER_FAILURE_COST = 0.25
 SLACK_DEVIATIONS = 3.0
 # The slack of this many senders is lost when they are divided into groups.
 WASTED_SENDER_COUNT = 0.5
-# The slack is verified on the plan without the senders that have the most, this many times the mean number unlisted.
-VERIFIED_LOSS_FACTOR = 1.0
 
 
 @dataclass(frozen=True)
@@ -65,10 +64,10 @@ class Packing:
     is_skipped: Mask  # contributors x holders
 
 
-def pack_round(demand: Demand, pad_counts: Floats, priorities: Floats) -> Packing | None:
+def pack_round(demand: Demand, pad_counts: Floats, link_priorities: Floats, attempt_count: int = 3) -> Packing | None:
     """Return an assignment for which every link has the pads, or None if this heuristic finds none.
 
-    `pad_counts` is each link's stock in pads. Links with low `priorities`, also in pads, are skipped first. The
+    `pad_counts` is each link's stock in pads. Links with low `link_priorities`, also in pads, are skipped first. The
     diagonal of both is infinite, because a hospital's own share needs no pad.
     """
     has_pad = pad_counts >= 1
@@ -78,10 +77,10 @@ def pack_round(demand: Demand, pad_counts: Floats, priorities: Floats) -> Packin
     # The links of a hospital that lacks key keep one pad for its own update. Otherwise it would never contribute.
     is_accumulating = (demand.is_ready & ~is_contributor & (demand.weights == 0))[: len(demand.can_hold)]
     has_pad &= ~is_accumulating | (pad_counts >= 2)
-    holders = _select_holders(demand, has_pad[is_contributor], priorities[is_contributor])
+    holders = _select_holders(demand, has_pad[is_contributor], link_priorities[is_contributor])
     if len(holders) < demand.share_count:
         return None
-    can_send, priorities = has_pad[:, holders], priorities[:, holders]
+    can_send, priorities = has_pad[:, holders], link_priorities[:, holders]
     is_contributor &= can_send.sum(axis=1) >= demand.share_count
     if not _orient_links(demand, holders, pad_counts[holders][:, holders] < 2, can_send, is_contributor):
         return None
@@ -89,12 +88,22 @@ def pack_round(demand: Demand, pad_counts: Floats, priorities: Floats) -> Packin
     can_send = can_send[contributors]
     if len(holders) == demand.share_count:
         return Packing(contributors, holders, ~can_send)
-    for is_used in (_select_links(demand, can_send, priorities[contributors]), can_send):
+    sender_counts = _count_senders_with_slack(demand, can_send)
+    is_dropped = sender_counts < min(demand.slack.count_senders_per_holder(), len(contributors))
+    if not is_dropped.any():
+        is_used = _select_links(demand, can_send, priorities[contributors])
         if is_used is None:
             return None
-        if _has_spanning_groups(demand, is_used):
-            return Packing(contributors, holders, ~is_used)
-    return None
+        for candidate in (is_used, can_send):
+            if _has_spanning_groups(demand, candidate):
+                return Packing(contributors, holders, ~candidate)
+        is_dropped[sender_counts.argmin()] = True
+    if attempt_count == 1:
+        return None
+    # Every group must reach every holder, so a holder that few senders reach does more harm than good.
+    can_hold = demand.can_hold.copy()
+    can_hold[holders[is_dropped]] = False
+    return pack_round(replace(demand, can_hold=can_hold), pad_counts, link_priorities, attempt_count - 1)
 
 
 def _select_holders(demand: Demand, has_pad: Mask, priorities: Floats) -> Indexes:
@@ -195,19 +204,30 @@ def _select_links(demand: Demand, can_send: Mask, priorities: Floats) -> Mask | 
     is_used = np.zeros_like(can_send)
     np.put_along_axis(is_used, order, np.arange(order.shape[1]) < demand.share_count + slacks[:, None], axis=1)
 
-    deficits = demand.slack.count_senders_per_holder() - is_used[slacks > 0].sum(axis=0)
-    for column in np.flatnonzero(deficits > 0):
-        rows = np.flatnonzero(can_send[:, column] & ~is_used[:, column])
-        is_used[rows[np.argsort(-priorities[rows, column])[: deficits[column]]], column] = True
+    min_sender_count = demand.slack.count_senders_per_holder()
+    can_have_slack = can_send.sum(axis=1) > demand.share_count
+    for column in np.flatnonzero(_count_senders_with_slack(demand, is_used) < min_sender_count):
+        rows = np.argsort(np.where(can_have_slack, -priorities[:, column], 0))[:min_sender_count]
+        is_used[rows, order[rows, demand.share_count]] |= is_used[rows, column]
+        is_used[rows, column] = True
     return is_used
 
 
+def _count_senders_with_slack(demand: Demand, is_used: Mask) -> Indexes:
+    sender_counts: Indexes = is_used[is_used.sum(axis=1) > demand.share_count].sum(axis=0)
+    return sender_counts
+
+
 def _has_spanning_groups(demand: Demand, is_used: Mask) -> bool:
-    """Search for the groups, since enough slack does not span if many senders skip the same holders."""
+    """Search for the groups, since enough slack does not span if many senders skip the same holders.
+
+    The mean number of unlisted senders is removed first: those with the most slack towards holders with few senders.
+    """
     holder_count = is_used.shape[1]
     slacks = is_used.sum(axis=1) - demand.share_count
-    rows = np.argsort(-slacks, kind="stable")[: np.count_nonzero(slacks)]
-    rows = rows[round(VERIFIED_LOSS_FACTOR * demand.slack.loss_rate * len(rows)) :]
+    importances = slacks * (is_used @ _count_senders_with_slack(demand, is_used) ** -3.0)
+    rows = np.argsort(-importances, kind="stable")[: np.count_nonzero(slacks)]
+    rows = rows[math.ceil(demand.slack.loss_rate * len(rows)) :]
     rule = SpanningRule(
         (MAX_PRIME,), range(holder_count), holder_count - demand.share_count, demand.slack.group_count - 1
     )

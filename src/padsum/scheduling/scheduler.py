@@ -3,15 +3,12 @@
 import math
 from collections.abc import Collection
 from dataclasses import dataclass, replace
-from functools import partial
 
-import numpy as np
 from numpy.typing import ArrayLike
 
 from padsum.formatting import format_ids
-from padsum.masking.layout import Layout, build_scheme, compute_pad_bytes, get_pad_bytes
+from padsum.masking.layout import Layout
 from padsum.masking.policy import Policy
-from padsum.masking.task import Task
 from padsum.scheduling.decisions import (
     ExcludedHospital,
     Link,
@@ -36,6 +33,7 @@ IDLE_RETRY_S = 0.5
 # Key that arrives while a round opens late is kept for the next round, so a coarse retry costs no throughput.
 ATTEMPTS_PER_ROTATION = 8
 MIN_RETRY_S = 0.02
+PREVIEW_INTERVAL_S = 2.0
 UNSAFE_ROUND_RISK = 0.25
 # For this long after a saved round, a hospital without a new report or update is not named as missing.
 REPORT_GRACE_S = 1.0
@@ -78,11 +76,10 @@ class Scheduler:
         self._member_ids: set[int] = set()
         self._ready_ids: set[int] = set()
         self._blocked_links: Collection[Link] = ()
-        self._opened_at = self._ended_at = -math.inf
+        self._opened_at = self._ended_at = self._preview_at = -math.inf
         self._vector_bytes = 0
         self._key_wait: Wait | None = None
         self._overlap_wait: Wait | None = None
-        self._legacy_round_id = 0
 
     def observe_stock(
         self,
@@ -91,13 +88,13 @@ class Scheduler:
         stock_bytes: ArrayLike,
         rates: ArrayLike,
         now: float,
-        drawn_round_id: int | None = None,
+        drawn_round_id: int,
         max_age_s: float = 3.0,
     ) -> None:
         """Record a report on the links to higher-numbered peers, sampled after all draws up to `drawn_round_id`."""
-        if drawn_round_id is None:
-            drawn_round_id = self._legacy_round_id - len(self._active_rounds)
-        self._stock.record_report(hospital_id, peer_ids, stock_bytes, rates, now, drawn_round_id, max_age_s)
+        self._stock.record_report(
+            hospital_id, peer_ids, stock_bytes, rates, now, drawn_round_id, max_age_s, 2 * self.required_pad_bytes
+        )
 
     def plan_next_round(
         self,
@@ -116,8 +113,10 @@ class Scheduler:
         available = set(available_ids)
         ready = self._ready_ids = available.intersection(ready_ids)
         self._readiness.observe_ready(members, ready, now)
+        self._failures.is_overlapping = bool(self._active_rounds)
 
         if wait := self._check_timers(now):
+            self._preview_round(available_ids, narrow_sizer, now)
             return wait
         min_count = self._policy.min_participants
         if len(ready) < min_count:
@@ -132,8 +131,7 @@ class Scheduler:
             return wait
         if wait := self._check_readiness(now):
             return wait
-        is_ready = np.array([hospital_id in ready for hospital_id in available_ids])
-        network = self._stock.build_network(available_ids, is_ready, blocked_links, now)
+        network = self._stock.build_network(available_ids, ready, blocked_links, now)
         return self._plan_round(network, narrow_sizer, wide_sizer, now)
 
     def _check_timers(self, now: float) -> Wait | None:
@@ -159,13 +157,9 @@ class Scheduler:
     def _plan_round(
         self, network: Network, narrow_sizer: PadSizer, wide_sizer: PadSizer, now: float
     ) -> PlannedRound | Wait:
-        self._vector_bytes = narrow_sizer(len(self._ready_ids), 0, 1)
-        self._failures.is_overlapping = bool(self._active_rounds)
         if self._active_rounds:
             network = replace(network, stock_bytes=network.stock_bytes / OVERLAP_STOCK_ROUNDS)
         proposal = self._propose_round(network, narrow_sizer)
-        if math.isfinite(proposal.period_s):
-            self.period_s = proposal.period_s
         if (layout := proposal.layout) is None:
             retry_s = proposal.period_s * proposal.rotation_length / ATTEMPTS_PER_ROTATION
             retry_at = now + min(max(retry_s, MIN_RETRY_S), IDLE_RETRY_S)
@@ -187,17 +181,19 @@ class Scheduler:
     def _propose_round(self, network: Network, sizer: PadSizer) -> Proposal:
         proposal = self._planner.propose_round(network, sizer)
         pads_per_link = 2 if self._settings.scheme == "striped" else 1
-        previous_pad_bytes = self.required_pad_bytes
         self.required_pad_bytes = max(proposal.link_bytes // pads_per_link, proposal.preferred_pad_bytes)
-        if (
-            self.required_pad_bytes > previous_pad_bytes
-            and np.isfinite(network.capacity_bytes[network.rates > 0]).any()
-        ):
-            # A stock that stopped growing at the previous size may grow further now.
-            self._stock.reset_capacities()
-            capacity_bytes = np.full_like(network.rates, np.inf)
-            return self._planner.propose_round(replace(network, capacity_bytes=capacity_bytes), sizer)
+        self._vector_bytes = sizer(int(network.is_ready.sum()), 0, 1)
+        if math.isfinite(proposal.period_s):
+            self.period_s = proposal.period_s
         return proposal
+
+    def _preview_round(self, available_ids: list[int], sizer: PadSizer, now: float) -> None:
+        """Update `required_pad_bytes` between paced rounds, so that the key is buffered before it is due."""
+        if now >= self._preview_at and len(available_ids) >= self._policy.min_participants:
+            self._preview_at = now + PREVIEW_INTERVAL_S
+            self._propose_round(
+                self._stock.build_network(available_ids, available_ids, self._blocked_links, now), sizer
+            )
 
     def reserve_round(self, round_id: int, layout: Layout, pad_bytes: int, now: float) -> None:
         self._stock.reserve_round(round_id, layout, pad_bytes)
@@ -237,25 +233,5 @@ class Scheduler:
         if self._settings.scheme != "striped" or not self._vector_bytes:
             return []
         member_ids = sorted(self._member_ids)
-        network = self._stock.build_network(member_ids, np.ones(len(member_ids), bool), self._blocked_links, now)
+        network = self._stock.build_network(member_ids, member_ids, self._blocked_links, now)
         return find_excluded_hospitals(network, self._policy, self._failures, self._vector_bytes)
-
-    def decide(
-        self,
-        now: float,
-        task: Task,
-        member_ids: Collection[int],
-        live_ids: Collection[int],
-        ready_ids: Collection[int],
-        blocked_links: Collection[Link] = (),
-    ) -> Layout | Wait:
-        sizer = partial(compute_pad_bytes, task)
-        decision = self.plan_next_round(now, sizer, sizer, member_ids, live_ids, ready_ids, blocked_links)
-        return decision if isinstance(decision, Wait) else decision.layout
-
-    def record_open(self, layout: Layout, task: Task, now: float) -> None:
-        self._legacy_round_id += 1
-        self.reserve_round(self._legacy_round_id, layout, get_pad_bytes(build_scheme(layout, task, self._policy)), now)
-
-    def record_result(self, result: RoundResult, now: float) -> None:
-        self.finish_round(self._legacy_round_id, result, now)

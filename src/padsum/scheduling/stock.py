@@ -9,16 +9,18 @@ from numpy.typing import ArrayLike, NDArray
 
 from padsum.masking.layout import Layout
 from padsum.scheduling.decisions import Link, LinkStatus
-from padsum.scheduling.network import Floats, Indexes, Mask, Network, list_pads
+from padsum.scheduling.network import Floats, Indexes, Network, list_pads
 
 # A shrinking pool is discounted for the report's age plus this time, within which the round draws its key.
 DRAW_DELAY_S = 1.0
 MIN_DECAY_INTERVAL_S = 0.2
 # A link is full if it has grown at less than MIN_GROWTH_FRACTION of its rate for SATURATION_S, plus the time in which
-# that rate generates MAX_KEY_BYTES.
+# that rate generates MAX_KEY_BYTES. A device that delivers key in rarer steps gets longer once that has been seen.
 MIN_GROWTH_FRACTION = 0.25
-SATURATION_S = 3.0
+SATURATION_S = 10.0
+MAX_SATURATION_S = 160.0
 MAX_KEY_BYTES = 1024
+CAPACITY_TOLERANCE = 0.1
 
 
 @dataclass
@@ -46,6 +48,7 @@ class _ReportedLinks:
         self.capacity_bytes = np.full(len(peer_ids), np.inf)
         # Whether `stock_bytes` is a measurement without debits, from which growth and decay can be derived.
         self._is_measured = False
+        self._saturation_s = SATURATION_S
         self._baseline_at = np.zeros(len(peer_ids))
         self._baseline_bytes = np.zeros(len(peer_ids))
 
@@ -53,26 +56,31 @@ class _ReportedLinks:
         self.stock_bytes = np.maximum(self.stock_bytes - debits, 0)
         self._is_measured = False
 
-    def reset_capacities(self) -> None:
-        self.capacity_bytes[:] = np.inf
-        self._is_measured = False
+    def record_report(
+        self, stock_bytes: Floats, rates: Floats, debits: list[Floats], required_bytes: int, now: float
+    ) -> None:
+        """`debits` are those of the rounds that may have drawn their key before or after the sample.
 
-    def record_report(self, stock_bytes: Floats, rates: Floats, debits: list[Floats], now: float) -> None:
-        """`debits` are those of the rounds that may have drawn their key before or after the sample."""
+        A hospital may stop buffering key above `required_bytes`, so a constant stock shows no capacity there.
+        """
         if debits:
             stock_bytes = np.clip(self.stock_bytes, stock_bytes - sum(debits), stock_bytes)
         if self._is_measured and not debits:
             if now - self.reported_at >= MIN_DECAY_INTERVAL_S:
                 self.decay_rates = np.maximum(self.stock_bytes - stock_bytes, 0) / (now - self.reported_at)
             elapsed_s = now - self._baseline_at
-            has_grown = (stock_bytes - self._baseline_bytes > MIN_GROWTH_FRACTION * rates * elapsed_s) | (rates == 0)
-            is_full = ~has_grown & (rates * (elapsed_s - SATURATION_S) > MAX_KEY_BYTES)
+            has_grown = stock_bytes - self._baseline_bytes > MIN_GROWTH_FRACTION * rates * elapsed_s
+            has_grown |= (rates == 0) | (stock_bytes >= required_bytes)
+            is_full = ~has_grown & (rates * (elapsed_s - self._saturation_s) > MAX_KEY_BYTES)
             self.capacity_bytes[is_full] = stock_bytes[is_full]
             is_decided = has_grown | is_full
             self._baseline_at[is_decided], self._baseline_bytes[is_decided] = now, stock_bytes[is_decided]
         else:
             self.decay_rates[:], self._baseline_at[:], self._baseline_bytes[:] = 0, now, stock_bytes
-        self.capacity_bytes[(stock_bytes > self.capacity_bytes + MAX_KEY_BYTES) | (rates == 0)] = np.inf
+        exceeds_capacity = stock_bytes > self.capacity_bytes * (1 + CAPACITY_TOLERANCE) + MAX_KEY_BYTES
+        self.capacity_bytes[exceeds_capacity | (rates == 0)] = np.inf
+        if exceeds_capacity.any():
+            self._saturation_s = min(2 * self._saturation_s, MAX_SATURATION_S)
         self.stock_bytes, self.rates, self.reported_at, self._is_measured = stock_bytes, rates, now, not debits
 
 
@@ -95,6 +103,7 @@ class StockTable:
         now: float,
         drawn_round_id: int,
         max_age_s: float,
+        required_bytes: int,
     ) -> None:
         """Replace the hospital's links. A negative or non-finite value counts as zero."""
         if drawn_round_id < self._pruned_round_id:
@@ -115,7 +124,7 @@ class StockTable:
             for round_id, reservation in self._reservations.items()
             if round_id > drawn_round_id
         ]
-        links.record_report(values[0], values[1], debits, now)
+        links.record_report(values[0], values[1], debits, required_bytes, now)
 
     def reserve_round(self, round_id: int, layout: Layout, pad_bytes: int) -> None:
         """Debit both directions of every link that `layout` uses."""
@@ -140,10 +149,6 @@ class StockTable:
             del self._reservations[earlier_id]
             self._pruned_round_id = earlier_id
 
-    def reset_capacities(self) -> None:
-        for links in self._links_by_reporter.values():
-            links.reset_capacities()
-
     def expire_reports(self) -> None:
         self._reported_at.clear()
 
@@ -153,7 +158,7 @@ class StockTable:
         return [i for i in ordered_ids[:-1] if self._reported_at.get(i, -math.inf) >= oldest_at] + ordered_ids[-1:]
 
     def build_network(
-        self, hospital_ids: list[int], is_ready: Mask, blocked_links: Collection[Link], now: float
+        self, hospital_ids: list[int], ready_ids: Collection[int], blocked_links: Collection[Link], now: float
     ) -> Network:
         """Return the links between the sorted `hospital_ids`."""
         count = len(hospital_ids)
@@ -176,6 +181,7 @@ class StockTable:
         matrices = values[:, :, :count].transpose(0, 2, 1).copy()
         matrices[:, :hub_count] += values[:, :, :hub_count]
         stock_bytes, rates, capacity_bytes, report_counts = matrices
+        is_ready = np.isin(hospital_ids, list(ready_ids))
         return Network(np.array(hospital_ids, np.intp), is_ready, stock_bytes, rates, capacity_bytes, report_counts > 0)
 
     def get_links(self, now: float) -> list[LinkStatus]:
