@@ -105,7 +105,8 @@ def main():
             shares = inclusions / max(len(saved), 1)
             print(
                 f"| {network} | {seed} | {update_rate:,.0f} | {update_rate / max(bound, 1):.0%} | {shares.sum():.1f} | "
-                f"{shares.min():.0%} | {len(simulation.rounds) - len(saved)} of {len(simulation.rounds)} | {gap_s:.1f} |",
+                f"{shares.min():.0%} | {len(simulation.rounds) - len(saved)} of {len(simulation.rounds)} | "
+                f"{gap_s:.1f} |",
                 flush=True,
             )
 

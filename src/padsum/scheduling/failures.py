@@ -6,6 +6,7 @@ from collections.abc import Collection
 from dataclasses import dataclass
 from functools import lru_cache
 from itertools import pairwise
+from statistics import median
 
 import numpy as np
 
@@ -105,13 +106,21 @@ class FailureHistory:
         sampling_variance = holder_count * (1 - holder_count / hospital_count)
         if counts:
             rate = sum(counts) / len(counts) / holder_count
+            if sampling_variance:
+                # Reliable holders are preferred only until their links are empty. Then the average hospital counts,
+                # and about half of its failures leave it unlisted.
+                rate = min(max(rate, 2 * self._unlisted_rate), 0.5)
             # Successive differences measure the variance without taking a change of the level for one.
             variance = sum((first - second) ** 2 for first, second in pairwise(counts)) / 2 / len(counts)
             variance = max(variance, sampling_variance * rate * (1 - rate))
             expected_count = max(expected_count, math.floor(holder_count * rate + TAIL_DEVIATIONS * variance**0.5))
         if sample_count < PRIOR_ROUND_COUNT:
             is_first_subset = not counts and 2 * holder_count <= hospital_count
-            rate = FIRST_SUBSET_FAILURE_RATE if is_first_subset else PRIOR_FAILURE_RATE * (1 + self.is_overlapping)
+            rate = FIRST_SUBSET_FAILURE_RATE if is_first_subset else PRIOR_FAILURE_RATE
+            if self.is_overlapping:
+                # The round may also lose the holders that fail in the other round.
+                rates = [item.failure_count / item.holder_count for item in self._rounds if not item.is_overlapping]
+                rate = min(max(rate, 2 * median(rates or [rate])), 0.5)
             deviation = math.sqrt(sampling_variance * rate * (1 - rate))
             expected_count = max(expected_count, math.ceil(holder_count * rate + TAIL_DEVIATIONS * deviation))
         spare_count = max(expected_count + 1, MIN_SPARE_COUNT)

@@ -14,6 +14,14 @@ PARTICIPATION_EXPONENT = 2.0
 # A hub belongs to a region if its links into it have this fraction of the rate of the region's own links.
 REGION_RATE_FRACTION = 0.4
 MAX_REGION_COUNT = 4
+MIN_LINK_COUNT_FRACTION = 0.6
+
+
+def select_connected_hubs(is_live: Mask) -> Mask:
+    """Return the hubs with a usual number of live links. Every spanning group must reach every holder."""
+    link_counts = is_live.sum(axis=0)
+    is_connected: Mask = link_counts > MIN_LINK_COUNT_FRACTION * np.median(link_counts[link_counts > 0].tolist() or 0)
+    return is_connected
 
 
 def list_regions(supply: Floats, can_hold: Mask, min_size: int) -> list[Mask]:

@@ -9,6 +9,7 @@ from padsum.formatting import MAX_NAMED_COUNT, format_bytes, format_ids, format_
 from padsum.masking.policy import Policy
 from padsum.scheduling.decisions import ExcludedHospital, Link, Wait, WaitCause
 from padsum.scheduling.failures import FailureHistory
+from padsum.scheduling.forecast import select_connected_hubs
 from padsum.scheduling.network import STOCK_HORIZON_S, Network
 from padsum.scheduling.planner import Proposal
 from padsum.scheduling.striped_planner import choose_largest_shape
@@ -78,13 +79,15 @@ def find_excluded_hospitals(
     stripe_counts = np.arange(1, max_stripe_count + 1)
     # A link without a report is not known to be unusable.
     stock_bytes = np.where(network.is_reported, network.project_stock(STOCK_HORIZON_S), np.inf)
+    can_hold = select_connected_hubs((stock_bytes > 0) & ~np.eye(len(stock_bytes), network.hub_count, dtype=bool))
+    np.fill_diagonal(stock_bytes, np.where(can_hold, np.inf, np.nan))  # A holder's own share needs no link.
     usable_counts = np.array([(stock_bytes >= vector_bytes / count).sum(axis=1) for count in stripe_counts])
     missing_counts = (stripe_counts + holder_count - max_stripe_count)[:, None] - usable_counts
     excluded = []
     for row in np.flatnonzero(missing_counts.min(axis=0) > 0).tolist():
         index = missing_counts[:, row].argmin()
         peer_ids = network.get_ids(np.flatnonzero(stock_bytes[row] < vector_bytes / stripe_counts[index]))
-        link_count = int(usable_counts[index, row]) - (row < network.hub_count)
+        link_count = int(usable_counts[index, row]) - int(can_hold[row : row + 1].sum())
         excluded.append(
             ExcludedHospital(int(network.hospital_ids[row]), link_count, int(missing_counts[index, row]), peer_ids)
         )

@@ -35,6 +35,9 @@ ATTEMPTS_PER_ROTATION = 8
 MIN_RETRY_S = 0.02
 PREVIEW_INTERVAL_S = 2.0
 UNSAFE_ROUND_RISK = 0.25
+# While a hospital with this failure rate is absent, key counts as the limit if one of so many rounds awaited it.
+FREQUENT_FAILURE_RATE = 0.5
+KEY_LIMIT_ROUND_COUNT = 16
 # For this long after a saved round, a hospital without a new report or update is not named as missing.
 REPORT_GRACE_S = 1.0
 # Overlapping rounds suffer each other's failures, so they need more spares and more key. A round therefore overlaps
@@ -78,6 +81,7 @@ class Scheduler:
         self._blocked_links: Collection[Link] = ()
         self._opened_at = self._ended_at = self._preview_at = -math.inf
         self._vector_bytes = 0
+        self._rounds_since_key_wait = math.inf
         self._key_wait: Wait | None = None
         self._overlap_wait: Wait | None = None
 
@@ -146,8 +150,11 @@ class Scheduler:
 
     def _check_readiness(self, now: float) -> Wait | None:
         safe_count = self._failures.count_needed_senders(self._policy.min_participants, UNSAFE_ROUND_RISK)
+        # Some rounds must open early to spend the key. They should not be those that a frequent dropout would miss.
+        failure_rate = self._failures.get_failure_rates(self._member_ids - self._ready_ids).max(initial=0)
+        is_key_limited = self._rounds_since_key_wait <= KEY_LIMIT_ROUND_COUNT * (failure_rate > FREQUENT_FAILURE_RATE)
         delay_s, awaited_ids = self._readiness.choose_delay(
-            len(self._ready_ids), safe_count, self._settings.interval_s, self._key_wait is not None, now
+            len(self._ready_ids), safe_count, self._settings.interval_s, is_key_limited, now
         )
         if not awaited_ids:
             return None
@@ -166,6 +173,7 @@ class Scheduler:
             if self._active_rounds:
                 self._overlap_wait = Wait("waiting for key or the end of the open round", WaitCause.KEY, retry_at)
                 return self._overlap_wait
+            self._rounds_since_key_wait = 0
             self._key_wait = explain_missing_key(network, proposal, self._settings.interval_s, retry_at)
             return self._key_wait
 
@@ -201,6 +209,7 @@ class Scheduler:
         self._readiness.record_open(round_id, layout.contributor_ids, now)
         self._active_rounds[round_id] = _ReservedRound(layout, now, bool(self._active_rounds))
         self._opened_at, self._key_wait, self._overlap_wait = now, None, None
+        self._rounds_since_key_wait += 1
 
     def cancel_round(self, round_id: int) -> None:
         """Release the reservation of a round whose plan no hospital received."""

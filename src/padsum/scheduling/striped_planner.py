@@ -12,7 +12,7 @@ from padsum.masking.layout import Layout
 from padsum.masking.policy import Policy
 from padsum.scheduling.decisions import PadSizer
 from padsum.scheduling.failures import FailureHistory, get_max_spare_count
-from padsum.scheduling.forecast import FluidModel, list_regions
+from padsum.scheduling.forecast import FluidModel, list_regions, select_connected_hubs
 from padsum.scheduling.network import Floats, Mask, Network
 from padsum.scheduling.packing import Demand, Packing, SlackModel, pack_round
 from padsum.scheduling.planner import LOOKAHEAD_ROTATIONS, Proposal, add_reserve, get_min_period_s
@@ -42,6 +42,7 @@ class _Target:
     pad_bytes: int
     period_s: float
     value: float
+    participations: Floats  # by ready hospital: the predicted fraction of such rounds that it joins
     packing: Packing | None = None
 
     @property
@@ -69,12 +70,20 @@ class StripedPlanner:
         self._settings = settings
         self._failures = failures
         self._inclusion_rates: defaultdict[int, float] = defaultdict(lambda: 1.0)
+        # Of the last proposal: its period, and the predicted participation of the hospitals that are not awaited.
+        self._period_s = self._mean_period_s = 0.0
+        self._participations: dict[int, float] = {}
 
     def record_open(self, layout: Layout, ready_ids: Collection[int]) -> None:
-        contributor_ids = set(layout.contributor_ids)
+        """Bound the key that fairness costs: a slow round counts as several, and a wrong prediction as fulfilled."""
+        self._mean_period_s += (INCLUSION_RATE_WEIGHT if self._mean_period_s else 1) * (
+            self._period_s - self._mean_period_s
+        )
+        weight = 1 - (1 - INCLUSION_RATE_WEIGHT) ** max(self._period_s / self._mean_period_s, 1) ** 2
+        participations = self._participations | dict.fromkeys(layout.contributor_ids, 1.0)
         for hospital_id in ready_ids:
             rate = self._inclusion_rates[hospital_id]
-            self._inclusion_rates[hospital_id] += INCLUSION_RATE_WEIGHT * ((hospital_id in contributor_ids) - rate)
+            self._inclusion_rates[hospital_id] += weight * (participations.get(hospital_id, 0) - rate)
 
     def propose_round(self, network: Network, sizer: PadSizer) -> Proposal:
         inclusion_rates = np.array([self._inclusion_rates[i] for i in network.hospital_ids.tolist()])
@@ -83,6 +92,9 @@ class StripedPlanner:
         target = search.find_target()
         if target is None:
             return Proposal(None, math.inf, 2 * search.min_pad_bytes)
+        self._period_s = max(target.period_s, search.min_period_s)
+        participations = target.participations * (target.participations < MIN_AWAITED_PARTICIPATION)
+        self._participations = dict(zip(network.get_ids(network.is_ready), participations.tolist(), strict=True))
         if self._settings.interval_s:
             target = search.add_spares(target)
         layout = _build_layout(network, target)
@@ -106,7 +118,7 @@ class _Search:
     def __post_init__(self) -> None:
         network = self.network
         self._ready_count = int(network.is_ready.sum())
-        self._failure_rates = self.failures.get_failure_rates(network.hospital_ids[: network.hub_count].tolist())
+        self._failure_rates = self.failures.get_failure_rates(network.hospital_ids.tolist())
         holder_count, _, stripe_count = choose_largest_shape(network, network.hub_count, self.policy, self.failures)
         self.min_pad_bytes = self._compute_pad_bytes(holder_count, max(stripe_count, 1))
         self._min_update_bytes = self.min_pad_bytes * holder_count
@@ -117,6 +129,7 @@ class _Search:
         threshold, min_participants = self.policy.collusion_threshold, self.policy.min_participants
         safe_count = min(self.failures.count_needed_senders(min_participants), self._ready_count)
         max_value = self._supply.sum() / 2 / self._min_update_bytes * self.weights.min()
+        can_hold = select_connected_hubs(self._supply > 0)
         best_targets: list[_Target] = []
         best_value = 0.0
         for factor, min_count, slack in (
@@ -125,8 +138,6 @@ class _Search:
         ):
             if best_targets and (factor * max_value <= best_value or best_targets[0].period_s <= self.min_period_s):
                 break
-            min_sender_count = min(slack.count_senders_per_holder(), min_count)
-            can_hold = (self._supply[self.network.is_ready] > 0).sum(axis=0) + 1 >= min_sender_count
             for holder_sets in ([can_hold], list_regions(self._supply, can_hold, min_participants)):
                 targets = [self._select_target(self._list_targets(hubs, min_count, slack)) for hubs in holder_sets]
                 found = [target for target in targets if target is not None]
@@ -196,7 +207,9 @@ class _Search:
                 slack=slack,
             )
             pad_bytes = self._compute_pad_bytes(holder_count, int(stripe_counts[index]))
-            yield _Target(demand, spare_count, pad_bytes, float(periods_s[index]), float(values[index]))
+            yield _Target(
+                demand, spare_count, pad_bytes, float(periods_s[index]), float(values[index]), participations[index]
+            )
 
     def _select_target(self, targets: Iterator[_Target]) -> _Target | None:
         """Return the best target that can be packed now or within the lookahead."""
