@@ -280,7 +280,7 @@ async def test_old_model_is_refused(coordinator, sites, scheme):
 
 @both_schemes
 async def test_different_model_for_one_hospital_is_refused(coordinator, sites, scheme):
-    (step, model), (victim_step, victim_model) = coordinator.create_step(1), coordinator.create_step(-50)
+    (step, model), (victim_step, victim_model) = coordinator.create_step(1), coordinator.create_step(-1)
     coordinator.send(WITHOUT_VICTIM_IDS, step)
     coordinator.send([VICTIM_ID], victim_step)
     coordinator.model = model
