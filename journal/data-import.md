@@ -37,6 +37,42 @@ What grows is the index of names, about 240 bytes per image. At real sizes decod
 file (148 MiB peak), against 0.6 ms for the backbone. That is 100 CPU minutes for 100,000 DICOM files of 12.5 MB, where
 reading the 1.25 TB takes longer on most storage, so it was not optimized further.
 
+## With patients, kept images and a pretrained backbone
+
+100,000 PNG files of 96 pixels, 14 labels, built-in backbone, 4 workers, AMD EPYC at a load average of 30 to 70 on 32 cores.
+One run each, so differences in wall time are mostly noise:
+
+| Command | Before: wall, parent CPU, parent RSS | After |
+|---|---|---|
+| Import | 67 s, 10.1 s, 87 MiB | 56 s, 13.7 s, 135 MiB |
+| Import, all cached | 11 s, 6.5 s, 81 MiB | 19 s, 7.5 s, 129 MiB |
+| The same with `--keep-images` | | 58 s, 15.6 s, 139 MiB; 1.4 GB on disk |
+| `data split` of that, 40 hospitals | | 6.6 s, 3.0 s, 1 GiB of mapped pages |
+| `predict` | 40 s, 9.9 s, 62 MiB | 26 s, 10.0 s, 71 MiB |
+
+Readers and attributes cost 500 bytes per image. None of this is the bottleneck: real data needs ResNet-18 and large DICOM files,
+which took about 60 and 75 ms per image, or nearly four CPU hours for 100,000. CPU ms per image, alternating runs:
+
+| Change | Before | After |
+|---|---|---|
+| ResNet-18 at 224 pixels: channels-last weights, batches of 4 instead of 32 | 47, 60, 67 | 47, 44, 33 |
+| The same within one process, at a lower load | 49, 63, 63 | 35, 33, 31 |
+| The same at 96 pixels | 10.1, 9.0, 10.1 | 7.7, 6.8, 7.7 |
+| 2500-pixel DICOM: lookup and box reduction per strip, without a whole float32 image | 100, 77, 68 | 38, 42, 31 |
+| The same with a padding value, which needs a second pass | 70, 56, 57 | 47, 47, 37 |
+
+PNG and JPEG did not change (about 20 ms). In one exploratory run, from 63 ms, small batches alone gave 45, channels-last alone 32,
+both 26 and ONNX Runtime 24; the alternating runs did not repeat the 26. A quarter of the old time was system time.
+ONNX Runtime was rejected because every import would depend on PyTorch's exporter.
+
+Kept images go to an unnamed temporary file and are copied from there in patient order. Caching them would permanently double
+5 GB (100,000 at 224 pixels); a second pass would decode everything twice. The price is that a repeated import decodes again.
+
+## Interruption
+
+`data split` replaced one hospital after another, so a full disk left parts of two different splits. All arrays and manifests are
+now on disk before the first rename. A kill between two renames still mixes splits, each part usable, until the command is repeated.
+
 ## Cache key
 
 Path, size and modification time would avoid reading cached files, but go stale when a file is replaced with its time
