@@ -45,5 +45,10 @@ showed one cost: a federation provisioned with 12 hospitals has T = 1, and the 2
 
 ## Units
 
-The exposure in `systemd-analyze security` was 8.6. `PrivateUsers` is omitted because it voids the capability for port
+The exposure in `systemd-analyze security` fell from 8.6 to 1.9.
+`PrivateUsers` is omitted because it voids the capability for port
 443, `ProcSubset` because psutil reads `/proc/meminfo`, and `MemoryDenyWriteExecute` because trainers compile code.
+
+No systemd or Docker engine was available. Instead, 12 hospitals trained as `nobody` on Python 3.11.2, with the servers on
+port 443 through the ambient capability, across a rolling restart. `strace` saw 90 distinct system calls from a coordinator
+with its etcd and 60 from a hospital, all inside the unit's filter. A plug-in trainer on a GPU was not tried.

@@ -5,8 +5,8 @@ import shutil
 
 import pytest
 
-from padsum.config.ports import PortAllocator
 from padsum.operations.client import CoordinatorsUnavailableError
+from padsum.operations.ports import PortAllocator
 from tests.support.cluster import run_padsum
 from tests.support.waiting import wait_until
 

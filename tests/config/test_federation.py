@@ -7,9 +7,9 @@ import pytest
 from padsum.config.address import Address
 from padsum.config.federation import load_federation, parse_federation
 from padsum.config.keys import KeyDevice, KeySettings, KeyShard, compute_shard_boundaries
-from padsum.config.ports import PortAllocator
 from padsum.errors import ConfigError
 from padsum.operations.addresses import resolve_federation
+from padsum.operations.ports import PortAllocator
 
 REMOTE_SERVERS = """
 coordinator = [{address = "a.example.org:7400"}, {address = "B.example.org:7400"}, {address = "[2001:db8::1]:7400"}]

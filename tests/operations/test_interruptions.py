@@ -16,7 +16,7 @@ from padsum.operations.provision import provision_federation
 from padsum.operations.replacement import move_coordinator
 from padsum.operations.transaction import complete_transaction
 from padsum.storage import write_durably
-from tests.support.interruptions import iterate_interruptions
+from tests.support.interruptions import iterate_interruptions, read_tree
 
 
 @pytest.fixture
@@ -115,3 +115,11 @@ async def test_interrupted_export_keeps_the_old_file(tmp_path):
     (path := directory / "model.safetensors").write_bytes(b"old")
     async for _ in iterate_interruptions(directory, lambda: write_durably(path, b"new")):
         assert path.read_bytes() in (b"old", b"new")
+
+
+def test_unwritable_target_fails_before_the_commit_point(directory):
+    (directory / "renewed").touch()
+    before = read_tree(directory)
+    with pytest.raises(ConfigError, match="renewed is not a directory"):
+        renewal.renew_certificates(load_authority(directory))
+    assert read_tree(directory) == before

@@ -9,8 +9,9 @@ from padsum.config.federation import Federation
 from padsum.config.nodes import load_coordinator_config
 from padsum.errors import PadsumError
 from padsum.operations.provision import provision_federation
+from padsum.transport import rpc
 from padsum.transport.connection import Connection
-from padsum.transport.rpc import RemoteError, RpcClient, RpcUnavailableError, serve_requests
+from padsum.transport.rpc import NotLeaderError, RemoteError, RpcClient, RpcUnavailableError, serve_requests
 from padsum.transport.tls import Address, Identity, create_client_context, create_server_context
 
 TIMEOUT_S = 30.0
@@ -41,6 +42,8 @@ async def client(credentials):
                     is_released.set()
                 case "disconnect":
                     connection.abort()
+                case "redirect":
+                    raise NotLeaderError("any text")
                 case "refuse":
                     raise PadsumError("action=refuse is not permitted")
             return request.action
@@ -67,6 +70,7 @@ async def test_waiting_call_does_not_block_a_later_one(client):
     ("request_value", "reply_type", "error_type", "message"),
     [
         (Request("refuse"), str, RemoteError, "action=refuse is not permitted"),
+        (Request("redirect"), str, NotLeaderError, "any text"),
         ({"action": 5}, str, RemoteError, "malformed request"),
         (Request("echo"), int, RemoteError, "malformed reply from coordinator-0"),
         (Request("disconnect"), str, RpcUnavailableError, "coordinator-0"),
@@ -99,3 +103,23 @@ async def test_port_without_a_listener_is_unavailable(client):
         client.address = Address(*unused.getsockname())
         with pytest.raises(RpcUnavailableError, match=r"^cannot connect to coordinator-0 .*: connection refused$"):
             await client.call(Request("echo"), str, TIMEOUT_S)
+
+
+async def test_transfer_times_out_only_without_incoming_bytes(client):
+    class CountingConnection:
+        """Reports new bytes for the first five idle timeouts."""
+
+        read_count = 0
+
+        @property
+        def received_bytes(self):
+            self.read_count += 1
+            return min(self.read_count, 10)
+
+    connection = CountingConnection()
+    with pytest.raises(TimeoutError):
+        await rpc._wait_while_receiving(asyncio.Future(), connection, 0)
+    assert connection.read_count > 10
+    assert await client.transfer(Request("echo"), str, TIMEOUT_S) == "echo"
+    with pytest.raises(RpcUnavailableError):
+        await client.transfer(Request("wait"), str, 0.01)

@@ -1,7 +1,7 @@
 """`padsum job`: start, change, pause, resume and stop the training job."""
 
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -126,9 +126,3 @@ def _describe_privacy(progress: "JobProgress") -> str:
         f"Patient-level epsilon {privacy.epsilon:g} at delta {privacy.delta:g}; "
         f"the next {progress.kind} round has noise multiplier {progress.noise_multiplier:.1f}."
     )
-
-
-def build_job(*arguments: Any, **options: Any) -> "JobSpec":
-    from padsum.operations import jobs
-
-    return jobs.build_job(*arguments, **options)

@@ -17,9 +17,9 @@ from padsum.config.nodes import (
     load_node_config,
     load_operator_config,
 )
-from padsum.config.ports import PortAllocator
 from padsum.errors import ConfigError, PadsumError
 from padsum.launcher.process import NodeProcess, ProcessManager, stop_processes
+from padsum.operations.ports import PortAllocator
 from padsum.operations.provision import provision_federation
 from padsum.replication.etcd.installation import find_etcd
 

@@ -11,8 +11,8 @@ from padsum.config.federation import (
     PolicySpec,
     check_resolved_federation,
 )
-from padsum.config.ports import PortAllocator
 from padsum.errors import ConfigError
+from padsum.operations.ports import PortAllocator
 
 
 def resolve_federation(federation: Federation, port_allocator: PortAllocator) -> Federation:

@@ -52,7 +52,7 @@ class Authority:
 
     def open_transaction(self) -> AbstractContextManager[Transaction]:
         """Return a transaction over the authority's directory and the bundles beside it."""
-        return open_transaction(self.directory.parent)
+        return open_transaction(self.directory.parent, owner_path=self.directory)
 
     def issue_certificate(
         self,

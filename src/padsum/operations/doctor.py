@@ -22,13 +22,13 @@ from padsum.config.nodes import (
     list_listen_addresses,
     load_node_config,
 )
-from padsum.config.ports import can_listen
 from padsum.datasets.dataset import check_patients, load_dataset
 from padsum.errors import ConfigError, PadsumError
 from padsum.keys.diagnosis import check_key_links
 from padsum.learning.job import BUILTIN_TRAINER
 from padsum.operations.client import OperatorClient
 from padsum.operations.limits import check_limits
+from padsum.operations.ports import can_listen
 from padsum.operations.probes import probe_coordinators
 from padsum.operations.renewal import check_credentials
 from padsum.replication.etcd.installation import find_etcd

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from padsum.config.federation import Federation
 from padsum.config.toml import Table, build_table, convert_table, merge_tables, parse_overrides, read_table
-from padsum.coordinator.requests import NoJobError
+from padsum.coordinator.requests import JobStateError, NoJobError
 from padsum.datasets.dataset import get_job_fields, read_manifest
 from padsum.errors import ConfigError
 from padsum.formatting import format_ids
@@ -64,7 +64,10 @@ async def update_job(
     job = build_job(job_path, assignments, base_job=progress.job)
     if not _has_operator_signature(client, progress):
         review_unsigned(job)
-    signed_job = sign_update(progress, job, signer)
+    try:
+        signed_job = sign_update(progress, job, signer)
+    except ConfigError as error:
+        raise JobStateError(str(error)) from None
     if (budget := calibrate_budget(job.privacy)) > progress.budget:
         await _check_lifetime_budgets(client, replace(progress, job=job, budget=budget), report_warning)
     await client.update_job(signed_job)

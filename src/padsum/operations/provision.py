@@ -8,12 +8,12 @@ from cryptography import x509
 
 from padsum.config.federation import Federation
 from padsum.config.nodes import SIGNED_JOB_FILE_NAME
-from padsum.config.ports import PortAllocator
 from padsum.errors import ConfigError
 from padsum.learning.model import create_model
 from padsum.operations.addresses import resolve_federation
 from padsum.operations.authority import Authority, create_authority
 from padsum.operations.bundles import build_hospital_member, build_node_config, create_node_keys, write_bundle
+from padsum.operations.ports import PortAllocator
 from padsum.operations.transaction import Transaction, complete_transaction, open_transaction
 from padsum.protocol.operators import OperatorSigner
 from padsum.protocol.roster import Member, Roster

@@ -16,11 +16,11 @@ from padsum.config.nodes import (
     load_coordinator_config,
     load_node_config,
 )
-from padsum.config.ports import PortAllocator
 from padsum.errors import ConfigError
 from padsum.operations.addresses import resolve_federation
 from padsum.operations.authority import Authority
 from padsum.operations.bundles import list_hosts
+from padsum.operations.ports import PortAllocator
 
 
 def move_coordinator(authority: Authority, coordinator_id: int, address: Address) -> CoordinatorSpec:

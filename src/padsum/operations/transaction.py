@@ -12,6 +12,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from padsum.config.nodes import check_bundle_owner
+from padsum.errors import ConfigError
 from padsum.storage import TEMPORARY_PREFIX, TEMPORARY_SUFFIX, hold_lock, merge_directory, sync_directory
 
 STAGING_DIRECTORY_NAME = f"{TEMPORARY_PREFIX}transaction{TEMPORARY_SUFFIX}"
@@ -34,6 +35,10 @@ class Transaction:
         return self._files[path.absolute().relative_to(self._directory)][0]
 
     def commit(self) -> None:
+        for parent in sorted({self._directory / parent for path in self._files for parent in path.parents}):
+            # After the commit point, such a directory would block this and every later command.
+            if parent.exists() and not (parent.is_dir() and os.access(parent, os.W_OK | os.X_OK, effective_ids=True)):
+                raise ConfigError(f"{parent} is not a directory that uid={os.geteuid()} may write to")
         staging_directory = self._directory / STAGING_DIRECTORY_NAME
         try:
             self._stage_files(staging_directory)
@@ -64,23 +69,30 @@ class Transaction:
 
 
 @contextmanager
-def open_transaction(directory: Path) -> Iterator[Transaction]:
-    """Lock `directory`, and commit the transaction unless the block raises."""
+def open_transaction(directory: Path, owner_path: Path | None = None) -> Iterator[Transaction]:
+    """Lock `directory`, and commit the transaction unless the block raises.
+
+    The new files belong to the owner of `owner_path`, by default of `directory`.
+    """
     with hold_lock(directory):
-        with _act_as_owner(directory):
-            shutil.rmtree(directory / STAGING_DIRECTORY_NAME, ignore_errors=True)
-            if (directory / COMMITTED_DIRECTORY_NAME).exists():
-                merge_directory(directory / COMMITTED_DIRECTORY_NAME, directory)
+        _move_committed_files(directory)
+        shutil.rmtree(directory / STAGING_DIRECTORY_NAME, ignore_errors=True)
         yield (transaction := Transaction(directory))
-        with _act_as_owner(directory):
+        with _act_as_owner(owner_path or directory):
             transaction.commit()
 
 
 def complete_transaction(directory: Path) -> None:
     """Complete a transaction that was interrupted after its commit point. This needs no free space."""
     if (directory / COMMITTED_DIRECTORY_NAME).exists():
-        with hold_lock(directory), _act_as_owner(directory):
-            merge_directory(directory / COMMITTED_DIRECTORY_NAME, directory)
+        with hold_lock(directory):
+            _move_committed_files(directory)
+
+
+def _move_committed_files(directory: Path) -> None:
+    if (committed_directory := directory / COMMITTED_DIRECTORY_NAME).exists() and not committed_directory.is_symlink():
+        with _act_as_owner(committed_directory):
+            merge_directory(committed_directory, directory)
 
 
 @contextmanager

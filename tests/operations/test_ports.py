@@ -1,7 +1,7 @@
 import socket
 from pathlib import Path
 
-from padsum.config.ports import PortAllocator
+from padsum.operations.ports import PortAllocator
 
 
 def test_allocators_share_no_port_and_avoid_the_ephemeral_range():

@@ -1,0 +1,27 @@
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from padsum.config.federation import Federation
+from padsum.config.nodes import load_coordinator_config, load_operator_config
+from padsum.coordinator.models import create_configured_model
+from padsum.learning.job import JobSpec
+from padsum.operations.jobs import update_job
+from padsum.operations.provision import provision_federation
+from padsum.protocol.errors import ProtocolError
+
+
+async def test_update_does_not_sign_settings_that_the_leader_has_invented(tmp_path):
+    job = JobSpec(parameter_count=1000)
+    provision_federation(Federation(hospital_count=12, job=job), tmp_path)
+    progress = create_configured_model(load_coordinator_config(tmp_path / "coordinator-0"), job).progress
+    client, review_job = mock.AsyncMock(config=load_operator_config(tmp_path)), mock.Mock(side_effect=InterruptedError)
+    invented = replace(progress, job=replace(job, rounds=2))
+    for reported, error_type in ((invented, ProtocolError), (replace(invented, signed_job=None), InterruptedError)):
+        client.get_progress.return_value = reported
+        with pytest.raises(error_type):
+            await update_job(client, None, None, print, review_job)
+    client.get_progress.return_value = progress
+    await update_job(client, None, None, print, review_job)
+    client.update_job.assert_awaited_once()
