@@ -59,7 +59,11 @@ def _iterate_job_rows(status: FederationStatus) -> Iterator[tuple[str, str]]:
     yield (
         "Job",
         f"{job.name}: {state}, round {progress.round_count} of {job.rounds}; "
-        f"{progress.clipped_fraction:.1%} of the values clipped",
+        + (
+            "clipping unknown"
+            if progress.clipped_fraction is None
+            else f"{progress.clipped_fraction:.1%} of the values clipped"
+        ),
     )
     if status.epsilon is None:
         yield "Privacy", "differential privacy is OFF: many sums together can reveal a hospital's update"
@@ -70,7 +74,7 @@ def _iterate_job_rows(status: FederationStatus) -> Iterator[tuple[str, str]]:
         )
     if progress.evaluations:
         latest = progress.evaluations[-1]
-        auc = "undefined" if latest.mean_auc is None else f"{latest.mean_auc:.3f} +- {latest.standard_error:.3f}"
+        auc = latest.format_mean_auc()
         yield "Validation", f"mean AUC {auc} at round {latest.round_count}"
 
 

@@ -77,6 +77,9 @@ def _collect_leader_metrics(status: FederationStatus) -> Iterator[Metric]:
         yield _create_gauge("epsilon", "The job's record-level epsilon so far.", status.epsilon)
     if status.job is not None:
         yield _create_gauge("job_rounds_remaining", "Rounds until the job ends.", status.job.remaining_round_count)
-        yield _create_gauge("clipped_fraction", "Share of the values that were clipped.", status.job.clipped_fraction)
+        if status.job.clipped_fraction is not None:
+            yield _create_gauge(
+                "clipped_fraction", "Share of the values that were clipped.", status.job.clipped_fraction
+            )
         if status.job.evaluations and (auc := status.job.evaluations[-1].mean_auc) is not None:
             yield _create_gauge("validation_auc", "Mean AUC of the latest evaluation.", auc)
