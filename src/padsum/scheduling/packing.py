@@ -53,14 +53,21 @@ class Demand:
     can_hold: Mask  # by hub
     failure_rates: Floats
     is_ready: Mask
-    weights: Floats  # the contributors' weights must add up to `min_weight`
-    min_weight: float
+    weights: Floats  # positive for the senders whose key the round awaits
+    min_awaited_fraction: float
     min_contributor_count: int
     slack: SlackModel
 
+    def compute_awaited_fraction(self, contributors: Mask | Indexes) -> float:
+        """Return the part of the awaited senders that contributes: by count or by weight, whichever is less."""
+        weights = self.weights[contributors]
+        return float(
+            min(np.count_nonzero(weights) / np.count_nonzero(self.weights), weights.sum() / self.weights.sum())
+        )
+
     def is_met_by(self, is_contributor: Mask) -> bool:
         has_count = np.count_nonzero(is_contributor) >= self.min_contributor_count
-        return bool(has_count and self.weights @ is_contributor >= self.min_weight)
+        return bool(has_count and self.compute_awaited_fraction(is_contributor) >= self.min_awaited_fraction)
 
 
 @dataclass(frozen=True)

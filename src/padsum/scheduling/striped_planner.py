@@ -202,7 +202,7 @@ class _Search:
                 failure_rates=self._failure_rates,
                 is_ready=is_ready,
                 weights=weights,
-                min_weight=(1 - min(MAX_OMITTED_FRACTION, MAX_OMITTED_COUNT / self._ready_count)) * weights.sum(),
+                min_awaited_fraction=1 - min(MAX_OMITTED_FRACTION, MAX_OMITTED_COUNT / self._ready_count),
                 min_contributor_count=min_count,
                 slack=slack,
             )
@@ -229,14 +229,13 @@ class _Search:
             return replace(target, packing=packing)
         demand = target.demand
         stock_bytes = self.network.project_stock(LOOKAHEAD_ROTATIONS * target.rotation_length * target.period_s)
-        trial = self._pack_target(replace(target, demand=replace(demand, min_weight=0)), stock_bytes)
+        trial = self._pack_target(replace(target, demand=replace(demand, min_awaited_fraction=0)), stock_bytes)
         if trial is None:
             return None
-        weight = float(demand.weights[trial.contributors].sum())
-        if weight >= demand.min_weight:
+        fraction = demand.compute_awaited_fraction(trial.contributors)
+        if fraction >= demand.min_awaited_fraction:
             return target
-        fraction = weight / float(demand.weights.sum())
-        demand = replace(demand, min_weight=fraction * demand.min_weight)
+        demand = replace(demand, min_awaited_fraction=fraction * demand.min_awaited_fraction)
         target = replace(target, demand=demand, value=fraction * target.value)
         return replace(target, packing=self._pack_target(target, self.network.stock_bytes))
 
