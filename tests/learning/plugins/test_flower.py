@@ -22,7 +22,8 @@ PARAMETERS = np.float32([0.1, 0.2, 0.3])
 @pytest.fixture
 def context(tmp_path):
     np.savez(tmp_path / "7.npz", features=EXAMPLES.features, labels=EXAMPLES.labels)
-    return TrainerContext(2, ("mass",), {"data-directory": str(tmp_path), "feature-count": 2, "learning-rate": 0.5}, 7)
+    options = {"data-directory": str(tmp_path), "feature-count": 2, "learning-rate": 0.5, "num-partitions": 40}
+    return TrainerContext(2, ("mass",), options, 7)
 
 
 def test_unmodified_client_trains_as_under_flower(tmp_path, context):
@@ -71,8 +72,8 @@ def test_client_functions_receive_their_partition(context):
         return create_legacy_client((context.node_config["partition-id"], context.node_config["num-partitions"]))
 
     create_flower_trainer(create_legacy_client, context)
-    create_flower_trainer(create_partitioned_client, replace(context, options=context.options | {"num-partitions": 40}))
-    create_flower_trainer(create_partitioned_client, replace(context, hospital_id=None))
+    create_flower_trainer(create_partitioned_client, context)
+    create_flower_trainer(create_partitioned_client, replace(context, options={"feature-count": 2}, hospital_id=None))
     assert arguments == ["7", (7, 40), (0, 1)]
 
 
