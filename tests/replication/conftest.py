@@ -2,7 +2,7 @@ import shutil
 
 import pytest
 
-from padsum.config.ports import PortAllocator
+from padsum.operations.ports import PortAllocator
 from padsum.replication import segments
 from tests.support.replicas import ReplicaCluster
 

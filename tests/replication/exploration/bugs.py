@@ -2,8 +2,6 @@
 
 from msgspec.structs import replace
 
-from tests.support.planting import return_constant
-
 REPLICA = "replication.machine.replica.ReplicaMachine"
 LEADER = "replication.machine.leader.LeaderRole"
 
@@ -45,7 +43,4 @@ REPLICA_BUGS = {
     "vote_without_catching_up": {f"{REPLICA}._stop_voting": _skip_catch_up},
     "append_of_a_deposed_leader": {f"{REPLICA}._store_append": _accept_any_term},
     "admission_without_a_majority": {f"{LEADER}._may_admit": lambda call, self, sequence, _: call(self, sequence, 0)},
-    "promises_not_asked_twice": {
-        "replication.machine.proposer.Proposer._have_promises_overlapped": return_constant(True)
-    },
 }

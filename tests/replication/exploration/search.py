@@ -6,6 +6,7 @@ Without `is_unordered`, steps have a fixed order that only faults change.
 
 import copy
 import itertools
+from collections import deque
 
 from msgspec import Struct
 from msgspec.structs import astuple
@@ -48,15 +49,15 @@ class Run(World):
     def list_faults(self, kinds, steps):
         if "delay" in kinds:
             yield from ((Run.delay_action, step) for step in steps if step[0] is not World.fail_operation)
-        if "partition" in kinds and not self.cuts:
+        if "partition" in kinds:
             yield from ((Run.cut_links, *pair) for pair in itertools.combinations(REPLICA_IDS, 2))
             yield from ((Run.cut_links, key, *REPLICA_IDS) for key in REPLICA_IDS)
         for key, node in enumerate(self.nodes):
+            yield from self._list_old_disks(key, kinds)
             if node.machine is None:
                 continue
             if "crash" in kinds:
                 yield from ((Run.crash_process, key), (Run.start_process, key))
-            yield from self._list_old_disks(key, kinds)
             if "etcd" in kinds and node.etcd is not None:
                 yield World.kill_etcd, key
             if "etcd" in kinds and node.machine.context.operations.get("etcd"):
@@ -66,14 +67,13 @@ class Run(World):
             if "timeout" in kinds:
                 yield from ((World.expire_timers, key, (name,)) for name, _ in list_timers(node.machine))
 
-    def list_repairs(self, kinds):
+    def list_repairs(self):
         yield from ((Run.end_delay, action) for action in self.delayed)
         if self.cuts:
             yield Run.cut_links, None
         for key, node in enumerate(self.nodes):
             if node.machine is None:
                 yield Run.start_process, key
-                yield from self._list_old_disks(key, kinds)
 
     def list_requests(self):
         for key, node in enumerate(self.nodes if self.entry_count else ()):
@@ -129,6 +129,9 @@ class Run(World):
         run.idle_tick_count = 0
         return run
 
+    def run_until_idle(self):
+        return self.run_until(lambda run: next(run.list_steps(), None) is None)
+
     def _get_visible_state(self):
         return [node.machine and node.machine.view.reports for node in self.nodes], self.delayed, self.cuts
 
@@ -143,30 +146,30 @@ def explore_states(start, bound):
     """Return the number of states. Raise InvariantError with the actions that lead to a violation."""
     start.fault_count, start.entry_count = bound.fault_count, bound.entry_count
     # States are kept as 64-bit hashes. Among 10**7 of them, a collision has a probability of 10**-5.
-    visited_hashes, stack = set(), [(start, None, 0)]
-    while stack:
-        run, trace, tick_count = stack.pop()
+    visited_hashes, queue = set(), deque([(start, None, 0)])
+    while queue:
+        run, trace, tick_count = queue.popleft()
         action = None
         try:
             steps = list(itertools.islice(run.list_steps(), None if bound.is_unordered else 1))
             faults = list(run.list_faults(bound.fault_kinds, steps)) if run.fault_count else []
             if bound.is_unordered and steps:
                 steps += run.list_requests()
-            for index, action in enumerate(faults + (steps or _list_idle_actions(run, bound, tick_count))):
+            for index, action in enumerate(faults + (steps or _list_idle_actions(run, tick_count))):
                 successor = run.run_action(action)
                 successor.fault_count -= index < len(faults)
                 if (state_hash := hash(astuple(successor))) not in visited_hashes:
                     visited_hashes.add(state_hash)
                     next_tick_count = 0 if index < len(faults) else tick_count + (action[0] is Run.advance_time)
-                    stack.append((successor, (trace, action), next_tick_count))
+                    queue.append((successor, (trace, action), next_tick_count))
         except InvariantError as error:
             error.add_note(_format_trace((trace, action)))
             raise
     return len(visited_hashes)
 
 
-def _list_idle_actions(run, bound, tick_count):
-    repairs = list(run.list_repairs(bound.fault_kinds))
+def _list_idle_actions(run, tick_count):
+    repairs = list(run.list_repairs())
     has_timers = run.idle_tick_count < len(TIMER_DURATIONS_S)
     if has_timers and tick_count < (MAX_DELAYED_TICK_COUNT if repairs else MAX_TICK_COUNT):
         repairs.append((Run.advance_time,))

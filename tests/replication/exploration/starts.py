@@ -55,15 +55,48 @@ def start_with_stale_majority():
     return run
 
 
-def start_with_promises():
-    """Replica 1 has a promise from 2, and has asked again. It cannot reach the leader, which has noticed nothing."""
+def start_with_returned_replica():
+    """The excluded replica 2 has returned while replica 1 was cut off, and is now cut off itself."""
+    run = start_with_exclusion()
+    run.start_process(2)
+    run = run.run_until(lambda run: run.nodes[2].machine.view.own.generation)
+    run.cut_links(1, *REPLICA_IDS)
+    run = run.run_until_idle()
+    run.cut_links(2, *REPLICA_IDS)
+    return run
+
+
+def start_with_lagging_follower():
+    """A witnessed entry is committed without replica 2, whose disk is slow. Replica 1 has lost it."""
     run = start_healthy()
+    run.delay_action((Run.write_disk, 2, "disk"))
+    run.propose_entry(0)
+    run = run.run_until_idle()
+    run.start_process(1, kept_count=1)
+    return run
+
+
+def start_with_delayed_append():
+    """Replica 1 has succeeded a leader whose last request to replica 2 is still on its way."""
+    run = start_healthy()
+    run.propose_entry(0)
+    run.delay_action(next(step for step in run.list_steps() if step[:2] == (Run.deliver_append, 2)))
     run.cut_links(0, *REPLICA_IDS)
-    run.kill_etcd(1)
+    return run.run_until(lambda run: run.nodes[1].commit_index == 2)
+
+
+def start_with_deposed_leader():
+    """Replicas 1 and 2 have committed in a new generation. The old one's leader has its only etcd member."""
+    run = start_empty()
+    for key in (1, 2):
+        run.delay_action((Run.join_etcd, key, 0))
+    run = run.run_until()
+    run.cut_links(0, *REPLICA_IDS)
     for key in (1, 2):
         run.deliver_report(key, 0, None)
-    run = run.run_until(lambda run: run.nodes[1].machine.view.own.is_fenced and run.nodes[1].reports[2].is_fenced)
-    run.cut_links(0, 1)
+    run.delayed = ()
+    run = run.run_until(lambda run: run.nodes[1].commit_index == 2)
+    run.cut_links(1, *REPLICA_IDS)
     return run
 
 

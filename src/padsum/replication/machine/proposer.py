@@ -19,6 +19,8 @@ from padsum.replication.messages import Generation, Incarnation, Proposal, Recov
 
 # A recovery that relies on excluded voters, witnesses or force first gives the witnesses this long to contradict it.
 WITNESS_DELAY_S = 2.0
+# Without this delay before a higher number, two proposers could preempt each other at the speed of the network.
+PREEMPTION_DELAY_S = 0.25
 MAX_BOOTSTRAP_LAG = 8
 
 
@@ -36,10 +38,11 @@ class Proposer:
     def poll(self, view: View, reports: Sequence[Report], is_forced: bool) -> Generation | None:
         """Ask `reports` for promises. Return the new generation once they suffice."""
         context, proposal = self._context, self.proposal
+        awaited = [item for item in reports if proposal and _may_promise(item, proposal)]
         if (
             proposal is None
             or proposal.is_forced != is_forced
-            or any(item.promised_generation >= proposal.number and item.promise != proposal for item in reports)
+            or (len(awaited) < len(reports) and context.has_lasted(("preempted", proposal), PREEMPTION_DELAY_S))
         ):
             number = max(report.promised_generation for report in reports) + (RECOVERY_JUMP if self._needs_jump else 1)
             self.proposal = Proposal(number, view.own.replica_id, view.own.incarnation, is_forced)
@@ -50,7 +53,7 @@ class Proposer:
             self._fenced_incarnations, self._fenced_at, self._probe = incarnations, context.now, context.raise_probe()
             self.evidence = None
             context.cancel_operations(CollectEvidence.slot)
-        if len(fenced) < len(reports) and not context.has_lasted("promises", view.failure_timeout_s):
+        if len(fenced) < len(awaited) and not context.has_lasted(("promises", proposal), view.failure_timeout_s):
             return None
         if not (fenced and select_source(fenced) is view.own and self._have_promises_overlapped(view, fenced)):
             return None
@@ -76,6 +79,10 @@ class Proposer:
     def _have_promises_overlapped(self, view: View, fenced: Sequence[Report]) -> bool:
         """A replica can forget its promise. Once all have held at one time, the old generation can admit nobody."""
         return all(view.get_echo(report) >= self._probe for report in fenced)
+
+
+def _may_promise(report: Report, proposal: Proposal) -> bool:
+    return report.promise == proposal or report.promised_generation < proposal.number
 
 
 def _build_generation(

@@ -1,0 +1,48 @@
+"""Quick bounds of the exhaustive search. docs/simulation.md has the larger ones."""
+
+import pytest
+
+from tests.replication.exploration.bugs import REPLICA_BUGS
+from tests.replication.exploration.process import clear_caches
+from tests.replication.exploration.search import Bound, explore_states
+from tests.replication.exploration.starts import STARTS
+from tests.replication.exploration.world import InvariantError
+from tests.support.planting import plant_wrappers
+
+LOSS = "a committed entry is lost"
+SEARCHES_BY_BUG = {
+    "trust_before_the_recovery_is_recorded": ("with_stale_majority", Bound(1, ("etcd",), 0), LOSS),
+    "restarted_replica_trusts_its_disk": ("with_stale_majority", Bound(0), LOSS),
+    "commit_without_a_majority": ("healthy", Bound(0), "without a majority"),
+    "excluded_replica_counts_for_commits": ("with_returned_replica", Bound(1, ("old_disk",), 0), LOSS),
+    "vote_without_catching_up": ("with_lagging_follower", Bound(1, ("crash",), 0), LOSS),
+    "append_of_a_deposed_leader": ("with_delayed_append", Bound(1, ("old_disk",), 0), f"{LOSS}|no progress"),
+    "admission_without_a_majority": ("with_deposed_leader", Bound(1, ("old_disk",)), LOSS),
+}
+
+
+@pytest.fixture(autouse=True)
+def empty_caches():
+    yield
+    clear_caches()
+
+
+@pytest.mark.parametrize(
+    ("start", "bound"),
+    [
+        ("healthy", Bound(1)),
+        ("healthy", Bound(0, is_unordered=True)),
+        ("restarted", Bound(1, entry_count=0)),
+        ("with_stale_majority", Bound(1, ("crash", "etcd"), 0)),
+    ],
+)
+def test_no_state_within_the_bound_violates_an_invariant(start, bound):
+    assert explore_states(STARTS[start](), bound) > 1000
+
+
+@pytest.mark.parametrize("name", REPLICA_BUGS)
+def test_search_finds_planted_bug(monkeypatch, name):
+    start, bound, expected_text = SEARCHES_BY_BUG[name]
+    plant_wrappers(monkeypatch, REPLICA_BUGS[name])
+    with pytest.raises(InvariantError, match=expected_text):
+        explore_states(STARTS[start](), bound)
