@@ -54,7 +54,14 @@ def test_example_federation_is_provisioned_in_place_but_not_started_locally(tmp_
     run_padsum("init", Path(__file__).parents[2] / "examples" / "federation.toml", "--output", tmp_path)
     assert tmp_path.stat().st_ino == inode
     assert "is not a loopback address" in run_padsum("up", tmp_path, expected_exit_code=2).stderr
-    run_padsum("member", "add", tmp_path, "--offline", "--set", 'key_device=[{address="kme.example.org:443"}]')
+    run_padsum(
+        "member",
+        "add",
+        tmp_path,
+        "--offline",
+        "--set",
+        'key_device=[{address="kme.example.org:443", standard_only=false}]',
+    )
     assert load_hospital_config(tmp_path / "hospital-40").keys.get_device(40, 0).address.host == "kme.example.org"
 
 

@@ -92,8 +92,8 @@ async def test_interrupted_request_can_be_repeated(directory, tmp_path):
     (site := tmp_path / "site").mkdir()
     async for _ in iterate_interruptions(site, lambda: create_request(site)):
         config = membership.add_hospital(load_authority(directory), HospitalSpec(request=create_request(site)))
-        join_federation(site, config.bundle_directory, accepts_limits=True)
-        check_bundle(site)
+        join_federation(site, config.bundle_directory)
+        membership.remove_member(load_authority(directory), check_bundle(site).name)
 
 
 @pytest.mark.parametrize("is_replacement", [False, True])
