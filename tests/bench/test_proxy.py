@@ -5,7 +5,7 @@ import time
 import pytest
 
 from padsum.bench.proxy import Network
-from padsum.config.ports import PortAllocator
+from padsum.operations.ports import PortAllocator
 
 SILENCE_S = 0.3
 

@@ -14,8 +14,8 @@ from padsum.bench.layout import RunLayout
 from padsum.bench.provision import provision_local_run
 from padsum.bench.runner import select_nodes
 from padsum.bench.scenario import read_scenario
-from padsum.config.ports import PortAllocator
 from padsum.errors import ConfigError
+from padsum.operations.ports import PortAllocator
 from tests.support.cluster import is_process_alive
 from tests.support.waiting import wait_until
 

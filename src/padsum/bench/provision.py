@@ -9,7 +9,6 @@ from padsum.bench.layout import RunLayout, format_node_name
 from padsum.bench.scenario import COORDINATOR_TARGETS, Scenario
 from padsum.config.address import Address, parse_address
 from padsum.config.federation import CoordinatorSpec, Federation, HospitalSpec, KeyServerSpec, parse_federation
-from padsum.config.ports import PortAllocator
 from padsum.config.toml import Table, build_table, merge_tables
 from padsum.datasets.dataset import Dataset, get_job_fields, is_dataset
 from padsum.datasets.partition import partition_dataset
@@ -17,6 +16,7 @@ from padsum.datasets.preparation import prepare_dataset
 from padsum.datasets.writer import save_dataset
 from padsum.errors import ConfigError
 from padsum.learning.job import create_vector_job
+from padsum.operations.ports import PortAllocator
 from padsum.operations.provision import provision_federation
 
 PORTS_PER_COORDINATOR = 4
