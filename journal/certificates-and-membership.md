@@ -26,7 +26,7 @@ pools that exist only in memory and change every hospital's configuration. The c
 The policy does not follow the hospital count after provisioning. Otherwise removals could lower T without any hospital
 having agreed.
 
-Not built: revocation of coordinator, key server and operator keys, and rotation of the authority.
+Revocation of the other roles came later ([revocation-and-joining.md](revocation-and-joining.md)).
 
 ## Renewal without a restart
 
