@@ -110,3 +110,11 @@ def test_reloaded_error_feedback_is_charged(tmp_path):
     contributor = build_contributor(tmp_path, trainer)
     contributor.compute(model)
     assert initial_cost - contributor.get_remaining_cost() == pytest.approx((3 + 3) * model.progress.max_round_cost)
+
+
+@pytest.mark.parametrize(("privacy", "expected_fraction"), [(NO_PRIVACY, 0.5), (PrivacySettings(), None)])
+def test_clipped_fraction_of_a_plugin_counts_clipped_updates_or_is_unknown(privacy, expected_fraction):
+    model = create_model(replace(create_vector_job(100), privacy=privacy))
+    contributors = [build_contributor(trainer=ConstantTrainer(value), privacy=privacy) for value in [5, 0.04] * 7]
+    total = sum(upload_update(contributor, model).astype(np.int32) for contributor in contributors)
+    assert advance_model(model, total).progress.clipped_fraction == expected_fraction

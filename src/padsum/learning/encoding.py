@@ -106,7 +106,23 @@ def build_quantizer(progress: JobProgress, encoding: RoundEncoding) -> Quantizer
     if progress.kind != "training":
         return Quantizer(encoding.step, INT8_BOUND, deviation, encoding.honest_count, counts_clipping=False)
     sharing_count = encoding.honest_count if progress.job.can_share_noise else 1
-    return Quantizer(encoding.step, progress.job.bound, deviation, sharing_count, counts_clipping=True)
+    counts_clipped_updates = _can_count_clipped_updates(progress.job)
+    return Quantizer(encoding.step, progress.job.bound, deviation, sharing_count, True, counts_clipped_updates)
+
+
+def read_clipped_fraction(
+    job: JobSpec, quantizer: Quantizer, total: IntegerVector, participant_count: int
+) -> float | None:
+    """Return the share of the values that were clamped or belong to a clipped update, or None if that is unknown."""
+    clamped_fraction = quantizer.read_clipped_fraction(total, participant_count)
+    if quantizer.counts_clipped_updates:
+        return max(clamped_fraction, min(int(total[-1]) / participant_count, 1.0))
+    return clamped_fraction if job.clips_patients else None
+
+
+def _can_count_clipped_updates(job: JobSpec) -> bool:
+    """With privacy, the noise in such a count would exceed the number of hospitals."""
+    return not (job.clips_patients or job.privacy.enabled or job.has_feedback)
 
 
 def adapt_step(quantizer: Quantizer, clipped_fraction: float, bits: int) -> float:

@@ -39,7 +39,7 @@ class Evaluation(msgspec.Struct, frozen=True):
     round_id: int
     round_count: int
     participant_count: int
-    clipped_fraction: float
+    clipped_fraction: float | None
     labels: tuple[LabelResult, ...]
 
     @property

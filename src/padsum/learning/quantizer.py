@@ -23,6 +23,7 @@ TAIL_DEVIATIONS: Final = 35
 ALIASING_ERROR: Final = 2.0**-60
 _MAX_CLIP_SYMBOL: Final = 24  # Within the limit for every policy, which has at least 2 honest participants.
 _MAX_CLIPPED_FRACTION: Final = 0.25
+_NORM_TOLERANCE: Final = 1e-4
 _CHUNK_LENGTH: Final = 30_000  # Temporary arrays stay in the cache, and below the allocator's mmap threshold.
 
 
@@ -51,7 +52,7 @@ class Quantizer:
 
     `sharing_count` honest participants supply it together, which needs `bound=127`. With `sharing_count=1`, each
     hospital adds all of it, and the rest is post-processing. With `counts_clipping`, CLIP_SYMBOL_COUNT symbols follow
-    the values.
+    the values. With `counts_clipped_updates`, the last of them instead says whether `values` has norm 1.
     """
 
     step: float
@@ -59,6 +60,7 @@ class Quantizer:
     noise_deviation: float
     sharing_count: int
     counts_clipping: bool
+    counts_clipped_updates: bool = False
 
     @property
     def is_noise_shared(self) -> bool:
@@ -109,11 +111,14 @@ class Quantizer:
             level = min(math.sqrt(squared_excess / CLIP_SYMBOL_COUNT), self._full_scale)
             clip_values = np.full(CLIP_SYMBOL_COUNT, level, np.float32)
             symbols[len(values) :] = self._round_values(clip_values, noise_steps, source)
+        if self.counts_clipped_updates:
+            symbols[-1] = np.einsum("i,i", values, values, dtype=np.float64) > 1 - _NORM_TOLERANCE
         return symbols
 
     def read_clipped_fraction(self, total: IntegerVector, participant_count: int) -> float:
         """Return the share of clamped values: the square of the participants' mean square root of it."""
-        mean_symbol = sum(total[-CLIP_SYMBOL_COUNT:].tolist()) / (CLIP_SYMBOL_COUNT * participant_count)
+        symbols = total[-CLIP_SYMBOL_COUNT : len(total) - self.counts_clipped_updates].tolist()
+        mean_symbol = int(sum(symbols)) / (len(symbols) * participant_count)
         root = min(max(mean_symbol / self._full_scale, 0.0), 1.0)
         return root * root * _MAX_CLIPPED_FRACTION
 

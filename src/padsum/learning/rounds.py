@@ -36,7 +36,7 @@ def apply_round(
         case "training":
             progress = replace(
                 progress,
-                clipped_fraction=quantizer.read_clipped_fraction(total, participant_count),
+                clipped_fraction=encoding.read_clipped_fraction(base.job, quantizer, total, participant_count),
                 adaptive_step=encoding.choose_adaptive_step(base.job, quantizer, total, participant_count),
             )
             scale = optimizers.get_direction_scale(base, participant_count)
