@@ -1,10 +1,14 @@
 import asyncio
 
+import numpy as np
 import pytest
 
 from padsum.events import BlobsReplicated, BlobWritten
+from padsum.masking.checksum import ChecksumContext
+from padsum.protocol.aggregate import encode_aggregate
 from padsum.protocol.errors import LogError
-from padsum.protocol.log import RoundAbandoned
+from padsum.protocol.log import JobChanged, RoundAbandoned, RoundSaved
+from padsum.protocol.signing import compute_digest
 from padsum.replication.errors import LeadershipLostError, StorageUnavailableError
 from padsum.replication.etcd.log import acquire_term
 from padsum.replication.machine.effects import AcquireTerm
@@ -89,3 +93,37 @@ async def test_killed_etcd_members_are_replaced(cluster):
         for key in (await cluster.save_rounds(1))[:count]:
             cluster.replicas[key]._etcd._process.kill()
         await cluster.assert_no_loss()
+
+
+async def test_concurrent_commits_keep_their_order_and_share_a_transaction(cluster):
+    await cluster.wait_until_healthy()
+    leader_id, leadership = await cluster.find_leader()
+    models = [bytes([index]) for index in range(20)]
+    digests = tuple(map(compute_digest, models))
+
+    commits = (leadership.commit(JobChanged("running", compute_digest(model), True), [model]) for model in models)
+    entries = await asyncio.gather(*commits)
+
+    assert await cluster.replicas[leader_id].read_entries(entries[0].index, 20) == entries
+    assert [event.digests for event in cluster.events[leader_id] if isinstance(event, BlobsReplicated)] == [digests]
+
+
+@pytest.mark.parametrize("is_leader_faulty", [False, True])
+async def test_wrong_aggregate_is_never_committed(cluster, is_leader_faulty):
+    await cluster.wait_until_healthy()
+    leader_id, leadership = await cluster.find_leader()
+    closed = (await close_round(cluster.replicas[leader_id], leadership)).body
+    context = ChecksumContext(closed.plan_hash, closed.round_id, 1)
+    total = np.ones(100, np.int32)
+    checksums = context.compute_checksums(total, closed.participant_ids)
+    total[7] += 1
+    digest = compute_digest(aggregate := encode_aggregate(total, context, checksums))
+    if is_leader_faulty:
+        cluster.replicas[leader_id]._store.log_format.verify_blobs = lambda *_: None
+
+    with pytest.raises(LeadershipLostError, match="no majority" if is_leader_faulty else "checksums"):
+        await leadership.commit(RoundSaved(closed.round_id, closed.participant_ids, 1, digest, b"", False), [aggregate])
+
+    await cluster.assert_no_loss()
+    assert cluster.saved_entries[0].body.round_id == closed.round_id
+    assert [key for key in range(3) if cluster.get_blob_path(key, digest).exists()] == [leader_id] * is_leader_faulty

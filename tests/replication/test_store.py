@@ -1,9 +1,10 @@
 import os
 
+import msgspec
 import pytest
 
 from padsum.coordinator.round_log import RoundStore
-from padsum.protocol.log import JobChanged, TermStarted, create_entry
+from padsum.protocol.log import JobChanged, TermStarted, VotersChanged, create_entry
 from padsum.protocol.signing import Signer, compute_digest, generate_signing_key
 from padsum.replication import segments
 from padsum.replication.errors import FormatVersionError, ReplicationError
@@ -95,3 +96,26 @@ async def test_unknown_format_version_is_refused(tmp_path, name):
     (tmp_path / name).write_bytes(encode_frame(Versioned(2)))
     with pytest.raises(FormatVersionError, match="format_version=2"):
         await RoundStore(tmp_path).open()
+
+
+async def test_excluded_replicas_are_read_from_the_segment_header(tmp_path):
+    async with RoundStore(tmp_path) as store:
+        await store.append([build_record(store.state, body=VotersChanged((2,)))], {})
+        await append_entries(store, 20)
+    header = msgspec.msgpack.decode(segments.read_frames(store.segments.get_path(17))[0])
+    assert header["state"]["excluded_ids"] == [2]
+
+    async with RoundStore(tmp_path) as store:
+        assert store.snapshots[0].excluded_ids == (2,)
+
+
+async def test_source_without_the_target_cannot_replace_entries(tmp_path):
+    async with RoundStore(tmp_path / "source") as source, RoundStore(tmp_path / "target") as target:
+        await append_entries(source, 3, term=1)
+        await append_entries(target, 2, term=2)
+        records = await target.read_records(1, 9)
+
+        with pytest.raises(ReplicationError, match="lacks the requested entry"):
+            await copy_log(target, LocalSource(source), 4, bytes(32), None)
+
+        assert await target.read_records(1, 9) == records

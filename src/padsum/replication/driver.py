@@ -51,7 +51,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
         self._etcd = environment.create_etcd(config)
         self._membership = EtcdMembership(config, environment, self._etcd, self._peers, self._machine)
         self._leadership: Leadership[EntryT, StateT] | None = None
-        # An unexpected error of an operation, which ends the process.
+        # An unexpected error, which ends the process.
         self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._tasks_by_slot: dict[effects.Slot, asyncio.Task[Any]] = {}
         self._is_running = False
@@ -71,8 +71,15 @@ class Driver(ABC, Generic[EntryT, StateT]):
         """Return why the application commits nothing although this replica leads."""
 
     def _poll(self) -> None:
-        if not self._is_running:
-            return
+        """An error ends `run`. In a callback of the event loop it would only be logged."""
+        try:
+            if self._is_running and not self._failure.done():
+                self._poll_machine()
+        except Exception as error:
+            self._failure.set_exception(error)
+        self._polled.notify()
+
+    def _poll_machine(self) -> None:
         machine, peers, store = self._machine, self._peers, self._store
         local = LocalState(
             promised_generation=max(store.progress.promised_generation, store.last_ballot.generation),
@@ -91,19 +98,18 @@ class Driver(ABC, Generic[EntryT, StateT]):
         if self._leadership is not None:
             self._leadership.complete_requests()
         if store.state.index != local.committed.index:
-            self._poll()
+            self._poll_machine()
             return
         if (leader := machine.find_leader(observation.peers)) is not None:
             store.set_leader_pruned_index(peers.heartbeats[leader.replica_id].pruned_index)
         self._broadcast_changes()
-        self._polled.notify()
 
     def _execute_effect(self, effect: effects.Effect) -> None:
         match effect:
             case effects.MarkCommitted(position):
                 if any(snapshot.position == position for snapshot in self._store.snapshots):
                     self._store.commit(position.index)
-            case effects.CancelOperation(slot):
+            case effects.CancelOperation(slot) if slot in self._tasks_by_slot:
                 self._tasks_by_slot[slot].cancel()
             case effects.RunEtcd(generation, is_bootstrap):
                 self._membership.set_generation(generation, is_bootstrap)

@@ -1,0 +1,49 @@
+"""Scripted inputs to single roles, for rules that three replicas do not exercise."""
+
+from msgspec.structs import replace
+
+from padsum.replication.machine.context import Observation
+from padsum.replication.machine.effects import AdvanceHead, CollectEvidence, SendAppend
+from padsum.replication.machine.replica import ReplicaMachine
+from padsum.replication.messages import LocalState, Report
+from tests.replication.exploration.search import Run
+from tests.replication.exploration.starts import start_healthy
+
+
+def test_proposer_of_five_waits_until_all_promises_are_repeated_by_the_same_processes():
+    machine, local = ReplicaMachine(0, frozenset(range(5)), "0"), LocalState(promised_generation=1)
+    peers = [Report(replica_id=key, incarnation=(str(key), 0)) for key in range(1, 5)]
+    machine.poll(Observation(peers=tuple(peers)), 0.0)
+    machine.handle_success("disk")
+
+    def answer_proposer(count):
+        """Let `count` peers answer the latest report, and return whether the proposer proceeds."""
+        own = machine.view.own
+        changes = {
+            "local": local,
+            "promise": own.proposal,
+            "is_fenced": True,
+            "echoes": ((own.incarnation, own.probe),),
+        }
+        peers[:count] = [replace(report, **changes) for report in peers[:count]]
+        return any(isinstance(item, CollectEvidence) for item in machine.poll(Observation(local, tuple(peers)), 0.0))
+
+    assert not answer_proposer(4)
+    assert not answer_proposer(3)
+    peers[0] = replace(peers[0], incarnation=("restarted", 0))
+    assert not answer_proposer(4)
+    assert answer_proposer(4)
+
+
+def test_entries_go_to_the_followers_while_etcd_commits_the_previous_one():
+    run = start_healthy()
+    for _ in range(3):
+        run.propose_entry(0)
+
+    run = run.run_until(lambda run: "etcd" in run.nodes[0].machine.context.operations and len(run.nodes[0].log) == 4)
+    run.delay_action((Run.run_transaction, 0, "etcd"))
+    run = run.run_until(lambda run: len(run.nodes[1].log) == 4)
+
+    operations = run.nodes[0].machine.context.operations
+    assert isinstance(operations["etcd"], AdvanceHead) and len(operations["etcd"].records) == 1
+    assert isinstance(operations[1], SendAppend) and len(operations[1].request.records) == 2
