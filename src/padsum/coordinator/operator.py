@@ -8,7 +8,7 @@ from collections.abc import Callable
 from cryptography import x509
 
 from padsum.config.nodes import CoordinatorConfig
-from padsum.coordinator import requests
+from padsum.coordinator import maintenance_requests, requests
 from padsum.coordinator.archive import Archive
 from padsum.coordinator.models import ModelStore
 from padsum.coordinator.preflight import check_restart
@@ -39,15 +39,15 @@ OperatorRequest = (
     | requests.GetPeerExpiryTimes
     | requests.OfferRoster
     | requests.LeaderRequest
-    | messages.MaintenanceRequest
+    | maintenance_requests.MaintenanceRequest
 )
 # What a read-only operator may send. It suffices for a backup.
 ReadRequest = (
     requests.GetStatus
     | requests.GetPeerExpiryTimes
     | requests.LeaderQuery
-    | messages.GetReplicationStatus
-    | messages.GetLogPosition
+    | maintenance_requests.GetReplicationStatus
+    | maintenance_requests.GetLogPosition
     | messages.FetchRecords
     | messages.FetchBlob
 )
@@ -128,9 +128,9 @@ class OperatorService:
             case requests.OfferRoster(signed_roster):
                 self.rosters.offer_roster(signed_roster)
                 return None
-            case messages.RestartCoordinator():
+            case maintenance_requests.RestartCoordinator():
                 await check_restart(self._config)
-            case messages.PruneAggregates():
+            case maintenance_requests.PruneAggregates():
                 # The names of earlier jobs are in models that the prune deletes.
                 with contextlib.suppress(OSError, PadsumError):
                     await self.archive.job_index.save_file(min_entry_count=1)

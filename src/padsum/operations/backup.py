@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from padsum.config.nodes import OperatorConfig
 from padsum.coordinator.job_index import JobIndex
 from padsum.coordinator.log_reader import bisect_saved_rounds
+from padsum.coordinator.maintenance_requests import GetLogPosition
 from padsum.coordinator.round_log import RoundStore
 from padsum.operations.backup_files import (
     FORMAT_VERSION,
@@ -26,7 +27,7 @@ from padsum.operations.maintenance import prune_aggregates
 from padsum.protocol.log import RoundSaved, get_blob_digests
 from padsum.replication import segments
 from padsum.replication.errors import DamagedLogError
-from padsum.replication.messages import GetLogPosition, LogPosition
+from padsum.replication.records import LogPosition
 from padsum.replication.scrubber import list_segments
 from padsum.replication.transfer import Source, copy_log, fetch_blob, fetch_records
 from padsum.storage import is_unused_directory, lock_directory

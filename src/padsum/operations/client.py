@@ -7,13 +7,14 @@ from typing import Self, TypeVar
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import OperatorConfig
 from padsum.coordinator import requests
+from padsum.coordinator.maintenance_requests import GetReplicationStatus
 from padsum.coordinator.status import FederationStatus
 from padsum.errors import PadsumError
 from padsum.learning.progress import JobProgress
 from padsum.learning.signed_job import SignedJob
 from padsum.protocol.log import JobStatus
 from padsum.protocol.roster import Roster, SignedRoster
-from padsum.replication.messages import GetReplicationStatus, ReplicationStatus
+from padsum.replication.messages import ReplicationStatus
 from padsum.transport.rpc import AccessDeniedError, NotLeaderError, RpcClient, RpcUnavailableError
 from padsum.transport.sessions import revoke_keys
 from padsum.transport.tls import Identity, create_client_context

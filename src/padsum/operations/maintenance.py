@@ -6,6 +6,7 @@ from collections.abc import Callable
 from functools import partial
 
 from padsum.clock import get_monotonic_time
+from padsum.coordinator import maintenance_requests
 from padsum.operations.client import (
     LEADER_TIMEOUT_S,
     REQUEST_TIMEOUT_S,
@@ -14,7 +15,6 @@ from padsum.operations.client import (
     describe_problem,
     find_leader_status,
 )
-from padsum.replication import messages
 from padsum.replication.errors import ReplicationError
 from padsum.replication.machine.recovery import get_majority
 from padsum.replication.machine.replica import FORCE_DURATION_S
@@ -26,7 +26,7 @@ POLL_INTERVAL_S = 0.2
 
 async def prune_aggregates(client: OperatorClient, before_round_id: int) -> int:
     """Return the ID of the oldest round whose aggregate stays, or 0 if nothing has ever been pruned."""
-    return await client.call_leader(messages.PruneAggregates(before_round_id), int)
+    return await client.call_leader(maintenance_requests.PruneAggregates(before_round_id), int)
 
 
 async def _wait_until(
@@ -49,7 +49,7 @@ async def force_recovery(client: OperatorClient) -> None:
             "with empty disks if need be"
         )
     for replica_id in statuses:
-        await client.coordinators[replica_id].call(messages.ForceRecovery(), type(None), REQUEST_TIMEOUT_S)
+        await client.coordinators[replica_id].call(maintenance_requests.ForceRecovery(), type(None), REQUEST_TIMEOUT_S)
     await _wait_until(client, describe_problem, FORCE_DURATION_S + REJOIN_TIMEOUT_S)
 
 
@@ -76,7 +76,9 @@ async def _restart_coordinator(client: OperatorClient, replica_id: int, incarnat
 
     # The process may end before its reply leaves.
     with contextlib.suppress(RpcUnavailableError):
-        await client.coordinators[replica_id].call(messages.RestartCoordinator(), type(None), REQUEST_TIMEOUT_S)
+        await client.coordinators[replica_id].call(
+            maintenance_requests.RestartCoordinator(), type(None), REQUEST_TIMEOUT_S
+        )
     return await _wait_until(client, find_problem, REJOIN_TIMEOUT_S)
 
 
