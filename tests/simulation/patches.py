@@ -8,7 +8,7 @@ import sys
 from types import SimpleNamespace
 
 import pytest
-from cryptography.exceptions import InvalidSignature
+from nacl.exceptions import BadSignatureError
 
 import padsum.coordinator.daemon
 import padsum.hospital.daemon  # noqa: F401
@@ -38,9 +38,9 @@ class HashKey:
     def sign(self, data):
         return hashlib.blake2s(self._key + data).digest()
 
-    def verify(self, signature, data):
+    def verify(self, data, signature):
         if signature != self.sign(data):
-            raise InvalidSignature
+            raise BadSignatureError
 
 
 def _build_replacements(simulation):
@@ -64,7 +64,7 @@ def _build_replacements(simulation):
         "protocol.hospital.round.consume_pads": consume_observed_pads,
         "protocol.hospital.round.RoundCoder": ObservedCoder,
         "protocol.signing.Ed25519PrivateKey": SimpleNamespace(from_private_bytes=HashKey),
-        "protocol.signing.Ed25519PublicKey": SimpleNamespace(from_public_bytes=HashKey),
+        "protocol.signing.VerifyKey": HashKey,
         # A small limit, so that a short run needs snapshots.
         "protocol.history.MAX_STEP_COUNT": 2,
     }
