@@ -1,4 +1,4 @@
-from padsum.config.ports import PortAllocator
+from padsum.operations.ports import PortAllocator
 from tests.support.cluster import run_padsum, start_cluster
 
 

@@ -1,4 +1,5 @@
 import asyncio
+import hashlib
 import os
 
 import pytest
@@ -32,9 +33,27 @@ async def test_full_record_forgets_only_ids_older_than_the_retention(tmp_path):
 
 
 def test_unknown_format_is_refused_by_name(tmp_path):
-    (tmp_path / "000000000000.ids").write_bytes(b"padsum seen key IDs, version 2\n" + bytes(8))
-    with pytest.raises(PadsumError, match="version 2"):
+    (tmp_path / "000000000000.ids").write_bytes(b"padsum seen key IDs, version 3\n" + bytes(8))
+    with pytest.raises(PadsumError, match="version 3"):
         open_record(tmp_path)
+
+
+async def test_record_of_version_1_stays_in_force_and_unchanged(tmp_path):
+    fingerprint = hashlib.blake2s((1).to_bytes(4) + build_ids([7]), digest_size=8).digest()
+    path, content = tmp_path / "000000000000.ids", b"padsum seen key IDs, version 1\n" + fingerprint
+    path.write_bytes(content)
+    assert await open_record(tmp_path).admit_keys(1, build_ids([8]))
+    assert not await open_record(tmp_path).admit_keys(1, build_ids([7]))
+    assert path.read_bytes() == content
+
+
+async def test_appended_ids_survive_an_interrupted_append(tmp_path):
+    for number in range(4):
+        assert await open_record(tmp_path).admit_keys(1, build_ids([number]))
+        with (tmp_path / "000000000000.ids").open("ab") as file:
+            file.write(b"abc")
+    for number in range(4):
+        assert not await open_record(tmp_path).admit_keys(1, build_ids([number]))
 
 
 async def test_opening_writes_nothing(tmp_path):

@@ -10,11 +10,11 @@ from msgspec.structs import replace
 from padsum.config.federation import Federation
 from padsum.config.keys import KeySupply
 from padsum.config.nodes import NodeConfig, load_node_config
-from padsum.config.ports import PortAllocator
 from padsum.key_server.daemon import run_key_server
 from padsum.key_server.links import LinkTable
 from padsum.keys.client import KeyClient
 from padsum.operations.authority import load_authority
+from padsum.operations.ports import PortAllocator
 from padsum.operations.provision import provision_federation
 from padsum.protocol.roster import sign_roster
 from padsum.transport.tls import create_client_context

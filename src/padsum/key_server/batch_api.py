@@ -18,7 +18,7 @@ from padsum.keys.wire import (
     StockReply,
     StockRequest,
     encode_delivery_header,
-    zero_buffer,
+    zero_buffers,
 )
 
 Request = TypeVar("Request", bound=BatchRequest)
@@ -64,8 +64,7 @@ class BatchApi:
             hospital_id, message.peer_ids, message.key_ids, message.size_bytes, message.round_id
         )
         reply = b"".join([*materials, encode_delivery_header(header), trailer])
-        for material in materials:
-            zero_buffer(material)
+        zero_buffers(materials)
         return reply
 
     async def _get_stock(self, hospital_id: int, body: bytes, trailer: bytes) -> bytes:

@@ -119,7 +119,7 @@ class KeyService:
             copies.append(copy)
         if len(set(key_ids)) < len(key_ids):
             raise KeyNotFoundError
-        size_bytes = sum(len(self.copies.remove_copy(key_id)) for key_id in key_ids)
+        size_bytes = sum(map(len, map(self.copies.remove_copy, key_ids)))
         round_ids = {copy.draw.round_id for copy in copies}
         header = DeliveryHeader([sender_id], b"".join(key_ids), [min(copy.expires_at for copy in copies) - now])
         round_id = round_ids.pop() if len(round_ids) == 1 else None

@@ -30,7 +30,7 @@ from padsum.keys.wire import (
     RoundId,
     Seconds,
     split_key_ids,
-    zero_buffer,
+    zero_buffers,
 )
 
 Value = TypeVar("Value")
@@ -236,6 +236,5 @@ def _parse_query(request: web.Request, name: str, parse: Callable[[str], Value])
 
 def _create_key_response(keys: list[Key], extension: dict[str, Any] | None) -> web.Response:
     response = create_json_response(KeyContainer(keys, extension))
-    for key in keys:
-        zero_buffer(key.key)
+    zero_buffers([key.key for key in keys])
     return response

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from padsum.keys.wire import KEY_ID_SIZE, zero_buffer
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Block:
     """Keys of equal size with consecutive indexes. `requested_at` precedes the first request for them."""
 
@@ -15,18 +15,12 @@ class Block:
     key_ids: bytes
     material: memoryview = field(repr=False)
     requested_at: float
+    end_index: int = field(init=False)
+    key_bytes: int = field(init=False)
 
-    @property
-    def key_count(self) -> int:
-        return len(self.key_ids) // KEY_ID_SIZE
-
-    @property
-    def key_bytes(self) -> int:
-        return len(self.material) // self.key_count
-
-    @property
-    def end_index(self) -> int:
-        return self.first_index + self.key_count
+    def __post_init__(self) -> None:
+        key_count = len(self.key_ids) // KEY_ID_SIZE
+        self.end_index, self.key_bytes = self.first_index + key_count, len(self.material) // key_count
 
     def slice_keys(self, first_index: int, end_index: int) -> "Block":
         """Return a view of the keys in [first_index, end_index), a non-empty part of this block."""

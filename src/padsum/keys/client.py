@@ -34,7 +34,7 @@ Result = TypeVar("Result")
 
 SEEN_IDS_DIRECTORY_NAME = "seen-key-ids"
 # The period of the background work with buffered links, and of reports that carry no payload.
-POLL_INTERVAL_S = 0.1
+POLL_INTERVAL_S = 0.2
 REPORT_INTERVAL_S = 1.0
 # A report ends with the payload that takes it past this size.
 TARGET_REPORT_BYTES = 64 << 10

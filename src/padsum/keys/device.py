@@ -22,7 +22,7 @@ from padsum.keys.etsi import (
     KeyRequest,
     parse_key_ids,
 )
-from padsum.keys.wire import MIN_KEY_BYTES, zero_buffer
+from padsum.keys.wire import MIN_KEY_BYTES, zero_buffer, zero_buffers
 from padsum.protocol.key_messages import KeyProblemCause
 
 Message = TypeVar("Message")
@@ -105,13 +105,14 @@ class DeviceApi:
                     break
             if not keys:
                 return None
-            usable_keys = [key for key in keys if len(key.key) == len(keys[0].key)]
+            first_size = len(keys[0].key)
+            usable_keys = [key for key in keys if len(key.key) == first_size]
             return DrawnKeys(_join_keys(0, usable_keys, requested_at), [key.key_ID for key in usable_keys])
         finally:
             _destroy_keys(keys)
 
     async def fetch_keys(
-        self, peer_id: int, first_index: int, key_ids: Sequence[str], limits: DeviceStatus, offered_at: float
+        self, peer_id: int, first_index: int, key_ids: list[str], limits: DeviceStatus, offered_at: float
     ) -> list[Block]:
         """Return the copies that the device delivers. `key_ids[0]` has the index `first_index`."""
         requested_at = get_monotonic_time()
@@ -129,17 +130,7 @@ class DeviceApi:
                 keys += itertools.chain.from_iterable(filter(None, replies))
                 if None in replies:
                     break
-            # The standard fixes neither the order of the keys in a reply nor the letter case of their IDs.
-            keys_by_id = {key.key_ID.lower(): key for key in keys}
-            missing_key = Key("", bytearray())
-            ordered_keys = [keys_by_id.pop(key_id.lower(), missing_key) for key_id in key_ids]
-            blocks = []
-            for key_bytes, group in itertools.groupby(ordered_keys, lambda key: len(key.key)):
-                block_keys = list(group)
-                if key_bytes >= MIN_KEY_BYTES:
-                    blocks.append(_join_keys(first_index, block_keys, requested_at))
-                first_index += len(block_keys)
-            return blocks
+            return _join_copies(first_index, key_ids, keys, requested_at)
         finally:
             _destroy_keys(keys)
 
@@ -254,6 +245,20 @@ def _join_keys(first_index: int, keys: Sequence[Key], requested_at: float) -> Bl
     return Block(first_index, parse_key_ids([key.key_ID for key in keys]), material, requested_at)
 
 
+def _join_copies(first_index: int, key_ids: list[str], keys: list[Key], requested_at: float) -> list[Block]:
+    """Return `keys` in the order of `key_ids`, as one block per run without a missing key."""
+    if [key.key_ID for key in keys] != key_ids:
+        # The standard fixes neither the order of the keys in a reply nor the letter case of their IDs.
+        keys_by_id, missing_key = {key.key_ID.lower(): key for key in keys}, Key("", bytearray())
+        keys = [keys_by_id.pop(key_id.lower(), missing_key) for key_id in key_ids]
+    blocks, start = [], 0
+    for key_bytes, group in itertools.groupby([len(key.key) for key in keys]):
+        end = start + len(list(group))
+        if key_bytes:
+            blocks.append(_join_keys(first_index + start, keys[start:end], requested_at))
+        start = end
+    return blocks
+
+
 def _destroy_keys(keys: Sequence[Key]) -> None:
-    for key in keys:
-        zero_buffer(key.key)
+    zero_buffers([key.key for key in keys])

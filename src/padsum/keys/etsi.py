@@ -17,7 +17,8 @@ NOT_FOUND_MESSAGE = "one or more keys specified are not found on KME"
 KeyIdText = Annotated[str, Meta(min_length=1, max_length=64)]
 
 _UUID_LENGTH = 36
-_UUID_DIGIT_COLUMNS = [column for column in range(_UUID_LENGTH) if column not in (8, 13, 18, 23)]
+_UUID_HYPHEN_COLUMNS = (8, 13, 18, 23)
+_UUID_DIGIT_COLUMNS = [column for column in range(_UUID_LENGTH) if column not in _UUID_HYPHEN_COLUMNS]
 _MAX_STOCK_BYTES = 2**62
 
 
@@ -114,9 +115,13 @@ def format_key_ids(key_ids: bytes) -> list[str]:
 def parse_key_ids(texts: Sequence[str]) -> bytes:
     """Return KEY_ID_SIZE bytes per ID: the UUID in any letter case, or a hash of an ID that is no UUID."""
     with contextlib.suppress(ValueError):
-        key_ids = [bytes.fromhex(text.replace("-", "")) for text in texts]
-        if set(map(len, key_ids)) <= {KEY_ID_SIZE}:
-            return b"".join(key_ids)
+        joined_text = "".join(texts)
+        has_uuid_format = set(map(len, texts)) <= {_UUID_LENGTH} and all(
+            joined_text[column::_UUID_LENGTH] == "-" * len(texts) for column in _UUID_HYPHEN_COLUMNS
+        )
+        key_ids = bytes.fromhex(joined_text.replace("-", ""))
+        if len(key_ids) == KEY_ID_SIZE * len(texts) and (has_uuid_format or len(texts) == 1):
+            return key_ids
     if len(texts) == 1:
         return hashlib.blake2s(texts[0].lower().encode(), digest_size=KEY_ID_SIZE).digest()
     return b"".join([parse_key_ids([text]) for text in texts])

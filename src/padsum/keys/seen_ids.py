@@ -16,9 +16,11 @@ from numpy.typing import NDArray
 
 from padsum.errors import PadsumError
 from padsum.keys.wire import split_key_ids
-from padsum.storage import create_directory, remove_temporary_files, write_durably
+from padsum.storage import append_durably, create_directory, remove_temporary_files, write_durably
 
-FILE_HEADER = b"padsum seen key IDs, version 1\n"
+# Version 2 appends fingerprints in the order of their arrival. Version 1 kept them sorted, and is only read.
+FILE_HEADER = b"padsum seen key IDs, version 2\n"
+VERSION_1_HEADER = b"padsum seen key IDs, version 1\n"
 SEGMENT_ID_COUNT = 32_768
 MAX_SEGMENT_COUNT = 128
 # The IDs that arrive within this time, from all links, share one write.
@@ -31,11 +33,12 @@ class SeenKeyIdsFullError(PadsumError):
 
 @dataclass
 class _Segment:
-    """One file of sorted fingerprints. `modified_at` is wall time, which alone survives a reboot."""
+    """The sorted fingerprints of one file. `modified_at` is wall time, which alone survives a reboot."""
 
     path: Path
     fingerprints: NDArray[np.uint64]
     modified_at: float
+    is_appendable: bool = True
 
 
 class SeenKeyIds:
@@ -88,18 +91,22 @@ class SeenKeyIds:
         for segment in self._segments:
             nearest = segment.fingerprints.take(segment.fingerprints.searchsorted(fingerprints), mode="clip")
             is_seen |= nearest == fingerprints
-        self._append(fingerprints[~is_seen])
+        self._append_fingerprints(fingerprints[~is_seen])
         batch_indexes = np.repeat(np.arange(len(batch)), [len(each) for each in per_peer])
         repeated_indexes = set(batch_indexes[(is_seen | (counts > 1))[inverse]].tolist())
         return [index not in repeated_indexes for index in range(len(batch))]
 
-    def _append(self, fingerprints: NDArray[np.uint64]) -> None:
+    def _append_fingerprints(self, fingerprints: NDArray[np.uint64]) -> None:
         while len(fingerprints):
             last = self._segments[-1] if self._segments else None
-            if last is not None and len(last.fingerprints) < self._segment_id_count:
+            if (
+                last is not None
+                and last.is_appendable
+                and len(last.fingerprints) < self._segment_id_count
+                and last.path.exists()
+            ):
                 free_count = self._segment_id_count - len(last.fingerprints)
-                merged = np.sort(np.concatenate([last.fingerprints, fingerprints[:free_count]]))
-                self._segments[-1] = _write_segment(last.path, merged)
+                _extend_segment(last, fingerprints[:free_count])
             else:
                 self._evict_if_full()
                 # Created on first use, so that a hospital with a full disk still starts and reports the problem.
@@ -133,11 +140,22 @@ def _write_segment(path: Path, fingerprints: NDArray[np.uint64]) -> _Segment:
     return _Segment(path, fingerprints, time.time())
 
 
+def _extend_segment(segment: _Segment, fingerprints: NDArray[np.uint64]) -> None:
+    offset = len(FILE_HEADER) + segment.fingerprints.nbytes
+    append_durably(segment.path, offset, fingerprints.astype("<u8").tobytes())
+    segment.fingerprints = np.insert(
+        segment.fingerprints, segment.fingerprints.searchsorted(fingerprints), fingerprints
+    )
+    segment.modified_at = time.time()
+
+
 def _read_segment(path: Path) -> _Segment:
     data = path.read_bytes()
     header, body = data[: len(FILE_HEADER)], data[len(FILE_HEADER) :]
-    if header != FILE_HEADER:
+    if header not in (FILE_HEADER, VERSION_1_HEADER):
         raise PadsumError(f"{path} has the unknown format {header!r}; expected {FILE_HEADER!r}")
-    if not body or len(body) % 8:
+    # A crash can leave part of an appended fingerprint, whose key was never used.
+    if len(body) < 8 or (len(body) % 8 and header == VERSION_1_HEADER):
         raise PadsumError(f"{path} is damaged: its size of {len(data)} bytes fits no list of fingerprints")
-    return _Segment(path, np.frombuffer(body, "<u8"), path.stat().st_mtime)
+    fingerprints = np.sort(np.frombuffer(body, "<u8", len(body) // 8))
+    return _Segment(path, fingerprints, path.stat().st_mtime, is_appendable=header == FILE_HEADER)

@@ -1,6 +1,7 @@
 """The limits and padsum's own calls, which the key client and the key server share. `etsi` has the standard's."""
 
 import struct
+from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
@@ -114,3 +115,10 @@ def split_key_ids(key_ids: bytes, part_size: int = KEY_ID_SIZE) -> list[bytes]:
 
 def zero_buffer(buffer: bytearray | memoryview) -> None:
     buffer[:] = bytes(len(buffer))
+
+
+def zero_buffers(buffers: Sequence[bytearray]) -> None:
+    """Faster than `zero_buffer` for many small buffers."""
+    zeros_by_size = {size: bytearray(size) for size in set(map(len, buffers))}
+    for buffer in buffers:
+        buffer[:] = zeros_by_size[len(buffer)]
