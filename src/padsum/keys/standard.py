@@ -34,6 +34,8 @@ PAD_MARGIN_FACTOR = 1.1
 # lets rounds that wait for refills become more frequent.
 USAGE_WINDOW_S = 10.0
 USAGE_FACTOR = 2
+# Before any use, unpaced rounds are expected at this interval.
+MIN_EXPECTED_INTERVAL_S = 2.0
 # Each process draws this much once without any demand, to test the link and estimate its rate.
 PROBE_BYTES = 2048
 # The time between a link's status calls while its pool is empty, and while its buffer needs no key.
@@ -83,7 +85,7 @@ class StandardSource:
         self._peers: dict[int, _Peer] = {}
         # The time and pad size of each draw within USAGE_WINDOW_S.
         self._recent_draws: deque[tuple[float, int]] = deque()
-        self._target_bytes = 0
+        self._usage_bytes = 0.0
         self._expired_bytes = 0
 
     def set_peers(self, peer_ids: Sequence[int]) -> dict[int, BufferedLink]:
@@ -139,7 +141,7 @@ class StandardSource:
     def start_due_tasks(self) -> None:
         now = get_monotonic_time()
         is_usable = self._check_device(now)
-        self._update_target(now)
+        self._update_usage(now)
         for peer in self._peers.values():
             link = peer.link
             self._expired_bytes += link.expire_keys(now)
@@ -159,12 +161,13 @@ class StandardSource:
             ):
                 peer.draw_task = self.endpoint.start_task(self._refill_buffer(peer))
 
-    def _update_target(self, now: float) -> None:
+    def _update_usage(self, now: float) -> None:
         while self._recent_draws and self._recent_draws[0][0] < now - USAGE_WINDOW_S:
             self._recent_draws.popleft()
         # A single draw does not count, so that paced rounds buffer one pad and none of it expires.
         usage_bytes = sum([size_bytes for _, size_bytes in self._recent_draws][1:])
-        self._target_bytes = int(PAD_MARGIN_FACTOR * self._demand.pad_bytes) + USAGE_FACTOR * usage_bytes
+        expected_draw_count = USAGE_WINDOW_S / max(self._demand.round_interval_s, MIN_EXPECTED_INTERVAL_S)
+        self._usage_bytes = max(usage_bytes, (expected_draw_count - 1) * self._demand.pad_bytes)
 
     def _check_device(self, now: float) -> bool:
         """Return whether the device's key can be used at all, and report why not."""
@@ -189,7 +192,9 @@ class StandardSource:
         link, demand = peer.link, self._demand
         if not (link.is_accepting and link.can_offer(now)):
             return 0
-        target_bytes = min(max(self._target_bytes, 0 if peer.has_drawn else PROBE_BYTES), demand.max_buffer_bytes)
+        usage_bytes = min(self._usage_bytes, USAGE_WINDOW_S * peer.estimator.rate)
+        target_bytes = int(PAD_MARGIN_FACTOR * demand.pad_bytes + USAGE_FACTOR * usage_bytes)
+        target_bytes = min(max(target_bytes, 0 if peer.has_drawn else PROBE_BYTES), demand.max_buffer_bytes)
         # Key is replaced before it stops counting as stock, so that a round that is due then does not wait.
         refill_s = 2 * DRAW_INTERVAL_S + target_bytes / max(peer.estimator.rate, 1.0)
         margin_s = min(refill_s, (self._remaining_lifetime_s - demand.min_lifetime_s) / 4)
