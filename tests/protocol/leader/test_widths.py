@@ -62,6 +62,15 @@ def test_recurring_full_range_hospital_costs_below_one_percent_of_the_rounds(per
     assert run_normal_rounds(([9.5] * (period - 1) + [74]) * (600 // period)).count(None) < 6
 
 
+def test_width_grows_in_steps_if_the_links_cannot_supply_the_worst_case_field():
+    controller, key_bits = WidthController(), []
+    run_normal_rounds([9.5] * 20, controller)
+    for _ in range(3):
+        key_bits += run_normal_rounds([30], controller)
+        controller.record_key_shortage(TASK)
+    assert key_bits[:2] == [None, None] and key_bits[2] < 8.5
+
+
 def test_heavy_tailed_sums_of_changing_scale_stay_narrow():
     controller, rng = WidthController(), np.random.default_rng(0)
     scales = 10 * rng.lognormal(0, 0.2, 200) * np.linspace(2, 1, 200)

@@ -34,6 +34,8 @@ class _TaskHistory:
     sums: deque[tuple[int, Magnitudes]] = field(default_factory=lambda: deque(maxlen=HISTORY_LENGTH))
     backoff_exponent: float = 0.0
     remaining_wide_rounds: int = 0
+    # Doubles with each overflow since the last saved sum.
+    overflow_factor: float = 1.0
 
     def predict_magnitudes(self, contributor_count: int, noise_magnitudes: Magnitudes) -> Magnitudes:
         if not self.sums:
@@ -69,7 +71,7 @@ class WidthController:
         arguments = task, contributor_count, noise_deviation
         if self._last_choice is None or self._last_choice[0] != arguments:
             noise_magnitudes = compute_normal_magnitudes(task.length, noise_deviation)
-            magnitudes = history.predict_magnitudes(contributor_count, noise_magnitudes)
+            magnitudes = history.overflow_factor * history.predict_magnitudes(contributor_count, noise_magnitudes)
             max_abs_sum, min_prime = task.bound * contributor_count, min(contributor_count, MAX_POINT_COUNT)
             self._last_choice = arguments, narrow_for_magnitudes(task, magnitudes, max_abs_sum, min_prime)
         return self._last_choice[1]
@@ -78,6 +80,7 @@ class WidthController:
         """Record the exact sum of a round whose plan had `task`."""
         history = self._touch_history(task)
         history.sums.append((participant_count, measure_magnitudes(total)))
+        history.overflow_factor = 1.0
         if task.width is msgspec.UNSET:
             history.remaining_wide_rounds = max(history.remaining_wide_rounds - 1, 0)
         else:
@@ -90,6 +93,12 @@ class WidthController:
         if task.width is not msgspec.UNSET and not history.remaining_wide_rounds:
             history.remaining_wide_rounds = round(BACKOFF_FACTOR**history.backoff_exponent)
             history.backoff_exponent = min(history.backoff_exponent + 1, MAX_BACKOFF_EXPONENT)
+            history.overflow_factor *= 2
+
+    def record_key_shortage(self, task: Task) -> None:
+        """End the backoff of the model's `task`: links that never hold a worst-case pad would otherwise stall."""
+        if task in self._histories:
+            self._histories[task].remaining_wide_rounds = 0
 
     def _touch_history(self, task: Task) -> _TaskHistory:
         """Return the task's history for a change, and evict the least recently changed one."""
