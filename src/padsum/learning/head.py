@@ -24,6 +24,9 @@ _MAX_INPUT_NORM: Final = math.hypot(1, BIAS_INPUT)
 _BOUNDED_BIAS_SCALE: Final = 0.5
 _BOUNDED_UNIT_SCALE: Final = 0.2
 NEGATIVE_SLOPE: Final = 0.5
+# Bounds on the norms of a hospital's mean input and mean error, which halve the sensitivity of local centering.
+_MAX_MEAN_INPUT: Final = 0.3
+_MAX_MEAN_ERROR: Final = 0.5
 _INITIAL_DEVIATION: Final = 0.1
 _BATCH_SIZE: Final = 512
 
@@ -35,8 +38,6 @@ class BuiltinHead:
         self.center_count = job.feature_count
         self._label_count = len(job.labels)
         self._is_bounded = job.hospital_level != "off"
-        # With several labels, a hospital's mean input mostly reflects the prevalences of the other labels.
-        self._local_centering = 0.0 if job.hospital_level == "off" else 1 - 1 / self._label_count
         self._units_per_label = max(round(job.parameter_count / ((job.feature_count + 1) * self._label_count)), 1)
         self._matrix_shape = (job.feature_count + 1, self._label_count * self._units_per_label)
         self.parameter_count = self.center_count + math.prod(self._matrix_shape)
@@ -87,11 +88,10 @@ class BuiltinHead:
             unit_errors *= (weights[rows] / np.maximum(norms, clip_norm))[:, None]
             total += inputs.T @ unit_errors
             input_sum += weights[rows] @ inputs
-        if share := self._local_centering:
-            # Without the product of the mean input and the summed errors, a surplus of positive cases does not use up
-            # the hospital's norm bound. One patient moves the result by at most 1 + 3 * share (docs/privacy.md).
-            total[:-1] -= np.outer(input_sum[:-1] * (share / BIAS_INPUT / float(weights.sum())), total[-1])
-            total /= 1 + 3 * share
+        if self._is_bounded and self._label_count > 1:
+            error_sum, patient_count = total[-1] / BIAS_INPUT, float(weights.sum())
+            total[:-1] -= compute_mean_product(input_sum[:-1], error_sum, patient_count, self._label_count)
+            total /= get_centered_sensitivity(self._label_count)
         groups = total.reshape(len(total), self._label_count, -1)
         if self._is_bounded:
             groups[-1] *= _BOUNDED_BIAS_SCALE / math.sqrt(self._label_count)
@@ -125,6 +125,27 @@ def get_parameter_count(job: JobSpec) -> int:
     return BuiltinHead(job).parameter_count if job.has_builtin_head else job.parameter_count
 
 
+def compute_mean_product(
+    input_sum: FloatArray, error_sum: FloatArray, patient_count: float, label_count: int
+) -> FloatArray:
+    """Return the part of a dense layer's summed gradient that the hospital's mean input and mean error explain.
+
+    With several labels it mostly reflects the other labels' prevalences, and would use up the hospital's norm bound.
+    Each patient must add a norm of at most 1 to each sum.
+    """
+    scale = (1 - 1 / label_count) * patient_count
+    for total, limit in ((input_sum, _MAX_MEAN_INPUT), (error_sum, _MAX_MEAN_ERROR)):
+        scale /= max(patient_count, float(np.linalg.norm(total)) / limit)
+    return np.outer(input_sum * np.float32(scale), error_sum)
+
+
+def get_centered_sensitivity(label_count: int) -> float:
+    """Return how far one patient can move a sum less its `compute_mean_product` (docs/privacy.md)."""
+    inputs, errors = _MAX_MEAN_INPUT, _MAX_MEAN_ERROR
+    product_sensitivity = errors * math.hypot(1, inputs) + inputs * math.hypot(1, errors) + inputs * errors
+    return 1 + (1 - 1 / label_count) * product_sensitivity
+
+
 def _iterate_batches(row_count: int) -> Iterator[slice]:
     return (slice(start, start + _BATCH_SIZE) for start in range(0, row_count, _BATCH_SIZE))
 
@@ -135,8 +156,8 @@ def _compute_row_norms(rows: FloatArray) -> FloatArray:
 
 
 def _normalize_rows(rows: FloatArray) -> FloatArray:
-    normalized: FloatArray = rows / np.maximum(_compute_row_norms(rows), np.float32(1e-12))[:, None]
-    return normalized
+    norms: FloatArray = np.maximum(_compute_row_norms(rows), np.float32(1e-12))
+    return rows / norms[:, None]
 
 
 def _apply_sigmoid(logits: NDArray[np.floating]) -> NDArray[np.float64]:

@@ -15,9 +15,9 @@ from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 
 # One label's norm in a training round, with one label and with very many. In the second case less of that norm lies in
 # the direction of the label's prevalence, so that both reveal equally little.
-_SINGLE_LABEL_NORM: Final = 0.85
+_SINGLE_LABEL_NORM: Final = 0.9
 _MULTI_LABEL_NORM: Final = 1.4
-_CENTERING_NORM: Final = 24.0
+_CENTERING_NORM: Final = 50.0
 _CLASS_NORM: Final = 8.0  # Of the histogram of one label's positives, or of its negatives.
 _VALIDATION_WEIGHT_SHARE: Final = 0.25
 
