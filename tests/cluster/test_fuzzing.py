@@ -8,6 +8,7 @@ from collections import Counter
 import aiohttp
 import msgspec
 import pytest
+from padsum.coordinator.maintenance_requests import GetLogPosition
 
 from padsum.config.nodes import load_coordinator_config, load_hospital_config
 from padsum.coordinator import requests
@@ -29,7 +30,7 @@ FUZZED_HOSPITAL_COUNT = 3
 HARMLESS_OPERATOR_REQUESTS = (
     *(requests.GetStatus, requests.GetRounds, requests.GetModel, requests.GetAggregate),
     *(requests.StartJob, requests.ChangeRoster),
-    *(replication_messages.GetLogPosition, replication_messages.FetchRecords, replication_messages.FetchBlob),
+    *(GetLogPosition, replication_messages.FetchRecords, replication_messages.FetchBlob),
 )
 KEY_SERVER_ENDPOINTS = (
     (f"{wire.EXTENSION_PREFIX}/draw", wire.DrawRequest, msgspec.msgpack),

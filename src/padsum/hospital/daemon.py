@@ -187,6 +187,7 @@ class HospitalDaemon:
 
     def _handle_disconnect(self, coordinator_id: int) -> None:
         self._machine.handle_disconnect(coordinator_id)
+        self._advance()
 
     def _advance(self) -> None:
         self._execute_effects(self._machine.poll())

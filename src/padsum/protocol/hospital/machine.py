@@ -183,6 +183,7 @@ class Hospital:
         now = self._clock()
         self._discard_expired_rounds(now)
         self.deadline = min((round_.content.timeout_at for round_ in self._rounds.values()), default=math.inf)
+        self._start_training(now)
         if self.welcome is not None and self.following.is_welcomed:
             self._report_readiness(self.welcome, now)
             self._report_stock(self.welcome, now)
@@ -353,14 +354,20 @@ class Hospital:
     def _has_unclaimed_update(self, model: Model, now: float) -> bool:
         return self._updates.is_ready(model, now) and not any(item.claims_update for item in self._rounds.values())
 
+    def _start_training(self, now: float) -> None:
+        model = self._versions.model
+        if model is None or self.welcome is None or not self.welcome.is_job_running:
+            return
+        if self.following.leader_id is None and model.can_overlap(1):
+            # Training during an outage makes the hospital ready as soon as it reconnects.
+            self._updates.trains_ahead = True
+        if computation := self._updates.start_computation(model, self._versions.durable.version.round_id, now):
+            # Training needs no fsync, so it starts ahead of one.
+            self._effects.insert(0, computation)
+
     def _report_readiness(self, welcome: Welcome, now: float) -> None:
         model = self._versions.model
-        is_ready = False
-        if model is not None and welcome.is_job_running:
-            is_ready = self._has_unclaimed_update(model, now)
-            if computation := self._updates.start_computation(model, self._versions.durable.version.round_id, now):
-                # Training needs no fsync, so it starts ahead of one.
-                self._effects.insert(0, computation)
+        is_ready = model is not None and welcome.is_job_running and self._has_unclaimed_update(model, now)
         status = Status(
             ended_round_id=self._ended_round_id,
             task_id="" if model is None else model.task.task_id,

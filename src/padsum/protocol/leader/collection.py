@@ -34,6 +34,7 @@ class OpenRound:
         self.holder_ids = set(plan.layout.holder_ids).intersection(connected_ids)
         contributor_ids = set(plan.layout.contributor_ids).intersection(connected_ids)
         self.upload_timer = PhaseTimer(timing.upload_latencies, contributor_ids, now)
+        # It restarts with each batch of manifests, so the timeouts of the two phases run concurrently.
         self.acknowledge_timer: PhaseTimer | None = None
         self.close_commit: Commit | None = None
         self.failure_reason: str | None = None
@@ -41,6 +42,7 @@ class OpenRound:
         self._plan = plan
         self._observations = observations
         self._timing = timing
+        self._accepts_uploads = True
         self._manifests: list[SignedManifest] = []
         self._sent_manifest_count = 0
         self._send_manifests_at = math.inf
@@ -107,13 +109,13 @@ class OpenRound:
     def poll(self, now: float) -> list[Effect]:
         if self.is_decided:
             return []
-        effects = self._poll_uploads(now) if self.acknowledge_timer is None else []
-        if self.acknowledge_timer is not None:
+        effects = self._poll_uploads(now) if self._accepts_uploads else []
+        if self.acknowledge_timer is not None and not self._accepts_uploads and not self.is_decided:
             self._poll_acknowledgements(self.acknowledge_timer, now)
         return effects
 
     def _needs_upload(self, hospital_id: int) -> bool:
-        return self.acknowledge_timer is None and not self.is_decided and hospital_id not in self.summation.uploader_ids
+        return self._accepts_uploads and hospital_id not in self.summation.uploader_ids
 
     def _remove_holder(self, hospital_id: int, now: float) -> None:
         if not self.is_decided:
@@ -139,22 +141,27 @@ class OpenRound:
     def _poll_uploads(self, now: float) -> list[Effect]:
         upload_count, minimum = len(self.summation.uploader_ids), self._plan.policy.min_participants
         ends_at = self._get_upload_deadline(has_minimum=upload_count >= minimum)
-        if now >= ends_at and upload_count < minimum:
-            self._finish(f"upload_count={upload_count} is below min_participants={minimum}")
-            return []
-        effects: list[Effect] = []
-        if self._sent_manifest_count < len(self._manifests) and now >= min(ends_at, self._send_manifests_at):
-            manifests = tuple(self._manifests[self._sent_manifest_count :])
-            effects.append(Send(tuple(self.holder_ids), Manifests(self._plan.round_id, manifests)))
-            self._sent_manifest_count, self._send_manifests_at = len(self._manifests), math.inf
-        self.deadline = min(ends_at, self._send_manifests_at)
         if now >= ends_at:
+            self._accepts_uploads = False
             self.upload_timer.finish_phase(self._timing.transferring_ids)
-            holder_ids = self.holder_ids - self._disconnect_times.keys()
-            awaited_ids = [key for key in holder_ids if not self.summation.has_acknowledged_all(key)]
-            answered_count = len(holder_ids) - len(awaited_ids)
-            self.acknowledge_timer = PhaseTimer(self._timing.acknowledge_latencies, awaited_ids, now, answered_count)
-        return effects
+            if upload_count < minimum:
+                self._finish(f"upload_count={upload_count} is below min_participants={minimum}")
+                return []
+        send_at = self._send_manifests_at
+        if self._manifests and not self._sent_manifest_count:
+            send_at = min(send_at, self.upload_timer.expected_end_at)
+        self.deadline = min(ends_at, send_at)
+        if now < self.deadline or self._sent_manifest_count == len(self._manifests):
+            return []
+        self.deadline = ends_at
+        return [self._send_manifests(now)]
+
+    def _send_manifests(self, now: float) -> Send:
+        manifests = tuple(self._manifests[self._sent_manifest_count :])
+        self._sent_manifest_count, self._send_manifests_at = len(self._manifests), math.inf
+        awaited_ids = self.holder_ids - self._disconnect_times.keys()
+        self.acknowledge_timer = PhaseTimer(self._timing.acknowledge_latencies, awaited_ids, now)
+        return Send(tuple(self.holder_ids), Manifests(self._plan.round_id, manifests))
 
     def _poll_acknowledgements(self, timer: PhaseTimer, now: float) -> None:
         expected_ids = timer.pending_ids - self._timing.silent_ids

@@ -66,6 +66,8 @@ class PhaseTimer:
         self.pending_ids = set(awaited_ids)
         self._history = history
         self._started_at = now
+        # When all but the stragglers should have answered.
+        self.expected_end_at = math.inf
         self._arrival_count = arrival_count
         self._default_timeout_s = math.inf
         self._is_finished = False
@@ -87,6 +89,7 @@ class PhaseTimer:
         quorum = QUORUM_FRACTION * (self._arrival_count + len(self.pending_ids))
         if self._default_timeout_s == math.inf and self._arrival_count >= quorum:
             self._default_timeout_s = 2 * (now - self._started_at) + MIN_SLACK_S
+            self.expected_end_at = 2 * now - self._started_at
 
     def get_deadline(
         self, awaited_ids: Collection[int], transferring_ids: Container[int] = (), transfer_timeout_s: float = 0.0

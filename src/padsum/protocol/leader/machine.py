@@ -113,7 +113,8 @@ class Leader:
         self._ended_rounds: deque[_EndedRound] = deque()
         self._next_round_id: int | None = None
         self._is_reserving = False
-        self._is_overlapping = False
+        # Both are as decided for the last plan.
+        self._trains_ahead = self._may_overlap = False
         for plan in state.active_plans:
             self.rounds[plan.round_id] = LeaderRound(plan, self.sessions.roster, self.timing, now)
         for (round_id, round_), entry in zip(self.rounds.items(), state.closed_entries, strict=False):
@@ -241,6 +242,9 @@ class Leader:
         for round_ in self.rounds.values():
             self._effects += round_.poll(now)
             self.deadline = min(self.deadline, round_.deadline)
+            if round_.has_requested_responses:
+                # Holders answer in order, so a failure in a round that opens from now on cannot affect this one.
+                self.scheduler.end_round(round_.plan.round_id, now)
         self._report_results(now)
         if self.history is not None:
             model, oldest_round = self.history.model, self.round
@@ -290,10 +294,13 @@ class Leader:
                 self._is_reserving = True
                 self._effects.append(Commit(RoundsReserved(self.state.next_round_id)))
             return False
-        return not self.rounds or (
-            self._is_overlapping
+        if not self.rounds:
+            return True
+        last_round = next(reversed(self.rounds.values()))
+        return (
+            self._trains_ahead
             and len(self.rounds) < self._settings.max_active_rounds
-            and not next(reversed(self.rounds.values())).is_collecting
+            and (not last_round.is_collecting if self._may_overlap else last_round.has_requested_responses)
             and model.can_overlap(len(self.rounds))
         )
 
@@ -325,13 +332,15 @@ class Leader:
         layout, pad_bytes = plan.layout, get_pad_bytes(round_.scheme)
         self.scheduler.reserve_round(plan.round_id, layout, pad_bytes, now)
         training_s = self.sessions.get_training_duration(layout.contributor_ids)
-        self._is_overlapping = self.timing.should_overlap(training_s) and model.can_overlap(len(self.rounds))
+        self._trains_ahead = self.timing.should_train_ahead(training_s) and model.can_overlap(len(self.rounds))
+        self._may_overlap = self.planner.expects_overlap
+        self.timing.record_open(now)
         self.sessions.record_plan(plan, now)
         round_.start_collection(plan.boot_nonces.keys(), now)
         event = RoundOpenCommitted(
             plan.round_id, self.term, plan.plan_hash, layout.contributor_ids, layout.holder_ids, pad_bytes
         )
-        self._effects += [Record(event), Send(tuple(plan.boot_nonces), Open(plan, trains_ahead=self._is_overlapping))]
+        self._effects += [Record(event), Send(tuple(plan.boot_nonces), Open(plan, trains_ahead=self._trains_ahead))]
 
     def _end_round(self, round_id: int, outcome: Publish | Abandon, now: float) -> None:
         round_ = self.rounds.pop(round_id)
@@ -345,7 +354,7 @@ class Leader:
         self._effects.append(Send(self.sessions.get_welcomed_ids(), outcome))
         self._effects += map(Record, self.health.record_observations(round_.observations, now))
         if (phase := round_.open_phase) is not None:
-            self.timing.record_round(now - round_.started_at)
+            self.timing.round_durations_s.append(now - round_.started_at)
             timers: dict[type, PhaseTimer | None] = {Upload: phase.upload_timer, Acknowledge: phase.acknowledge_timer}
             self._ended_rounds.append(_EndedRound(round_id, now, timers, round_))
 

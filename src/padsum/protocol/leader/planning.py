@@ -31,6 +31,7 @@ class RoundPlanner:
         # The links whose key fails a health test at either end.
         self.unhealthy_links: Set[Link] = frozenset()
         self.next_decision_at = -math.inf
+        self.expects_overlap = False
         self._term = term
         self._min_participants = policy.min_participants
         # The policy of the last plan, whose `min_participants` may exceed the federation's.
@@ -60,6 +61,7 @@ class RoundPlanner:
         usable_ids = self._health.select_usable_ids(live_ids, self._min_participants, now)
         ready_ids = sessions.select_ready_ids(usable_ids, model.task.task_id, timing.transferring_ids)
         task = self._narrow_task(model, len(ready_ids))
+        self.expects_overlap = timing.should_overlap()
         decision = self._scheduler.plan_next_round(
             now,
             partial(compute_pad_bytes, task),

@@ -65,6 +65,10 @@ class LeaderRound:
         return self.closed_phase is None and (self.open_phase is None or self.open_phase.close_commit is None)
 
     @property
+    def has_requested_responses(self) -> bool:
+        return self.closed_phase is not None and self.closed_phase.decoder.unmask_message is not None
+
+    @property
     def deadline(self) -> float:
         if self._is_ending or self._failure_reason is not None:
             return math.inf
@@ -113,6 +117,7 @@ class LeaderRound:
             case Confirm() if self.closed_phase is not None:
                 self._unconfirmed_ids.discard(hospital_id)
                 if (effects := self.closed_phase.handle_confirmation(hospital_id, message)) and not self._is_ending:
+                    self._timing.unmask_delays_s.append(now - self.started_at)
                     self._confirmations_due_at = now + MIN_SLACK_S / 2
                     return effects if self._failure_reason is None else []
             case Response() if self.closed_phase is not None:

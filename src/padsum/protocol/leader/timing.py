@@ -23,8 +23,11 @@ MAX_LIFETIME_FRACTION = 0.5
 ARITHMETIC_S_PER_VALUE = 1e-6
 # For this share of the period that key or pacing imposes anyway, waiting for a slow line delays no later round.
 TRANSFER_PERIOD_FRACTION = 0.75
-# Overlap makes updates staler, so it is used only if it shortens the cycle by this factor.
-MIN_OVERLAP_GAIN = 1.05
+# Training ahead makes updates staler, so it is used only if it shortens the cycle by this factor.
+MIN_TRAINING_AHEAD_GAIN = 1.05
+# Rounds that overlap suffer each other's dropouts. They overlap only while the cycle is at most this multiple of the
+# time from Open to Unmask, which shows that neither key nor absent hospitals are the limit.
+MAX_OVERLAP_CYCLE_FACTOR = 1.2
 DURATION_SAMPLE_COUNT = 9
 
 
@@ -45,7 +48,11 @@ class Timing:
         self._settings = settings
         # By hospital ID: the value count and the duration of its last full-size upload.
         self._uploads: dict[int, tuple[int, float]] = {}
-        self._round_durations_s: deque[float] = deque(maxlen=DURATION_SAMPLE_COUNT)
+        # From a round's Open to its end, to its Unmask, and to the next Open.
+        self.round_durations_s: deque[float] = deque(maxlen=DURATION_SAMPLE_COUNT)
+        self.unmask_delays_s: deque[float] = deque(maxlen=DURATION_SAMPLE_COUNT)
+        self._cycles_s: deque[float] = deque(maxlen=DURATION_SAMPLE_COUNT)
+        self._opened_at: float | None = None
 
     @property
     def period_s(self) -> float:
@@ -71,12 +78,15 @@ class Timing:
         if value_count >= self._uploads.get(hospital_id, (0, 0.0))[0]:
             self._uploads[hospital_id] = value_count, duration_s
 
-    def record_round(self, duration_s: float) -> None:
-        self._round_durations_s.append(duration_s)
+    def record_open(self, now: float) -> None:
+        if self._opened_at is not None:
+            self._cycles_s.append(now - self._opened_at)
+        self._opened_at = now
 
     def reset_job_measurements(self) -> None:
         self._uploads.clear()
-        self._round_durations_s.clear()
+        for samples in (self.round_durations_s, self.unmask_delays_s, self._cycles_s):
+            samples.clear()
         self.is_key_expiring = False
 
     def choose_timeout(self, value_count: int, hospital_ids: Container[int], key_lifetime_s: float) -> float:
@@ -97,9 +107,16 @@ class Timing:
         unmasking_s = max(min(self._settings.timeout_s, timeout_s) / 2, timeout_s / 5)
         return timeout_s - 1.3 * unmasking_s, timeout_s - unmasking_s
 
-    def should_overlap(self, training_s: float) -> bool:
+    def should_train_ahead(self, training_s: float) -> bool:
         """Return whether hospitals should train the next update before the current round has ended."""
-        if self._settings.max_active_rounds == 1 or not self._round_durations_s:
+        if self._settings.max_active_rounds == 1 or not self.round_durations_s:
             return False
-        serial_cycle_s = statistics.median(self._round_durations_s) + training_s
-        return serial_cycle_s > MIN_OVERLAP_GAIN * max(self.period_s, training_s)
+        serial_cycle_s = statistics.median(self.round_durations_s) + training_s
+        return serial_cycle_s > MIN_TRAINING_AHEAD_GAIN * max(self.period_s, training_s)
+
+    def should_overlap(self) -> bool:
+        """Return whether the successor of the next round may open before that round's Unmask."""
+        if self._settings.max_active_rounds == 1 or not self._cycles_s or not self.unmask_delays_s:
+            return False
+        delay_s = statistics.median(self.unmask_delays_s)
+        return self.period_s < delay_s and statistics.median(self._cycles_s) <= MAX_OVERLAP_CYCLE_FACTOR * delay_s
