@@ -8,10 +8,10 @@ from collections import Counter
 import aiohttp
 import msgspec
 import pytest
-from padsum.coordinator.maintenance_requests import GetLogPosition
 
 from padsum.config.nodes import load_coordinator_config, load_hospital_config
 from padsum.coordinator import requests
+from padsum.coordinator.maintenance_requests import GetLogPosition
 from padsum.keys import etsi, wire
 from padsum.learning.model import load_model
 from padsum.operations.client import OperatorClient

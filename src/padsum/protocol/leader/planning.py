@@ -17,7 +17,7 @@ from padsum.protocol.leader.widths import WidthController
 from padsum.protocol.messages import StockReport
 from padsum.protocol.model import Model
 from padsum.protocol.plan import RoundPlan
-from padsum.scheduling.decisions import Link, Wait
+from padsum.scheduling.decisions import Link, Wait, WaitCause
 from padsum.scheduling.scheduler import Scheduler
 
 DECISION_INTERVAL_S_PER_HOSPITAL = 1e-4
@@ -74,6 +74,8 @@ class RoundPlanner:
         timing.key_period_s = self._scheduler.period_s
         if isinstance(decision, Wait):
             timing.is_key_expiring |= decision.is_key_expiring
+            if decision.cause == WaitCause.KEY_SHORTAGE:
+                self.widths.record_key_shortage(model.task)
             return decision
         self._policy = msgspec.structs.replace(self._policy, min_participants=decision.min_participants)
         return RoundPlan(
