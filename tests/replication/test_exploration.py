@@ -31,7 +31,8 @@ def empty_caches():
     ("start", "bound"),
     [
         ("healthy", Bound(1)),
-        ("healthy", Bound(0, is_unordered=True)),
+        ("healthy", Bound(0, unordered="all")),
+        ("restarted", Bound(0, entry_count=0, unordered="operations")),
         ("restarted", Bound(1, entry_count=0)),
         ("with_stale_majority", Bound(1, ("crash", "etcd"), 0)),
     ],

@@ -7,10 +7,10 @@ import socket
 import pytest
 from msgspec.structs import replace
 
+from padsum.coordinator.maintenance_requests import ForceRecovery
 from padsum.replication.errors import ReplicationError, StorageUnavailableError
 from padsum.replication.machine import leader
 from padsum.replication.machine.recovery import RECOVERY_JUMP
-from padsum.replication.messages import ForceRecovery
 from tests.support.replicas import HOSPITAL_IDS, close_round
 from tests.support.waiting import wait_until_async
 

@@ -2,8 +2,8 @@ import shutil
 
 import pytest
 
+from padsum.coordinator.maintenance_requests import PruneAggregates
 from padsum.replication import scrubber
-from padsum.replication.messages import PruneAggregates
 from tests.support.waiting import wait_until_async
 
 

@@ -5,12 +5,12 @@ from collections import Counter, defaultdict
 
 from msgspec.structs import replace
 
+from padsum.coordinator.maintenance_requests import PruneAggregates
 from padsum.coordinator.requests import ChangeRoster
 from padsum.errors import PadsumError
 from padsum.protocol.log import JobChanged
 from padsum.protocol.roster import sign_roster
 from padsum.protocol.signing import Signer
-from padsum.replication.messages import PruneAggregates
 from tests.simulation.keys import SHARD_COUNT
 from tests.simulation.machines import AUTHORITY_KEY, HospitalMachine
 

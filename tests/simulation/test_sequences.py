@@ -4,8 +4,8 @@ import itertools
 
 import pytest
 
+from padsum.coordinator.maintenance_requests import ForceRecovery
 from padsum.replication.machine.recovery import RECOVERY_JUMP
-from padsum.replication.messages import ForceRecovery
 from tests.simulation.federation import Simulation
 
 

@@ -10,6 +10,7 @@ from functools import partial
 from padsum import storage
 from padsum.config.federation import Federation
 from padsum.config.nodes import load_coordinator_config
+from padsum.coordinator.maintenance_requests import MaintenanceRequest
 from padsum.coordinator.replica import RoundReplica
 from padsum.masking.layout import Layout
 from padsum.masking.policy import Policy
@@ -21,7 +22,6 @@ from padsum.protocol.signing import compute_digest
 from padsum.replication.disk import Disk
 from padsum.replication.environment import Environment
 from padsum.replication.errors import ReplicationError
-from padsum.replication.messages import MaintenanceRequest
 from padsum.transport.connection import serve_connections
 from padsum.transport.rpc import serve_requests
 from padsum.transport.tls import create_server_context

@@ -15,7 +15,7 @@ def main():
     parser.add_argument("--faults", type=int, default=1)
     parser.add_argument("--kinds", nargs="+", choices=FAULT_KINDS, default=FAULT_KINDS)
     parser.add_argument("--entries", type=int, default=1)
-    parser.add_argument("--unordered", action="store_true", help="try every order of the steps")
+    parser.add_argument("--unordered", choices=("none", "operations", "all"), default="none")
     arguments = parser.parse_args()
     bound = Bound(arguments.faults, tuple(arguments.kinds), arguments.entries, arguments.unordered)
     gc.disable()

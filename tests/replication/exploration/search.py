@@ -1,7 +1,6 @@
 """Visits every state that a World can reach within a bound.
 
 Faults can follow any step. Timers expire, stopped processes start and delays end whenever no step is possible.
-Without `is_unordered`, steps have a fixed order that only faults change.
 """
 
 import copy
@@ -27,7 +26,8 @@ class Bound(Struct, frozen=True):
     fault_kinds: tuple = FAULT_KINDS
     # Witnessed entries, besides those that the machines propose themselves.
     entry_count: int = 1
-    is_unordered: bool = False
+    # Which steps are tried in every order: "none", "operations" (all but reports) or "all". Delays reorder the rest.
+    unordered: str = "none"
 
 
 class Run(World):
@@ -151,9 +151,11 @@ def explore_states(start, bound):
         run, trace, tick_count = queue.popleft()
         action = None
         try:
-            steps = list(itertools.islice(run.list_steps(), None if bound.is_unordered else 1))
+            steps = list(itertools.islice(run.list_steps(), 1 if bound.unordered == "none" else None))
+            if bound.unordered == "operations" and steps and steps[0][0] is World.deliver_report:
+                del steps[1:]
             faults = list(run.list_faults(bound.fault_kinds, steps)) if run.fault_count else []
-            if bound.is_unordered and steps:
+            if len(steps) > 1:
                 steps += run.list_requests()
             for index, action in enumerate(faults + (steps or _list_idle_actions(run, tick_count))):
                 successor = run.run_action(action)
