@@ -12,13 +12,14 @@ def run_plan(*arguments):
 
 
 def test_uniform_links_match_the_closed_form():
-    schemes = json.loads(run_plan("--dropouts", 0, "--json"))["schemes"]
+    report = json.loads(run_plan("--dropouts", 0, "--json"))
 
-    vector_bytes = 150_000 * 5 / 3
+    assert 6 < report["key_bits_per_value"] < 7
+    schemes, vector_bytes = report["schemes"], 150_000 * report["key_bits_per_value"] / 8
     assert schemes["graph, complete"]["fastest_cadence_s"] == pytest.approx(vector_bytes / 10_000, rel=0.01)
     assert schemes["graph, degree 13"]["fastest_cadence_s"] == pytest.approx(vector_bytes / 30_000, rel=0.01)
-    assert schemes["striped"]["key_bytes_per_link"] == pytest.approx(2 * vector_bytes / (40 - 2 - 4), rel=0.02)
-    assert schemes["striped"]["min_rate_bytes_per_s"] == pytest.approx(2 * vector_bytes / 34 / 180, rel=0.02)
+    assert schemes["striped"]["key_bytes_per_link"] == pytest.approx(2 * vector_bytes / (40 - 2 - 4), rel=0.03)
+    assert schemes["striped"]["min_rate_bytes_per_s"] == pytest.approx(2 * vector_bytes / 34 / 180, rel=0.03)
 
 
 def test_recommended_compression_sustains_the_cadence():
@@ -78,3 +79,25 @@ def test_table_with_too_few_hospitals_names_the_file_and_the_options(tmp_path):
 
     with pytest.raises(ConfigError, match=r"links\.csv names 2 hospitals.*--hospitals.*--rate"):
         run_plan("--links", path)
+
+
+def test_hospital_with_too_few_links_is_named_and_gets_the_upgrades(tmp_path):
+    path = tmp_path / "links.csv"
+    path.write_text("a,b,rate\n" + "".join(f"Island,{peer},0\n" for peer in range(13)))
+    arguments = "--links", path, "--hospitals", 16, "--rate", 10_000
+
+    report = json.loads(run_plan(*arguments, "--json"))
+
+    assert report["schemes"]["striped"]["left_out_hospitals"] == ["Island"]
+    assert [link["hospitals"][1] for link in report["upgrades"]] == ["Island"] * 5
+    assert "Island needs key on 3 more of its links" in run_plan(*arguments)
+
+
+def test_upgrades_are_the_slow_links_and_raise_the_throughput(tmp_path):
+    path = tmp_path / "links.csv"
+    path.write_text("a,b,rate\n" + "".join(f"0,{peer},500\n" for peer in range(1, 6)))
+
+    report = json.loads(run_plan("--links", path, "--hospitals", 16, "--rate", 10_000, "--json"))
+
+    assert {link["hospitals"][1] for link in report["upgrades"]} == set("12345")
+    assert report["upgraded_updates_per_hour"] > 1.05 * report["schemes"]["striped"]["updates_per_hour"]

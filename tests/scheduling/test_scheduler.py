@@ -34,7 +34,7 @@ def report_stock(scheduler, stock_bytes, now, rate=10_000.0, drawn_round_id=10**
 
 
 def plan_layout(scheduler, now, live_ids=HOSPITAL_IDS, ready_ids=HOSPITAL_IDS, blocked_links=()):
-    decision = scheduler.plan_next_round(now, SIZER, SIZER, HOSPITAL_IDS, live_ids, ready_ids, blocked_links)
+    decision = scheduler.plan_next_round(now, SIZER, SIZER, HOSPITAL_IDS, live_ids, ready_ids, blocked_links, False)
     return decision if isinstance(decision, Wait) else decision.layout
 
 
@@ -198,3 +198,87 @@ def test_lost_round_is_followed_only_by_new_reports():
     run_round(scheduler, 0, saved=False)
 
     assert plan_layout(scheduler, 0.1).cause is WaitCause.HOSPITALS
+
+
+def get_stock_bytes(scheduler):
+    return scheduler.get_link_table(0)[0].stock_bytes
+
+
+def test_each_round_in_flight_has_its_own_reservation():
+    scheduler = create_scheduler(stock_bytes=10_000)
+    layout = Layout("striped", tuple(HOSPITAL_IDS), tuple(HOSPITAL_IDS))
+    for round_id, pad_bytes in ((1, 1000), (2, 200), (3, 30)):
+        scheduler.reserve_round(round_id, layout, pad_bytes, 0)
+    assert get_stock_bytes(scheduler) == 7540
+
+    report_stock(scheduler, 8000, now=0.1, drawn_round_id=0)
+    assert get_stock_bytes(scheduler) == 7540
+
+    scheduler.finish_round(2, RoundResult(True, layout.contributor_ids, ()), 0.2)
+    report_stock(scheduler, 9000, now=0.2, drawn_round_id=1)
+    assert get_stock_bytes(scheduler) == 8540
+
+
+@pytest.mark.parametrize("expects_overlap", [True, False])
+def test_rounds_overlap_only_if_both_have_more_spares(expects_overlap):
+    scheduler = create_scheduler()
+    reserve_round(scheduler, 1, plan_layout(scheduler, 0), 0)
+    scheduler.finish_round(1, RoundResult(True, tuple(HOSPITAL_IDS), tuple(range(5))), 2)
+    plan_layout(scheduler, 2)
+    layout = scheduler.plan_next_round(2, SIZER, SIZER, *[HOSPITAL_IDS] * 3, expects_overlap=expects_overlap).layout
+    reserve_round(scheduler, 2, layout, 2)
+
+    decision = plan_layout(scheduler, 2.5)
+    if expects_overlap:
+        assert layout.spare_count == decision.spare_count == 11
+    else:
+        assert (layout.spare_count, decision.reason) == (6, "waiting for the end of the open round")
+    scheduler.end_round(2, 2.5)
+    assert plan_layout(scheduler, 2.5).spare_count == 6
+
+
+@pytest.mark.parametrize(
+    ("rate", "interval_s", "is_wide"), [(1e4, 0, False), (1e7, 0, True), (1e4, 180, True), (60, 180, False)]
+)
+def test_worst_case_field_is_used_when_key_is_plentiful(rate, interval_s, is_wide):
+    scheduler = create_scheduler(interval_s=interval_s)
+    report_stock(scheduler, 600 * rate, now=0, rate=rate)
+
+    planned = scheduler.plan_next_round(0, lambda *counts: SIZER(*counts) // 2, SIZER, *[HOSPITAL_IDS] * 3)
+
+    assert planned.is_wide == is_wide
+
+
+@pytest.mark.parametrize(("unlisted_count", "expected_minimum"), [(0, 35), (2, 34), (5, 29), (19, 14)])
+def test_participant_minimum_follows_the_unlisted_contributors(unlisted_count, expected_minimum):
+    scheduler = create_scheduler()
+    for now in range(50):
+        run_round(scheduler, now, failed_ids=range(unlisted_count))
+
+    assert scheduler.plan_next_round(50, SIZER, SIZER, *[HOSPITAL_IDS] * 3).min_participants == expected_minimum
+
+
+def test_required_pad_size_follows_the_task_between_paced_rounds():
+    scheduler = create_scheduler(stock_bytes=20_000, interval_s=180)
+    reserve_round(scheduler, 1, plan_layout(scheduler, 0), 0)
+    scheduler.end_round(1, 1)
+    pad_bytes = scheduler.required_pad_bytes
+
+    wait = scheduler.plan_next_round(1, lambda *counts: 10 * SIZER(*counts), SIZER, *[HOSPITAL_IDS] * 3)
+
+    assert wait.cause is WaitCause.PACING
+    assert scheduler.required_pad_bytes > 5 * pad_bytes
+
+
+def test_shortage_is_known_between_paced_rounds():
+    scheduler = create_scheduler(interval_s=180)
+    run_round(scheduler, 0)
+    plan_layout(scheduler, 1)
+    assert scheduler.expected_shortage is None
+
+    report_stock(scheduler, 0, now=10, rate=0)
+    plan_layout(scheduler, 10)
+
+    assert scheduler.expected_shortage.reason.startswith("key shortage: 780 of 780 links")
+    assert scheduler.get_network(HOSPITAL_IDS, 10).rates.shape == (40, 40)
+    assert scheduler.get_network([], 10).rates.size == 0

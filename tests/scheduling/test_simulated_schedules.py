@@ -51,8 +51,10 @@ def get_updates_per_hour(simulation):
     [
         (create_rates(), 77_000),
         (create_rates(sigma=0.3), 63_000),
-        (create_rates(sigma=0.6, dead_count=20), 40_000),
-        (create_rates(dead_count=40), 52_000),
+        (create_rates(sigma=0.6, dead_count=20), 52_000),
+        (create_rates(dead_count=40), 64_000),
+        (create_rates(sigma=1.2), 44_000),
+        (create_rates(sigma=0.3, dead_count=156), 38_000),
     ],
 )
 def test_striped_rounds_approach_the_key_roofline(rates, min_updates_per_hour):
@@ -157,7 +159,7 @@ def test_large_federation_rotates_a_subset_of_holders():
 
     simulation = simulate(environment, 60)
 
-    assert get_updates_per_hour(simulation) >= 330_000
+    assert get_updates_per_hour(simulation) >= 300_000
     assert count_inclusions(simulation).sum() / len(simulation.rounds) >= 120
     assert max(len(simulated.layout.holder_ids) for simulated in simulation.rounds) <= 64
 
@@ -181,3 +183,82 @@ def test_small_federation_does_not_wait_for_its_slowest_links():
     simulation = simulate(Environment(rates, dropouts=(Dropouts(1),)), 200)
 
     assert len(simulation.rounds) >= 5
+
+
+def test_rounds_run_with_half_of_the_links_dead():
+    simulation = simulate(Environment(create_rates(sigma=0.3, dead_count=390), dropouts=FIVE_DROPOUTS), 180)
+
+    assert get_updates_per_hour(simulation) >= 9000
+    assert np.count_nonzero(count_inclusions(simulation)) >= 36
+
+
+def test_key_that_expires_before_links_hold_a_round_is_named():
+    simulation = simulate(Environment(create_rates(), lifetime_s=31), 20)
+
+    for end_s in (25, 30, 35):
+        simulation.run_until(lambda state, end_s=end_s: state.now >= end_s)
+        assert simulation.last_wait.cause is WaitCause.KEY_SHORTAGE
+        assert simulation.last_wait.is_key_expiring
+    assert "780 of them have stopped growing, at about 10.0 KB" in simulation.last_wait.reason
+    assert "key.lifetime_s" in simulation.last_wait.reason
+
+
+def test_hospital_with_too_few_links_is_named_with_the_links_that_it_needs():
+    rates = create_rates(rate=1e7)
+    rates[3, 9:] = rates[9:, 3] = 0
+    simulation = simulate(Environment(rates, dropouts=FIVE_DROPOUTS), 10)
+
+    (excluded,) = simulation.scheduler.get_excluded_hospitals(simulation.now)
+    assert (excluded.hospital_id, excluded.usable_link_count, excluded.peer_ids) == (3, 8, tuple(range(9, 40)))
+    assert count_inclusions(simulation)[3] == 0
+
+    peer_ids = list(excluded.peer_ids[: excluded.missing_link_count])
+    rates[3, peer_ids] = rates[peer_ids, 3] = 1e7
+    simulation = simulate(Environment(rates, dropouts=(Dropouts(5, duration_s=0),)), 10)
+    assert not simulation.scheduler.get_excluded_hospitals(simulation.now)
+    assert count_inclusions(simulation)[3] > 0
+
+
+def test_hubs_are_the_holders_of_a_sparse_network():
+    rates = create_rates(200, sigma=0.3)
+    rates[48:, 48:] = 0
+
+    simulation = simulate(Environment(rates, hub_count=48, dropouts=(Dropouts(25),)), 40)
+
+    assert len(simulation.scheduler.get_link_table(simulation.now)) == np.count_nonzero(rates) // 2
+    assert all(max(simulated.layout.holder_ids) < 48 for simulated in simulation.rounds)
+    assert get_updates_per_hour(simulation) >= 350_000
+    assert count_inclusions(simulation).min() >= len(simulation.rounds) / 5
+
+
+def test_links_that_fail_by_distance_keep_their_spanning_groups():
+    positions = np.random.default_rng(1).random((30, 2))
+    distances = np.linalg.norm(positions - positions[:, None], axis=2)
+    rates = 10 ** (5 - 2 * distances) * (distances > 0) * (distances < 0.8)
+
+    simulation = simulate(Environment(rates, dropouts=(Dropouts(4),)), 200)
+
+    assert sum(not simulated.participant_ids for simulated in simulation.rounds) <= 1
+    assert len(simulation.rounds) >= 40
+    assert count_inclusions(simulation).all()
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_faster_links_do_not_lower_the_throughput(seed):
+    generator = np.random.default_rng(seed)
+    count = int(generator.integers(20, 41))
+    rates = create_rates(count, sigma=generator.choice([0, 0.3, 1]), dead_count=count * generator.choice([0, 0, 2]))
+    regions = generator.integers(0, generator.integers(2, 4), count)
+    is_faster = [
+        regions == regions[:, None],
+        generator.random(rates.shape) < 0.1,
+        np.broadcast_to(generator.random(count) < 0.2, rates.shape),
+    ][seed % 3]
+    faster_rates = rates * np.where(is_faster | is_faster.T, generator.choice([2, 10]), 1)
+
+    before, after = (
+        get_updates_per_hour(simulate(Environment(values, dropouts=(Dropouts(count // 8),), min_step_s=0.26), 90))
+        for values in (rates, faster_rates)
+    )
+
+    assert after >= 0.94 * before

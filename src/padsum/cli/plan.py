@@ -39,12 +39,13 @@ def plan_key_budget(
     cadence_s: Annotated[float, typer.Option("--cadence", help="Seconds between rounds to plan for.")] = 180.0,
     lifetime_s: Annotated[float, typer.Option("--lifetime", help="Seconds until key expires.")] = 900.0,
     round_count: Annotated[int, typer.Option("--rounds", help="Rounds of the job.")] = 600,
-    epsilon: Annotated[float, typer.Option(help="Record-level privacy budget of the job.")] = 8.0,
+    epsilon: Annotated[float, typer.Option(help="Patient-level privacy budget of the job.")] = 8.0,
     is_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False,
 ) -> None:
     """Calculate the key budget of a federation for each masking scheme, without a cluster.
 
-    Prints the key per round, the fastest cadence, the slowest link that sustains --cadence, and the limiting links.
+    Prints the key per round, the fastest cadence, the slowest link that sustains --cadence, the limiting links,
+    and the upgrades that would gain most.
     """
     import msgspec
 

@@ -1,7 +1,7 @@
 """Computes the report of `padsum plan`."""
 
 import math
-from functools import partial
+from functools import cache
 
 import msgspec
 import numpy as np
@@ -9,22 +9,41 @@ from msgspec.structs import replace
 
 from padsum.config.link_table import LinkRates
 from padsum.formatting import MAX_NAMED_COUNT
-from padsum.learning.encoding import get_training_task
+from padsum.learning.encoding import build_quantizer, get_training_task, plan_encoding
 from padsum.learning.job import JobSpec, create_vector_job
 from padsum.learning.privacy.accounting import compute_cost_limit
 from padsum.learning.progress import JobProgress
 from padsum.masking.layout import compute_pad_bytes
 from padsum.masking.policy import Policy
 from padsum.masking.task import Task
+from padsum.masking.width import narrow_for_deviation
 from padsum.scheduling.budget import Budget, choose_sparse_degree, compute_budget
+from padsum.scheduling.decisions import PadSizer
 from padsum.scheduling.settings import RoundSettings
+from padsum.scheduling.upgrades import choose_upgrades
 
 COORDINATE_FRACTIONS = (0.5, 0.25, 0.2, 0.1, 0.05, 0.02, 0.01)
+# At full speed, a dropout is assumed to be ready again this long after its round has opened.
+DROPOUT_ABSENCE_S = 1.4
+# A smaller gain is within the noise of the simulation.
+MIN_UPGRADE_GAIN = 0.01
 
 
 class LimitingLink(msgspec.Struct, frozen=True):
     hospitals: tuple[str, str]
     rate_bytes_per_s: float
+
+
+class LinkUpgrade(LimitingLink, frozen=True):
+    upgraded_rate_bytes_per_s: float
+
+
+class MissingLinks(msgspec.Struct, frozen=True):
+    """`hospital` can take part once `missing_link_count` of its links to `peers` supply key."""
+
+    hospital: str
+    missing_link_count: int
+    peers: list[str]
 
 
 class SchemeReport(msgspec.Struct, frozen=True):
@@ -45,6 +64,7 @@ class SchemeReport(msgspec.Struct, frozen=True):
     limiting_link_count: int
     limiting_links: list[LimitingLink]
     left_out_hospitals: list[str]
+    missing_links: list[MissingLinks]
 
 
 class PlanReport(msgspec.Struct, frozen=True):
@@ -65,17 +85,38 @@ class PlanReport(msgspec.Struct, frozen=True):
     delta: float
     noise_multiplier: float
     recommended_coordinate_fraction: float | None
+    key_bits_per_value: float
+    upgrades: list[LinkUpgrade]
+    upgraded_updates_per_hour: float | None
 
 
-def _get_task(job: JobSpec) -> Task:
-    """Return the task of an update with exactly `job.parameter_count` values, whatever the head."""
-    vector_job = create_vector_job(job.parameter_count)
-    return get_training_task(replace(vector_job, bits=job.bits, coordinate_fraction=job.coordinate_fraction))
+def _create_sizer(job: JobSpec, policy: Policy) -> PadSizer:
+    """Return the pad sizes in the narrow field for exactly `job.parameter_count` values, whatever the head."""
+    vector_job = create_vector_job(job.parameter_count, job.rounds)
+    vector_job = replace(vector_job, bits=job.bits, coordinate_fraction=job.coordinate_fraction, privacy=job.privacy)
+    progress = _create_progress(vector_job)
+
+    @cache
+    def narrow_task(contributor_count: int) -> Task:
+        encoding = plan_encoding(progress, contributor_count - policy.collusion_threshold)
+        deviation = build_quantizer(progress, encoding).get_sum_deviation(contributor_count)
+        return narrow_for_deviation(get_training_task(vector_job), deviation)
+
+    return lambda count, holder_count, stripe_count: compute_pad_bytes(
+        narrow_task(count), count, holder_count, stripe_count
+    )
 
 
-def _describe_budget(budget: Budget, links: LinkRates, cadence_s: float, usable_lifetime_s: float) -> SchemeReport:
+def _create_progress(job: JobSpec) -> JobProgress:
+    return JobProgress(job, "0", compute_cost_limit(job.privacy.epsilon, job.privacy.delta))
+
+
+def _describe_budget(
+    budget: Budget, paced_period_s: float, links: LinkRates, cadence_s: float, usable_lifetime_s: float
+) -> SchemeReport:
+    """`paced_period_s` is the time in which the links generate the key of a round that no earlier dropout misses."""
     # A round's key must be generated within both the cadence and the key's lifetime.
-    rate_factor = budget.period_s / min(cadence_s, usable_lifetime_s)
+    rate_factor = paced_period_s / min(cadence_s, usable_lifetime_s)
     does_key_expire_first = budget.period_s > usable_lifetime_s
     limiting_links = [
         LimitingLink((links.names[low], links.names[high]), float(links.rates[low, high]))
@@ -96,46 +137,81 @@ def _describe_budget(budget: Budget, links: LinkRates, cadence_s: float, usable_
         skip_limit=budget.skip_limit,
         limiting_link_count=len(budget.limiting_links),
         limiting_links=limiting_links,
-        left_out_hospitals=[links.names[hospital_id] for hospital_id in budget.left_out_ids],
+        left_out_hospitals=[links.names[hospital_id] for hospital_id in budget.never_included_ids],
+        missing_links=[
+            MissingLinks(
+                links.names[item.hospital_id], item.missing_link_count, [links.names[i] for i in item.peer_ids]
+            )
+            for item in budget.excluded_hospitals
+        ],
     )
+
+
+def _recommend_upgrades(
+    links: LinkRates, budget: Budget, policy: Policy, sizer: PadSizer, dropout_count: int
+) -> tuple[list[LinkUpgrade], float | None]:
+    """Return the most useful upgrades, and the simulated updates per hour with all of them."""
+    rates, upgrades = links.rates.copy(), []
+    for (low, high), rate in choose_upgrades(links.rates, budget, MAX_NAMED_COUNT).items():
+        upgrades.append(LinkUpgrade((links.names[low], links.names[high]), float(rates[low, high]), rate))
+        rates[low, high] = rates[high, low] = rate
+    upgraded = compute_budget(rates, policy, RoundSettings(), sizer, dropout_count, DROPOUT_ABSENCE_S)
+    if upgraded is None or (
+        upgraded.updates_per_hour < (1 + MIN_UPGRADE_GAIN) * budget.updates_per_hour
+        and len(upgraded.never_included_ids) >= len(budget.never_included_ids)
+    ):
+        return [], None
+    return upgrades, upgraded.updates_per_hour
 
 
 def build_report(
     links: LinkRates, policy: Policy, job: JobSpec, dropout_count: int, cadence_s: float, lifetime_s: float
 ) -> PlanReport:
-    def describe_scheme(settings: RoundSettings, job: JobSpec) -> SchemeReport | None:
-        budget = compute_budget(
-            links.rates, policy, settings, partial(compute_pad_bytes, _get_task(job)), dropout_count
-        )
+    @cache
+    def simulate_scheme(settings: RoundSettings, coordinate_fraction: float, absence_s: float) -> Budget | None:
+        sizer = _create_sizer(replace(job, coordinate_fraction=coordinate_fraction), policy)
+        return compute_budget(links.rates, policy, settings, sizer, dropout_count, absence_s)
+
+    def describe_scheme(
+        settings: RoundSettings, coordinate_fraction: float = job.coordinate_fraction
+    ) -> SchemeReport | None:
+        absence_s = DROPOUT_ABSENCE_S if settings.scheme == "striped" else 0
+        budget = simulate_scheme(settings, coordinate_fraction, absence_s)
         if budget is None:
             return None
-        return _describe_budget(budget, links, cadence_s, lifetime_s - settings.stock_lifetime_s)
+        paced = simulate_scheme(settings, coordinate_fraction, 0) if budget.period_s < 2 * absence_s else None
+        usable_lifetime_s = lifetime_s - settings.stock_lifetime_s
+        return _describe_budget(budget, (paced or budget).period_s, links, cadence_s, usable_lifetime_s)
 
     count = len(links.names)
     degree = choose_sparse_degree(count, policy)
     schemes = {
-        "striped": describe_scheme(RoundSettings("striped"), job),
-        f"graph, degree {degree}": describe_scheme(RoundSettings("graph", degree), job),
-        "graph, complete": describe_scheme(RoundSettings("graph"), job),
+        "striped": describe_scheme(RoundSettings("striped")),
+        f"graph, degree {degree}": describe_scheme(RoundSettings("graph", degree)),
+        "graph, complete": describe_scheme(RoundSettings("graph")),
     }
     recommended_fraction = None
     if (striped := schemes["striped"]) and striped.rate_factor > 1:
         # The key falls less than in proportion, because each pad has a fixed overhead.
         for fraction in COORDINATE_FRACTIONS:
             if fraction * striped.rate_factor <= job.coordinate_fraction:
-                compressed = describe_scheme(RoundSettings("striped"), replace(job, coordinate_fraction=fraction))
+                compressed = describe_scheme(RoundSettings("striped"), fraction)
                 if compressed and compressed.rate_factor <= 1:
                     recommended_fraction = fraction
                     break
     rates = links.rates[np.triu_indices(count, 1)]
-    progress = JobProgress(job, "0", compute_cost_limit(job.privacy.epsilon, job.privacy.delta))
+    sizer, value_count = _create_sizer(job, policy), math.ceil(job.parameter_count / job.block_count)
+    upgrades: list[LinkUpgrade] = []
+    upgraded_updates_per_hour = None
+    if np.ptp(rates) and (budget := simulate_scheme(RoundSettings(), job.coordinate_fraction, DROPOUT_ABSENCE_S)):
+        upgrades, upgraded_updates_per_hour = _recommend_upgrades(links, budget, policy, sizer, dropout_count)
     return PlanReport(
         hospital_count=count,
         link_count=len(rates),
         dead_link_count=int((rates == 0).sum()),
         min_rate_bytes_per_s=float(rates[rates > 0].min(initial=rates.max())),
         max_rate_bytes_per_s=float(rates.max()),
-        value_count=math.ceil(job.parameter_count / job.block_count),
+        value_count=value_count,
         policy=policy,
         dropout_count=dropout_count,
         cadence_s=cadence_s,
@@ -143,6 +219,9 @@ def build_report(
         round_count=job.rounds,
         epsilon=job.privacy.epsilon,
         delta=job.privacy.delta,
-        noise_multiplier=progress.noise_multiplier,
+        noise_multiplier=_create_progress(job).noise_multiplier,
         recommended_coordinate_fraction=recommended_fraction,
+        key_bits_per_value=8 * sizer(count, 0, 1) / value_count,
+        upgrades=upgrades,
+        upgraded_updates_per_hour=upgraded_updates_per_hour,
     )

@@ -51,6 +51,25 @@ def _describe_limits(report: PlanReport, scheme: SchemeReport | None) -> str:
     return text
 
 
+def _list_upgrades(report: PlanReport) -> list[str]:
+    lines = []
+    if report.upgrades:
+        lines.append(
+            f"\nUpgrades that gain most: with all of them, {report.upgraded_updates_per_hour:,.0f} updates per hour"
+        )
+    for link in report.upgrades:
+        rates = f"{_format_rate(link.rate_bytes_per_s)} to {_format_rate(link.upgraded_rate_bytes_per_s)}"
+        lines.append(f"  {' - '.join(link.hospitals)}: from {rates}")
+    if (striped := report.schemes["striped"]) and striped.missing_links:
+        lines.append("\nHospitals that cannot take part")
+        for item in striped.missing_links:
+            peers = format_names(item.peers, len(item.peers))
+            lines.append(
+                f"  {item.hospital} needs key on {item.missing_link_count} more of its links, to any of {peers}"
+            )
+    return lines
+
+
 def _list_advice(report: PlanReport) -> list[str]:
     lines = []
     if striped := report.schemes["striped"]:
@@ -71,7 +90,7 @@ def _list_advice(report: PlanReport) -> list[str]:
                 "Use a smaller head, a longer cadence or faster links."
             )
     lines.append(
-        f"Privacy: record-level epsilon {report.epsilon:g} at delta {report.delta:g} over {report.round_count:,} "
+        f"Privacy: patient-level epsilon {report.epsilon:g} at delta {report.delta:g} over {report.round_count:,} "
         f"rounds, with a noise multiplier of {report.noise_multiplier:.1f} in each."
     )
     return lines
@@ -83,11 +102,12 @@ def print_report(report: PlanReport) -> None:
     dead_links = f" ({report.dead_link_count:,} dead)" if report.dead_link_count else ""
     console.print(
         f"{report.hospital_count} hospitals, {report.link_count:,} links at {rates}{dead_links}\n"
-        f"{report.value_count:,} values and {report.dropout_count} dropouts per round\n"
+        f"{report.value_count:,} values at {report.key_bits_per_value:.1f} key bits each, "
+        f"{report.dropout_count} dropouts per round\n"
         f"collusion_threshold {report.policy.collusion_threshold}, min_participants {report.policy.min_participants}\n"
     )
     console.print(_build_table(report))
     console.print("\nLimiting links")
     for name, scheme in report.schemes.items():
         console.print(f"  {name}: {_describe_limits(report, scheme)}", soft_wrap=True)
-    console.print("", *_list_advice(report), sep="\n", soft_wrap=True)
+    console.print(*_list_upgrades(report), "", *_list_advice(report), sep="\n", soft_wrap=True)

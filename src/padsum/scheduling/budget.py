@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from padsum.masking.policy import Policy
-from padsum.scheduling.decisions import Link, PadSizer
+from padsum.scheduling.decisions import ExcludedHospital, Link, PadSizer
 from padsum.scheduling.failures import PRIOR_ROUND_COUNT
 from padsum.scheduling.network import Floats
 from padsum.scheduling.settings import RoundSettings
@@ -14,11 +14,14 @@ from padsum.scheduling.simulation import PHASES, Dropouts, Environment, Simulati
 from padsum.scheduling.striped_planner import MAX_HOLDER_COUNT
 
 # Large federations average over many links in each round, so they need fewer simulated rounds.
-SIMULATED_UPDATE_COUNT = 1200
+SIMULATED_UPDATE_COUNT = 4800
 MIN_STRIPED_ROUNDS = 12
-MAX_MEASURED_ROUNDS = 30
+MAX_STRIPED_ROUNDS = 80
+MAX_GRAPH_ROUNDS = 30
 MAX_SIMULATED_PERIODS = 600
 LIMITING_UTILIZATION = 0.9
+# With a longer absence, the dropouts and not the key would limit the rounds.
+MAX_ABSENCE_PERIODS = 1.7
 
 
 @dataclass(frozen=True)
@@ -33,8 +36,11 @@ class Budget:
     holder_count: int
     spare_count: int
     skip_limit: int
+    pad_bytes: float
+    holder_ids: tuple[int, ...]  # of any round
     limiting_links: tuple[Link, ...]  # almost fully used, the slowest first
-    left_out_ids: tuple[int, ...]
+    never_included_ids: tuple[int, ...]
+    excluded_hospitals: list[ExcludedHospital]
 
     @property
     def updates_per_hour(self) -> float:
@@ -47,9 +53,12 @@ def choose_sparse_degree(hospital_count: int, policy: Policy) -> int:
 
 
 def compute_budget(
-    rates: Floats, policy: Policy, settings: RoundSettings, sizer: PadSizer, dropout_count: int
+    rates: Floats, policy: Policy, settings: RoundSettings, sizer: PadSizer, dropout_count: int, absence_s: float = 0.0
 ) -> Budget | None:
-    """Return the budget on links with the symmetric `rates`, or None if they sustain no round. No key expires."""
+    """Return the budget on links with the symmetric `rates`, or None if they sustain no round. No key expires.
+
+    A dropout is absent for `absence_s`, or for MAX_ABSENCE_PERIODS rounds if that is less.
+    """
     if not rates.any():
         return None
     count = len(rates)
@@ -57,11 +66,15 @@ def compute_budget(
     # Time is scaled so that a round takes about a second, which the scheduler's retry intervals suit.
     time_scale = _estimate_link_bytes(count, settings, sizer) / float(np.median(rates[rates > 0]))
     # The graph scheme draws the same key with or without dropouts, and its losses have a closed form.
-    dropouts = (Dropouts(dropout_count, duration_s=0),) if is_striped else ()
+    dropouts = (
+        (Dropouts(dropout_count, duration_s=min(absence_s / time_scale, MAX_ABSENCE_PERIODS)),) if is_striped else ()
+    )
     # Rounds on a sparse graph start only once the links hold a whole pad.
     is_sparse = not is_striped and 0 < settings.graph_degree < count - 1
     initial_age_s = count / settings.graph_degree if is_sparse else 0
-    environment = Environment(rates * time_scale, 1e9, initial_age_s, training_s=0, round_s=0, dropouts=dropouts)
+    environment = Environment(
+        rates * time_scale, 1e9, initial_age_s, training_s=0, round_s=0, dropouts=dropouts, min_step_s=0.26
+    )
     simulation = Simulation(policy, RoundSettings(settings.scheme, settings.graph_degree, 0), sizer, environment)
 
     def run_rounds(round_count: int) -> Floats:
@@ -74,7 +87,7 @@ def compute_budget(
     warm_up_s = run_rounds(PRIOR_ROUND_COUNT if is_striped else 0)
     warm_up_count = len(simulation.rounds)
     round_count = max(SIMULATED_UPDATE_COUNT // count, MIN_STRIPED_ROUNDS if is_striped else 1)
-    used_s = run_rounds(warm_up_count + min(round_count, MAX_MEASURED_ROUNDS))
+    used_s = run_rounds(warm_up_count + min(round_count, MAX_STRIPED_ROUNDS if is_striped else MAX_GRAPH_ROUNDS))
     if len(simulation.rounds) == warm_up_count:
         warm_up_s, warm_up_count = np.zeros_like(used_s), 0
     rounds = simulation.rounds[warm_up_count:]
@@ -88,7 +101,9 @@ def compute_budget(
         # A dropout in the last of the phases is listed and does not respond; an earlier one is not listed.
         participant_count -= dropout_count
         saved_fraction *= (1 - 1 / len(PHASES)) ** dropout_count * (participant_count >= policy.min_participants)
-    layout = rounds[-1].layout
+    layout = sorted((item.layout for item in rounds), key=lambda item: (item.skip_limit, len(item.holder_ids)))[
+        len(rounds) // 2
+    ]
     link_bytes = (used_s - warm_up_s) * rates / len(rounds)
     # Each link's time per round. The mean over the whole run smooths out a slow link's single pads, and the mean after
     # the warm-up leaves out its extra spares.
@@ -96,8 +111,8 @@ def compute_budget(
     period_s = float(link_periods.max())
     is_limiting = np.triu(link_periods >= LIMITING_UTILIZATION * period_s, 1)
     limiting_links = np.argwhere(is_limiting)[np.argsort(rates[is_limiting], kind="stable")]
-    if np.ptp(rates[np.triu_indices(count, 1)]) == 0:
-        # Rounds use equal links equally in the long run, which a short simulation understates.
+    if np.ptp(rates[np.triu_indices(count, 1)]) == 0 and not (is_striped and count <= MAX_HOLDER_COUNT):
+        # Rounds that rotate use equal links equally in the long run, which a short simulation understates.
         link_bytes[:] = link_bytes.sum() / (count * (count - 1))
         period_s = float(link_bytes.max() / rates.max())
     elif is_sparse:
@@ -112,9 +127,12 @@ def compute_budget(
         spare_count=layout.spare_count,
         skip_limit=layout.skip_limit,
         limiting_links=tuple((int(low), int(high)) for low, high in limiting_links),
-        left_out_ids=tuple(
-            sorted(set(range(count)).difference(*(r.layout.contributor_ids for r in simulation.rounds)))
+        pad_bytes=float(np.mean([simulated.pad_bytes for simulated in rounds])),
+        holder_ids=tuple({i for simulated in rounds for i in simulated.layout.holder_ids}),
+        never_included_ids=tuple(
+            sorted(set(range(count)).difference(*(item.layout.contributor_ids for item in rounds)))
         ),
+        excluded_hospitals=simulation.scheduler.get_excluded_hospitals(simulation.now),
     )
 
 

@@ -28,7 +28,7 @@ PRIOR_UNLISTED_RATE = 0.1
 MIN_UNLISTED_RATE = 0.03
 UNLISTED_RATE_WEIGHT = 0.1
 # The probability that a round misses its own min_participants, and that the smallest round misses the policy's.
-MAX_UPLOAD_RISK = 0.002
+MAX_UPLOAD_RISK = 0.004
 MAX_SMALL_ROUND_RISK = 0.01
 FIRST_BACKOFF_S = 0.25
 MAX_BACKOFF_S = 30.0
@@ -64,7 +64,7 @@ class FailureHistory:
         self._raised_spare_count = 0
         self._raised_rounds_left = 0
         self.consecutive_loss_count = 0
-        # Whether the round that is being planned opens while another is in flight.
+        # Whether the round that is being planned may overlap another.
         self.is_overlapping = False
 
     def record_result(self, layout: Layout, result: RoundResult, is_overlapping: bool = False) -> set[int]:

@@ -37,8 +37,17 @@ class Proposal:
     preferred_pad_bytes: int = 0
 
 
+@dataclass(frozen=True)
+class Pace:
+    """What the hospitals allow, whatever the key: rounds `min_cycle_s` apart, each of `quorum` contributors."""
+
+    min_cycle_s: float = 0.0
+    quorum: int = 0
+    needs_overlap: bool = False  # a round takes longer than the dropouts need between two rounds
+
+
 class Planner(Protocol):
-    def propose_round(self, network: Network, sizer: PadSizer) -> Proposal:
+    def propose_round(self, network: Network, sizer: PadSizer, pace: Pace) -> Proposal:
         """Return the best round whose key the links will hold within LOOKAHEAD_ROTATIONS."""
 
     def record_open(self, layout: Layout, ready_ids: Collection[int]) -> None: ...

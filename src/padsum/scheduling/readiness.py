@@ -6,11 +6,13 @@ rounds that never wait become ever smaller. Above the quorum, a round waits if t
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Iterable, Set
+from collections.abc import Collection, Set
 from dataclasses import dataclass
 from statistics import median
 
 import numpy as np
+
+from padsum.scheduling.planner import Pace
 
 # A wait is valued at contributors ** WAITING_EXPONENT per second of the cycle; 1 would count only updates.
 WAITING_EXPONENT = 1.2
@@ -21,18 +23,21 @@ MAX_GAP_CYCLES = 2.0
 # Every hospital downloads and applies each aggregate, however few updates it holds.
 ROUND_COST_S_PER_HOSPITAL = 0.003
 MAX_MISSED_ROUND_COUNT = 4
-# The quorum does not await the slowest hospitals.
+# The quorum does not await the slowest dropouts or the slowest of all hospitals.
+SLOW_DROPOUT_FRACTION = 0.1
 SLOW_HOSPITAL_FRACTION = 0.01
 # Rounds are at least this fraction of their mean interval apart. A burst would be followed by a long gap.
 MIN_SPACING_FRACTION = 0.6
 PRIOR_DELAY_S = 0.5
+PRIOR_RECOVERY_S = 1.0
 # A new leader has no cycle to compare a delay with. It gives the hospitals time to connect.
 FIRST_CYCLE_S = 10.0
 AVERAGING_WEIGHT = 0.2
 # A longer outage says nothing about how soon the next failed hospital returns.
 MAX_RECOVERY_DELAY_S = 5.0
 MIN_GRACE_S = 0.25
-# A round that may miss the minimum would waste its key, so overdue hospitals get longer.
+# Overdue hospitals get longer if the round may miss the minimum, or would shrink to this fraction of the last one.
+MIN_SIZE_FRACTION = 0.7
 UNSAFE_GRACE_S = 5.0
 
 
@@ -49,20 +54,26 @@ class ReadinessTracker:
     """Learns how long each hospital takes from the end of a round until it is ready again. That may be negative."""
 
     def __init__(self) -> None:
+        self.pace = Pace()
         self._absences: dict[int, _Absence] = {}
         self._training_delays: defaultdict[int, deque[float]] = defaultdict(lambda: deque(maxlen=2))
         self._recovery_delays: deque[float] = deque(maxlen=32)
+        self._active_round_ids: set[int] = set()
         self._round_s = 0.0
+        self._key_period_s, self._contributor_count = 0.0, 0
         self._dropout_counts: deque[int] = deque(maxlen=16)
         self._opening_times: deque[float] = deque(maxlen=6)
         self._observed_at = -math.inf
 
-    def record_open(self, round_id: int, contributor_ids: Iterable[int], now: float) -> None:
+    def record_open(self, round_id: int, contributor_ids: Collection[int], key_period_s: float, now: float) -> None:
+        self._key_period_s, self._contributor_count = key_period_s, len(contributor_ids)
         self._opening_times.append(now)
+        self._active_round_ids.add(round_id)
         for hospital_id in contributor_ids:
             self._absences[hospital_id] = _Absence(now + self._round_s, round_id)
 
     def record_end(self, round_id: int, duration_s: float, now: float) -> None:
+        self._active_round_ids.discard(round_id)
         self._round_s += (AVERAGING_WEIGHT if self._round_s else 1) * (duration_s - self._round_s)
         for absence in self._absences.values():
             if absence.round_id == round_id:
@@ -90,17 +101,17 @@ class ReadinessTracker:
         self._observed_at = now
 
     def choose_delay(
-        self, ready_count: int, safe_count: int, min_cycle_s: float, is_key_limited: bool, now: float
+        self, ready_count: int, live_count: int, safe_count: int, min_cycle_s: float, is_key_limited: bool, now: float
     ) -> tuple[float, tuple[int, ...]]:
         """Return the best time to wait, and the hospitals that it is expected to add.
 
         A round of fewer than `safe_count` contributors may miss the minimum. Rounds are at least `min_cycle_s` apart.
         """
         recoveries_s = sorted(delay_s for delay_s in self._recovery_delays if delay_s <= MAX_RECOVERY_DELAY_S)
-        recovery_s = recoveries_s[3 * len(recoveries_s) // 4] if recoveries_s else PRIOR_DELAY_S
+        recovery_s = recoveries_s[3 * len(recoveries_s) // 4] if recoveries_s else PRIOR_RECOVERY_S
+        safe_count = max(safe_count, int(MIN_SIZE_FRACTION * min(live_count, self._contributor_count or live_count)))
         arrivals = self._predict_arrivals(recovery_s, UNSAFE_GRACE_S if ready_count < safe_count else MIN_GRACE_S, now)
-        if not arrivals:
-            return 0.0, ()
+        self.pace, spacing_s = self._choose_pace(ready_count, [hospital_id for _, hospital_id in arrivals], recovery_s)
         delays_s = np.array([0.0] + [delay_s for delay_s, _ in arrivals])
         counts = ready_count + np.arange(len(delays_s))
         time_cost = KEY_LIMITED_TIME_COST if is_key_limited else 1
@@ -109,23 +120,29 @@ class ReadinessTracker:
         elapsed_s = now - self._opening_times[-1] if self._opening_times else 0
         costs_s = np.maximum(time_cost * delays_s, delays_s - max(MAX_GAP_CYCLES * cycle_s - elapsed_s, 0))
         values = counts**WAITING_EXPONENT / (cycle_s + costs_s)
-
-        # A hospital that always trains much longer than the others is not part of the quorum.
-        typical_s = median(map(self._get_training_delay, self._training_delays))
-        max_training_s = typical_s + max(typical_s, MIN_GRACE_S)
-        expected_count = ready_count + sum(self._get_training_delay(i) <= max_training_s for _, i in arrivals)
-        dropout_count = median(self._dropout_counts or [0])
-        absence_s = max(self._round_s + recovery_s, 0)
-        missed_count = choose_missed_round_count(expected_count, dropout_count, absence_s)
-        slow_count = max(SLOW_HOSPITAL_FRACTION * expected_count, dropout_count > 1)
-        quorum = expected_count - int(missed_count * dropout_count + slow_count)
-        values[counts < min(max(quorum, safe_count), counts[-1])] = 0
+        values[counts < min(max(self.pace.quorum, safe_count), counts[-1])] = 0
         best = int(np.argmax(values))
-        if not best and dropout_count and missed_count > 1:
-            spacing_s = self._opening_times[-1] + MIN_SPACING_FRACTION * absence_s / (missed_count + 1) - now
-            if spacing_s > 0:
-                return spacing_s, tuple(sorted(hospital_id for _, hospital_id in arrivals))
+        if not best and elapsed_s < spacing_s:
+            return spacing_s - elapsed_s, tuple(sorted(hospital_id for _, hospital_id in arrivals))
         return float(delays_s[best]), tuple(sorted(hospital_id for _, hospital_id in arrivals[:best]))
+
+    def _choose_pace(self, ready_count: int, expected_ids: list[int], recovery_s: float) -> tuple[Pace, float]:
+        """Return the pace, and the least time between two rounds while hospitals are absent."""
+        # A hospital that always trains much longer than the others is not part of the quorum.
+        typical_s = median([self._get_training_delay(i) for i in self._training_delays] or [0])
+        max_training_s = 2 * max(typical_s, MIN_GRACE_S)
+        hospital_count = ready_count + sum(self._get_training_delay(i) <= max_training_s for i in expected_ids)
+        dropout_count = median(self._dropout_counts or [0])
+        absence_s = max(self._round_s + recovery_s, 0) if dropout_count else 0
+        # A round uses only the links between its members, and the members change.
+        key_cycle_s = self._key_period_s * min(self._contributor_count / hospital_count, 1) ** 2
+        missed_count = choose_missed_round_count(hospital_count, dropout_count, absence_s, key_cycle_s)
+        absent_count = missed_count * dropout_count
+        slow_count = max(SLOW_DROPOUT_FRACTION * absent_count, SLOW_HOSPITAL_FRACTION * hospital_count)
+        quorum = hospital_count - int(absent_count + slow_count)
+        cycle_s = absence_s / (missed_count + 1)
+        pace = Pace(max(cycle_s, self._round_s / 2), quorum, needs_overlap=self._round_s > cycle_s)
+        return pace, MIN_SPACING_FRACTION * cycle_s * (missed_count > 1)
 
     def _get_training_delay(self, hospital_id: int) -> float:
         return min(self._training_delays[hospital_id], default=PRIOR_DELAY_S)
@@ -138,21 +155,24 @@ class ReadinessTracker:
             if absence.is_failure:
                 delay_s = max(delay_s, recovery_s)
             overdue_s = now - absence.started_at - delay_s
-            if overdue_s < grace_s + max(delay_s, 0) / 2:
+            # A hospital that trained ahead of a round's end may not do so every time.
+            is_in_round = absence.round_id in self._active_round_ids
+            if is_in_round or now < absence.started_at + 1.5 * max(delay_s, MIN_GRACE_S) + grace_s:
                 # The longer a hospital is overdue, the longer it is likely to take.
                 arrivals.append((max(-overdue_s, overdue_s / 2, 0.005), hospital_id))
         return sorted(arrivals)
 
 
-def choose_missed_round_count(hospital_count: int, dropout_count: float, absence_s: float) -> int:
+def choose_missed_round_count(hospital_count: int, dropout_count: float, absence_s: float, key_cycle_s: float) -> int:
     """Return the further rounds that a dropout may miss, if it is back `absence_s` after its round opened.
 
     If a dropout misses j further rounds, rounds have hospital_count - j * dropout_count contributors, and can open
-    every absence_s / (j + 1). The privacy noise of a sum does not depend on its size, so its signal-to-noise ratio
-    grows with the square of its size. The j with the highest ratio per second is chosen.
+    every absence_s / (j + 1), or every `key_cycle_s` if that is longer. The privacy noise of a sum does not depend on
+    its size, so its signal-to-noise ratio grows with the square of its size. The best j has the most of it per second.
     """
     missed_counts = np.arange(1, MAX_MISSED_ROUND_COUNT + 1)
     # Half of a round's own dropouts fail before they upload.
     listed_counts = np.maximum(hospital_count - (missed_counts + 0.5) * dropout_count, 0)
-    values = listed_counts**2 / (absence_s / (missed_counts + 1) + ROUND_COST_S_PER_HOSPITAL * hospital_count)
+    cycles_s = np.maximum(absence_s / (missed_counts + 1), key_cycle_s)
+    values = listed_counts**2 / (cycles_s + ROUND_COST_S_PER_HOSPITAL * hospital_count)
     return int(missed_counts[np.argmax(values)])

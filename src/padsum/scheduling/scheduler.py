@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Collection
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 from numpy.typing import ArrayLike
 
@@ -40,9 +40,6 @@ FREQUENT_FAILURE_RATE = 0.5
 KEY_LIMIT_ROUND_COUNT = 16
 # For this long after a saved round, a hospital without a new report or update is not named as missing.
 REPORT_GRACE_S = 1.0
-# Overlapping rounds suffer each other's failures, so they need more spares and more key. A round therefore overlaps
-# another only if the links hold the key of this many rounds, which shows that time is the limit.
-OVERLAP_STOCK_ROUNDS = 3
 
 
 @dataclass(frozen=True)
@@ -55,8 +52,8 @@ class _ReservedRound:
 class Scheduler:
     """The leader calls `plan_next_round` whenever it could open a round, and `reserve_round` if it takes the plan.
 
-    Each reserved round ends with `finish_round` or `cancel_round`, in any order. A round is planned only if the
-    measured stock, less the reservations that the measurement may miss, covers all of its pads.
+    Each reserved round is followed by `end_round` and `finish_round`. A round is planned only if the measured stock,
+    less the reservations that the measurement may miss, covers all of its pads.
     """
 
     def __init__(self, policy: Policy, settings: RoundSettings) -> None:
@@ -64,6 +61,8 @@ class Scheduler:
         self.required_pad_bytes = 0
         # The time in which the links generate the key of that round.
         self.period_s = 0.0
+        # Between paced rounds: the shortage that the next round will meet.
+        self.expected_shortage: Wait | None = None
         self._policy = policy
         self._settings = settings
         self._stock = StockTable()
@@ -83,7 +82,6 @@ class Scheduler:
         self._vector_bytes = 0
         self._rounds_since_key_wait = math.inf
         self._key_wait: Wait | None = None
-        self._overlap_wait: Wait | None = None
 
     def observe_stock(
         self,
@@ -109,15 +107,22 @@ class Scheduler:
         live_ids: Collection[int],
         ready_ids: Collection[int],
         blocked_links: Collection[Link] = (),
+        expects_overlap: bool = True,
     ) -> PlannedRound | Wait:
-        """Return the round to open now, or why none opens. `live_ids` can hold, and `ready_ids` have an update."""
+        """Return the round to open now, or why none opens. `live_ids` can hold, and `ready_ids` have an update.
+
+        `expects_overlap` says that the leader could open a further round before this one ends. Overlapping rounds
+        suffer each other's failures, so both need more spares.
+        """
         members = self._member_ids = set(member_ids)
         self._blocked_links = blocked_links
         available_ids = self._stock.select_reporting(members.intersection(live_ids), now)
         available = set(available_ids)
         ready = self._ready_ids = available.intersection(ready_ids)
         self._readiness.observe_ready(members, ready, now)
-        self._failures.is_overlapping = bool(self._active_rounds)
+        self._failures.is_overlapping = bool(self._active_rounds) or (
+            expects_overlap and self._readiness.pace.needs_overlap
+        )
 
         if wait := self._check_timers(now):
             self._preview_round(available_ids, narrow_sizer, now)
@@ -130,11 +135,13 @@ class Scheduler:
             return explain_missing_hospitals(
                 len(ready), min_count, members - available, available - ready, now + IDLE_RETRY_S
             )
-        wait = self._overlap_wait if self._active_rounds else self._key_wait
-        if wait is not None and now < wait.retry_at:
+        if self._key_wait is not None and now < self._key_wait.retry_at:
+            return self._key_wait
+        if wait := self._check_readiness(len(available), now):
             return wait
-        if wait := self._check_readiness(now):
-            return wait
+        needs_overlap = self._readiness.pace.needs_overlap
+        if not all(needs_overlap and active.is_overlapping for active in self._active_rounds.values()):
+            return Wait("waiting for the end of the open round", WaitCause.READINESS, now + IDLE_RETRY_S)
         network = self._stock.build_network(available_ids, ready, blocked_links, now)
         return self._plan_round(network, narrow_sizer, wide_sizer, now)
 
@@ -148,13 +155,13 @@ class Scheduler:
             return Wait(reason, WaitCause.BACKOFF, retry_at)
         return None
 
-    def _check_readiness(self, now: float) -> Wait | None:
+    def _check_readiness(self, live_count: int, now: float) -> Wait | None:
         safe_count = self._failures.count_needed_senders(self._policy.min_participants, UNSAFE_ROUND_RISK)
         # Some rounds must open early to spend the key. They should not be those that a frequent dropout would miss.
         failure_rate = self._failures.get_failure_rates(self._member_ids - self._ready_ids).max(initial=0)
         is_key_limited = self._rounds_since_key_wait <= KEY_LIMIT_ROUND_COUNT * (failure_rate > FREQUENT_FAILURE_RATE)
         delay_s, awaited_ids = self._readiness.choose_delay(
-            len(self._ready_ids), safe_count, self._settings.interval_s, is_key_limited, now
+            len(self._ready_ids), live_count, safe_count, self._settings.interval_s, is_key_limited, now
         )
         if not awaited_ids:
             return None
@@ -164,15 +171,10 @@ class Scheduler:
     def _plan_round(
         self, network: Network, narrow_sizer: PadSizer, wide_sizer: PadSizer, now: float
     ) -> PlannedRound | Wait:
-        if self._active_rounds:
-            network = replace(network, stock_bytes=network.stock_bytes / OVERLAP_STOCK_ROUNDS)
         proposal = self._propose_round(network, narrow_sizer)
         if (layout := proposal.layout) is None:
             retry_s = proposal.period_s * proposal.rotation_length / ATTEMPTS_PER_ROTATION
             retry_at = now + min(max(retry_s, MIN_RETRY_S), IDLE_RETRY_S)
-            if self._active_rounds:
-                self._overlap_wait = Wait("waiting for key or the end of the open round", WaitCause.KEY, retry_at)
-                return self._overlap_wait
             self._rounds_since_key_wait = 0
             self._key_wait = explain_missing_key(network, proposal, self._settings.interval_s, retry_at)
             return self._key_wait
@@ -180,14 +182,14 @@ class Scheduler:
         wide_layout = None
         wide_period_s = proposal.period_s * wide_sizer(len(self._ready_ids), 0, 1) / self._vector_bytes
         if wide_period_s <= get_min_period_s(self._settings):
-            wide_layout = self._planner.propose_round(network, wide_sizer).layout
+            wide_layout = self._planner.propose_round(network, wide_sizer, self._readiness.pace).layout
         if wide_layout is not None and len(wide_layout.contributor_ids) >= len(layout.contributor_ids):
             layout = wide_layout
         safe_count = len(layout.contributor_ids) - self._failures.bound_unlisted_count(len(layout.contributor_ids))
         return PlannedRound(layout, max(safe_count, self._policy.min_participants), is_wide=layout is wide_layout)
 
     def _propose_round(self, network: Network, sizer: PadSizer) -> Proposal:
-        proposal = self._planner.propose_round(network, sizer)
+        proposal = self._planner.propose_round(network, sizer, self._readiness.pace)
         pads_per_link = 2 if self._settings.scheme == "striped" else 1
         self.required_pad_bytes = max(proposal.link_bytes // pads_per_link, proposal.preferred_pad_bytes)
         self._vector_bytes = sizer(int(network.is_ready.sum()), 0, 1)
@@ -197,28 +199,25 @@ class Scheduler:
 
     def _preview_round(self, available_ids: list[int], sizer: PadSizer, now: float) -> None:
         """Update `required_pad_bytes` between paced rounds, so that the key is buffered before it is due."""
-        if now >= self._preview_at and len(available_ids) >= self._policy.min_participants:
+        if len(available_ids) < self._policy.min_participants:
+            self.expected_shortage = None
+        elif now >= self._preview_at:
             self._preview_at = now + PREVIEW_INTERVAL_S
-            self._propose_round(
-                self._stock.build_network(available_ids, available_ids, self._blocked_links, now), sizer
-            )
+            network = self._stock.build_network(available_ids, available_ids, self._blocked_links, now)
+            proposal = self._propose_round(network, sizer)
+            wait = None if proposal.layout else explain_missing_key(network, proposal, self._settings.interval_s, now)
+            self.expected_shortage = wait if wait and wait.cause is WaitCause.KEY_SHORTAGE else None
 
     def reserve_round(self, round_id: int, layout: Layout, pad_bytes: int, now: float) -> None:
         self._stock.reserve_round(round_id, layout, pad_bytes)
         self._planner.record_open(layout, self._ready_ids)
-        self._readiness.record_open(round_id, layout.contributor_ids, now)
-        self._active_rounds[round_id] = _ReservedRound(layout, now, bool(self._active_rounds))
-        self._opened_at, self._key_wait, self._overlap_wait = now, None, None
+        self._readiness.record_open(round_id, layout.contributor_ids, self.period_s, now)
+        self._active_rounds[round_id] = _ReservedRound(layout, now, self._failures.is_overlapping)
+        self._opened_at, self._key_wait, self.expected_shortage = now, None, None
         self._rounds_since_key_wait += 1
 
-    def cancel_round(self, round_id: int) -> None:
-        """Release the reservation of a round whose plan no hospital received."""
-        if self._active_rounds.pop(round_id, None) is not None:
-            self._stock.cancel_round(round_id)
-            self._opened_at -= self._settings.interval_s
-
     def end_round(self, round_id: int, now: float) -> None:
-        """Record that a round was saved or abandoned. A round that an earlier leader opened is ignored."""
+        """Record that no later failure can affect a round. A round that an earlier leader opened is ignored."""
         if (active := self._active_rounds.pop(round_id, None)) is not None:
             self._ended_rounds[round_id], self._ended_at = active, now
             self._stock.end_round(round_id, now)
@@ -236,6 +235,11 @@ class Scheduler:
 
     def get_link_table(self, now: float) -> list[LinkStatus]:
         return self._stock.get_links(now)
+
+    def get_network(self, hospital_ids: Collection[int], now: float) -> Network:
+        """Return the links between those of `hospital_ids` whose report is fresh."""
+        reporting_ids = self._stock.select_reporting(hospital_ids, now)
+        return self._stock.build_network(reporting_ids, reporting_ids, (), now)
 
     def get_excluded_hospitals(self, now: float) -> list[ExcludedHospital]:
         """Return the hospitals whose links suffice for no striped round, even with every other hospital connected."""

@@ -16,7 +16,6 @@ from padsum.scheduling.scheduler import Scheduler
 from padsum.scheduling.settings import RoundSettings
 
 BEFORE_KEY_FETCH, AFTER_KEY_FETCH, AFTER_UPLOAD, DURING_UNMASK = PHASES = range(4)
-MIN_STEP_S = 0.01
 # Spanning groups are slightly harder to find in a small field, so the simulation takes one.
 SPANNING_PRIME = 89
 
@@ -43,6 +42,7 @@ class Environment:
     report_interval_s: float = 0.25
     dropouts: tuple[Dropouts, ...] = ()
     hub_count: int | None = None
+    min_step_s: float = 0.01
 
 
 @dataclass(frozen=True)
@@ -50,6 +50,7 @@ class SimulatedRound:
     opened_at: float
     layout: Layout
     participant_ids: tuple[int, ...]  # empty if the round was lost
+    pad_bytes: int
     drawn_bytes: float
 
 
@@ -88,14 +89,15 @@ class Simulation:
             live_ids = np.flatnonzero(is_live).tolist()
             ready_ids = np.flatnonzero(is_live & (self._ready_at <= self.now)).tolist()
             decision = self.scheduler.plan_next_round(
-                self.now, self.sizer, self.sizer, hospital_ids, live_ids, ready_ids
+                self.now, self.sizer, self.sizer, hospital_ids, live_ids, ready_ids, expects_overlap=False
             )
             if isinstance(decision, PlannedRound):
                 self._run_round(decision)
                 continue
             self.last_wait = decision
             events = np.concatenate([self.live_at, self._ready_at])
-            self._advance(max(events[events > self.now].min(initial=decision.retry_at) - self.now, MIN_STEP_S))
+            next_at = float(events[events > self.now].min(initial=decision.retry_at))
+            self._advance(max(next_at - self.now, self.environment.min_step_s))
 
     def _advance(self, duration_s: float) -> None:
         self.now += duration_s
@@ -141,7 +143,9 @@ class Simulation:
             listed_ids = tuple(i for i in listed_ids if phases.get(i) != AFTER_UPLOAD)
         failed_holder_ids = tuple(phases.keys() & set(layout.holder_ids))
         saved = len(listed_ids) >= planned.min_participants and self._can_unmask(layout, listed_ids, failed_holder_ids)
-        self.rounds.append(SimulatedRound(self.now, layout, listed_ids if saved else (), float(pad_sizes.sum())))
+        self.rounds.append(
+            SimulatedRound(self.now, layout, listed_ids if saved else (), pad_bytes, float(pad_sizes.sum()))
+        )
         self._advance(self.environment.round_s)
         contributors = list(layout.contributor_ids)
         self._ready_at[contributors] = np.maximum(self.live_at, self.now)[contributors] + self._training_s[contributors]

@@ -136,10 +136,6 @@ class StockTable:
         for hospital_id, links in self._links_by_reporter.items():
             links.subtract_debits(reservation.get_debits(hospital_id, links.peer_ids))
 
-    def cancel_round(self, round_id: int) -> None:
-        """The next reports restore the stock."""
-        self._reservations.pop(round_id, None)
-
     def end_round(self, round_id: int, now: float) -> None:
         """The reservation remains for reports that are still in transit."""
         self._reservations[round_id].ended_at = now

@@ -15,7 +15,7 @@ from padsum.scheduling.failures import FailureHistory, get_max_spare_count
 from padsum.scheduling.forecast import FluidModel, list_regions, select_connected_hubs
 from padsum.scheduling.network import Floats, Mask, Network
 from padsum.scheduling.packing import Demand, Packing, SlackModel, pack_round
-from padsum.scheduling.planner import LOOKAHEAD_ROTATIONS, Proposal, add_reserve, get_min_period_s
+from padsum.scheduling.planner import LOOKAHEAD_ROTATIONS, Pace, Proposal, add_reserve, get_min_period_s
 from padsum.scheduling.settings import RoundSettings
 
 MAX_HOLDER_COUNT = 64
@@ -31,6 +31,8 @@ INCLUSION_RATE_WEIGHT = 0.1
 MIN_INCLUSION_RATE = 0.1
 # The value of a round without a margin for dropouts, relative to one with it.
 RISKY_ROUND_VALUE = 0.2
+# The same for the smaller rounds of regions, of which dropouts take a larger part.
+REGIONAL_ROUND_VALUE = 0.85
 
 
 @dataclass(frozen=True)
@@ -71,7 +73,7 @@ class StripedPlanner:
         self._failures = failures
         self._inclusion_rates: defaultdict[int, float] = defaultdict(lambda: 1.0)
         # Of the last proposal: its period, and the predicted participation of the hospitals that are not awaited.
-        self._period_s = self._mean_period_s = 0.0
+        self._period_s, self._mean_period_s = get_min_period_s(settings), 0.0
         self._participations: dict[int, float] = {}
 
     def record_open(self, layout: Layout, ready_ids: Collection[int]) -> None:
@@ -85,10 +87,11 @@ class StripedPlanner:
             rate = self._inclusion_rates[hospital_id]
             self._inclusion_rates[hospital_id] += weight * (participations.get(hospital_id, 0) - rate)
 
-    def propose_round(self, network: Network, sizer: PadSizer) -> Proposal:
+    def propose_round(self, network: Network, sizer: PadSizer, pace: Pace) -> Proposal:
         inclusion_rates = np.array([self._inclusion_rates[i] for i in network.hospital_ids.tolist()])
         weights = np.maximum(inclusion_rates, MIN_INCLUSION_RATE) ** -FAIRNESS_EXPONENT
-        search = _Search(network, sizer, weights, self._policy, self._failures, get_min_period_s(self._settings))
+        min_period_s = max(get_min_period_s(self._settings), pace.min_cycle_s)
+        search = _Search(network, sizer, weights, self._policy, self._failures, min_period_s, pace.quorum)
         target = search.find_target()
         if target is None:
             return Proposal(None, math.inf, 2 * search.min_pad_bytes)
@@ -113,6 +116,7 @@ class _Search:
     policy: Policy
     failures: FailureHistory
     min_period_s: float
+    quorum: int
     preferred_pad_bytes: int = 0
 
     def __post_init__(self) -> None:
@@ -130,6 +134,7 @@ class _Search:
         safe_count = min(self.failures.count_needed_senders(min_participants), self._ready_count)
         max_value = self._supply.sum() / 2 / self._min_update_bytes * self.weights.min()
         can_hold = select_connected_hubs(self._supply > 0)
+        regions = list_regions(self._supply, can_hold, min_participants)
         best_targets: list[_Target] = []
         best_value = 0.0
         for factor, min_count, slack in (
@@ -138,11 +143,11 @@ class _Search:
         ):
             if best_targets and (factor * max_value <= best_value or best_targets[0].period_s <= self.min_period_s):
                 break
-            for holder_sets in ([can_hold], list_regions(self._supply, can_hold, min_participants)):
+            for holder_sets, size_factor in (([can_hold], 1.0), (regions, REGIONAL_ROUND_VALUE)):
                 targets = [self._select_target(self._list_targets(hubs, min_count, slack)) for hubs in holder_sets]
                 found = [target for target in targets if target is not None]
                 load = sum(min(self.min_period_s / target.period_s, 1) for target in found)
-                value = factor * sum(target.value for target in found) / max(load, 1)
+                value = factor * size_factor * sum(target.value for target in found) / max(load, 1)
                 if value > best_value:
                     best_targets, best_value = found, value
         return max(best_targets, key=lambda target: (target.packing is not None, target.value), default=None)
@@ -192,6 +197,7 @@ class _Search:
         values = participations @ self.weights[is_ready] * efficiencies / np.maximum(periods_s, self.min_period_s)
         # Rounding lets the smallest pads win where key is not the limit.
         values = values.astype(np.float32)
+        omitted_count = min(max(self._ready_count - self.quorum, 0), MAX_OMITTED_COUNT)
         for index in np.argsort(-values, kind="stable")[: np.count_nonzero(values)]:
             weights = self.weights * is_ready
             weights[is_ready] *= participations[index] >= MIN_AWAITED_PARTICIPATION
@@ -202,7 +208,7 @@ class _Search:
                 failure_rates=self._failure_rates,
                 is_ready=is_ready,
                 weights=weights,
-                min_awaited_fraction=1 - min(MAX_OMITTED_FRACTION, MAX_OMITTED_COUNT / self._ready_count),
+                min_awaited_fraction=1 - min(MAX_OMITTED_FRACTION, (omitted_count + 0.5) / self._ready_count),
                 min_contributor_count=min_count,
                 slack=slack,
             )
