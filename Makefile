@@ -7,6 +7,7 @@ PIP_INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check --constrai
 .PHONY: install install-dev demo test lint format lock clean
 
 install: .venv/installed
+	@$(BIN)/python -m compileall -q src
 	@$(BIN)/padsum install-etcd
 
 install-dev: install .venv/installed-dev
