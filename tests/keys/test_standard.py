@@ -231,7 +231,9 @@ async def test_key_is_refused_while_its_ids_cannot_be_recorded(device, relay, mo
         patch.setattr(seen_ids, "write_durably", raise_disk_full)
         await device.start_clients()
         assert "No space left" in await relay.wait_for_problem("storage")
+        await wait_until_async(lambda: device.call_counts["enc_keys"] > 20)
         assert device.call_counts["dec_keys"] == 0
+        assert len(device.copies) < 2 * 20 + device.call_counts["enc_keys"]  # One store per end, then single keys.
     await relay.run_round()
 
 

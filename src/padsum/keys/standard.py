@@ -86,6 +86,7 @@ class StandardSource:
         # The time and pad size of each draw within USAGE_WINDOW_S.
         self._recent_draws: deque[tuple[float, int]] = deque()
         self._usage_bytes = 0.0
+        self._can_record_ids = True
         self._expired_bytes = 0
 
     def set_peers(self, peer_ids: Sequence[int]) -> dict[int, BufferedLink]:
@@ -245,6 +246,8 @@ class StandardSource:
         now = get_monotonic_time()
         if self._guard.needs_test("enc_keys", now):
             key_count = max(min(key_count, status.stock_bytes // key_bytes - 2), 1)  # The test draws two keys.
+        if not self._can_record_ids:
+            key_count = 1  # Enough to notice that the disk works again.
         detect_repeat = partial(self._api.detect_repeated_draw, peer.peer_id, status)
         if not await self._guard.check_call("enc_keys", now, detect_repeat):
             self._apply_refusal(now)
@@ -306,7 +309,9 @@ class StandardSource:
             are_new = await self._seen_ids.admit_keys(peer.peer_id, b"".join([block.key_ids for block in blocks]))
         except (OSError, SeenKeyIdsFullError) as error:
             self._problems.report_problem(KeyProblemCause.STORAGE, getattr(error, "strerror", None) or str(error))
+            self._can_record_ids = False
             return False
+        self._can_record_ids = True
         self._problems.clear_problem(KeyProblemCause.STORAGE)
         if are_new:
             self._problems.clear_problem(KeyProblemCause.REPEATED_DELIVERY, peer.peer_id, call)
