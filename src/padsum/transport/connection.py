@@ -21,6 +21,8 @@ MAX_UNSENT_BYTES = 256 * 2**20
 MAX_QUEUED_FRAME_COUNT = 64
 CONNECT_TIMEOUT_S = 10.0
 LISTEN_BACKLOG = 1024
+# Some builds of Python for Linux lack the constant.
+TCP_NOTSENT_LOWAT: int = getattr(socket, "TCP_NOTSENT_LOWAT", 25)
 
 logger = logging.getLogger(__name__)
 
@@ -124,7 +126,7 @@ class Connection(asyncio.Protocol):
         # An urgent frame cannot overtake the bytes in the kernel's send buffer, which otherwise grows to megabytes.
         if hasattr(tcp_socket := transport.get_extra_info("socket"), "setsockopt"):
             with contextlib.suppress(OSError):
-                tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 2 * CHUNK_BYTES)
+                tcp_socket.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, 2 * CHUNK_BYTES)
         if isinstance(ssl_object := transport.get_extra_info("ssl_object"), ssl.SSLObject):
             self._peer_certificate = ssl_object.getpeercert(True) or b""
         try:

@@ -97,6 +97,8 @@ class Leader:
         # By ascending round ID.
         self.rounds: dict[int, LeaderRound] = {}
         self.wait: Wait | None = None
+        # The base-2 logarithm of the last plan's prime.
+        self.field_bits: float | None = None
         # No round opens while either is set. The daemon sets them: for a job change, roster change or handover, and
         # while it expects the log to refuse a commit.
         self.is_scheduling_paused = False
@@ -242,8 +244,7 @@ class Leader:
         for round_ in self.rounds.values():
             self._effects += round_.poll(now)
             self.deadline = min(self.deadline, round_.deadline)
-            if round_.has_requested_responses:
-                # Holders answer in order, so a failure in a round that opens from now on cannot affect this one.
+            if round_.is_confirmed:
                 self.scheduler.end_round(round_.plan.round_id, now)
         self._report_results(now)
         if self.history is not None:
@@ -300,7 +301,7 @@ class Leader:
         return (
             self._trains_ahead
             and len(self.rounds) < self._settings.max_active_rounds
-            and (not last_round.is_collecting if self._may_overlap else last_round.has_requested_responses)
+            and (not last_round.is_collecting if self._may_overlap else last_round.is_confirmed)
             and model.can_overlap(len(self.rounds))
         )
 
@@ -330,6 +331,7 @@ class Leader:
             raise RuntimeError(f"round_id={plan.round_id} exceeds reserved_round_id={self.state.reserved_round_id}")
         round_ = self.rounds[plan.round_id] = LeaderRound(plan, self.sessions.roster, self.timing, now)
         layout, pad_bytes = plan.layout, get_pad_bytes(round_.scheme)
+        self.field_bits = math.log2(round_.scheme.vector_format.field.prime)
         self.scheduler.reserve_round(plan.round_id, layout, pad_bytes, now)
         training_s = self.sessions.get_training_duration(layout.contributor_ids)
         self._trains_ahead = self.timing.should_train_ahead(training_s) and model.can_overlap(len(self.rounds))

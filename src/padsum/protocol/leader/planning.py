@@ -70,6 +70,7 @@ class RoundPlanner:
             usable_ids,
             ready_ids,
             self._health.get_blocked_links(now) | self.unhealthy_links,
+            expects_overlap=self.expects_overlap,
         )
         timing.key_period_s = self._scheduler.period_s
         if isinstance(decision, Wait):

@@ -51,6 +51,9 @@ class LeaderRound:
         self.open_phase: OpenRound | None = None
         self.closed_phase: ClosedRound | None = None
         self.next_model: Model | None = None
+        # Set once Unmask is sent and every holder has confirmed or counts as failed. Holders answer in order, so a
+        # round that opens from then on shares no failure with this one.
+        self.is_confirmed = False
         self._roster = roster
         self._timing = timing
         self._disconnected_ids: set[int] = set()
@@ -65,15 +68,12 @@ class LeaderRound:
         return self.closed_phase is None and (self.open_phase is None or self.open_phase.close_commit is None)
 
     @property
-    def has_requested_responses(self) -> bool:
-        return self.closed_phase is not None and self.closed_phase.decoder.unmask_message is not None
-
-    @property
     def deadline(self) -> float:
         if self._is_ending or self._failure_reason is not None:
             return math.inf
         if self.closed_phase is not None:
-            return math.inf if self.closed_phase.decoder.can_decode() else self.closed_phase.deadline
+            deadline = math.inf if self.closed_phase.decoder.can_decode() else self.closed_phase.deadline
+            return deadline if self.is_confirmed else min(deadline, self._confirmations_due_at)
         return math.inf if self.open_phase is None else self.open_phase.deadline
 
     def start_collection(self, connected_ids: Collection[int], now: float) -> None:
@@ -97,6 +97,8 @@ class LeaderRound:
             reconnect_timeout_s=max(reconnect_timeout_s, slack_s),
             now=now,
         )
+        if self.open_phase is not None:
+            self._unconfirmed_ids -= self.open_phase.get_overdue_ids()
         effects = self.closed_phase.add_holders(set(self.plan.layout.holder_ids).intersection(connected_ids))
         if self.open_phase is not None:
             effects.insert(0, Record(RoundCloseCommitted(self.plan.round_id, decoder.participant_ids)))
@@ -141,6 +143,8 @@ class LeaderRound:
 
     def poll(self, now: float) -> list[Effect]:
         """Return the effects that are due, except for the commit that ends the round."""
+        if self._confirmations_due_at < math.inf:
+            self.is_confirmed = now >= self._confirmations_due_at or self._unconfirmed_ids <= self._disconnected_ids
         if self._is_ending or self._failure_reason is not None:
             return []
         effects: list[Effect] = []
