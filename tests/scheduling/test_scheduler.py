@@ -238,9 +238,9 @@ def test_rounds_overlap_only_if_both_have_more_spares(expects_overlap):
 
 
 @pytest.mark.parametrize(
-    ("rate", "interval_s", "is_wide"), [(1e4, 0, False), (1e7, 0, True), (1e4, 180, True), (60, 180, False)]
+    ("rate", "interval_s", "is_wide"), [(1e4, 0, False), (1e7, 0, False), (1e4, 180, True), (60, 180, False)]
 )
-def test_worst_case_field_is_used_when_key_is_plentiful(rate, interval_s, is_wide):
+def test_worst_case_field_is_used_for_paced_rounds_with_plentiful_key(rate, interval_s, is_wide):
     scheduler = create_scheduler(interval_s=interval_s)
     report_stock(scheduler, 600 * rate, now=0, rate=rate)
 

@@ -36,7 +36,7 @@ class Wait(msgspec.Struct, frozen=True):
 
 
 class PlannedRound(msgspec.Struct, frozen=True):
-    """A round to open now. `is_wide` means that key is plentiful, so the round uses the worst-case field."""
+    """A round to open now. `is_wide` means that it is paced and has the key for the worst-case field."""
 
     layout: Layout
     min_participants: int

@@ -76,9 +76,10 @@ class FailureHistory:
         self._rounds.append(
             _RoundFailures(len(layout.holder_ids), len(failed_holder_ids), unlisted_fraction, is_overlapping)
         )
+        weight = max(FAILURE_RATE_WEIGHT, 1 / (len(self._rounds) + 2))
         for hospital_id in layout.member_ids:
             rate = self._failure_rates[hospital_id]
-            self._failure_rates[hospital_id] += FAILURE_RATE_WEIGHT * ((hospital_id in failed_ids) - rate)
+            self._failure_rates[hospital_id] += weight * ((hospital_id in failed_ids) - rate)
         self._unlisted_rate += UNLISTED_RATE_WEIGHT * (unlisted_fraction - self._unlisted_rate)
         if result.saved:
             self.consecutive_loss_count = 0

@@ -55,6 +55,8 @@ class ReadinessTracker:
 
     def __init__(self) -> None:
         self.pace = Pace()
+        # From the opening of a round until its dropouts are ready again.
+        self.absence_s = 0.0
         self._absences: dict[int, _Absence] = {}
         self._training_delays: defaultdict[int, deque[float]] = defaultdict(lambda: deque(maxlen=2))
         self._recovery_delays: deque[float] = deque(maxlen=32)
@@ -133,7 +135,7 @@ class ReadinessTracker:
         max_training_s = 2 * max(typical_s, MIN_GRACE_S)
         hospital_count = ready_count + sum(self._get_training_delay(i) <= max_training_s for i in expected_ids)
         dropout_count = median(self._dropout_counts or [0])
-        absence_s = max(self._round_s + recovery_s, 0) if dropout_count else 0
+        absence_s = self.absence_s = max(self._round_s + recovery_s, 0) if dropout_count else 0
         # A round uses only the links between its members, and the members change.
         key_cycle_s = self._key_period_s * min(self._contributor_count / hospital_count, 1) ** 2
         missed_count = choose_missed_round_count(hospital_count, dropout_count, absence_s, key_cycle_s)

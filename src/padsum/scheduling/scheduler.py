@@ -35,9 +35,9 @@ ATTEMPTS_PER_ROTATION = 8
 MIN_RETRY_S = 0.02
 PREVIEW_INTERVAL_S = 2.0
 UNSAFE_ROUND_RISK = 0.25
-# While a hospital with this failure rate is absent, key counts as the limit if one of so many rounds awaited it.
+# A hospital with this failure rate is awaited if it returns within so many key periods of its round's opening.
 FREQUENT_FAILURE_RATE = 0.5
-KEY_LIMIT_ROUND_COUNT = 16
+MAX_AWAITED_PERIODS = 1.75
 # For this long after a saved round, a hospital without a new report or update is not named as missing.
 REPORT_GRACE_S = 1.0
 
@@ -80,7 +80,6 @@ class Scheduler:
         self._blocked_links: Collection[Link] = ()
         self._opened_at = self._ended_at = self._preview_at = -math.inf
         self._vector_bytes = 0
-        self._rounds_since_key_wait = math.inf
         self._key_wait: Wait | None = None
 
     def observe_stock(
@@ -159,7 +158,8 @@ class Scheduler:
         safe_count = self._failures.count_needed_senders(self._policy.min_participants, UNSAFE_ROUND_RISK)
         # Some rounds must open early to spend the key. They should not be those that a frequent dropout would miss.
         failure_rate = self._failures.get_failure_rates(self._member_ids - self._ready_ids).max(initial=0)
-        is_key_limited = self._rounds_since_key_wait <= KEY_LIMIT_ROUND_COUNT * (failure_rate > FREQUENT_FAILURE_RATE)
+        is_brief = self._readiness.absence_s <= MAX_AWAITED_PERIODS * self.period_s
+        is_key_limited = self._key_wait is not None or (is_brief and failure_rate > FREQUENT_FAILURE_RATE)
         delay_s, awaited_ids = self._readiness.choose_delay(
             len(self._ready_ids), live_count, safe_count, self._settings.interval_s, is_key_limited, now
         )
@@ -175,13 +175,13 @@ class Scheduler:
         if (layout := proposal.layout) is None:
             retry_s = proposal.period_s * proposal.rotation_length / ATTEMPTS_PER_ROTATION
             retry_at = now + min(max(retry_s, MIN_RETRY_S), IDLE_RETRY_S)
-            self._rounds_since_key_wait = 0
             self._key_wait = explain_missing_key(network, proposal, self._settings.interval_s, retry_at)
             return self._key_wait
 
         wide_layout = None
         wide_period_s = proposal.period_s * wide_sizer(len(self._ready_ids), 0, 1) / self._vector_bytes
-        if wide_period_s <= get_min_period_s(self._settings):
+        # Unpaced rounds with plentiful key are limited by the CPU, of which the narrow field needs less.
+        if self._settings.interval_s and wide_period_s <= get_min_period_s(self._settings):
             wide_layout = self._planner.propose_round(network, wide_sizer, self._readiness.pace).layout
         if wide_layout is not None and len(wide_layout.contributor_ids) >= len(layout.contributor_ids):
             layout = wide_layout
@@ -214,7 +214,6 @@ class Scheduler:
         self._readiness.record_open(round_id, layout.contributor_ids, self.period_s, now)
         self._active_rounds[round_id] = _ReservedRound(layout, now, self._failures.is_overlapping)
         self._opened_at, self._key_wait, self.expected_shortage = now, None, None
-        self._rounds_since_key_wait += 1
 
     def end_round(self, round_id: int, now: float) -> None:
         """Record that no later failure can affect a round. A round that an earlier leader opened is ignored."""
