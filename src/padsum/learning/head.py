@@ -21,7 +21,7 @@ BIAS_INPUT: Final = 0.3
 _MAX_INPUT_NORM: Final = math.hypot(1, BIAS_INPUT)
 # Under a bound on a hospital's norm, two parts of its sum are scaled down, because they mostly reflect its prevalences:
 # the bias input's, and the differences between one label's units.
-_BOUNDED_BIAS_SCALE: Final = 0.5
+_BOUNDED_BIAS_SCALE: Final = 0.4
 _BOUNDED_UNIT_SCALE: Final = 0.2
 NEGATIVE_SLOPE: Final = 0.5
 # Bounds on the norms of a hospital's mean input and mean error, which halve the sensitivity of local centering.

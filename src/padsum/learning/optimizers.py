@@ -23,9 +23,9 @@ _SECOND_MOMENT_ROUNDS: Final = 100
 _BUILTIN_ADAM_OFFSET: Final = 0.005
 _PLUGIN_ADAM_OFFSET: Final = 1e-6
 # Makes the same learning rates apply to bounded hospitals, whose sums say nothing of their numbers of patients.
-_BOUNDED_DIRECTION_SCALE: Final = 0.013
+_BOUNDED_DIRECTION_SCALE: Final = 0.015
 # A bounded sum does not shrink near the optimum, so momentum may span only a small share of a short job.
-_BOUNDED_MOMENT_SHARE: Final = 0.05
+_BOUNDED_MOMENT_SHARE: Final = 0.007
 
 
 def get_state_names(job: JobSpec) -> tuple[str, ...]:
@@ -68,7 +68,7 @@ def compute_step(progress: JobProgress, direction: FloatArray, state: Mapping[st
     first_moment = state["first_moment"]
     moment_rounds: float = _FIRST_MOMENT_ROUNDS
     if progress.format_version > 1 and job.hospital_level != "off":
-        moment_rounds = min(moment_rounds, job.rounds * _BOUNDED_MOMENT_SHARE)
+        moment_rounds = min(moment_rounds, 1 + job.rounds * _BOUNDED_MOMENT_SHARE)
     first_moment += (direction - first_moment) * np.float32(min(job.block_count / moment_rounds, 1))
     if job.optimizer == "momentum":
         return first_moment * rate
