@@ -49,7 +49,8 @@ class Hello(BaseMessage, frozen=True):
     """Starts a session with the leader. Until `is_confirmed`, the reply must follow a fenced transaction.
 
     A repetition has the same `session_number`, and is not answered twice. `round_ids` are the hospital's active rounds.
-    `key_lifetime_s` is the longest time that its key can have left on delivery.
+    `key_lifetime_s` is the longest time that its key can have left on delivery. With `ready_task_id`, it has an
+    unclaimed update, so the leader need not wait a round trip for its Status.
     """
 
     term: int
@@ -60,6 +61,7 @@ class Hello(BaseMessage, frozen=True):
     session_number: int = 0
     round_ids: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_ACTIVE_ROUND_COUNT)] = ()
     key_lifetime_s: Duration = 900.0
+    ready_task_id: Text = ""
 
 
 class RosterOffer(BaseMessage, frozen=True):

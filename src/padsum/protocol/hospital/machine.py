@@ -205,6 +205,7 @@ class Hospital:
             self._effects.append(Send(Witness(durable.witness), coordinator_id))
         if needs_hello:
             model = self._versions.model
+            ready_task_id = model.task.task_id if model and self._has_unclaimed_update(model, self._clock()) else ""
             hello = Hello(
                 term=self.following.term,
                 boot_nonce=self._identity.boot_nonce,
@@ -214,6 +215,7 @@ class Hospital:
                 session_number=self.following.session_number,
                 round_ids=tuple(self._rounds),
                 key_lifetime_s=self._identity.key_lifetime_s,
+                ready_task_id=ready_task_id,
             )
             self._effects.append(Send(hello, coordinator_id))
 

@@ -30,6 +30,8 @@ MAX_SILENT_INTERVALS = 8
 # Paced rounds need few stock reports, each of which costs requests to the key devices.
 STOCK_REPORTS_PER_ROUND = 30
 MAX_STOCK_REPORT_INTERVAL_S = 5.0
+# A returning hospital that lacks no more than this is planned for without waiting for its first Status.
+MAX_QUICK_CATCH_UP_BYTES = 2**19
 DUPLICATE_NOTICE_S = 30.0
 
 
@@ -234,8 +236,11 @@ class Sessions:
             active_round_ids=tuple(active_round_ids),
             heartbeat_interval_s=self._heartbeat_interval_s,
         )
-        self._unwelcomed_hellos.pop(hospital_id, None)
         session.is_welcomed, session.status = True, None
+        hello = self._unwelcomed_hellos.pop(hospital_id, None)
+        is_nearly_current = snapshot is None and sum(len(step.aggregate) for step in steps) <= MAX_QUICK_CATCH_UP_BYTES
+        if hello is not None and hello.ready_task_id and is_nearly_current:
+            session.status = Status(state.ended_round_id, hello.ready_task_id, is_ready=True)
         session.model_digest, session.roster_version = state.version.digest, self.roster.version
         return [*([] if snapshot is None else [snapshot]), *steps, welcome]
 
