@@ -67,6 +67,18 @@ class JobVerifier:
         self._verified_progress = progress
 
 
+def get_data_fields(job: JobSpec, dataset: Dataset) -> dict[str, object]:
+    """Return the values that fields of `job` must have for `dataset`. Raise if it lacks the images that `job` reads."""
+    if job.image_size is None:
+        return {"backbone": dataset.backbone, "feature_count": dataset.feature_count, "labels": dataset.label_names}
+    if dataset.image_size != job.image_size:
+        raise JobRefusedError(
+            f"the model reads images, but the data set has image_size={dataset.image_size}; "
+            f"import it with --keep-images --image-size {job.image_size}"
+        )
+    return {"labels": dataset.label_names}
+
+
 def check_compatibility(
     job: JobSpec, settings: LearningSettings, dataset: Dataset | None, trainer: object | None
 ) -> None:
@@ -87,9 +99,7 @@ def check_compatibility(
                 f"the job needs features from backbone={job.backbone!r}; learning.data is not set"
                 + (' (a trainer that reads its own data needs job.backbone="none")' if job.has_plugin else "")
             )
-        own_values["backbone"] = dataset.backbone
-        own_values["feature_count"] = dataset.feature_count
-        own_values["labels"] = dataset.label_names
+        own_values |= get_data_fields(job, dataset)
     for name, value in own_values.items():
         if getattr(job, name) != value:
             raise JobRefusedError(f"job.{name}={getattr(job, name)!r} differs from this hospital's {value!r}")

@@ -25,7 +25,7 @@ from padsum.learning.privacy.budget import HospitalBudget
 from padsum.learning.privacy.noise import NoiseSource
 from padsum.learning.quantizer import Quantizer
 from padsum.learning.settings import LearningSettings
-from padsum.learning.trainer import FloatArray, Trainer, TrainerContext
+from padsum.learning.trainer import FloatArray, Plugin, Trainer, TrainerContext, create_context, describe_plugin
 from padsum.masking.policy import Policy
 from padsum.protocol.roster import Roster
 from padsum.storage import create_directory, write_durably
@@ -56,14 +56,14 @@ class Contributor:
         data_directory: Path | None,
         hospital_id: int,
         dataset: Dataset | None,
-        trainer: Trainer | None = None,
+        trainer: Plugin | None = None,
     ) -> None:
         self._settings = settings
         self._honest_count = policy.min_honest_participants
         self._hospital_id = hospital_id
         self._dataset = dataset
         self._given_trainer = trainer
-        self._plugin: tuple[TrainerContext, bool, Trainer] | None = None
+        self._plugin: tuple[TrainerContext, bool, Plugin] | None = None
         self._plugin_stack = ExitStack()
         self._verifier = JobVerifier(None)
         self._budget = HospitalBudget(settings, data_directory)
@@ -144,20 +144,23 @@ class Contributor:
             self._budget.flush()
             self._save_feedback()
 
-    def _open_trainer(self, job: JobSpec) -> Trainer | None:
+    def _open_trainer(self, job: JobSpec) -> Plugin | None:
         if self._given_trainer or job.has_builtin_head:
             return self._given_trainer
-        context = TrainerContext(job.feature_count, job.labels, job.trainer_options, self._hospital_id)
+        context = create_context(job, self._hospital_id)
         if self._plugin is None or self._plugin[:2] != (context, job.privacy.enabled):
             from padsum.learning.plugins.isolation import IsolatedTrainer
-            from padsum.learning.plugins.separation import SeparatedTrainer
+            from padsum.learning.plugins.separation import PrivateModuleTrainer, SeparatedTrainer
 
             self._plugin = None
             self._plugin_stack.close()
-            trainer_type = SeparatedTrainer if job.privacy.enabled else IsolatedTrainer
+            private_type = PrivateModuleTrainer if job.has_module else SeparatedTrainer
+            trainer_type = private_type if job.privacy.enabled else IsolatedTrainer
             trainer = trainer_type(self._settings.trainer, context, self._settings.trainer_timeout_s)
             self._plugin_stack.callback(trainer.close)
             trainer.load_plugin()
+            if job.has_module and describe_plugin(trainer).tensors != job.tensors:
+                raise JobRefusedError(f"job.tensors differs from the tensors of this hospital's {job.trainer!r}")
             self._plugin = context, job.privacy.enabled, trainer
         return self._plugin[2]
 

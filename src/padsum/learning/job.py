@@ -1,7 +1,7 @@
 """The specification of a training job, which the round log commits as part of the model."""
 
 import math
-from typing import Final, Literal, get_args
+from typing import Annotated, Final, Literal, get_args
 
 import msgspec
 
@@ -11,6 +11,8 @@ from padsum.errors import ConfigError, check_range
 
 BUILTIN_TRAINER: Final = "builtin"
 NO_BACKBONE: Final = "none"
+MODULE_PREFIX: Final = "torch:"
+IMAGE_BACKBONE_PREFIX: Final = "images@"  # Followed by the image size, for a model that reads pixels.
 MAX_PARAMETER_COUNT: Final = 32_000_000
 MAX_ROUNDS: Final = 100_000_000
 MAX_EPSILON: Final = 500
@@ -51,6 +53,19 @@ class PrivacySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return next((name for name, is_weaker in comparisons.items() if is_weaker), None)
 
 
+class TensorLayout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A plug-in's tensor, which equals `scale` times its flat parameters, or their magnitude if `is_variance`."""
+
+    name: str
+    shape: tuple[Annotated[int, msgspec.Meta(ge=0)], ...]
+    scale: float = 1.0
+    is_variance: bool = False
+
+    @property
+    def size(self) -> int:
+        return math.prod(self.shape)
+
+
 class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """`rounds` counts all saved rounds: centering, training and evaluation. docs/training.md explains each field."""
 
@@ -63,8 +78,8 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     feature_count: int = 576
     labels: tuple[str, ...] = ("pneumonia",)
 
-    # A plug-in trains any model, but its whole update is clipped, so the noise costs more AUC. Use one only for a model
-    # that the built-in head cannot express (journal/plugin-trainers.md).
+    # A "torch:" module learns as well as the built-in head, but needs PyTorch at every site (journal/torch-modules.md).
+    # Of any other plug-in the whole update is clipped, so the noise costs more AUC (journal/plugin-trainers.md).
     trainer: str = BUILTIN_TRAINER
     trainer_options: dict[str, bool | int | float | str] = {}
     # The built-in head takes the hidden width that comes closest. A plug-in's initial parameters override it.
@@ -90,6 +105,7 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     privacy: PrivacySettings = PrivacySettings()
     label_policy: LabelPolicy | None = None
+    tensors: tuple[TensorLayout, ...] = ()  # From the plug-in when the job starts, so that an export runs no code.
 
     def __post_init__(self) -> None:
         check_range("job.rounds", self.rounds, 1, MAX_ROUNDS)
@@ -108,7 +124,7 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             )
         if self.has_data:
             self._check_data_fields()
-        elif self.has_builtin_head:
+        elif self.clips_patients:
             raise ConfigError(f"job.trainer={self.trainer!r} needs features, but job.backbone={NO_BACKBONE!r}")
 
     def _check_data_fields(self) -> None:
@@ -118,11 +134,11 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             raise ConfigError(f"job.labels={list(self.labels)} has an empty or repeated name")
 
     def get_clip_norm(self) -> float:
-        """Return the bound on a record's gradient for the built-in head, or on a plug-in's whole update."""
+        """Return the bound on a record's gradient if `clips_patients`, or else on a plug-in's whole update."""
         if self.clip_norm is not None:
             return self.clip_norm
         # The noise that a plug-in's parameters collect over a job grows with clip_norm * rounds.
-        is_private_plugin = self.has_plugin and self.privacy.enabled
+        is_private_plugin = self.has_plugin and not self.clips_patients and self.privacy.enabled
         return min(1 / self.rounds, _DEFAULT_CLIP_NORM) if is_private_plugin else _DEFAULT_CLIP_NORM
 
     @property
@@ -134,14 +150,24 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return self.trainer == BUILTIN_TRAINER
 
     @property
+    def has_module(self) -> bool:
+        return is_module_path(self.trainer)
+
+    @property
+    def image_size(self) -> int | None:
+        """The size of the images that the model reads, or None if it reads features."""
+        size = self.backbone.removeprefix(IMAGE_BACKBONE_PREFIX)
+        return int(size) if size != self.backbone and size.isdecimal() else None
+
+    @property
     def has_center(self) -> bool:
         """Whether the first `feature_count` parameters are the feature center, which a centering round estimates."""
-        return self.has_builtin_head
+        return self.clips_patients
 
     @property
     def clips_patients(self) -> bool:
         """Whether a hospital sends a sum of clipped per-patient gradients, instead of one clipped update."""
-        return self.has_builtin_head
+        return self.has_builtin_head or self.has_module
 
     @property
     def hospital_level(self) -> HospitalLevel:
@@ -170,6 +196,10 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def bound(self) -> int:
         """The largest magnitude of a quantized value in a training round."""
         return (1 << (self.bits - 1)) - 1
+
+
+def is_module_path(import_path: str) -> bool:
+    return import_path.startswith(MODULE_PREFIX) and import_path.count(":") > 1
 
 
 def create_vector_job(parameter_count: int, rounds: int = 1_000_000, trainer: str = "vector") -> JobSpec:

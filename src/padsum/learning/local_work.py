@@ -3,6 +3,7 @@
 import logging
 import math
 import secrets
+from typing import cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,8 +14,18 @@ from padsum.learning import encoding
 from padsum.learning.evaluation import build_histograms
 from padsum.learning.head import BuiltinHead
 from padsum.learning.model import GlobalModel
-from padsum.learning.privacy.hospital_bound import limit_values
-from padsum.learning.trainer import Examples, FloatArray, PredictionUnsupportedError, Trainer, TrainerError
+from padsum.learning.privacy.hospital_bound import get_max_norm, limit_values
+from padsum.learning.trainer import (
+    ClipSettings,
+    Examples,
+    FloatArray,
+    GradientTrainer,
+    Plugin,
+    PredictionUnsupportedError,
+    Trainer,
+    TrainerError,
+    select_inputs,
+)
 
 _NO_EXAMPLES = Examples(np.empty((0, 0), np.float32), np.empty((0, 0), np.int8))
 
@@ -25,15 +36,15 @@ class NonFiniteUpdateError(PadsumError):
     """The local result has a NaN or an infinite value."""
 
 
-def compute_values(model: GlobalModel, dataset: Dataset | None, trainer: Trainer | None) -> NDArray[np.floating]:
+def compute_values(model: GlobalModel, dataset: Dataset | None, trainer: Plugin | None) -> NDArray[np.floating]:
     """Return this hospital's exact values for the model's next round. `trainer` is None for the built-in head.
 
     A failure can depend on one patient, so with privacy it gives zeros, and only this hospital's log shows it.
     """
     examples = _NO_EXAMPLES if dataset is None else dataset.splits[model.progress.split]
     try:
-        if model.progress.kind == "training" and trainer is not None:
-            return _compute_clipped_update(model, examples, trainer)
+        if model.progress.kind == "training" and not model.job.clips_patients:
+            return _compute_clipped_update(model, examples, cast(Trainer, trainer))
         return _sum_patients(model, examples, trainer) if len(examples) else _create_zeros(model)
     except PredictionUnsupportedError:
         return _create_zeros(model)
@@ -63,18 +74,20 @@ def _create_zeros(model: GlobalModel) -> FloatArray:
     return np.zeros(encoding.build_statistic_layout(model.progress).value_count, np.float32)
 
 
-def _sum_patients(model: GlobalModel, examples: Examples, trainer: Trainer | None) -> NDArray[np.floating]:
+def _sum_patients(model: GlobalModel, examples: Examples, trainer: Plugin | None) -> NDArray[np.floating]:
     """Each image has a vector of norm at most 1, and a patient's vector is the mean over the patient's images."""
     job, kind = model.job, model.progress.kind
     weights, patient_count = compute_row_weights(examples)
     groups: NDArray[np.floating]
-    if kind == "training":
+    if job.has_module and kind in ("centering", "training"):
+        groups = _sum_module_values(model, examples, weights, cast(GradientTrainer, trainer)).reshape(1, 1, -1)
+    elif kind == "training":
         head = BuiltinHead(job)
         groups = head.sum_clipped_gradients(model.parameters, examples, weights, job.get_clip_norm())
     elif kind == "centering":
         groups = BuiltinHead(job).sum_unit_features(examples, weights).reshape(1, 1, -1)
     else:
-        scores = (trainer or BuiltinHead(job)).predict(model.parameters.copy(), examples.features)
+        scores = (trainer or BuiltinHead(job)).predict(model.parameters.copy(), select_inputs(job, examples))
         if scores.shape != examples.labels.shape:
             raise TrainerError(f"predict returned shape={scores.shape}; expected {examples.labels.shape}")
         groups = build_histograms(scores, examples.labels, weights).reshape(1, 2 * len(job.labels), -1)
@@ -82,6 +95,19 @@ def _sum_patients(model: GlobalModel, examples: Examples, trainer: Trainer | Non
         raise NonFiniteUpdateError(f"the {kind} result has NaN or infinite values; check the data set's features")
     limit_values(groups, job, kind, patient_count)
     return groups.ravel()
+
+
+def _sum_module_values(
+    model: GlobalModel, examples: Examples, weights: FloatArray, trainer: GradientTrainer
+) -> FloatArray:
+    job, inputs = model.job, select_inputs(model.job, examples)
+    if model.progress.kind == "centering":
+        return trainer.sum_features(model.parameters, inputs, weights)
+    clip = ClipSettings(job.get_clip_norm())
+    if job.hospital_level != "off":
+        label_norm = get_max_norm(job, "training") / math.sqrt(len(job.labels))
+        clip = ClipSettings(clip.clip_norm, label_norm, centering_share=1 - 1 / len(job.labels))
+    return trainer.sum_gradients(model.parameters, inputs, examples.labels, weights, clip)
 
 
 def _compute_clipped_update(model: GlobalModel, examples: Examples, trainer: Trainer) -> FloatArray:

@@ -32,6 +32,7 @@ FIXED_FIELDS: Final = (
     "trainer",
     "parameter_count",
     "control_variates",
+    "tensors",
 )
 _BIN32_TAG: Final = b"\xc6"  # MessagePack's type byte for binary data of 65,536 bytes or more.
 

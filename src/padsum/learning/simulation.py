@@ -12,6 +12,7 @@ from padsum.learning.contributor import Contribution, Contributor
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
 from padsum.learning.settings import LearningSettings
+from padsum.learning.trainer import Plugin
 from padsum.masking.policy import create_policy
 from padsum.masking.task import IntegerVector
 from padsum.protocol.model import RoundSummary
@@ -45,12 +46,12 @@ class SavedRound:
     model: GlobalModel
 
 
-def create_contributors(job: JobSpec, datasets: Sequence[Dataset]) -> list[Contributor]:
+def create_contributors(job: JobSpec, datasets: Sequence[Dataset], plugin: Plugin | None = None) -> list[Contributor]:
     """Return one hospital per data set, which accepts `job`, has the default policy and stores nothing."""
     settings = LearningSettings(privacy=job.privacy, lifetime_epsilon=job.privacy.epsilon)
     policy = create_policy(len(datasets))
     return [
-        Contributor(settings, policy, None, index, assume_one_image_per_patient(dataset))
+        Contributor(settings, policy, None, index, assume_one_image_per_patient(dataset), plugin)
         for index, dataset in enumerate(datasets)
     ]
 

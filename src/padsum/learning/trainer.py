@@ -5,13 +5,14 @@ A trainer sees parameters and examples only. Clipping, noise, quantization and m
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
-from typing import Protocol, TypeAlias, runtime_checkable
+from typing import Any, Protocol, TypeAlias, runtime_checkable
 
 import numpy as np
 from numpy.typing import NDArray
 
 from padsum.datasets.dataset import MISSING_LABEL, Examples
 from padsum.errors import PadsumError
+from padsum.learning.job import JobSpec, TensorLayout
 
 __all__ = [
     "MISSING_LABEL",
@@ -26,6 +27,7 @@ __all__ = [
 ]
 
 FloatArray: TypeAlias = NDArray[np.float32]
+Inputs: TypeAlias = NDArray[Any]  # Features, or uint8 images (count, size, size) for a model on pixels.
 OptionValue: TypeAlias = bool | int | float | str
 
 
@@ -63,8 +65,62 @@ class Trainer(Protocol):
         `seed` is in [0, 2**32) and differs between calls. Labels equal to MISSING_LABEL must not enter the loss.
         """
 
-    def predict(self, parameters: FloatArray, features: FloatArray) -> FloatArray:
+    def predict(self, parameters: FloatArray, features: FloatArray) -> NDArray[np.floating]:
         """Return probabilities in [0, 1] with shape (len(features), len(label_names))."""
 
 
 TrainerFactory: TypeAlias = Callable[[TrainerContext], Trainer]
+
+
+@dataclass(frozen=True)
+class ModelDescription:
+    """What a job records about its plug-in. With `image_size`, `feature_count` is that of the model's own encoder."""
+
+    tensors: tuple[TensorLayout, ...] = ()
+    feature_count: int = 0
+    image_size: int | None = None
+
+
+@dataclass(frozen=True)
+class ClipSettings:
+    """`clip_norm` bounds an image's gradient, and `label_norm` a hospital's sum for one label."""
+
+    clip_norm: float
+    label_norm: float | None = None
+    centering_share: float = 0.0
+
+
+class GradientTrainer(Protocol):
+    """padsum's own wrapper of a user's module. Its sums move by at most a row's weight if that row is removed."""
+
+    def describe_model(self) -> ModelDescription: ...
+
+    def get_initial_parameters(self) -> FloatArray: ...
+
+    def sum_features(self, parameters: FloatArray, inputs: Inputs, weights: FloatArray) -> FloatArray:
+        """Return the weighted sum of the rows' centering vectors."""
+
+    def sum_gradients(
+        self, parameters: FloatArray, inputs: Inputs, labels: NDArray[np.int8], weights: FloatArray, clip: ClipSettings
+    ) -> FloatArray:
+        """Return the weighted sum of the rows' negative gradients, clipped to `clip.clip_norm` and divided by it."""
+
+    def predict(self, parameters: FloatArray, features: Inputs) -> NDArray[np.floating]: ...
+
+    def serialize_onnx(self, parameters: FloatArray) -> bytes:
+        """Return a graph from features, or from images in [0, 1], to logits."""
+
+
+Plugin: TypeAlias = Trainer | GradientTrainer
+
+
+def create_context(job: JobSpec, hospital_id: int | None = None) -> TrainerContext:
+    return TrainerContext(job.feature_count, job.labels, job.trainer_options, hospital_id)
+
+
+def describe_plugin(plugin: Plugin) -> ModelDescription:
+    return plugin.describe_model() if hasattr(plugin, "describe_model") else ModelDescription()
+
+
+def select_inputs(job: JobSpec, examples: Examples) -> Inputs:
+    return examples.features if job.image_size is None or examples.images is None else examples.images

@@ -9,7 +9,15 @@ from flwr.client import NumPyClient
 from flwr.clientapp import ClientApp
 from numpy.typing import NDArray
 
-from padsum.learning.trainer import Examples, FloatArray, PredictionUnsupportedError, TrainerContext, TrainerError
+from padsum.learning.job import TensorLayout
+from padsum.learning.trainer import (
+    Examples,
+    FloatArray,
+    ModelDescription,
+    PredictionUnsupportedError,
+    TrainerContext,
+    TrainerError,
+)
 
 INITIAL_PARAMETERS_OPTION: Final = "initial-parameters"
 
@@ -34,6 +42,14 @@ class FlowerTrainer:
             )
         self._variance_indices = _find_variance_indices(self._templates)
         self._initial_parameters = self._flatten_arrays(self._templates)
+
+    def describe_model(self) -> ModelDescription:
+        layouts = (
+            TensorLayout(f"arrays.{index}", template.shape, is_variance=index in self._variance_indices)
+            for index, template in enumerate(self._templates)
+            if _is_trained(template)
+        )
+        return ModelDescription(tuple(layouts))
 
     def get_initial_parameters(self) -> FloatArray:
         return self._initial_parameters

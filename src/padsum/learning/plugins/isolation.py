@@ -7,16 +7,21 @@ import socket
 import subprocess
 import sys
 import threading
-from typing import Final
+from typing import Any, Final
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from padsum.clock import get_monotonic_time
 from padsum.learning.plugins.messages import (
+    DescriptionRequest,
     Failure,
+    FeatureSumRequest,
+    GradientSumRequest,
     InitialParametersRequest,
     LoadRequest,
+    OnnxRequest,
     PredictRequest,
     Reply,
     Request,
@@ -26,7 +31,16 @@ from padsum.learning.plugins.messages import (
     reference_array,
     send_message,
 )
-from padsum.learning.trainer import Examples, FloatArray, PredictionUnsupportedError, TrainerContext, TrainerError
+from padsum.learning.trainer import (
+    ClipSettings,
+    Examples,
+    FloatArray,
+    Inputs,
+    ModelDescription,
+    PredictionUnsupportedError,
+    TrainerContext,
+    TrainerError,
+)
 
 # Importing a deep learning framework on a loaded machine can take longer than a training call may.
 MIN_LOAD_TIMEOUT_S: Final = 120.0
@@ -96,9 +110,28 @@ class IsolatedTrainer:
             "train", TrainRequest(copy_array(parameters), features, labels, seed), parameters.shape
         )
 
-    def predict(self, parameters: FloatArray, features: FloatArray) -> FloatArray:
-        request = PredictRequest(copy_array(parameters), reference_array(features))
+    def predict(
+        self, parameters: FloatArray, features: Inputs, replaces_failures: bool = False
+    ) -> NDArray[np.floating]:
+        request = PredictRequest(copy_array(parameters), reference_array(features), replaces_failures)
         return self._call_method("predict", request, (len(features), len(self._load_request.label_names)))
+
+    def describe_model(self) -> ModelDescription:
+        content = self._call_method("describe_model", DescriptionRequest(), None).tobytes()
+        return msgspec.msgpack.decode(content, type=ModelDescription)
+
+    def sum_features(self, parameters: FloatArray, inputs: Inputs, weights: FloatArray) -> FloatArray:
+        request = FeatureSumRequest(copy_array(parameters), reference_array(inputs), copy_array(weights))
+        return self._call_method("sum_features", request, None)
+
+    def sum_gradients(
+        self, parameters: FloatArray, inputs: Inputs, labels: NDArray[np.int8], weights: FloatArray, clip: ClipSettings
+    ) -> FloatArray:
+        arrays = copy_array(parameters), reference_array(inputs), copy_array(weights), reference_array(labels, "int8")
+        return self._call_method("sum_gradients", GradientSumRequest(*arrays, clip), None)
+
+    def serialize_onnx(self, parameters: FloatArray) -> bytes:
+        return self._call_method("serialize_onnx", OnnxRequest(copy_array(parameters)), None).tobytes()
 
     def close(self) -> None:
         with self._state_lock:
@@ -110,7 +143,7 @@ class IsolatedTrainer:
 
     def _call_method(
         self, method_name: str, request: Request | None, expected_shape: tuple[int, ...] | None
-    ) -> FloatArray:
+    ) -> NDArray[Any]:
         with self._call_lock:
             stage, timeout_s = "loading", max(self._timeout_s, MIN_LOAD_TIMEOUT_S)
             try:
@@ -147,13 +180,13 @@ class IsolatedTrainer:
         return process.kill() if process else None
 
 
-def _exchange_messages(process: _TrainerProcess, request: Request, timeout_s: float) -> FloatArray:
+def _exchange_messages(process: _TrainerProcess, request: Request, timeout_s: float) -> NDArray[Any]:
     deadline = get_monotonic_time() + timeout_s
     send_message(process.connection, request, deadline)
     reply = _REPLY_DECODER.decode(receive_payload(process.connection, deadline))
     if isinstance(reply, Failure):
         raise (PredictionUnsupportedError if reply.is_prediction_unsupported else TrainerError)(reply.message)
-    return reply.decode().astype(np.float32, copy=False)
+    return reply.decode()
 
 
 def _check_result(result: FloatArray, expected_shape: tuple[int, ...] | None, is_probability: bool) -> None:

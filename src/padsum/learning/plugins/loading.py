@@ -5,13 +5,14 @@ import sys
 from pathlib import Path
 from typing import Any, Final
 
-from padsum.learning.trainer import Trainer, TrainerContext, TrainerError
+from padsum.learning.job import MODULE_PREFIX, is_module_path
+from padsum.learning.trainer import Plugin, Trainer, TrainerContext, TrainerError
 
 FLOWER_PREFIX: Final = "flower:"
 
 
-def load_trainer(import_path: str, context: TrainerContext) -> Trainer:
-    """Create the trainer that `MODULE:FACTORY`, `FILE.py:FACTORY` or `flower:` followed by either form names.
+def load_trainer(import_path: str, context: TrainerContext) -> Plugin:
+    """Create the trainer that `MODULE:FACTORY` or `FILE.py:FACTORY` names, optionally after `torch:` or `flower:`.
 
     This runs arbitrary code. `import_path` must come from the local configuration, never from a job or a model file.
     """
@@ -19,16 +20,25 @@ def load_trainer(import_path: str, context: TrainerContext) -> Trainer:
         try:
             from padsum.learning.plugins.flower import create_flower_trainer
         except ModuleNotFoundError as error:
-            raise TrainerError(
-                f'needs {error.name}: run `pip install ".[flower]"` in the padsum source directory'
-            ) from error
+            raise _describe_missing_extra(error, "flower") from error
         return create_flower_trainer(import_object(import_path.removeprefix(FLOWER_PREFIX)), context)
+    if is_module_path(import_path):
+        try:
+            from padsum.learning.pytorch.trainer import ModuleTrainer
+        except ModuleNotFoundError as error:
+            raise _describe_missing_extra(error, "torch") from error
+        return ModuleTrainer(import_object(import_path.removeprefix(MODULE_PREFIX)), context)
     trainer = import_object(import_path)(context)
     if not isinstance(trainer, Trainer):
         raise TrainerError(
             f"the factory returned a {type(trainer).__name__}, which lacks get_initial_parameters, train or predict"
+            + (f"; for a torch.nn.Module, write {MODULE_PREFIX}{import_path}" if hasattr(trainer, "forward") else "")
         )
     return trainer
+
+
+def _describe_missing_extra(error: ModuleNotFoundError, extra: str) -> TrainerError:
+    return TrainerError(f'needs {error.name}: run `pip install ".[{extra}]"` in the padsum source directory')
 
 
 def import_object(import_path: str) -> Any:

@@ -3,6 +3,7 @@
 import mmap
 import socket
 import struct
+from functools import lru_cache
 from typing import Any, Final, Literal, TypeAlias
 
 import msgspec
@@ -10,14 +11,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.clock import get_monotonic_time
-from padsum.learning.trainer import OptionValue
+from padsum.learning.trainer import ClipSettings, OptionValue
 
 _LENGTH: Final = struct.Struct("<I")
 MAX_MESSAGE_BYTES: Final = 2**30
 
+DataType: TypeAlias = Literal["float32", "float64", "int8", "uint8"]
+
 
 class InlineArray(msgspec.Struct, frozen=True, tag=True):
-    dtype: Literal["float32", "int8"]
+    dtype: DataType
     shape: tuple[int, ...]
     data: bytes
 
@@ -31,7 +34,13 @@ class MappedArray(msgspec.Struct, frozen=True, tag=True):
     path: str
 
     def decode(self) -> NDArray[Any]:
-        return np.lib.format.open_memmap(self.path, mode="r")
+        return _map_file(self.path)
+
+
+@lru_cache(maxsize=16)
+def _map_file(path: str) -> NDArray[Any]:
+    """A data set's files never change. One object per file lets a trainer cache what it derives from it."""
+    return np.lib.format.open_memmap(path, mode="r")
 
 
 Array: TypeAlias = InlineArray | MappedArray
@@ -57,11 +66,42 @@ class TrainRequest(msgspec.Struct, frozen=True, tag=True):
 
 
 class PredictRequest(msgspec.Struct, frozen=True, tag=True):
+    """With `replaces_failures`, a row without a valid score gets 0.5."""
+
     parameters: InlineArray
     features: Array
+    replaces_failures: bool = False
 
 
-Request: TypeAlias = LoadRequest | InitialParametersRequest | TrainRequest | PredictRequest
+class DescriptionRequest(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class FeatureSumRequest(msgspec.Struct, frozen=True, tag=True):
+    parameters: InlineArray
+    inputs: Array
+    weights: InlineArray
+
+
+class GradientSumRequest(FeatureSumRequest, frozen=True):
+    labels: Array
+    clip: ClipSettings
+
+
+class OnnxRequest(msgspec.Struct, frozen=True, tag=True):
+    parameters: InlineArray
+
+
+Request: TypeAlias = (
+    LoadRequest
+    | InitialParametersRequest
+    | TrainRequest
+    | PredictRequest
+    | DescriptionRequest
+    | FeatureSumRequest
+    | GradientSumRequest
+    | OnnxRequest
+)
 
 
 class Failure(msgspec.Struct, frozen=True, tag=True):
@@ -72,16 +112,16 @@ class Failure(msgspec.Struct, frozen=True, tag=True):
 Reply: TypeAlias = InlineArray | Failure
 
 
-def copy_array(array: Any, dtype: Literal["float32", "int8"] = "float32") -> InlineArray:
+def copy_array(array: Any, dtype: DataType = "float32") -> InlineArray:
     values = np.asarray(array, dtype)
     return InlineArray(dtype, values.shape, values.tobytes())
 
 
-def reference_array(array: NDArray[Any], dtype: Literal["float32", "int8"] = "float32") -> Array:
+def reference_array(array: NDArray[Any], dtype: DataType = "float32") -> Array:
     # The base of a slice of a memory map is the parent array, so only the whole file passes this test.
     if isinstance(array, np.memmap) and isinstance(array.base, mmap.mmap):
         return MappedArray(str(array.filename))
-    return copy_array(array, dtype)
+    return copy_array(array, "uint8" if array.ndim == 3 else dtype)
 
 
 def send_message(connection: socket.socket, message: Request | Reply, deadline: float | None = None) -> None:

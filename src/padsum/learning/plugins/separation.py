@@ -5,13 +5,21 @@ from contextlib import suppress
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from padsum.clock import get_monotonic_time
 from padsum.learning.plugins.isolation import IsolatedTrainer
-from padsum.learning.trainer import Examples, FloatArray, TrainerContext, TrainerError
+from padsum.learning.trainer import Examples, FloatArray, Inputs, TrainerContext, TrainerError
 
 _PROBE_ROW_COUNT: Final = 8
 _SCORE_TOLERANCE: Final = 1e-4
+
+
+class PrivateModuleTrainer(IsolatedTrainer):
+    """One process suffices for a module, which sees one record at a time."""
+
+    def predict(self, parameters: FloatArray, features: Inputs, replaces_failures: bool = True) -> NDArray[np.floating]:
+        return super().predict(parameters, features, replaces_failures)
 
 
 class SeparatedTrainer:
@@ -41,7 +49,7 @@ class SeparatedTrainer:
         self._training_duration_s = get_monotonic_time() - started_at
         return result
 
-    def predict(self, parameters: FloatArray, features: FloatArray) -> FloatArray:
+    def predict(self, parameters: FloatArray, features: FloatArray) -> NDArray[np.floating]:
         """Raise TrainerError if the scores of random rows depend on their batch or on earlier calls."""
         rows = np.random.default_rng(0).standard_normal((2 * _PROBE_ROW_COUNT, features.shape[1]), np.float32)
         expected_scores = self._prediction_process.predict(parameters, rows[:_PROBE_ROW_COUNT])
@@ -52,7 +60,7 @@ class SeparatedTrainer:
                 "predict gives a row a score that depends on other rows or calls; "
                 "put batch normalization and dropout into evaluation mode"
             )
-        return self._prediction_process.predict(parameters, features)
+        return self._prediction_process.predict(parameters, features, replaces_failures=True)
 
     def close(self) -> None:
         self._training_process.close()

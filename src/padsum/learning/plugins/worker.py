@@ -8,15 +8,21 @@ import signal
 import socket
 import sys
 import traceback
-from typing import Any
+from typing import Any, cast
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from padsum.learning.plugins.loading import load_trainer
 from padsum.learning.plugins.messages import (
+    DescriptionRequest,
     Failure,
+    FeatureSumRequest,
+    GradientSumRequest,
     InitialParametersRequest,
     LoadRequest,
+    OnnxRequest,
     PredictRequest,
     Reply,
     Request,
@@ -25,7 +31,19 @@ from padsum.learning.plugins.messages import (
     receive_payload,
     send_message,
 )
-from padsum.learning.trainer import Examples, PredictionUnsupportedError, Trainer, TrainerContext, TrainerError
+from padsum.learning.plugins.row_failures import isolate_row_failures
+from padsum.learning.trainer import (
+    Examples,
+    FloatArray,
+    GradientTrainer,
+    Inputs,
+    Plugin,
+    PredictionUnsupportedError,
+    Trainer,
+    TrainerContext,
+    TrainerError,
+    describe_plugin,
+)
 
 
 def terminate_with_parent(parent_pipe: int) -> None:
@@ -42,11 +60,15 @@ def terminate_with_parent(parent_pipe: int) -> None:
 
 
 class RequestHandler:
-    _trainer: Trainer
+    _trainer: Plugin
+    _label_count: int
 
     def handle_request(self, request: Request) -> Reply:
         try:
-            return copy_array(self._call_trainer(request))
+            result = self._call_trainer(request)
+            if isinstance(request, DescriptionRequest | OnnxRequest):
+                return copy_array(np.frombuffer(result, np.uint8), "uint8")
+            return copy_array(result, "float64" if isinstance(request, PredictRequest) else "float32")
         except TrainerError as error:
             return Failure(str(error), isinstance(error, PredictionUnsupportedError))
         except Exception as error:
@@ -62,13 +84,39 @@ class RequestHandler:
                 self._trainer = load_trainer(
                     import_path, TrainerContext(feature_count, label_names, options, hospital_id)
                 )
+                self._label_count = len(label_names)
                 return []
             case InitialParametersRequest():
                 return self._trainer.get_initial_parameters()
             case TrainRequest(parameters, features, labels, seed):
-                return self._trainer.train(parameters.decode(), Examples(features.decode(), labels.decode()), seed)
-            case PredictRequest(parameters, features):
-                return self._trainer.predict(parameters.decode(), features.decode())
+                examples = Examples(features.decode(), labels.decode())
+                return cast(Trainer, self._trainer).train(parameters.decode(), examples, seed)
+            case PredictRequest(parameters, features, replaces_failures):
+                predict = self._predict_every_row if replaces_failures else self._trainer.predict
+                return predict(parameters.decode(), features.decode())
+            case DescriptionRequest():
+                return msgspec.msgpack.encode(describe_plugin(self._trainer))
+            case GradientSumRequest(parameters, inputs, weights, labels, clip):
+                arrays = parameters.decode(), inputs.decode(), labels.decode(), weights.decode()
+                return cast(GradientTrainer, self._trainer).sum_gradients(*arrays, clip)
+            case FeatureSumRequest(parameters, inputs, weights):
+                trainer = cast(GradientTrainer, self._trainer)
+                return trainer.sum_features(parameters.decode(), inputs.decode(), weights.decode())
+            case OnnxRequest(parameters):
+                return cast(GradientTrainer, self._trainer).serialize_onnx(parameters.decode())
+
+    def _predict_every_row(self, parameters: FloatArray, inputs: Inputs) -> NDArray[np.floating]:
+        def predict_rows(rows: slice) -> NDArray[np.floating]:
+            batch = inputs if rows == all_rows else inputs[rows]
+            return np.reshape(self._trainer.predict(parameters, batch), (len(batch), self._label_count))
+
+        scores, all_rows = np.full((len(inputs), self._label_count), np.nan), slice(0, len(inputs))
+        for rows, row_scores in isolate_row_failures(predict_rows, all_rows):
+            scores[rows] = row_scores
+        is_valid = (scores >= 0) & (scores <= 1)
+        if not is_valid.all():
+            print(f"{np.count_nonzero(~is_valid)} scores are no probabilities, and count as 0.5", file=sys.stderr)
+        return np.where(is_valid, scores, 0.5)
 
 
 def main() -> None:

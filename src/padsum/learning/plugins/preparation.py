@@ -1,0 +1,15 @@
+"""What a new job takes from its plug-in."""
+
+from msgspec.structs import replace
+
+from padsum.learning.job import IMAGE_BACKBONE_PREFIX, JobSpec
+from padsum.learning.trainer import FloatArray, Plugin, describe_plugin
+
+
+def prepare_job(job: JobSpec, plugin: Plugin) -> tuple[JobSpec, FloatArray]:
+    """Return `job` with the plug-in's tensors and input, and the initial parameters."""
+    description = describe_plugin(plugin)
+    if description.image_size is not None:
+        backbone = f"{IMAGE_BACKBONE_PREFIX}{description.image_size}"
+        job = replace(job, backbone=backbone, feature_count=description.feature_count)
+    return replace(job, tensors=description.tensors), plugin.get_initial_parameters()

@@ -1,0 +1,5 @@
+"""Users' PyTorch modules, trained with per-patient clipping. See journal/torch-modules.md."""
+
+from padsum.learning.pytorch.network import TorchModel
+
+__all__ = ["TorchModel"]

@@ -1,0 +1,44 @@
+"""Refuses layers that mix the records of a batch. Under `vmap` they would see one record, and learn nothing."""
+
+from collections.abc import Callable
+from contextlib import ExitStack
+from functools import partial
+
+import torch
+from torch import Tensor, nn
+
+from padsum.learning.trainer import TrainerError
+
+
+def check_normalization_layers(network: nn.Module) -> None:
+    for name, layer in network.named_modules():
+        has_statistics = getattr(layer, "running_mean", None) is not None
+        if layer.training if has_statistics else isinstance(layer, nn.modules.batchnorm._BatchNorm):
+            raise TrainerError(
+                f"the layer {name} ({type(layer).__name__}) mixes the records of a batch; "
+                "use GroupNorm or LayerNorm, or call .eval() on it to keep its pretrained statistics"
+            )
+
+
+def check_row_independence(network: nn.Module, run_network: Callable[[Tensor], Tensor], probe: Tensor) -> None:
+    """Name the first layer whose output for the middle one of three rows changes with the other two."""
+    outputs: list[tuple[str, Tensor]] = []
+
+    def record_output(name: str, layer: nn.Module, _: object, output: object) -> None:
+        if isinstance(output, Tensor) and output.shape[:1] == (3,):
+            outputs.append((f"{name} ({type(layer).__name__})", output[1].clone()))
+
+    with ExitStack() as stack, torch.no_grad(), torch.random.fork_rng():
+        for name, layer in network.named_modules():
+            stack.enter_context(layer.register_forward_hook(partial(record_output, name)))
+        for rows in ([0, 1, 2], [3, 1, 4]):
+            torch.manual_seed(0)
+            run_network(probe[rows])
+    pairs = zip(outputs, outputs[len(outputs) // 2 :], strict=False)
+    results = [
+        (name, torch.allclose(first, second, 1e-4, 1e-5, equal_nan=True)) for (name, first), (_, second) in pairs
+    ]
+    # The first axis of an inner layer need not be the batch, so only the logits decide.
+    if not results[-1][1]:
+        name = next(name for name, is_equal in results if not is_equal)
+        raise TrainerError(f"the layer {name} mixes the records of a batch")

@@ -1,0 +1,121 @@
+"""Sums of clipped per-image gradients. `vmap` shows the network one image at a time, so none can affect another.
+
+The gradient of an nn.Linear weight for one row is an outer product. Such a layer is *factored*: only the two vectors
+are computed per image, which gives the norm, and the clipped sum is one matrix product.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Mapping
+from contextlib import ExitStack
+from functools import partial
+from typing import TypeAlias
+
+import torch
+from torch import Tensor, nn
+from torch.func import functional_call, grad, vmap
+
+from padsum.learning.pytorch.network import Network
+from padsum.learning.trainer import MISSING_LABEL
+
+Tensors: TypeAlias = dict[str, Tensor]
+
+
+class GradientClipper:
+    """`scales` has, by name, the derivative of each trained tensor by its flat parameters."""
+
+    def __init__(
+        self, network: Network, loss: Callable[[Tensor, Tensor], Tensor], scales: Mapping[str, float], probe: Tensor
+    ) -> None:
+        self._network, self._loss, self._scales = network, loss, scales
+        self._factored_layers: dict[str, nn.Linear] = {}
+        self._choose_factored_layers(probe)
+
+    @property
+    def values_per_image(self) -> int:
+        names = self._scales.keys() - self._factored_layers.keys()
+        return sum(self._network.get_parameter(name).numel() for name in names)
+
+    def sum_batch(self, tensors: Tensors, inputs: Tensor, labels: Tensor, weights: Tensor, clip_norm: float) -> Tensors:
+        """Return the weighted sum of the negative gradients, each clipped to `clip_norm` and divided by it.
+
+        An image whose gradient is not finite adds nothing. Factored layers have two more entries, for `center_sums`.
+        """
+        gradients, layer_inputs = self._compute_gradients(tensors, inputs, labels)
+        input_norms = {name: rows.norm(dim=1) for name, rows in layer_inputs.items()}
+        scales = {name: scale * input_norms.get(name, 1.0) for name, scale in self._scales.items()}
+        norms = torch.stack([gradients[name].norm(dim=1) * scale for name, scale in scales.items()]).norm(dim=0)
+        is_finite = norms.isfinite()
+        rows = slice(None) if is_finite.all() else is_finite
+        factors = -weights / norms.clamp(min=clip_norm)
+        sums = {}
+        for name, scale in scales.items():
+            if name not in layer_inputs:
+                sums[name] = (factors * scale)[rows] @ gradients[name][rows]
+                continue
+            errors = gradients[name][rows] * (factors * scale)[rows, None]
+            unit_inputs = layer_inputs[name][rows] / input_norms[name][rows, None].clamp(min=1e-12)
+            sums[name] = errors.T @ unit_inputs
+            sums[f"{name}/errors"], sums[f"{name}/inputs"] = errors.sum(dim=0), weights[rows] @ unit_inputs
+        return sums
+
+    def center_sums(self, sums: Tensors, patient_count: float, share: float) -> None:
+        """Remove `share` of (summed errors x mean input), in place, as `BuiltinHead.sum_clipped_gradients` does."""
+        for name in self._factored_layers:
+            sums[name] -= torch.outer(sums[f"{name}/errors"], sums[f"{name}/inputs"]) * (share / patient_count)
+        for name in self._scales:
+            sums[name] /= 1 + 3 * share
+
+    def _compute_gradients(self, tensors: Tensors, inputs: Tensor, labels: Tensor) -> tuple[Tensors, Tensors]:
+        """Return a row per image: each tensor's gradient, or for a factored layer that of its output; and its input."""
+
+        def compute_loss(variables: Tensors, row: Tensor, row_labels: Tensor) -> tuple[Tensor, Tensors]:
+            layer_inputs = {}
+
+            def add_offset(name: str, _: nn.Module, arguments: tuple[Tensor, ...], output: Tensor) -> Tensor:
+                layer_inputs[name] = arguments[0].flatten().clone()
+                return output + variables[name]
+
+            with ExitStack() as stack:
+                for name, layer in self._factored_layers.items():
+                    stack.enter_context(layer.register_forward_hook(partial(add_offset, name)))
+                trained = {name: value for name, value in variables.items() if name not in self._factored_layers}
+                logits = functional_call(self._network, tensors | trained, row[None])
+            logits = torch.where(row_labels == MISSING_LABEL, logits.detach(), logits)
+            return self._loss(logits, row_labels.clamp(min=0)[None]).sum(), layer_inputs
+
+        variables = {name: tensors[name] for name in self._scales}
+        variables |= {name: torch.zeros(layer.out_features) for name, layer in self._factored_layers.items()}
+        compute_rows = vmap(grad(compute_loss, has_aux=True), in_dims=(None, 0, 0), randomness="different")
+        gradients, layer_inputs = compute_rows(variables, inputs, labels)
+        return {name: rows.reshape(len(inputs), -1) for name, rows in gradients.items()}, layer_inputs
+
+    def _choose_factored_layers(self, probe: Tensor) -> None:
+        """Factor each nn.Linear that gets one row per image, unless its weight is used elsewhere too."""
+        layers = {
+            f"{name}.weight": layer
+            for name, layer in self._network.named_modules()
+            if type(layer) is nn.Linear and f"{name}.weight" in self._scales
+        }
+        value_counts: Counter[nn.Module] = Counter()
+
+        def count_values(layer: nn.Module, arguments: tuple[Tensor, ...]) -> None:
+            value_counts[layer] += sum(argument.numel() for argument in arguments)
+
+        with ExitStack() as stack:
+            for layer in layers.values():
+                stack.enter_context(layer.register_forward_pre_hook(count_values))
+            labels = torch.ones_like(self._network(probe[:1]))
+        with torch.random.fork_rng():
+            # A tensor that starts at zero would hide the gradients of the layers before it.
+            tensors = {name: self._network.get_parameter(name).detach() for name in self._scales}
+            tensors = {name: value + torch.randn_like(value) * self._scales[name] for name, value in tensors.items()}
+            torch.manual_seed(0)
+            expected, _ = self._compute_gradients(tensors, probe[:1], labels)
+            self._factored_layers = {
+                key: item for key, item in layers.items() if value_counts[item] == item.in_features
+            }
+            torch.manual_seed(0)
+            gradients, layer_inputs = self._compute_gradients(tensors, probe[:1], labels)
+        for name, inputs in layer_inputs.items():
+            if not ((gradients[name].T @ inputs).flatten() - expected[name]).norm() <= 1e-4 * expected[name].norm():
+                del self._factored_layers[name]

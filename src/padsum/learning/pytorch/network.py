@@ -1,0 +1,100 @@
+"""A user's modules as one network, and the scale of each trained tensor in the job's flat parameters."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from typing import Final
+
+import torch
+from torch import Tensor, nn
+from torch.nn import functional
+
+from padsum.learning.job import TensorLayout
+from padsum.learning.trainer import TrainerError
+
+CENTER_NAME: Final = "center"
+# All flat parameters share one learning rate and one noise deviation. These factors make both fit each tensor.
+_VECTOR_SCALE: Final = 0.15
+_LATER_LAYER_SCALE: Final = 0.3
+_ENCODER_SCALE: Final = 0.1
+
+
+@dataclass(frozen=True)
+class TorchModel:
+    """`head` maps centered features (batch, feature_count) of variance 1 to logits (batch, label_count).
+
+    `loss(logits, targets)` gets one image at a time, and its result is summed. A missing label has no gradient.
+    With `encoder`, the features are its output for images (batch, 1, image_size, image_size) in [0, 1].
+    Parameters with `requires_grad` are trained; all other tensors must be equal at every site.
+    """
+
+    head: nn.Module
+    loss: Callable[[Tensor, Tensor], Tensor] = nn.BCEWithLogitsLoss(reduction="none")  # noqa: RUF009
+    encoder: nn.Module | None = None
+    image_size: int | None = None
+
+    def __post_init__(self) -> None:
+        if not isinstance(self.head, nn.Module):
+            raise TrainerError(f"expected a torch.nn.Module or a TorchModel, but got a {type(self.head).__name__}")
+        if (self.encoder is None) != (self.image_size is None):
+            raise TrainerError("TorchModel needs both encoder and image_size, or neither")
+
+
+class Network(nn.Module):  # type: ignore[misc, unused-ignore]
+    """Maps the output of `stem` to logits. `stem` holds the leading frozen layers of an nn.Sequential encoder."""
+
+    center: Tensor
+
+    def __init__(self, model: TorchModel, feature_count: int) -> None:
+        super().__init__()
+        self.encoder = nn.Sequential() if model.encoder is None else model.encoder
+        self.head = model.head
+        layers = list(self.encoder) if type(self.encoder) is nn.Sequential else [self.encoder]
+        stem_length = next((index for index, layer in enumerate(layers) if not _is_frozen(layer)), len(layers))
+        self.run_stem = partial(_apply_layers, layers[:stem_length])
+        self.has_stem = stem_length > 0
+        self._run_trained_layers = partial(_apply_layers, layers[stem_length:])
+        self._has_encoder = model.encoder is not None
+        self.register_buffer(CENTER_NAME, torch.zeros(feature_count))
+
+    def compute_unit_features(self, inputs: Tensor) -> Tensor:
+        if self._has_encoder:
+            inputs = self._run_trained_layers(inputs).flatten(1)
+            inputs = inputs - inputs.mean(dim=1, keepdim=True)
+        return functional.normalize(inputs)
+
+    def forward(self, inputs: Tensor) -> Tensor:
+        features = functional.normalize(self.compute_unit_features(inputs) - self.center)
+        logits: Tensor = self.head(features * math.sqrt(self.center.numel()))
+        return logits.unsqueeze(1) if logits.ndim == 1 else logits
+
+    def build_layouts(self, label_count: int) -> tuple[TensorLayout, ...]:
+        """Return the center and the trained tensors, in the order of the flat parameters."""
+        layouts, head_scale = [TensorLayout(CENTER_NAME, tuple(self.center.shape))], 1.0
+        for name, tensor in self.named_parameters():
+            if not tensor.requires_grad:
+                continue
+            is_head = name.startswith("head.")
+            if tensor.ndim < 2:
+                scale = _VECTOR_SCALE / math.sqrt(label_count)
+            else:
+                scale = (head_scale if is_head else 1) / math.sqrt(tensor[0].numel())
+                head_scale = _LATER_LAYER_SCALE if is_head else head_scale
+            layouts.append(TensorLayout(name, tuple(tensor.shape), scale * (1 if is_head else _ENCODER_SCALE)))
+        if len(layouts) == 1:
+            raise TrainerError("the model has no parameter with requires_grad=True")
+        return tuple(layouts)
+
+
+def _is_frozen(layer: nn.Module) -> bool:
+    """A layer in training mode may be random, so its output cannot be cached."""
+    return not any(item.requires_grad for item in layer.parameters()) and not any(
+        item.training for item in layer.modules()
+    )
+
+
+def _apply_layers(layers: list[nn.Module], inputs: Tensor) -> Tensor:
+    for layer in layers:
+        inputs = layer(inputs)
+    return inputs
