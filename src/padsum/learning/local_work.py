@@ -106,7 +106,7 @@ def _sum_module_values(
     clip = ClipSettings(job.get_clip_norm())
     if job.hospital_level != "off":
         label_norm = get_max_norm(job, "training") / math.sqrt(len(job.labels))
-        clip = ClipSettings(clip.clip_norm, label_norm, centering_share=1 - 1 / len(job.labels))
+        clip = ClipSettings(clip.clip_norm, label_norm)
     return trainer.sum_gradients(model.parameters, inputs, examples.labels, weights, clip)
 
 

@@ -87,7 +87,6 @@ class ClipSettings:
 
     clip_norm: float
     label_norm: float | None = None
-    centering_share: float = 0.0
 
 
 class GradientTrainer(Protocol):

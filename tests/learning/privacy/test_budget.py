@@ -59,7 +59,7 @@ def test_forged_progress_and_restarts_exceed_neither_the_round_cost_nor_the_budg
 
 def test_repeated_centering_stays_within_its_share():
     progress, budget = create_model(build_job()).progress, HospitalBudget(LearningSettings(), None)
-    assert sum(charge_upload(budget, progress) ** 2 for _ in range(100)) == pytest.approx(3)
+    assert sum(charge_upload(budget, progress) ** 2 for _ in range(100)) == pytest.approx(1.25)
 
 
 def test_upload_is_scaled_to_what_it_is_charged():

@@ -15,6 +15,8 @@ LEDGER_NAME: Final = "privacy-ledger.json"
 # One fsync covers up to 32 uploads, and a crash forfeits at most a thousandth of the budget or one round.
 _MAX_RESERVED_ROUNDS: Final = 32
 _RESERVED_ROUND_SHARE: Final = 0.001
+# One centering sum reveals no single hospital, but the difference of two does, so repeats get little weight.
+_MAX_CENTERING_ROUNDS: Final = 1.25
 
 logger = logging.getLogger(__name__)
 
@@ -74,8 +76,11 @@ class HospitalBudget:
             return 1.0
         version = progress.job_id, progress.round_count
         attempt_count = self._attempt_count + 1 if version == self._attempted_version else 1
-        cost = progress.compute_round_cost(self._ledger.get_job_cost(progress.split, progress.job_id))
-        if progress.kind != "centering":
+        spent_cost = self._ledger.get_job_cost(progress.split, progress.job_id)
+        cost = progress.compute_round_cost(spent_cost)
+        if progress.kind == "centering" and spent_cost and progress.job.hospital_level != "off":
+            cost = max(_MAX_CENTERING_ROUNDS * progress.max_round_cost - spent_cost, 0.0) / 2
+        elif progress.kind != "centering":
             cost *= min(FULL_WEIGHT_ATTEMPT_COUNT / attempt_count, 1) ** 2
         if not self._ledger.charge(progress.split, progress.job_id, cost):
             raise PadsumError(f"round_cost={cost:.3g} is not reserved; the update is computed again")

@@ -14,6 +14,7 @@ import torch
 from torch import Tensor, nn
 from torch.func import functional_call, grad, vmap
 
+from padsum.learning.head import compute_mean_product, get_centered_sensitivity
 from padsum.learning.pytorch.network import Network
 from padsum.learning.trainer import MISSING_LABEL
 
@@ -58,12 +59,15 @@ class GradientClipper:
             sums[f"{name}/errors"], sums[f"{name}/inputs"] = errors.sum(dim=0), weights[rows] @ unit_inputs
         return sums
 
-    def center_sums(self, sums: Tensors, patient_count: float, share: float) -> None:
-        """Remove `share` of (summed errors x mean input), in place, as `BuiltinHead.sum_clipped_gradients` does."""
-        for name in self._factored_layers:
-            sums[name] -= torch.outer(sums[f"{name}/errors"], sums[f"{name}/inputs"]) * (share / patient_count)
+    def center_sums(self, sums: Tensors, patient_count: float, label_count: int) -> None:
+        """Remove the mean product from the head's first factored layer, in place, and restore a sensitivity of 1."""
+        name = next((name for name in self._factored_layers if name.startswith("head.")), None)
+        if name is None or label_count == 1:
+            return
+        input_sum, error_sum = sums[f"{name}/inputs"].numpy(), sums[f"{name}/errors"].numpy()
+        sums[name] -= torch.tensor(compute_mean_product(input_sum, error_sum, patient_count, label_count))
         for name in self._scales:
-            sums[name] /= 1 + 3 * share
+            sums[name] /= get_centered_sensitivity(label_count)
 
     def _compute_gradients(self, tensors: Tensors, inputs: Tensor, labels: Tensor) -> tuple[Tensors, Tensors]:
         """Return a row per image: each tensor's gradient, or for a factored layer that of its output; and its input."""

@@ -100,9 +100,9 @@ class ModuleTrainer:
             sums = _add_tensors(result for _, result in self._map_batches(inputs, sum_batch))
         if not sums:
             raise TrainerError("the gradient of every image has failed")
-        self._clipper.center_sums(sums, float(weights.sum()), clip.centering_share)
         layouts = self._description.tensors[1:]
         if clip.label_norm is not None and self._label_count > 1:
+            self._clipper.center_sums(sums, float(weights.sum()), self._label_count)
             # The rows of the output layer belong to one label each. All other tensors mix the labels.
             output_names = [item.name for item in layouts[-2:] if item.shape[:1] == (self._label_count,)]
             shared_names = [item.name for item in layouts if item.name not in output_names]
