@@ -1,6 +1,6 @@
 """The round log as an application of the replicated log."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -49,6 +49,5 @@ class RoundStore(ReplicaStore[Entry, LogState]):
     def get_needed_digests(self, entry: Entry) -> tuple[bytes, ...]:
         return () if self.log_format.is_transient(entry) else super().get_needed_digests(entry)
 
-    async def write_blob(self, entry: Entry, digest: bytes, data: bytes) -> None:
-        if not self.log_format.is_transient(entry):
-            await super().write_blob(entry, digest, data)
+    async def _write_blobs(self, items: Sequence[tuple[Entry, bytes, bytes]], verify: Callable[[], None]) -> None:
+        await super()._write_blobs([item for item in items if not self.log_format.is_transient(item[0])], verify)

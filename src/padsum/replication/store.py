@@ -6,7 +6,6 @@ import logging
 import operator
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from pathlib import Path
 from typing import Any, Generic, Self, TypeVar
 
@@ -195,14 +194,16 @@ class ReplicaStore(Generic[EntryT, StateT]):
         snapshots = self._apply_records(await self._read_snapshot(parent_index), records)
         if blobs and not self.has_space:
             raise DiskWriteError(self.write_error or f"{self.directory} has only free_bytes={self.free_bytes}")
-        for snapshot, record in zip(snapshots, records, strict=False):
-            digests = self.log_format.get_blob_digests(record.entry)
-            if is_proposal and digests:
-                if not blobs.keys() >= set(digests):
-                    raise ReplicationError(f"the proposal of index={record.entry.index} lacks a blob")
-                await self.run(partial(self.log_format.verify_blobs, snapshot.state, record.entry, blobs))
-            for digest in filter(blobs.__contains__, digests):
-                await self.write_blob(record.entry, digest, blobs[digest])
+        if is_proposal and not blobs.keys() >= set(self.list_blob_digests(records)):
+            raise ReplicationError(f"the proposal from index={parent_index + 1} on lacks a blob")
+
+        def verify_blobs() -> None:
+            for snapshot, record in zip(snapshots, records if is_proposal else (), strict=False):
+                self.log_format.verify_blobs(snapshot.state, record.entry, blobs)
+
+        named = [(record.entry, digest) for record in records for digest in self.list_blob_digests([record])]
+        if items := [(entry, digest, blobs[digest]) for entry, digest in named if digest in blobs]:
+            await self._write_blobs(items, verify_blobs)
         # A crash during the rewriting of an equal record would lose an acknowledged one.
         equal_count = sum(map(operator.eq, await self.read_records(parent_index + 1, len(records)), records))
         if equal_count < len(records):
@@ -228,15 +229,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
         del self.snapshots[index + 1 - self.state.index :]
 
     async def write_blob(self, entry: EntryT, digest: bytes, data: bytes) -> None:
-        def write_verified() -> None:
-            if not has_digest(data, digest):
-                raise ReplicationError(f"the content of blob {digest.hex()} has another digest")
-            self.blobs.write(entry, digest, data)
-
-        await self.run_write(write_verified, len(data))
-        self.damaged_blobs.pop(digest, None)
-        if self._observer is not None:
-            self._observer.record(BlobWritten(digest))
+        await self._write_blobs([(entry, digest, data)], lambda: None)
 
     def commit(self, index: int) -> None:
         """Mark the entries up to `index` as committed. The caller knows that they equal the leader's."""
@@ -282,6 +275,20 @@ class ReplicaStore(Generic[EntryT, StateT]):
         if index < self.state.index:
             return await self.run(lambda: self.segments.read_state(index))
         return self.get_snapshot(index)
+
+    async def _write_blobs(self, items: Sequence[tuple[EntryT, bytes, bytes]], verify: Callable[[], None]) -> None:
+        def write_verified() -> None:
+            verify()
+            for entry, digest, data in items:
+                if not has_digest(data, digest):
+                    raise ReplicationError(f"the content of blob {digest.hex()} has another digest")
+                self.blobs.write(entry, digest, data)
+
+        await self.run_write(write_verified, sum(len(data) for _, _, data in items))
+        for _, digest, _ in items:
+            self.damaged_blobs.pop(digest, None)
+            if self._observer is not None:
+                self._observer.record(BlobWritten(digest))
 
     async def _write_file(self, path: Path, data: bytes) -> None:
         def write_file() -> None:
