@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from padsum.coordinator.maintenance_requests import GetReplicationStatus
 from padsum.protocol.log import RoundSaved
+from padsum.replication.machine.proposer import WITNESS_DELAY_S
 from tests.simulation.network import Endpoint
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy, run_until_sent
 
@@ -96,4 +97,25 @@ def test_new_leader_saves_two_closed_rounds_in_order(simulation):
 
     simulation.settings = replace(simulation.settings, interval_s=0.0)
     simulation.key_service.rates = dict.fromkeys(simulation.key_rates, 1e5)
+    simulation.run(run_faults)
+
+
+@pytest.mark.parametrize("is_hospital_silent", [False, True])
+def test_recovery_without_an_excluded_replica_waits_only_for_silent_hospitals(simulation, is_hospital_silent):
+    def run_faults(simulation):
+        *voters, excluded = run_until_healthy(simulation)
+        excluded.stop()
+        simulation.timeline.run_until(simulation.timeline.now + 8)
+        simulation.network.add_partition(simulation.hospitals[:is_hospital_silent], voters)
+        for machine in voters:
+            machine.stop()
+            machine.start()
+        simulation.timeline.run_until(simulation.timeline.now + 0.001)
+        run_until(simulation, lambda: all(machine.replica_machine.view.own.is_fenced for machine in voters))
+        fenced_at = simulation.timeline.now
+        run_until(simulation, lambda: any(machine.replica_machine.view.own.generation for machine in voters))
+        assert (simulation.timeline.now - fenced_at > WITNESS_DELAY_S) == is_hospital_silent
+        simulation.network.partitions.clear()
+        excluded.start()
+
     simulation.run(run_faults)

@@ -1,8 +1,38 @@
 """Operators' requests to one replica of the round log."""
 
-from padsum.replication.messages import ForceRecovery as ForceRecovery
-from padsum.replication.messages import GetLogPosition as GetLogPosition
-from padsum.replication.messages import GetReplicationStatus as GetReplicationStatus
-from padsum.replication.messages import MaintenanceRequest as MaintenanceRequest
-from padsum.replication.messages import PruneAggregates as PruneAggregates
-from padsum.replication.messages import RestartCoordinator as RestartCoordinator
+from padsum.replication.messages import FetchBlob, FetchRecords, Index, Request
+
+
+class GetReplicationStatus(Request, frozen=True):
+    """The reply is a ReplicationStatus."""
+
+
+class GetLogPosition(Request, frozen=True):
+    """For the leader: the LogPosition of a committed entry, by default of the last one that closes no round."""
+
+    index: Index | None = None
+
+
+class PruneAggregates(Request, frozen=True):
+    """For the leader. The reply is the ID of the oldest round that is kept, or 0 if nothing has ever been pruned."""
+
+    before_round_id: int
+
+
+class RestartCoordinator(Request, frozen=True):
+    """Makes `RoundReplica.run` raise RestartRequestedError. A leader first waits for the end of its round."""
+
+
+class ForceRecovery(Request, frozen=True):
+    """Permits the receiver, for a short time, to start a generation that may lack committed entries."""
+
+
+MaintenanceRequest = (
+    GetReplicationStatus
+    | GetLogPosition
+    | FetchRecords
+    | FetchBlob
+    | PruneAggregates
+    | RestartCoordinator
+    | ForceRecovery
+)

@@ -75,6 +75,7 @@ class Witnesses:
             doubt=doubt,
             max_term=max((entry.term for entry in unknown_entries), default=0),
             max_id=max([state.last_round_id, *map(_get_round_id, unknown_entries)]),
+            has_all_witnesses=not silent_ids,
         )
 
     async def _contains(self, entry: Entry) -> bool:

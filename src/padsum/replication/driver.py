@@ -175,7 +175,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
         if error is None:
             self._machine.handle_success(operation.slot, task.result())
         elif isinstance(error, PadsumError):
-            logger.info("%s has failed: %s", type(operation).__name__, error)
+            logger.log(logging.DEBUG if task.cancelled() else logging.INFO, "%s: %s", type(operation).__name__, error)
             self._machine.handle_failure(operation.slot, str(error))
         elif not self._failure.done():
             self._failure.set_exception(error)

@@ -1,11 +1,10 @@
-"""What replicas tell each other, and the requests of operators with their replies."""
+"""What replicas tell each other, and their status."""
 
 from typing import Annotated, Generic, Literal
 
 from msgspec import Meta, Struct
 
-from padsum.replication.records import Ballot, EntryT, Record
-from padsum.replication.records import LogPosition as LogPosition
+from padsum.replication.records import Ballot, EntryT, LogPosition, Record
 
 MAX_FETCHED_RECORD_COUNT = 256
 # A batch of records ends with the one that takes its blobs past this size.
@@ -180,10 +179,6 @@ class PromoteEtcdLearner(Request, frozen=True):
     generation: int
 
 
-class GetReplicationStatus(Request, frozen=True):
-    """The reply is a ReplicationStatus."""
-
-
 class ReplicationStatus(Struct, frozen=True, kw_only=True):
     """As `coordinator_id` sees it. `waiting_for` is set while nothing can be committed."""
 
@@ -194,34 +189,3 @@ class ReplicationStatus(Struct, frozen=True, kw_only=True):
     commit_index: int
     waiting_for: str | None
     replicas: tuple[ReplicaStatus, ...]
-
-
-class GetLogPosition(Request, frozen=True):
-    """For the leader: the LogPosition of a committed entry, by default of the last one outside an active round."""
-
-    index: Index | None = None
-
-
-class PruneAggregates(Request, frozen=True):
-    """For the leader. The reply is the ID of the oldest round that is kept, or 0 if nothing has ever been pruned."""
-
-    before_round_id: int
-
-
-class RestartCoordinator(Request, frozen=True):
-    """Makes `Replica.run` raise RestartRequestedError. A leader first waits for the end of its round."""
-
-
-class ForceRecovery(Request, frozen=True):
-    """Permits the receiver, for a short time, to start a generation that may lack committed entries."""
-
-
-MaintenanceRequest = (
-    GetReplicationStatus
-    | GetLogPosition
-    | FetchRecords
-    | FetchBlob
-    | PruneAggregates
-    | RestartCoordinator
-    | ForceRecovery
-)

@@ -140,14 +140,16 @@ class EtcdMembership:
         return len(voter_urls.difference(map(self._urls.get, ended_ids))) >= get_majority(len(voter_urls))
 
     async def _remove_obsolete_members(self, replaced_url: str) -> bool:
-        """Return whether another learner remains, which must be promoted first."""
-        view, client, has_learner = self._machine.view, self._etcd.client, False
+        """Return True instead while another learner joins. It would exit if the members changed during its start."""
+        view, client = self._machine.view, self._etcd.client
         running_urls = {self._urls[report.replica_id] for report in view.reports if report.local.is_etcd_running}
-        for member in await client.list_members():
+        members = await client.list_members()
+        for member in members:
             timeout_s = LEARNER_TIMEOUT_S if member.peer_url in running_urls else view.failure_timeout_s
-            is_abandoned = member.is_learner and get_monotonic_time() - self._learner_added_at > timeout_s
-            if is_abandoned or member.peer_url == replaced_url or member.peer_url not in self._urls.values():
+            is_joining = member.is_learner and get_monotonic_time() - self._learner_added_at <= timeout_s
+            if is_joining and member.peer_url != replaced_url:
+                return True
+        for member in members:
+            if member.is_learner or member.peer_url == replaced_url or member.peer_url not in self._urls.values():
                 await client.remove_member(member.member_id)
-            else:
-                has_learner |= member.is_learner
-        return has_learner
+        return False

@@ -69,7 +69,7 @@ class Proposer:
         elif decision != "quorum" and not self._needs_jump:
             # An absent replica may know of a higher generation, which the others have forgotten.
             self.proposal, self._needs_jump = None, True
-        elif has_waited:
+        elif has_waited or (decision == "quorum" and evidence.has_all_witnesses and not is_forced):
             return _build_generation(proposal, decision, fenced, evidence)
         else:
             self.wait = RecoveryWait("the coordinators are comparing their log with the hospitals", True)

@@ -26,6 +26,7 @@ class Evidence(Struct, frozen=True):
     # The highest term and application ID that the log or a witness shows.
     max_term: int = 0
     max_id: int = 0
+    has_all_witnesses: bool = False
 
 
 class RecoveryWait(Struct, frozen=True):
