@@ -7,17 +7,18 @@ from collections.abc import Callable, Iterable
 from msgspec.structs import replace
 
 from padsum.config.nodes import CoordinatorConfig
+from padsum.coordinator import maintenance_requests as requests
 from padsum.coordinator.round_log import RoundLogFormat
 from padsum.coordinator.witnesses import Witnesses, describe_conflict
 from padsum.events import Observer
 from padsum.protocol import log
 from padsum.protocol.log import Body, Entry, LogState
-from padsum.replication import messages
 from padsum.replication.environment import Environment
 from padsum.replication.errors import ReplicationError, RestartRequestedError, StorageUnavailableError
 from padsum.replication.leadership import Leadership
 from padsum.replication.machine.effects import ControlEntry, ProposeVoters
 from padsum.replication.machine.recovery import Evidence
+from padsum.replication.messages import FetchBlob, FetchRecords
 from padsum.replication.records import LogPosition
 from padsum.replication.replica import Replica
 from padsum.replication.transfer import serve_fetch
@@ -106,23 +107,23 @@ class RoundReplica(Replica[Entry, LogState]):
         """Note the latest entry on the disk of a hospital of the roster. Its signature is checked later."""
         self._witnesses.observe_entry(hospital_id, entry)
 
-    async def handle_operator_request(self, request: messages.MaintenanceRequest) -> object:
+    async def handle_operator_request(self, request: requests.MaintenanceRequest) -> object:
         await self._polled.wait_until(lambda: self._is_running)
         match request:
-            case messages.GetReplicationStatus():
+            case requests.GetReplicationStatus():
                 is_confirmed, status = await self.confirm_leadership(), self.get_status()
                 is_doubtful = status.leader_id == status.coordinator_id and not is_confirmed
                 return replace(status, leader_id=None) if is_doubtful else status
-            case messages.GetLogPosition(index):
+            case requests.GetLogPosition(index):
                 return await self._get_log_position(index)
-            case messages.FetchRecords() | messages.FetchBlob():
+            case FetchRecords() | FetchBlob():
                 return await serve_fetch(self._store, request)
-            case messages.PruneAggregates(before_round_id):
+            case requests.PruneAggregates(before_round_id):
                 await self._prune_aggregates(before_round_id)
                 return self.state.pruned_round_id
-            case messages.RestartCoordinator():
+            case requests.RestartCoordinator():
                 self._restart_requested.set()
-            case messages.ForceRecovery():
+            case requests.ForceRecovery():
                 self._machine.permit_force()
         return None
 
