@@ -102,7 +102,7 @@ class Leadership(Generic[EntryT, StateT]):
         self._lost.set()
         for task in self._tasks:
             task.cancel()
-        for future in (*(item[-1] for item in self._commits), *(item[-1] for item in self._confirmations)):
+        for future in [item[2] for item in self._commits] + [item[1] for item in self._confirmations]:
             _complete_future(future, self._create_loss_error())
 
     def _create_future(self) -> asyncio.Future[Any]:

@@ -245,9 +245,10 @@ class World(Struct):
             if (entry_hash := record.entry.entry_hash) not in self.committed_hashes:
                 if len(writes := {write for write in self.writes if write[1] == entry_hash}) < 2:
                     raise InvariantError(f"{entry_hash} is committed without a majority")
-                for other_hash in self.committed_hashes:
-                    _require_no_loss(entry_hash, other_hash)
                 self.committed_hashes, self.writes = self.committed_hashes | {entry_hash}, self.writes - writes
+                if record.entry.index == index:
+                    for other_hash in _list_heads(self.committed_hashes):
+                        _require_no_loss(entry_hash, other_hash)
 
     def _poll(self, key, *event):
         if (node := self.nodes[key]).machine is None:
@@ -283,6 +284,11 @@ def _observe_node(node):
     )
     peers = tuple([report for report in node.reports if report not in (None, DOWN)])
     return Observation(local, peers, frozenset([key for key in REPLICA_IDS if node.reports[key] == DOWN]))
+
+
+def _list_heads(hashes):
+    """An inherited entry is committed together with a later one, so only the ends of committed logs are compared."""
+    return [item for item in hashes if not any(other != item and other.startswith(item) for other in hashes)]
 
 
 def _require_no_loss(first_hash, second_hash):
