@@ -5,15 +5,13 @@ The lines are the planner's key budget. The points are in link_rates.csv, each f
 """
 
 import csv
-from functools import partial
 from pathlib import Path
 
 import matplotlib.pyplot as plt
 import numpy as np
 
-from padsum.learning.encoding import get_training_task
+from padsum.cli.plan_report import create_sizer
 from padsum.learning.job import create_vector_job
-from padsum.masking.layout import compute_pad_bytes
 from padsum.masking.policy import create_policy
 from padsum.scheduling.budget import compute_budget
 from padsum.scheduling.settings import RoundSettings
@@ -33,10 +31,9 @@ DIRECTORY = Path(__file__).resolve().parent
 def compute_updates_per_hour(settings: RoundSettings) -> float:
     """Return the key budget at REFERENCE_RATE. It is proportional to the rate."""
     rates = REFERENCE_RATE * (1 - np.eye(HOSPITAL_COUNT))
-    task = get_training_task(create_vector_job(PARAMETER_COUNT))
-    budget = compute_budget(
-        rates, create_policy(HOSPITAL_COUNT), settings, partial(compute_pad_bytes, task), dropout_count=0
-    )
+    policy = create_policy(HOSPITAL_COUNT)
+    sizer = create_sizer(create_vector_job(PARAMETER_COUNT), policy)
+    budget = compute_budget(rates, policy, settings, sizer, dropout_count=0)
     if budget is None:
         raise ValueError(f"rate={REFERENCE_RATE} sustains no round with {settings}")
     return budget.updates_per_hour

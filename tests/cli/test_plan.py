@@ -42,6 +42,13 @@ def test_limiting_link_is_named_as_text(tmp_path):
     assert "epsilon 8" in output
 
 
+def test_only_hubs_are_holders():
+    striped = json.loads(run_plan("--hospitals", 20, "--hubs", 12, "--json"))["schemes"]["striped"]
+
+    assert striped["holder_count"] <= 12
+    assert not striped["left_out_hospitals"]
+
+
 def test_dead_network_sustains_no_round():
     assert json.loads(run_plan("--rate", 0, "--json"))["schemes"]["striped"] is None
 
@@ -56,6 +63,7 @@ def test_dead_network_sustains_no_round():
         (("--cadence", "nan"), "--cadence=nan"),
         (("--bits", 5), "bits"),
         (("--links", "missing.csv"), "missing.csv"),
+        (("--links", "links.csv", "--hubs", 20), "--hubs cannot be combined"),
     ],
 )
 def test_bad_option_is_refused_by_name(arguments, message):

@@ -13,6 +13,9 @@ def plan_key_budget(
     hospital_count: Annotated[
         int | None, typer.Option("--hospitals", help="Number of hospitals. Default: those in --links, or 40.")
     ] = None,
+    hub_count: Annotated[
+        int | None, typer.Option("--hubs", min=1, help="Only links that touch one of this many hospitals exist.")
+    ] = None,
     rate_text: Annotated[
         str | None,
         typer.Option(
@@ -69,7 +72,9 @@ def plan_key_budget(
         raise ConfigError(f"--rate: {error}") from None
     if table_path is None:
         rate = DEFAULT_RATE_BYTES_PER_S if rate is None else rate
-        links = create_uniform_rates(hospital_count or DEFAULT_HOSPITAL_COUNT, rate)
+        links = create_uniform_rates(hospital_count or DEFAULT_HOSPITAL_COUNT, rate, hub_count)
+    elif hub_count is not None:
+        raise ConfigError("--hubs cannot be combined with --links; list the links that exist, and add --rate 0")
     else:
         links = read_link_rates(table_path, hospital_count, rate)
     hospital_count = len(links.names)

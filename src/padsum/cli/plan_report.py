@@ -90,7 +90,7 @@ class PlanReport(msgspec.Struct, frozen=True):
     upgraded_updates_per_hour: float | None
 
 
-def _create_sizer(job: JobSpec, policy: Policy) -> PadSizer:
+def create_sizer(job: JobSpec, policy: Policy) -> PadSizer:
     """Return the pad sizes in the narrow field for exactly `job.parameter_count` values, whatever the head."""
     vector_job = create_vector_job(job.parameter_count, job.rounds)
     vector_job = replace(vector_job, bits=job.bits, coordinate_fraction=job.coordinate_fraction, privacy=job.privacy)
@@ -169,7 +169,7 @@ def build_report(
 ) -> PlanReport:
     @cache
     def simulate_scheme(settings: RoundSettings, coordinate_fraction: float, absence_s: float) -> Budget | None:
-        sizer = _create_sizer(replace(job, coordinate_fraction=coordinate_fraction), policy)
+        sizer = create_sizer(replace(job, coordinate_fraction=coordinate_fraction), policy)
         return compute_budget(links.rates, policy, settings, sizer, dropout_count, absence_s)
 
     def describe_scheme(
@@ -200,7 +200,7 @@ def build_report(
                     recommended_fraction = fraction
                     break
     rates = links.rates[np.triu_indices(count, 1)]
-    sizer, value_count = _create_sizer(job, policy), math.ceil(job.parameter_count / job.block_count)
+    sizer, value_count = create_sizer(job, policy), math.ceil(job.parameter_count / job.block_count)
     upgrades: list[LinkUpgrade] = []
     upgraded_updates_per_hour = None
     if np.ptp(rates) and (budget := simulate_scheme(RoundSettings(), job.coordinate_fraction, DROPOUT_ABSENCE_S)):

@@ -99,7 +99,7 @@ def _list_advice(report: PlanReport) -> list[str]:
 def print_report(report: PlanReport) -> None:
     console = Console(markup=False, highlight=False, emoji=False)
     rates = " to ".join(dict.fromkeys(map(_format_rate, (report.min_rate_bytes_per_s, report.max_rate_bytes_per_s))))
-    dead_links = f" ({report.dead_link_count:,} dead)" if report.dead_link_count else ""
+    dead_links = f" ({report.dead_link_count:,} dead or absent)" if report.dead_link_count else ""
     console.print(
         f"{report.hospital_count} hospitals, {report.link_count:,} links at {rates}{dead_links}\n"
         f"{report.value_count:,} values at {report.key_bits_per_value:.1f} key bits each, "

@@ -40,8 +40,11 @@ class LinkRates:
     rates: NDArray[np.float64]
 
 
-def create_uniform_rates(hospital_count: int, rate: float) -> LinkRates:
-    return LinkRates(tuple(map(str, range(hospital_count))), rate * (1 - np.eye(hospital_count)))
+def create_uniform_rates(hospital_count: int, rate: float, hub_count: int | None = None) -> LinkRates:
+    rates = rate * (1 - np.eye(hospital_count))
+    if hub_count is not None:
+        rates[hub_count:, hub_count:] = 0
+    return LinkRates(tuple(map(str, range(hospital_count))), rates)
 
 
 def _get_unit_factor(match: re.Match[str] | None, default: float) -> float:

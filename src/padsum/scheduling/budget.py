@@ -64,16 +64,24 @@ def compute_budget(
     count = len(rates)
     is_striped = settings.scheme == "striped"
     # Time is scaled so that a round takes about a second, which the scheduler's retry intervals suit.
-    time_scale = _estimate_link_bytes(count, settings, sizer) / float(np.median(rates[rates > 0]))
+    typical_rate = float(np.median(rates[rates > 0])) * np.count_nonzero(rates) / (count * (count - 1))
+    time_scale = _estimate_link_bytes(count, settings, sizer) / float(typical_rate)
     # The graph scheme draws the same key with or without dropouts, and its losses have a closed form.
     dropouts = (
         (Dropouts(dropout_count, duration_s=min(absence_s / time_scale, MAX_ABSENCE_PERIODS)),) if is_striped else ()
     )
-    # Rounds on a sparse graph start only once the links hold a whole pad.
+    # Rounds that rotate over the links start only once the links hold a whole pad.
     is_sparse = not is_striped and 0 < settings.graph_degree < count - 1
-    initial_age_s = count / settings.graph_degree if is_sparse else 0
+    initial_age_s = count / settings.graph_degree if is_sparse else count // (MAX_HOLDER_COUNT + 1)
     environment = Environment(
-        rates * time_scale, 1e9, initial_age_s, training_s=0, round_s=0, dropouts=dropouts, min_step_s=0.26
+        rates * time_scale,
+        lifetime_s=1e9,
+        initial_age_s=initial_age_s,
+        training_s=0,
+        round_s=0,
+        dropouts=dropouts,
+        hub_count=int(np.flatnonzero(np.triu(rates).any(axis=1))[-1]) + 1,
+        min_step_s=0.26,
     )
     simulation = Simulation(policy, RoundSettings(settings.scheme, settings.graph_degree, 0), sizer, environment)
 

@@ -8,10 +8,11 @@ import math
 from collections import defaultdict, deque
 from collections.abc import Collection, Set
 from dataclasses import dataclass
-from statistics import median
+from statistics import median, median_low
 
 import numpy as np
 
+from padsum.scheduling.network import Floats
 from padsum.scheduling.planner import Pace
 
 # A wait is valued at contributors ** WAITING_EXPONENT per second of the cycle; 1 would count only updates.
@@ -21,10 +22,14 @@ WAITING_EXPONENT = 1.2
 KEY_LIMITED_TIME_COST = 0.1
 MAX_GAP_CYCLES = 2.0
 # Every hospital downloads and applies each aggregate, however few updates it holds.
-ROUND_COST_S_PER_HOSPITAL = 0.003
+ROUND_COST_S_PER_HOSPITAL = 0.004
 MAX_MISSED_ROUND_COUNT = 4
-# The quorum does not await the slowest dropouts or the slowest of all hospitals.
-SLOW_DROPOUT_FRACTION = 0.1
+# A quorum is valued at participants ** SIZE_EXPONENT per second. 1 would count updates; 2 would count the sum's
+# signal-to-noise ratio, since its privacy noise does not depend on its size.
+SIZE_EXPONENT = 1.6
+# Dropouts leave some key on their links.
+KEY_UTILIZATION = 0.95
+# Without dropouts, the quorum omits only the slowest hospitals.
 SLOW_HOSPITAL_FRACTION = 0.01
 # Rounds are at least this fraction of their mean interval apart. A burst would be followed by a long gap.
 MIN_SPACING_FRACTION = 0.6
@@ -62,13 +67,13 @@ class ReadinessTracker:
         self._recovery_delays: deque[float] = deque(maxlen=32)
         self._active_round_ids: set[int] = set()
         self._round_s = 0.0
-        self._key_period_s, self._contributor_count = 0.0, 0
+        self._key_cycle_s, self._contributor_count = 0.0, 0
         self._dropout_counts: deque[int] = deque(maxlen=16)
         self._opening_times: deque[float] = deque(maxlen=6)
         self._observed_at = -math.inf
 
-    def record_open(self, round_id: int, contributor_ids: Collection[int], key_period_s: float, now: float) -> None:
-        self._key_period_s, self._contributor_count = key_period_s, len(contributor_ids)
+    def record_open(self, round_id: int, contributor_ids: Collection[int], key_cycle_s: float, now: float) -> None:
+        self._key_cycle_s, self._contributor_count = key_cycle_s, len(contributor_ids)
         self._opening_times.append(now)
         self._active_round_ids.add(round_id)
         for hospital_id in contributor_ids:
@@ -110,10 +115,13 @@ class ReadinessTracker:
         A round of fewer than `safe_count` contributors may miss the minimum. Rounds are at least `min_cycle_s` apart.
         """
         recoveries_s = sorted(delay_s for delay_s in self._recovery_delays if delay_s <= MAX_RECOVERY_DELAY_S)
-        recovery_s = recoveries_s[3 * len(recoveries_s) // 4] if recoveries_s else PRIOR_RECOVERY_S
+        recoveries_s = recoveries_s or [PRIOR_RECOVERY_S]
+        recovery_s = recoveries_s[3 * len(recoveries_s) // 4]
         safe_count = max(safe_count, int(MIN_SIZE_FRACTION * min(live_count, self._contributor_count or live_count)))
         arrivals = self._predict_arrivals(recovery_s, UNSAFE_GRACE_S if ready_count < safe_count else MIN_GRACE_S, now)
-        self.pace, spacing_s = self._choose_pace(ready_count, [hospital_id for _, hospital_id in arrivals], recovery_s)
+        self.pace, spacing_s = self._choose_pace(
+            ready_count, [hospital_id for _, hospital_id in arrivals], recoveries_s
+        )
         delays_s = np.array([0.0] + [delay_s for delay_s, _ in arrivals])
         counts = ready_count + np.arange(len(delays_s))
         time_cost = KEY_LIMITED_TIME_COST if is_key_limited else 1
@@ -128,23 +136,23 @@ class ReadinessTracker:
             return spacing_s - elapsed_s, tuple(sorted(hospital_id for _, hospital_id in arrivals))
         return float(delays_s[best]), tuple(sorted(hospital_id for _, hospital_id in arrivals[:best]))
 
-    def _choose_pace(self, ready_count: int, expected_ids: list[int], recovery_s: float) -> tuple[Pace, float]:
+    def _choose_pace(self, ready_count: int, expected_ids: list[int], recoveries_s: list[float]) -> tuple[Pace, float]:
         """Return the pace, and the least time between two rounds while hospitals are absent."""
         # A hospital that always trains much longer than the others is not part of the quorum.
         typical_s = median([self._get_training_delay(i) for i in self._training_delays] or [0])
         max_training_s = 2 * max(typical_s, MIN_GRACE_S)
         hospital_count = ready_count + sum(self._get_training_delay(i) <= max_training_s for i in expected_ids)
-        dropout_count = median(self._dropout_counts or [0])
-        absence_s = self.absence_s = max(self._round_s + recovery_s, 0) if dropout_count else 0
-        # A round uses only the links between its members, and the members change.
-        key_cycle_s = self._key_period_s * min(self._contributor_count / hospital_count, 1) ** 2
-        missed_count = choose_missed_round_count(hospital_count, dropout_count, absence_s, key_cycle_s)
-        absent_count = missed_count * dropout_count
-        slow_count = max(SLOW_DROPOUT_FRACTION * absent_count, SLOW_HOSPITAL_FRACTION * hospital_count)
-        quorum = hospital_count - int(absent_count + slow_count)
-        cycle_s = absence_s / (missed_count + 1)
-        pace = Pace(max(cycle_s, self._round_s / 2), quorum, needs_overlap=self._round_s > cycle_s)
-        return pace, MIN_SPACING_FRACTION * cycle_s * (missed_count > 1)
+        dropout_count = median_low(self._dropout_counts or [0])
+        if not dropout_count:
+            self.absence_s = 0.0
+            quorum = hospital_count - int(SLOW_HOSPITAL_FRACTION * hospital_count)
+            return Pace(self._round_s / 2, quorum, needs_overlap=self._round_s > 0), 0.0
+        absences_s = np.maximum(self._round_s + np.array(recoveries_s), 0)
+        min_cycle_s = max(self._key_cycle_s / KEY_UTILIZATION, self._round_s / 2)
+        absent_count, cycle_s = choose_absent_count(hospital_count, dropout_count, absences_s, min_cycle_s)
+        self.absence_s = float(absences_s[3 * len(absences_s) // 4])
+        pace = Pace(max(cycle_s, self._round_s / 2), hospital_count - absent_count, self._round_s > cycle_s)
+        return pace, MIN_SPACING_FRACTION * cycle_s * (absent_count > dropout_count)
 
     def _get_training_delay(self, hospital_id: int) -> float:
         return min(self._training_delays[hospital_id], default=PRIOR_DELAY_S)
@@ -165,16 +173,20 @@ class ReadinessTracker:
         return sorted(arrivals)
 
 
-def choose_missed_round_count(hospital_count: int, dropout_count: float, absence_s: float, key_cycle_s: float) -> int:
-    """Return the further rounds that a dropout may miss, if it is back `absence_s` after its round opened.
+def choose_absent_count(
+    hospital_count: int, dropout_count: int, absences_s: Floats, min_cycle_s: float
+) -> tuple[int, float]:
+    """Return how many earlier dropouts a round should open without, and the time between such rounds.
 
-    If a dropout misses j further rounds, rounds have hospital_count - j * dropout_count contributors, and can open
-    every absence_s / (j + 1), or every `key_cycle_s` if that is longer. The privacy noise of a sum does not depend on
-    its size, so its signal-to-noise ratio grows with the square of its size. The best j has the most of it per second.
+    `absences_s` are sorted samples of the time from a round's opening until one of its dropouts is ready again. A round
+    that opens without j * dropout_count + k hospitals awaits all but the k slowest dropouts of the (j + 1)-th last one.
     """
-    missed_counts = np.arange(1, MAX_MISSED_ROUND_COUNT + 1)
+    absent_counts = np.arange(dropout_count, MAX_MISSED_ROUND_COUNT * dropout_count + 1)
+    missed_counts, slow_counts = np.divmod(absent_counts, dropout_count)
+    quantiles = (dropout_count - slow_counts) / (dropout_count + 1)
+    cycles_s = np.interp(quantiles, np.linspace(0, 1, len(absences_s)), absences_s) / (missed_counts + 1)
     # Half of a round's own dropouts fail before they upload.
-    listed_counts = np.maximum(hospital_count - (missed_counts + 0.5) * dropout_count, 0)
-    cycles_s = np.maximum(absence_s / (missed_counts + 1), key_cycle_s)
-    values = listed_counts**2 / (cycles_s + ROUND_COST_S_PER_HOSPITAL * hospital_count)
-    return int(missed_counts[np.argmax(values)])
+    listed_counts = np.maximum(hospital_count - absent_counts - dropout_count / 2, 0)
+    costs_s = np.maximum(cycles_s, min_cycle_s) + ROUND_COST_S_PER_HOSPITAL * hospital_count
+    best = np.argmax(listed_counts**SIZE_EXPONENT / costs_s)
+    return int(absent_counts[best]), float(cycles_s[best])

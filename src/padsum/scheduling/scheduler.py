@@ -209,9 +209,9 @@ class Scheduler:
             self.expected_shortage = wait if wait and wait.cause is WaitCause.KEY_SHORTAGE else None
 
     def reserve_round(self, round_id: int, layout: Layout, pad_bytes: int, now: float) -> None:
-        self._stock.reserve_round(round_id, layout, pad_bytes)
+        key_cycle_s = self._stock.reserve_round(round_id, layout, pad_bytes)
         self._planner.record_open(layout, self._ready_ids)
-        self._readiness.record_open(round_id, layout.contributor_ids, self.period_s, now)
+        self._readiness.record_open(round_id, layout.contributor_ids, key_cycle_s, now)
         self._active_rounds[round_id] = _ReservedRound(layout, now, self._failures.is_overlapping)
         self._opened_at, self._key_wait, self.expected_shortage = now, None, None
 

@@ -42,7 +42,7 @@ class Environment:
     report_interval_s: float = 0.25
     dropouts: tuple[Dropouts, ...] = ()
     hub_count: int | None = None
-    min_step_s: float = 0.01
+    min_step_s: float = 0.01  # multiplied by the seconds since the last round, if that is more than one
 
 
 @dataclass(frozen=True)
@@ -97,7 +97,8 @@ class Simulation:
             self.last_wait = decision
             events = np.concatenate([self.live_at, self._ready_at])
             next_at = float(events[events > self.now].min(initial=decision.retry_at))
-            self._advance(max(next_at - self.now, self.environment.min_step_s))
+            idle_s = self.now - (self.rounds[-1].opened_at if self.rounds else 0)
+            self._advance(max(next_at - self.now, self.environment.min_step_s * max(idle_s, 1)))
 
     def _advance(self, duration_s: float) -> None:
         self.now += duration_s

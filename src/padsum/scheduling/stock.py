@@ -126,8 +126,8 @@ class StockTable:
         ]
         links.record_report(values[0], values[1], debits, required_bytes, now)
 
-    def reserve_round(self, round_id: int, layout: Layout, pad_bytes: int) -> None:
-        """Debit both directions of every link that `layout` uses."""
+    def reserve_round(self, round_id: int, layout: Layout, pad_bytes: int) -> float:
+        """Debit every link that `layout` uses. Return the time in which all links together generate that much key."""
         sender_ids, recipient_ids = list_pads(layout)
         lower_ids, higher_ids = np.minimum(sender_ids, recipient_ids), np.maximum(sender_ids, recipient_ids)
         shape = lower_ids.max() + 2, higher_ids.max() + 2
@@ -135,6 +135,8 @@ class StockTable:
         reservation = self._reservations[round_id] = _Reservation(pad_counts.reshape(shape), float(pad_bytes))
         for hospital_id, links in self._links_by_reporter.items():
             links.subtract_debits(reservation.get_debits(hospital_id, links.peer_ids))
+        total_rate = sum(float(links.rates.sum()) for links in self._links_by_reporter.values())
+        return len(sender_ids) * pad_bytes / max(total_rate, 1.0)
 
     def end_round(self, round_id: int, now: float) -> None:
         """The reservation remains for reports that are still in transit."""
