@@ -1,5 +1,7 @@
 # Field and packing
 
+The key packing below was replaced; see [pad-sampling.md](pad-sampling.md).
+
 Key is the scarce resource, so the bits of key per symbol scale the main number directly. Bytes on the wire are cheap,
 and the leader's CPU is not. The two therefore use different packings.
 

@@ -1,5 +1,7 @@
 # Masking arithmetic
 
+These figures precede the [narrow field](narrow-field.md), which uses float32, and the [tags](faulty-hospitals.md).
+
 Every hospital codes an update and converts about 80 pads in every round, often on a machine that it shares with the
 others. Timings: one core of a shared 32-core AMD EPYC machine under a load of about 60, NumPy 2.4, one BLAS thread,
 medians. Repeats differed by up to 30%.
