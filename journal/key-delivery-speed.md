@@ -49,5 +49,24 @@ made 246 delivering requests, and the key servers used 0.3 of the round's 2.2 CP
 
 - **A faster generator in user space.** It would expand a seed, and the pads would no longer be the operating system's
   random bytes.
-- **Batch calls over one WebSocket per server.** It would remove most of aiohttp's cost per request. The estimate is
-  0.1 CPU-s of 2.2 per round, and 10 ms of a 500 ms round, for a second way to match replies and detect a dead connection.
+
+## WebSockets
+
+They were first rejected, at an estimated gain of 0.1 CPU-s of 2.2 per round, for needing a second way to match replies and
+detect a dead connection. With one call at a time per socket, neither is needed. CPU milliseconds per round (clients,
+servers), 40 hospitals, 4 servers, 60 rounds, run side by side on the shared machine:
+
+| Case | Draw | Fetch | Stock | Total |
+|---|---|---|---|---|
+| HTTP requests, 8 KB pads (8813761) | 79, 148 | 79, 86 | 17, 16 | 425 |
+| WebSockets and health tests, 8 KB pads | 114, 117 | 49, 49 | 8, 5 | 341 |
+| The same with glibc's trim and mmap thresholds raised | 114, 115 | 47, 48 | 8, 7 | 340 |
+| WebSockets and health tests, 4 KB pads (narrow field) | 92, 84 | 39, 40 | 8, 8 | 270 |
+
+The sockets save about 30%, and the [health tests](key-health-tests.md) take a third of that back. One pair of 20 rounds
+on an idle 8-core machine gave only 413 against 399; the first writes to the 40 histories weigh more in so short a run. The
+kernel's generator is half of a server's draw.
+
+Requests of at most 2 MiB, one at a time per server, replaced parallel requests of 64 MiB. With 12 hospitals and 5 MB
+pads (32 million parameters), the server's memory fell from 1,911 to 813 MiB for 630 MiB of copies, and CPU per round
+from 11.0 to 7.8 s.

@@ -99,7 +99,8 @@ class KeySettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     devices: tuple[KeyDevice, ...] = ()
     # As in KeySupply. It applies to the devices too.
     hub_count: HubCount | None = None
-    # The load against which `padsum doctor` and the status judge the devices. It has no effect on rounds.
+    # The load against which `padsum doctor` and the status judge the devices. The interval also sizes the first
+    # buffers of device key.
     round_interval_s: Annotated[float, Meta(ge=0)] = 180.0
     parameter_count: Annotated[int, Meta(ge=1)] = 150_000
 

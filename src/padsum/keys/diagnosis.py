@@ -32,6 +32,8 @@ MAX_LISTED_PEER_COUNT = 20
 # The round that the estimate assumes: at most this many holders, a tenth of them spare.
 TYPICAL_MAX_HOLDER_COUNT = 64
 TYPICAL_SPARE_FRACTION = 0.1
+# Most rounds use the narrow field, whose pads have about this fraction of the wide size.
+NARROW_PAD_FRACTION = 0.55
 
 Severity = Literal["ok", "warning", "failure"]
 
@@ -69,13 +71,18 @@ async def check_key_links(config: HospitalConfig) -> tuple[Severity, str]:
     if limits := [(report.limit, report.max_refill_s) for report in reports if report.limit is not None]:
         interval_s, (limit, max_refill_s) = config.keys.round_interval_s, max(limits)
         load = f"{config.keys.parameter_count:,} parameters (pads of up to {format_bytes(pad_bytes)})"
-        if limit.interval_s > min(interval_s or math.inf, max_refill_s):
+        narrow_interval_s = NARROW_PAD_FRACTION * limit.interval_s
+        is_late = 0 < interval_s < narrow_interval_s
+        if is_late or limit.interval_s > max_refill_s:
             severity = "failure"
-            goal = f"every {interval_s:g} s" if 0 < interval_s <= max_refill_s else "before its key expires"
+            goal = f"every {interval_s:g} s" if is_late else "before its key expires"
             verdict = f"the devices cannot sustain a round of {load} {goal}"
         else:
             verdict = f"the devices sustain rounds of {load}" + (f" every {interval_s:g} s" if interval_s else "")
-        details.append(f"{verdict}: a round's key takes {limit.interval_s:,.1f} s, limited by {limit.description}")
+        details.append(
+            f"{verdict}: a round's key takes about {narrow_interval_s:,.1f} s ({limit.interval_s:,.1f} s in the wide "
+            f"field), limited by {limit.description}"
+        )
     return severity, "; ".join(details)
 
 
@@ -109,7 +116,7 @@ def find_tightest_limit(
 
 
 def _estimate_pad_bytes(config: HospitalConfig, hospital_count: int) -> int:
-    """Assume the wide field, which every job needs at times."""
+    """Return the size in the wide field."""
     holder_count = min(hospital_count, config.keys.hub_count or hospital_count, TYPICAL_MAX_HOLDER_COUNT)
     stripe_count = holder_count - round(TYPICAL_SPARE_FRACTION * holder_count) - config.policy.collusion_threshold
     task = Task("estimate", config.keys.parameter_count, bound=127)
