@@ -46,7 +46,7 @@ class BenchNode:
         elif isinstance(self._config, KeyServerConfig):
             await self._run_key_server(self._config)
         elif isinstance(self._config, CoordinatorConfig):
-            from padsum.coordinator.daemon import run_coordinator
+            from padsum.launcher.coordinator import run_coordinator
 
             await run_coordinator(self._config, observer=self._recorder)
 

@@ -32,7 +32,7 @@ def start_coordinator(
     import sys
 
     from padsum.config.nodes import load_coordinator_config
-    from padsum.coordinator.daemon import run_coordinator
+    from padsum.launcher.coordinator import run_coordinator
     from padsum.launcher.daemon import run_node
     from padsum.operations.transaction import complete_transaction
     from padsum.replication.errors import RestartRequestedError

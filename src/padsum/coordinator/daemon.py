@@ -7,7 +7,6 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Any
 
-from padsum.audit.log import AuditLog
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.hospitals import HospitalConnections
@@ -16,10 +15,8 @@ from padsum.coordinator.operator import OperatorService
 from padsum.coordinator.replica import RoundLeadership, RoundReplica
 from padsum.coordinator.requests import MAX_OPERATOR_FRAME_BYTES
 from padsum.coordinator.term import LeaderTerm
-from padsum.dashboard.server import serve_dashboard
-from padsum.dashboard.snapshot import GetSnapshot, SnapshotSource
 from padsum.errors import PadsumError
-from padsum.events import LeadershipGained, MessageRefused, NodeStarted, Observer
+from padsum.events import LeadershipGained, MessageRefused, Observer
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel, load_model
 from padsum.protocol.leader.machine import CHECKPOINT_PERIOD, Leader
@@ -28,10 +25,8 @@ from padsum.protocol.model import Model
 from padsum.protocol.roster import Roster
 from padsum.replication.environment import Environment
 from padsum.replication.errors import LeadershipLostError, ReplicationError
-from padsum.storage import lock_directory
-from padsum.tasks import unwrap_task_errors
 from padsum.transport.connection import MAX_FRAME_BYTES, Connection, serve_connections
-from padsum.transport.tls import Identity, create_server_context
+from padsum.transport.tls import Identity
 
 RETRY_INTERVAL_S = 0.5
 
@@ -56,18 +51,29 @@ class Coordinator:
             config, self.replica, self._models, lambda: self.hospitals.term, write_file=environment.disk.write_durably
         )
         self.hospitals: HospitalConnections = HospitalConnections(
-            self.replica, self._get_roster, observer, self.operators.rosters.offer_roster
+            self.replica,
+            self._get_roster,
+            observer,
+            self.operators.rosters.offer_roster,
+            config.rounds.aggregator_count,
         )
         # Answers to other coordinators besides those of replication, by the type of the request.
         self.peer_handlers: dict[type, Callable[[Any], Awaitable[object]]] = {}
 
-    async def run(self, context: ssl.SSLContext) -> None:
+    async def run(self, context: ssl.SSLContext | None) -> None:
+        """`context` is None on a simulated network, which has neither TLS nor sockets to pass to aggregators."""
+        aggregators, divert_socket = self.hospitals.aggregators, None
         async with asyncio.TaskGroup() as tasks:
+            if context is not None:
+                divert_socket = aggregators.divert_socket
+                tasks.create_task(aggregators.run(self._config.credentials, self.hospitals.serve_hospital))
             tasks.create_task(self.replica.run())
             tasks.create_task(self.operators.run())
             tasks.create_task(self.hospitals.send_beacons())
             tasks.create_task(
-                serve_connections(self._config.listen_address, context, self._serve_peer, self._get_frame_limit)
+                serve_connections(
+                    self._config.listen_address, context, self._serve_peer, self._get_frame_limit, divert_socket
+                )
             )
             while True:
                 follower = tasks.create_task(self._follow_models())
@@ -118,7 +124,14 @@ class Coordinator:
                 logger.warning("cannot start to lead yet: %s", error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
                 continue
-            term = LeaderTerm(leader, leadership, self.replica, self._observer, self._config.rounds.timeout_s)
+            term = LeaderTerm(
+                leader,
+                leadership,
+                self.replica,
+                self._observer,
+                self._config.rounds.timeout_s,
+                self.hospitals.aggregators,
+            )
             self.hospitals.set_term(term)
             try:
                 await term.run()
@@ -144,17 +157,3 @@ class Coordinator:
         history = await self._models.take_history(state)
         now, period = get_monotonic_time(), self._environment.checkpoint_period
         return Leader(leadership.term, state, history, masked_sums, config.policy, config.rounds, now, period)
-
-
-async def run_coordinator(config: CoordinatorConfig, *, observer: Observer | None = None) -> None:
-    """Serve until cancelled."""
-    with lock_directory(config.data_directory):
-        observer = observer or AuditLog(config.audit_directory)
-        observer.record(NodeStarted(config.name))
-        coordinator = Coordinator(config, observer, CoordinatorEnvironment())
-        snapshots = SnapshotSource(config, coordinator.replica, coordinator.operators)
-        coordinator.peer_handlers[GetSnapshot] = snapshots.get_local_snapshot
-        with unwrap_task_errors():
-            async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(serve_dashboard(config, snapshots, coordinator.operators))
-                await coordinator.run(create_server_context(config.credentials))

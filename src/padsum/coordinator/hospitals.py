@@ -4,6 +4,9 @@ import asyncio
 from collections.abc import Callable
 
 from padsum.clock import get_monotonic_time
+from padsum.coordinator.aggregators.messages import Configure
+from padsum.coordinator.aggregators.pool import AggregatorPool
+from padsum.coordinator.aggregators.remote import AddedUpload, HospitalConnection
 from padsum.coordinator.replica import RoundReplica
 from padsum.coordinator.term import LeaderTerm
 from padsum.events import MessageRefused, Observer
@@ -33,13 +36,17 @@ class HospitalConnections:
         get_roster: Callable[[], Roster],
         observer: Observer,
         offer_roster: Callable[[SignedRoster], None] = lambda _: None,
+        aggregator_count: int | None = None,
     ) -> None:
         self.term: LeaderTerm | None = None
+        self.aggregators = AggregatorPool(aggregator_count, lambda: Configure(get_roster(), self.get_frame_limit()))
         self._replica = replica
         self._get_roster = get_roster
         self._observer = observer
         self._offer_roster = offer_roster
-        self._connections: dict[int, list[Connection]] = {}
+        self._connections: dict[int, list[HospitalConnection]] = {}
+        # The connections that were opened before the aggregators were ready.
+        self._movable_connections: dict[Connection, None] = {}
         self._term_changed = asyncio.Event()
         self._upload_limit_bytes = 0
 
@@ -54,7 +61,7 @@ class HospitalConnections:
         self.term = term
         self._term_changed.set()
 
-    async def serve_hospital(self, connection: Connection) -> None:
+    async def serve_hospital(self, connection: HospitalConnection) -> None:
         hospital_id, roster = connection.peer.node_id, self._get_roster()
         if hospital_id not in roster.hospital_ids:
             self._refuse(connection, f"hospital_id={hospital_id} is not in roster version={roster.version}")
@@ -64,10 +71,16 @@ class HospitalConnections:
         for surplus in connections[:-MAX_CONNECTIONS_PER_HOSPITAL]:
             surplus.abort("the hospital has opened too many connections")
         connection.send(encode_message(self._create_beacon()))
+        if isinstance(connection, Connection) and not self.aggregators.is_ready:
+            self._movable_connections[connection] = None
         try:
             refusal_count = 0
             while refusal_count < MAX_REFUSAL_COUNT:
                 frame = await connection.receive()
+                if isinstance(frame, AddedUpload):
+                    if self.term is not None:
+                        self.term.handle_message(connection, frame.upload, frame.aggregator_id)
+                    continue
                 try:
                     message = decode_hospital_message(frame)
                     if isinstance(message, Witness):
@@ -81,14 +94,19 @@ class HospitalConnections:
                     self._refuse(connection, truncate_text(error))
         finally:
             connections.remove(connection)
+            if isinstance(connection, Connection):
+                self._movable_connections.pop(connection, None)
             if self.term is not None:
                 self.term.handle_disconnect(connection)
 
     async def send_beacons(self) -> None:
-        """Also ends the connections of hospitals that have left the roster."""
+        """Also ends the connections of hospitals that have left the roster, and moves others to the aggregators."""
         last_beacon, sent_at = None, 0.0
         while True:
             self._term_changed.clear()
+            self.aggregators.update_configuration()
+            if self._movable_connections and self.aggregators.is_ready:
+                self._movable_connections.popitem()[0].abort("the hospital reconnects to an aggregator")
             beacon, now = self._create_beacon(), get_monotonic_time()
             interval_s = FOLLOWER_BEACON_INTERVAL_S if beacon == Beacon(None) else LEADER_BEACON_INTERVAL_S
             if beacon != last_beacon or now >= sent_at + interval_s:
@@ -105,6 +123,6 @@ class HospitalConnections:
     def _create_beacon(self) -> Beacon:
         return Beacon(None if self.term is None else self.term.leader.term, self._replica.needs_witnesses)
 
-    def _refuse(self, connection: Connection, reason: str) -> None:
+    def _refuse(self, connection: HospitalConnection, reason: str) -> None:
         self._observer.record(MessageRefused(str(connection.peer), None, reason))
         connection.send(encode_message(Refusal(reason)))

@@ -7,19 +7,21 @@ from collections.abc import AsyncIterator, Iterable
 
 from padsum import events
 from padsum.clock import get_monotonic_time
+from padsum.coordinator.aggregators.pool import AggregatorPool
+from padsum.coordinator.aggregators.remote import HospitalConnection
 from padsum.coordinator.key_relay import KeyRelay
 from padsum.coordinator.replica import RoundLeadership, RoundReplica
 from padsum.protocol.key_messages import KeyReport
-from padsum.protocol.leader.effects import Commit, Effect, Fence, Record, Send
+from padsum.protocol.leader.effects import Commit, DisableAggregators, Effect, Fence, FetchPartialSums, Record, Send
 from padsum.protocol.leader.machine import Leader
 from padsum.protocol.log import JobChanged, RosterChanged
 from padsum.protocol.manifests import get_max_message_bytes
 from padsum.protocol.messages import CoordinatorMessage, Hello, SessionMessage, Snapshot, encode_message
 from padsum.protocol.model import Model
+from padsum.protocol.round_messages import Open
 from padsum.replication.errors import LeadershipLostError, StorageUnavailableError
 from padsum.tasks import wait_for_event
-from padsum.transport.connection import Connection
-from padsum.transport.framing import Framing
+from padsum.transport.connection import Connection, FrameResumer
 
 MAX_SLEEP_S = 0.5
 FENCE_RETRY_S = 0.5
@@ -38,24 +40,30 @@ class LeaderTerm:
         replica: RoundReplica,
         observer: events.Observer,
         round_timeout_s: float,
+        aggregators: AggregatorPool,
     ) -> None:
         self.leader = leader
         self.upload_limit_bytes = 0
         self.key_relay = KeyRelay(lambda key, message: self._send_message([key], message), self._get_pad_bytes)
         self._leadership = leadership
         self._replica = replica
+        self._aggregators = aggregators
         self._observer = observer
         self._session_timeout_s = max(MIN_SESSION_TIMEOUT_S, round_timeout_s)
-        self._connections: dict[int, Connection] = {}
-        # The stream of each hospital's last session, which may hold a part of an upload.
-        self._framings: dict[int, Framing] = {}
+        self._connections: dict[int, HospitalConnection] = {}
+        self._resumer = FrameResumer()
         self._silences_s: dict[int, float] = {}
         self._snapshot_frame: tuple[Snapshot, bytes] | None = None
         self._has_input = asyncio.Event()
         self._is_idle = asyncio.Event()
         self._change_lock = asyncio.Lock()
 
-    def handle_message(self, connection: Connection, message: Hello | KeyReport | SessionMessage) -> None:
+    def handle_message(
+        self,
+        connection: HospitalConnection,
+        message: Hello | KeyReport | SessionMessage,
+        aggregator_id: int | None = None,
+    ) -> None:
         hospital_id = connection.peer.node_id
         if isinstance(message, Hello):
             self._handle_hello(connection, message)
@@ -64,11 +72,11 @@ class LeaderTerm:
         elif isinstance(message, KeyReport):
             self.key_relay.handle_report(hospital_id, message)
         else:
-            self.leader.handle_message(hospital_id, message, get_monotonic_time())
+            self.leader.handle_message(hospital_id, message, get_monotonic_time(), aggregator_id)
         self._silences_s.pop(hospital_id, None)
         self._has_input.set()
 
-    def handle_disconnect(self, connection: Connection) -> None:
+    def handle_disconnect(self, connection: HospitalConnection) -> None:
         hospital_id = connection.peer.node_id
         if self._connections.get(hospital_id) is connection:
             del self._connections[hospital_id]
@@ -114,7 +122,7 @@ class LeaderTerm:
     async def confirm(self) -> None:
         await self._leadership.confirm_term()
 
-    def _handle_hello(self, connection: Connection, hello: Hello) -> None:
+    def _handle_hello(self, connection: HospitalConnection, hello: Hello) -> None:
         """A hospital may guess the term before the first beacon, and repeats its Hello until the Welcome arrives."""
         hospital_id = connection.peer.node_id
         previous, session = self._connections.get(hospital_id), self.leader.sessions.get(hospital_id)
@@ -124,9 +132,11 @@ class LeaderTerm:
         self.leader.handle_hello(hospital_id, hello, get_monotonic_time())
         if previous is not None and previous is not connection:
             previous.abort("replaced by a newer session")
-        if (previous_framing := self._framings.get(hospital_id, connection.framing)) is not connection.framing:
-            connection.resume_frame(previous_framing)
-        self._connections[hospital_id], self._framings[hospital_id] = connection, connection.framing
+        self._connections[hospital_id] = connection
+        if isinstance(connection, Connection):
+            self._resumer.resume_frame(connection)
+        else:
+            connection.resume_upload()
 
     def _get_pad_bytes(self) -> int:
         leader = self.leader
@@ -136,7 +146,6 @@ class LeaderTerm:
     async def _poll_leader(self, tasks: asyncio.TaskGroup) -> None:
         """One poll serves all inputs of an event loop iteration."""
         leader, leadership = self.leader, self._leadership
-        limited_round_id = None
         while not leadership.is_lost:
             self._has_input.clear()
             leader.is_scheduling_paused = self._change_lock.locked() or leadership.is_handing_over
@@ -146,9 +155,6 @@ class LeaderTerm:
             leadership.has_active_rounds = not leader.is_idle
             if leader.is_idle:
                 self._is_idle.set()
-            elif leader.rounds and (round_id := max(leader.rounds)) != limited_round_id:
-                limited_round_id, scheme = round_id, leader.rounds[round_id].scheme
-                self.upload_limit_bytes = max(self.upload_limit_bytes, get_max_message_bytes(scheme))
             await wait_for_event(self._has_input, min(leader.deadline - get_monotonic_time(), MAX_SLEEP_S) + 0.001)
 
     def _send_message(self, hospital_ids: Iterable[int], message: CoordinatorMessage) -> None:
@@ -166,7 +172,17 @@ class LeaderTerm:
     def _execute_effect(self, effect: Effect, tasks: asyncio.TaskGroup) -> None:
         match effect:
             case Send(hospital_ids, message):
+                if isinstance(message, Open):
+                    scheme = self.leader.rounds[message.plan.round_id].scheme
+                    self.upload_limit_bytes = max(self.upload_limit_bytes, get_max_message_bytes(scheme))
+                    self._aggregators.start_round(message.plan)
                 self._send_message(hospital_ids, message)
+            case FetchPartialSums(round_id, sender_ids):
+                requests = self._aggregators.request_partial_sums(round_id, sender_ids)
+                tasks.create_task(self._await_partial_sums(round_id, requests))
+            case DisableAggregators(reason):
+                logger.error("this coordinator ends its aggregators and adds the uploads itself: %s", reason)
+                self._aggregators.disable()
             case Record(event):
                 self._observer.record(event)
                 _log_event(event)
@@ -174,6 +190,12 @@ class LeaderTerm:
                 tasks.create_task(self._commit(effect))
             case Fence():
                 tasks.create_task(self._fence())
+
+    async def _await_partial_sums(self, round_id: int, requests: list[asyncio.Future[bytes | None]]) -> None:
+        self.leader.handle_partial_sums(
+            round_id, [item for item in await asyncio.gather(*requests) if item is not None]
+        )
+        self._has_input.set()
 
     async def _commit(self, commit: Commit) -> None:
         try:
@@ -207,7 +229,7 @@ class LeaderTerm:
                 if byte_count == previous_bytes.get(hospital_id)
             }
             previous_bytes = received_bytes
-            sending_ids = {key for key, connection in connections.items() if connection.framing.is_receiving}
+            sending_ids = {key for key, connection in connections.items() if connection.is_receiving}
             self.leader.handle_traffic(self._silences_s, sending_ids, get_monotonic_time())
             self.leader.planner.unhealthy_links = self.key_relay.get_unhealthy_links()
             for hospital_id in self.leader.timing.silent_ids:

@@ -46,7 +46,7 @@ from padsum.protocol.roster import SignedRoster
 from padsum.protocol.round_messages import Decline, Upload
 from padsum.storage import lock_directory, write_durably
 from padsum.tasks import unwrap_task_errors, wait_for_event
-from padsum.transport.connection import Connector
+from padsum.transport.connection import Connector, set_routing_id
 from padsum.transport.connection import connect as connect_tls
 from padsum.transport.sessions import revoke_keys
 from padsum.transport.tls import Credentials, create_client_context
@@ -59,6 +59,12 @@ logger = logging.getLogger(__name__)
 def _start_daemon_thread(target: Callable[[], None]) -> None:
     """A daemon thread, unlike an executor's, does not delay the exit of the process."""
     threading.Thread(target=target, name="training", daemon=True).start()
+
+
+def _create_tls_context(config: HospitalConfig) -> ssl.SSLContext:
+    context = create_client_context(config.credentials)
+    set_routing_id(context, config.hospital_id)
+    return context
 
 
 def _get_key_lifetime(settings: KeySettings) -> float:
@@ -76,7 +82,7 @@ class HospitalEnvironment:
     create_key_client: Callable[[int, KeySettings, Credentials, Path], KeyClient] = KeyClient
     random_bytes: Callable[[int], bytes] = os.urandom
     start_thread: Callable[[Callable[[], None]], object] = _start_daemon_thread
-    create_tls_context: Callable[[Credentials], ssl.SSLContext] = create_client_context
+    create_tls_context: Callable[[HospitalConfig], ssl.SSLContext] = _create_tls_context
     load_model: Callable[[bytes], Model] = load_model
     write_file: FileWriter = write_durably
     lock_directory: Callable[[Path], contextlib.AbstractContextManager[None]] = lock_directory
@@ -114,7 +120,7 @@ class HospitalDaemon:
         versions = Versions(read_state(config.data_directory), environment.load_model)
         updates = Updates(contributor, config.max_staleness_s)
         self._machine = Hospital(identity, signed_roster, versions, updates, get_monotonic_time)
-        context = environment.create_tls_context(config.credentials)
+        context = environment.create_tls_context(config)
         self._dialers = {
             coordinator_id: Dialer(coordinator_id, address, context, connect)
             for coordinator_id, address in config.coordinator_addresses.items()

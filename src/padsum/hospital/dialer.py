@@ -8,13 +8,12 @@ import ssl
 from collections.abc import Callable
 
 from padsum.clock import get_monotonic_time
-from padsum.transport.connection import Channel, Connector
+from padsum.transport.connection import Channel, Connector, abort_when_silent
 from padsum.transport.framing import Framing
 from padsum.transport.tls import Address, Identity
 
 # Coordinators send beacons, so a longer time without a byte means that the connection is half open.
 SILENCE_TIMEOUT_S = 12.0
-SILENCE_CHECK_COUNT = 6
 MIN_RETRY_S = 0.02
 MAX_RETRY_S = 2.0
 # The delay between attempts is this fraction of the outage so far, which bounds the time that it adds to the outage.
@@ -55,7 +54,7 @@ class Dialer:
             try:
                 self._channel = channel = await self._connect(self._address, self._context, self._peer)
                 connected_at = get_monotonic_time()
-                watchdog = asyncio.create_task(_abort_when_silent(channel))
+                watchdog = asyncio.create_task(abort_when_silent(channel, SILENCE_TIMEOUT_S))
                 if previous_framing is not None:
                     channel.resume_frame(previous_framing)
                 previous_framing = channel.framing
@@ -80,13 +79,3 @@ class Dialer:
                 logger.info("no connection to %s: %s", self._peer, last_failure := failure)
             delay_s = min(max(RETRY_FRACTION * (now - working_at), MIN_RETRY_S), MAX_RETRY_S)
             await asyncio.sleep(delay_s * random.uniform(0.7, 1.3))
-
-
-async def _abort_when_silent(channel: Channel) -> None:
-    """Count checks instead of seconds, so that a pause of this process is not taken for the peer's silence."""
-    silent_check_count = 0
-    while silent_check_count < SILENCE_CHECK_COUNT:
-        received_bytes = channel.framing.received_bytes
-        await asyncio.sleep(SILENCE_TIMEOUT_S / SILENCE_CHECK_COUNT)
-        silent_check_count = silent_check_count + 1 if channel.framing.received_bytes == received_bytes else 0
-    channel.abort()

@@ -8,6 +8,7 @@ from padsum.errors import ConfigError
 from padsum.masking.policy import SchemeName
 
 MAX_ROUND_TIMEOUT_S = 600
+MAX_AGGREGATOR_COUNT = 64
 # It is also how far beyond the last round ID in the log a leader may open rounds, so it is part of the log's format.
 MAX_ACTIVE_ROUND_COUNT = 3
 # Key counts as stock if it outlives this multiple of the plan's timeout. The margin covers the age of a stock report.
@@ -29,6 +30,8 @@ class RoundSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     timeout_s: float = 25.0
     # 1 turns overlap off (journal/overlapping-rounds.md).
     max_active_rounds: int = MAX_ACTIVE_ROUND_COUNT
+    # Child processes of each coordinator that serve the hospitals. None starts them when the load requires it.
+    aggregator_count: int | None = None
 
     def __post_init__(self) -> None:
         if self.graph_degree < 0:
@@ -37,6 +40,10 @@ class RoundSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             raise ConfigError(f"rounds.interval_s={self.interval_s} is not a finite number of at least 0")
         if not 1 <= self.timeout_s <= MAX_ROUND_TIMEOUT_S:
             raise ConfigError(f"rounds.timeout_s={self.timeout_s} is not between 1 and {MAX_ROUND_TIMEOUT_S}")
+        if not 0 <= (self.aggregator_count or 0) <= MAX_AGGREGATOR_COUNT:
+            raise ConfigError(
+                f"rounds.aggregator_count={self.aggregator_count} is not between 0 and {MAX_AGGREGATOR_COUNT}"
+            )
         if not 1 <= self.max_active_rounds <= MAX_ACTIVE_ROUND_COUNT:
             raise ConfigError(
                 f"rounds.max_active_rounds={self.max_active_rounds} is not between 1 and {MAX_ACTIVE_ROUND_COUNT}"

@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import logging
+import re
 import socket
 import ssl
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, Protocol, cast
 
 from padsum.errors import PadsumError
+from padsum.tasks import wait_for_event
 from padsum.transport.framing import CHUNK_BYTES, Framing, FramingError
 from padsum.transport.framing import HEADER as HEADER
 from padsum.transport.framing import PROTOCOL_VERSION as PROTOCOL_VERSION
@@ -20,7 +22,12 @@ MAX_FRAME_BYTES = 2**30
 MAX_UNSENT_BYTES = 256 * 2**20
 MAX_QUEUED_FRAME_COUNT = 64
 CONNECT_TIMEOUT_S = 10.0
+SHUTDOWN_TIMEOUT_S = 2.0
 LISTEN_BACKLOG = 1024
+ACCEPT_RETRY_S = 0.1
+SILENCE_CHECK_COUNT = 6
+MAX_CLIENT_HELLO_BYTES = 4096
+ROUTING_ID_PATTERN = re.compile(rb"padsum-route/([0-9]{1,6})/")
 # Some builds of Python for Linux lack the constant.
 TCP_NOTSENT_LOWAT: int = getattr(socket, "TCP_NOTSENT_LOWAT", 25)
 
@@ -50,7 +57,10 @@ Connector = Callable[[Address, ssl.SSLContext, Identity], Awaitable[Channel]]
 
 
 class Connection(asyncio.Protocol):
-    """`get_frame_limit` returns the largest frame that a peer may send; a longer one ends the connection unread."""
+    """`get_frame_limit` returns the largest frame that a peer may send; a longer one ends the connection unread.
+
+    `peer` is given only for a local socket without TLS.
+    """
 
     peer: Identity
 
@@ -58,7 +68,9 @@ class Connection(asyncio.Protocol):
         self,
         get_frame_limit: Callable[[Identity], int] = lambda _: MAX_FRAME_BYTES,
         on_open: Callable[["Connection"], None] = lambda _: None,
+        peer: Identity | None = None,
     ) -> None:
+        self._local_peer = peer
         self.framing = Framing(lambda: get_frame_limit(self.peer))
         self.close_reason: str | None = None
         self._on_open = on_open
@@ -73,6 +85,10 @@ class Connection(asyncio.Protocol):
     def received_bytes(self) -> int:
         """Includes the bytes of incomplete frames."""
         return self.framing.received_bytes
+
+    @property
+    def is_receiving(self) -> bool:
+        return self.framing.is_receiving
 
     def get_peer_certificate(self) -> bytes:
         """Return the peer's certificate in DER, or b"" on a transport without TLS."""
@@ -130,7 +146,7 @@ class Connection(asyncio.Protocol):
         if isinstance(ssl_object := transport.get_extra_info("ssl_object"), ssl.SSLObject):
             self._peer_certificate = ssl_object.getpeercert(True) or b""
         try:
-            self.peer = get_peer_identity(transport.get_extra_info("peercert"))
+            self.peer = self._local_peer or get_peer_identity(transport.get_extra_info("peercert"))
         except IdentityError as error:
             logger.warning("refused a connection: %s", error)
             self.abort(str(error))
@@ -178,6 +194,59 @@ class Connection(asyncio.Protocol):
         self._readable.set()
 
 
+class FrameResumer:
+    """Keeps the stream of each peer's last session, which may hold a part of a frame."""
+
+    def __init__(self) -> None:
+        self._framings: dict[Identity, Framing] = {}
+
+    def resume_frame(self, connection: Connection) -> None:
+        """Call this after the peer's previous connection has been ended."""
+        if (previous := self._framings.get(connection.peer, connection.framing)) is not connection.framing:
+            connection.resume_frame(previous)
+        self._framings[connection.peer] = connection.framing
+
+
+async def abort_when_silent(channel: Channel, timeout_s: float) -> None:
+    """Count checks instead of seconds, so that a pause of this process is not taken for the peer's silence."""
+    silent_check_count = 0
+    while silent_check_count < SILENCE_CHECK_COUNT:
+        received_bytes = channel.framing.received_bytes
+        await asyncio.sleep(timeout_s / SILENCE_CHECK_COUNT)
+        silent_check_count = silent_check_count + 1 if channel.framing.received_bytes == received_bytes else 0
+    channel.abort()
+
+
+def set_routing_id(context: ssl.SSLContext, routing_id: int) -> None:
+    """Let a server read `routing_id` before the TLS handshake. It selects a process, and authenticates nothing."""
+    context.set_alpn_protocols([f"padsum-route/{routing_id}/"])
+
+
+async def accept_connection(connection: Connection, tcp_socket: socket.socket, context: ssl.SSLContext | None) -> bool:
+    """Run the server's side of the TLS handshake. Return whether `connection` is open."""
+    try:
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        await asyncio.get_running_loop().connect_accepted_socket(
+            lambda: connection, tcp_socket, ssl=context, ssl_shutdown_timeout=SHUTDOWN_TIMEOUT_S
+        )
+    except OSError:
+        return False
+    return connection.close_reason is None
+
+
+async def _peek_routing_id(tcp_socket: socket.socket) -> int | None:
+    loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(tcp_socket.fileno(), is_readable.set)
+    try:
+        await wait_for_event(is_readable, CONNECT_TIMEOUT_S)
+        match = ROUTING_ID_PATTERN.search(tcp_socket.recv(MAX_CLIENT_HELLO_BYTES, socket.MSG_PEEK))
+    except OSError:
+        return None
+    finally:
+        loop.remove_reader(tcp_socket.fileno())
+    return None if match is None else int(match[1])
+
+
 async def connect(address: Address, context: ssl.SSLContext, expected_peer: Identity) -> Connection:
     try:
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
@@ -197,11 +266,15 @@ async def connect(address: Address, context: ssl.SSLContext, expected_peer: Iden
 
 async def serve_connections(
     address: Address,
-    context: ssl.SSLContext,
+    context: ssl.SSLContext | None,
     handle_connection: Callable[[Connection], Coroutine[Any, Any, None]],
     get_frame_limit: Callable[[Identity], int] = lambda _: MAX_FRAME_BYTES,
+    divert_socket: Callable[[socket.socket, int], bool] | None = None,
 ) -> None:
-    """Run `handle_connection` for each authenticated peer, until cancelled. An unexpected error stops the server."""
+    """Run `handle_connection` for each authenticated peer, until cancelled. An unexpected error stops the server.
+
+    `divert_socket` is offered each connection that has a routing ID, and returns whether another process serves it.
+    """
 
     async def run_handler(connection: Connection) -> None:
         try:
@@ -211,6 +284,24 @@ async def serve_connections(
         finally:
             connection.close()
 
+    async def route_socket(tcp_socket: socket.socket) -> None:
+        routing_id = await _peek_routing_id(tcp_socket)
+        if routing_id is not None and divert_socket is not None and divert_socket(tcp_socket, routing_id):
+            tcp_socket.close()
+        elif await accept_connection(connection := Connection(get_frame_limit), tcp_socket, context):
+            await run_handler(connection)
+
+    async def accept_sockets(descriptor: int, handlers: asyncio.TaskGroup) -> None:
+        with socket.socket(fileno=socket.dup(descriptor)) as listener:
+            listener.setblocking(False)
+            listener.listen(LISTEN_BACKLOG)
+            while True:
+                try:
+                    handlers.create_task(route_socket((await asyncio.get_running_loop().sock_accept(listener))[0]))
+                except OSError as error:
+                    logger.warning("cannot accept a connection: %s", error)
+                    await asyncio.sleep(ACCEPT_RETRY_S)
+
     accepted: asyncio.Queue[Connection] = asyncio.Queue()
     try:
         server = await asyncio.get_running_loop().create_server(
@@ -219,12 +310,15 @@ async def serve_connections(
             address.port,
             ssl=context,
             backlog=LISTEN_BACKLOG,
-            ssl_shutdown_timeout=2.0,
+            ssl_shutdown_timeout=SHUTDOWN_TIMEOUT_S,
+            start_serving=divert_socket is None,
         )
     except OSError as error:
         raise PadsumError(f"cannot listen on {address}: {error}") from None
     try:
         async with asyncio.TaskGroup() as handlers:
+            for listener in server.sockets if divert_socket else ():
+                handlers.create_task(accept_sockets(listener.fileno(), handlers))
             while True:
                 handlers.create_task(run_handler(await accepted.get()))
     finally:

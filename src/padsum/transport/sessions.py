@@ -38,7 +38,7 @@ class Session(ssl.SSLObject):
             if self.peer_key_digest in _revoked_keys:
                 raise ssl.SSLError(ssl.SSL_ERROR_SSL, f"the key of {peer_name} is revoked")
             _open_sessions.add(self)
-        _expiry_times[peer_name] = certificate.not_valid_after_utc
+        record_peer_expiry_time(peer_name, certificate.not_valid_after_utc)
 
 
 def revoke_keys(key_digests: Iterable[bytes]) -> None:
@@ -47,6 +47,10 @@ def revoke_keys(key_digests: Iterable[bytes]) -> None:
     for session in list(_open_sessions):
         if session.peer_key_digest in _revoked_keys:
             session.incoming.write_eof()
+
+
+def record_peer_expiry_time(peer_name: str, expires_at: datetime) -> None:
+    _expiry_times[peer_name] = expires_at
 
 
 def get_peer_expiry_times() -> dict[str, datetime]:

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Collection
 
-from padsum.protocol.leader.effects import Commit, Effect, Send
+from padsum.protocol.leader.effects import Effect, Send
 from padsum.protocol.leader.health import RoundObservations
 from padsum.protocol.leader.latency import PhaseTimer
 from padsum.protocol.leader.summation import Summation
@@ -19,7 +19,7 @@ RECONNECT_TIMEOUT_S = 1.0
 
 
 class OpenRound:
-    """Ends with either `close_commit` or `failure_reason`."""
+    """Ends with either the list in `summation` or `failure_reason`."""
 
     def __init__(
         self,
@@ -36,7 +36,6 @@ class OpenRound:
         self.upload_timer = PhaseTimer(timing.upload_latencies, contributor_ids, now)
         # It restarts with each batch of manifests, so the timeouts of the two phases run concurrently.
         self.acknowledge_timer: PhaseTimer | None = None
-        self.close_commit: Commit | None = None
         self.failure_reason: str | None = None
         self.deadline = now
         self._plan = plan
@@ -53,11 +52,11 @@ class OpenRound:
 
     @property
     def is_decided(self) -> bool:
-        return self.close_commit is not None or self.failure_reason is not None
+        return bool(self.summation.participant_ids) or self.failure_reason is not None
 
-    def handle_upload(self, hospital_id: int, upload: Upload, now: float) -> None:
+    def handle_upload(self, hospital_id: int, upload: Upload, now: float, aggregator_id: int | None) -> None:
         """A late upload is dropped; its pads are never subtracted, so it stays hidden."""
-        if self._needs_upload(hospital_id) and self.summation.add_upload(hospital_id, upload):
+        if self._needs_upload(hospital_id) and self.summation.add_upload(hospital_id, upload, aggregator_id):
             self._manifests.append(upload.signed_manifest)
             self._send_manifests_at = min(self._send_manifests_at, now + MANIFEST_BATCH_INTERVAL_S)
         self._interrupted_upload_ids.discard(hospital_id)
@@ -169,8 +168,7 @@ class OpenRound:
         self.deadline = min(timer.get_deadline(expected_ids - self.upload_timer.pending_ids), self._timeout_at)
         if now < self.deadline:
             return
-        self.close_commit = self.summation.close_round(self.holder_ids)
-        if self.close_commit is not None:
+        if self.summation.select_list(self.holder_ids):
             self._finish()
             return
         reconnect_deadline = self._get_reconnect_deadline(self._disconnect_times, is_round_at_risk=True)
@@ -183,4 +181,5 @@ class OpenRound:
         for timer in (self.upload_timer, self.acknowledge_timer):
             if timer is not None:
                 timer.finish_phase(self._timing.transferring_ids)
-        self.summation.release_payloads()
+        if failure_reason is not None:
+            self.summation.release_payloads()

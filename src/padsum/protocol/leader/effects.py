@@ -28,8 +28,21 @@ class Fence:
 
 
 @dataclass(frozen=True)
+class FetchPartialSums:
+    """`sender_ids` is by aggregator ID. Answer with `handle_partial_sums`, leaving out the aggregators that failed."""
+
+    round_id: int
+    sender_ids: dict[int, tuple[int, ...]]
+
+
+@dataclass(frozen=True)
+class DisableAggregators:
+    reason: str
+
+
+@dataclass(frozen=True)
 class Record:
     event: Event
 
 
-Effect = Send | Commit | Fence | Record
+Effect = Send | Commit | Fence | FetchPartialSums | DisableAggregators | Record

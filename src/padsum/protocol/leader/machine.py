@@ -10,7 +10,7 @@ other. At most one Fence is in progress.
 
 import math
 from collections import deque
-from collections.abc import Mapping, Set
+from collections.abc import Collection, Mapping, Set
 from dataclasses import dataclass
 
 from padsum.errors import PadsumError
@@ -19,7 +19,7 @@ from padsum.masking.layout import get_pad_bytes
 from padsum.masking.policy import Policy
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.history import ModelHistory
-from padsum.protocol.leader.effects import Commit, Effect, Fence, Record, Send
+from padsum.protocol.leader.effects import Commit, DisableAggregators, Effect, Fence, Record, Send
 from padsum.protocol.leader.health import Health
 from padsum.protocol.leader.latency import PhaseTimer
 from padsum.protocol.leader.planning import RoundPlanner
@@ -152,7 +152,10 @@ class Leader:
         if hello.is_confirmed:
             self._welcome_hospital(hospital_id)
 
-    def handle_message(self, hospital_id: int, message: SessionMessage, now: float) -> None:
+    def handle_message(
+        self, hospital_id: int, message: SessionMessage, now: float, aggregator_id: int | None = None
+    ) -> None:
+        """With `aggregator_id`, `message` is an upload whose payload that aggregator has verified and kept."""
         session = self.sessions.get(hospital_id)
         if session is None or not session.is_welcomed:
             return
@@ -167,7 +170,7 @@ class Leader:
                 case StockReport():
                     self.planner.observe_stock(hospital_id, message, now)
                 case _:
-                    self._handle_round_message(hospital_id, message, now)
+                    self._handle_round_message(hospital_id, message, now, aggregator_id)
         except PadsumError as error:
             self.refuse_message(hospital_id, getattr(message, "round_id", None), error, now)
 
@@ -190,6 +193,9 @@ class Leader:
         value_count = 0 if self.history is None else self.history.model.task.length
         transferring_ids = sending_ids | self.sessions.get_receiving_ids(now)
         self.timing.record_traffic(silences_s, transferring_ids, self.sessions.max_silence_s, value_count)
+
+    def handle_partial_sums(self, round_id: int, partial_sums: Collection[bytes]) -> None:
+        self._effects += self.rounds[round_id].close_round(partial_sums)
 
     def handle_fence(self) -> None:
         """The fence started after these Hello messages, so no hospital has seen a later version than `state`."""
@@ -258,12 +264,14 @@ class Leader:
         effects, self._effects = self._effects, []
         return effects
 
-    def _handle_round_message(self, hospital_id: int, message: HospitalRoundMessage, now: float) -> None:
+    def _handle_round_message(
+        self, hospital_id: int, message: HospitalRoundMessage, now: float, aggregator_id: int | None
+    ) -> None:
         round_id = message.round_id
         if isinstance(message, Upload) and (request := self.sessions.pop_upload_request(hospital_id, round_id)):
             self.timing.record_upload(hospital_id, request.value_count, now - request.sent_at)
         if round_id in self.rounds:
-            self._effects += self.rounds[round_id].handle_message(hospital_id, message, now)
+            self._effects += self.rounds[round_id].handle_message(hospital_id, message, now, aggregator_id)
         elif ended := next((ended for ended in self._ended_rounds if ended.round_id == round_id), None):
             if ended.unreported_round is not None:
                 ended.unreported_round.handle_message(hospital_id, message, now)
@@ -350,6 +358,8 @@ class Leader:
             raise RuntimeError(f"round_id={round_id} has ended without a model")
         if isinstance(outcome, Publish) and round_.next_model is not None:
             self.history.append(outcome, round_.next_model)
+        if round_.has_wrong_partial_sum:
+            self._effects.append(DisableAggregators(f"the sum of round_id={round_id} fails its checksums"))
         self.scheduler.end_round(round_id, now)
         overdue_ids = round_.get_overdue_ids(now) | round_.get_unanswered_ids()
         self.sessions.record_round_end(round_id, self.history.model.digest, overdue_ids)

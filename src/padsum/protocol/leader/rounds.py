@@ -5,12 +5,13 @@ from collections.abc import Collection
 
 import msgspec
 
+from padsum.errors import PadsumError
 from padsum.events import RoundCloseCommitted
-from padsum.masking.errors import ChecksumError
+from padsum.masking.errors import ChecksumError, FieldError
 from padsum.masking.layout import build_scheme, count_key_bytes
 from padsum.protocol.leader.collection import RECONNECT_TIMEOUT_S, OpenRound
 from padsum.protocol.leader.decoding import Decoder
-from padsum.protocol.leader.effects import Commit, Effect, Record
+from padsum.protocol.leader.effects import Commit, DisableAggregators, Effect, FetchPartialSums, Record
 from padsum.protocol.leader.health import RoundObservations
 from padsum.protocol.leader.latency import MIN_SLACK_S
 from padsum.protocol.leader.summation import Summation
@@ -54,18 +55,19 @@ class LeaderRound:
         # Set once Unmask is sent and every holder has confirmed or counts as failed. Holders answer in order, so a
         # round that opens from then on shares no failure with this one.
         self.is_confirmed = False
+        self.has_wrong_partial_sum = False
         self._roster = roster
         self._timing = timing
         self._disconnected_ids: set[int] = set()
         self._failure_reason: str | None = None
-        self._is_ending = False
+        self._is_closing = self._is_ending = False
         self._unconfirmed_ids = set(plan.layout.holder_ids)
         self._confirmations_due_at = math.inf
 
     @property
     def is_collecting(self) -> bool:
         """Whether the round has no list. A round that has failed to find one stays in this state until it ends."""
-        return self.closed_phase is None and (self.open_phase is None or self.open_phase.close_commit is None)
+        return self.closed_phase is None and not self._is_closing
 
     @property
     def deadline(self) -> float:
@@ -104,11 +106,13 @@ class LeaderRound:
             effects.insert(0, Record(RoundCloseCommitted(self.plan.round_id, decoder.participant_ids)))
         return effects
 
-    def handle_message(self, hospital_id: int, message: HospitalRoundMessage, now: float) -> list[Effect]:
+    def handle_message(
+        self, hospital_id: int, message: HospitalRoundMessage, now: float, aggregator_id: int | None = None
+    ) -> list[Effect]:
         """Messages may arrive after the round has ended; they still inform the timeouts and the spare count."""
         match message:
             case Upload() if self.open_phase is not None:
-                self.open_phase.handle_upload(hospital_id, message, now)
+                self.open_phase.handle_upload(hospital_id, message, now, aggregator_id)
             case Acknowledge() if self.open_phase is not None:
                 self.open_phase.handle_acknowledgement(hospital_id, message, now)
             case Decline():
@@ -156,9 +160,26 @@ class LeaderRound:
         elif not self.open_phase.is_decided:
             effects = self.open_phase.poll(now)
             self._failure_reason = self.open_phase.failure_reason
-            if (commit := self.open_phase.close_commit) is not None:
-                effects.append(Commit(msgspec.structs.replace(commit.body, plan=self.plan), commit.blobs))
+            summation = self.open_phase.summation
+            if sender_ids := summation.group_remote_senders():
+                effects.append(FetchPartialSums(self.plan.round_id, sender_ids))
+            elif summation.participant_ids:
+                effects += self.close_round(())
         return effects
+
+    def close_round(self, partial_sums: Collection[bytes]) -> list[Effect]:
+        """Return the commit of the selected list. If a partial sum is missing or malformed, the round is lost."""
+        if self.open_phase is None:
+            raise RuntimeError(f"round_id={self.plan.round_id} was not opened by this leader")
+        try:
+            commit = self.open_phase.summation.build_closed_commit(partial_sums)
+        except PadsumError as error:
+            self._failure_reason = str(error)
+            return [DisableAggregators(str(error))] if isinstance(error, FieldError) else []
+        finally:
+            self.open_phase.summation.release_payloads()
+        self._is_closing = True
+        return [commit]
 
     def build_final_commit(
         self, state: LogState, model: Model, widths: WidthController, checkpoint_period: int
@@ -173,6 +194,9 @@ class LeaderRound:
             except ChecksumError as error:
                 self._failure_reason = str(error)
                 widths.record_overflow(plan.task)
+                # No sum overflows the worst-case field, and uploads and responses have passed their own checks.
+                is_remote = self.open_phase is not None and bool(self.open_phase.summation.group_remote_senders())
+                self.has_wrong_partial_sum = is_remote and plan.task == plan.task.widen()
             else:
                 self._is_ending, participant_count = True, len(decoder.participant_ids)
                 widths.record_sum(plan.task, decoded.total, participant_count)

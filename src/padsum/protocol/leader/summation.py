@@ -24,12 +24,16 @@ class _ReceivedUpload:
     payload: bytes
     manifest: Manifest
     recipient_ids: frozenset[int]
+    # The aggregator that has the payload, if any.
+    aggregator_id: int | None = None
 
 
 class Summation:
     """Adds the uploads of one round, and writes what it learns about hospitals and links to `observations`."""
 
     def __init__(self, plan: RoundPlan, scheme: Scheme, roster: Roster, observations: RoundObservations) -> None:
+        self.participant_ids: tuple[int, ...] = ()
+        self._groups: tuple[tuple[int, ...], ...] = ()
         self._plan = plan
         self._scheme = scheme
         self._roster = roster
@@ -44,11 +48,18 @@ class Summation:
     def uploader_ids(self) -> Set[int]:
         return self._uploads.keys()
 
-    def add_upload(self, hospital_id: int, upload: Upload) -> bool:
-        """Add the first upload of a hospital. Return False if it has wrong symbols; the hospital remains a holder."""
+    def add_upload(self, hospital_id: int, upload: Upload, aggregator_id: int | None = None) -> bool:
+        """Add the first upload of a hospital. Return False if it has wrong symbols; the hospital remains a holder.
+
+        With `aggregator_id`, that aggregator has verified and added the upload.
+        """
         manifest = upload.signed_manifest.manifest
         if manifest.sender_id != hospital_id:
             raise ProtocolError(f"hospital_id={hospital_id} sent the manifest of sender_id={manifest.sender_id}")
+        if aggregator_id is not None:
+            recipient_ids = self._scheme.get_recipient_ids(hospital_id, manifest.skipped_ids)
+            self._uploads[hospital_id] = _ReceivedUpload(b"", manifest, frozenset(recipient_ids), aggregator_id)
+            return True
         recipient_ids = verify_manifest(upload.signed_manifest, self._plan, self._scheme, self._roster)
         try:
             self._masked_sum.add_upload(hospital_id, manifest.skipped_ids, manifest.tags, upload.payload)
@@ -81,10 +92,10 @@ class Summation:
         """Return those of `holder_ids` that have acknowledged every pad of this list."""
         return {holder_id for holder_id in holder_ids if self._usable_ids[holder_id].issuperset(participant_ids)}
 
-    def close_round(self, holder_ids: Collection[int]) -> Commit | None:
-        """Return the RoundClosed commit of a safe list that the connected `holder_ids` can unmask, if there is one."""
+    def select_list(self, holder_ids: Collection[int]) -> bool:
+        """Set `participant_ids` to a safe list that `holder_ids` can unmask. Return False if none exists."""
         if len(holder_ids) < self._plan.confirmation_threshold:
-            return None
+            return False
         selection = self._scheme.select_participants(
             {sender_id: upload.manifest.skipped_ids for sender_id, upload in self._uploads.items()},
             {
@@ -95,23 +106,39 @@ class Summation:
             self._plan.policy.min_participants,
             margin=self._plan.layout.spare_count,
         )
-        if selection is None:
-            return None
-        participant_ids, groups = selection
+        if selection is not None:
+            self.participant_ids, self._groups = selection
+        return selection is not None
+
+    def group_remote_senders(self) -> dict[int, tuple[int, ...]]:
+        """Return the listed hospitals whose payloads are at aggregators, by aggregator ID."""
+        sender_ids: dict[int, list[int]] = {}
+        for sender_id in self.participant_ids:
+            if (aggregator_id := self._uploads[sender_id].aggregator_id) is not None:
+                sender_ids.setdefault(aggregator_id, []).append(sender_id)
+        return {aggregator_id: tuple(group) for aggregator_id, group in sender_ids.items()}
+
+    def build_closed_commit(self, partial_sums: Collection[bytes] = ()) -> Commit:
+        """Return the RoundClosed commit. `partial_sums` has one item for each group of `group_remote_senders`."""
+        participant_ids, groups = self.participant_ids, self._groups
+        if len(partial_sums) != (group_count := len(self.group_remote_senders())):
+            raise ProtocolError(f"only {len(partial_sums)} of {group_count} aggregators returned their partial sums")
+        for partial_sum in partial_sums:
+            self._masked_sum.merge_partial_sum(partial_sum)
         for sender_id in self._uploads.keys() - set(participant_ids):
-            upload = self._uploads[sender_id]
-            self._masked_sum.remove_upload(sender_id, upload.manifest.skipped_ids, upload.payload)
+            if (upload := self._uploads[sender_id]).aggregator_id is None:
+                self._masked_sum.remove_upload(sender_id, upload.manifest.skipped_ids, upload.payload)
         manifests = [self._uploads[sender_id].manifest for sender_id in participant_ids]
         response_tags = self._coder.compute_response_tags(
             {manifest.sender_id: manifest.skipped_ids for manifest in manifests},
             {manifest.sender_id: manifest.tags for manifest in manifests},
         )
         blob = encode_canonically(ClosedSum(groups, response_tags, memoryview(self._masked_sum.encode())))
-        body = RoundClosed(self._plan.round_id, self._plan.plan_hash, participant_ids, compute_digest(blob))
+        body = RoundClosed(self._plan.round_id, self._plan.plan_hash, participant_ids, compute_digest(blob), self._plan)
         return Commit(body, (blob,))
 
     def explain_missing_list(self, holder_ids: Collection[int]) -> str:
-        """Return why `close_round` has returned None."""
+        """Return why `select_list` has returned False."""
         layout = self._plan.layout
         max_skip_count = max((len(upload.manifest.skipped_ids) for upload in self._uploads.values()), default=0)
         return (
