@@ -63,8 +63,8 @@ servers), 40 hospitals, 4 servers, 60 rounds, run side by side on the shared mac
 | The same with glibc's trim and mmap thresholds raised | 114, 115 | 47, 48 | 8, 7 | 340 |
 | WebSockets and health tests, 4 KB pads (narrow field) | 92, 84 | 39, 40 | 8, 8 | 270 |
 
-The sockets save about 30%, and the [health tests](key-health-tests.md) take a third of that back. One pair of 20 rounds
-on an idle 8-core machine gave only 413 against 399; the first writes to the 40 histories weigh more in so short a run. The
+The sockets save about 30%, and the [health tests](key-health-tests.md) take a third of that back. Three alternating
+pairs of 20 rounds on an idle 8-core machine gave less: 413 against 399, 468 against 352, and 392 against 378. The
 kernel's generator is half of a server's draw.
 
 Requests of at most 2 MiB, one at a time per server, replaced parallel requests of 64 MiB. With 12 hospitals and 5 MB
