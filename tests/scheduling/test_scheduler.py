@@ -270,6 +270,16 @@ def test_required_pad_size_follows_the_task_between_paced_rounds():
     assert scheduler.required_pad_bytes > 5 * pad_bytes
 
 
+def test_first_round_waits_for_links_that_are_still_starting():
+    scheduler = create_scheduler()
+    for hospital_id in range(15):
+        peer_ids = np.arange(hospital_id + 1, 40)
+        scheduler.observe_stock(hospital_id, peer_ids, 0 * peer_ids, 0 * peer_ids, 0, 0)
+
+    assert plan_layout(scheduler, 0).cause is WaitCause.KEY
+    assert len(plan_layout(scheduler, 3).contributor_ids) == 25
+
+
 def test_shortage_is_known_between_paced_rounds():
     scheduler = create_scheduler(interval_s=180)
     run_round(scheduler, 0)

@@ -12,7 +12,7 @@ from padsum.masking.layout import Layout
 from padsum.masking.policy import Policy
 from padsum.scheduling.decisions import PadSizer
 from padsum.scheduling.network import Floats, Indexes, Mask, Network
-from padsum.scheduling.planner import LOOKAHEAD_ROTATIONS, Pace, Proposal, add_reserve
+from padsum.scheduling.planner import LOOKAHEAD_ROTATIONS, Proposal, add_reserve
 from padsum.scheduling.settings import RoundSettings
 
 # Links whose stocks differ by less than this fraction of a pad are taken in random order, which mixes the graph.
@@ -37,7 +37,7 @@ class GraphPlanner:
         for hospital_id in layout.contributor_ids:
             del self._exclusion_counts[hospital_id]
 
-    def propose_round(self, network: Network, sizer: PadSizer, pace: Pace) -> Proposal:
+    def propose_round(self, network: Network, sizer: PadSizer, min_cycle_s: float) -> Proposal:
         ready = np.flatnonzero(network.is_ready)
         hospital_ids = network.hospital_ids[ready]
         pad_bytes = add_reserve(sizer(len(ready), 0, 1))

@@ -16,8 +16,10 @@ RESERVE_BYTES = 32
 RESERVE_FRACTION = 0.002
 # Below this period the CPU limits the rounds.
 MIN_PERIOD_S = 0.1
-# Paced rounds spend at most this fraction of the interval's key on a wider field or extra spares.
+# Paced rounds spend at most these fractions of the interval's key and of the stock on a wider field or extra spares.
+# The other half of the stock lets a new leader repeat a lost round.
 PACED_KEY_FRACTION = 0.7
+PACED_STOCK_FRACTION = 0.5
 
 
 @dataclass(frozen=True)
@@ -37,18 +39,12 @@ class Proposal:
     preferred_pad_bytes: int = 0
 
 
-@dataclass(frozen=True)
-class Pace:
-    """What the hospitals allow, whatever the key: rounds `min_cycle_s` apart, each of `quorum` contributors."""
-
-    min_cycle_s: float = 0.0
-    quorum: int = 0
-    needs_overlap: bool = False  # a round takes longer than the dropouts need between two rounds
-
-
 class Planner(Protocol):
-    def propose_round(self, network: Network, sizer: PadSizer, pace: Pace) -> Proposal:
-        """Return the best round whose key the links will hold within LOOKAHEAD_ROTATIONS."""
+    def propose_round(self, network: Network, sizer: PadSizer, min_cycle_s: float) -> Proposal:
+        """Return the best round whose key the links will hold within LOOKAHEAD_ROTATIONS.
+
+        The hospitals allow a round every `min_cycle_s`, so a round that key allows more often is no better.
+        """
 
     def record_open(self, layout: Layout, ready_ids: Collection[int]) -> None: ...
 

@@ -13,7 +13,6 @@ from statistics import median, median_low
 import numpy as np
 
 from padsum.scheduling.network import Floats
-from padsum.scheduling.planner import Pace
 
 # A wait is valued at contributors ** WAITING_EXPONENT per second of the cycle; 1 would count only updates.
 WAITING_EXPONENT = 1.2
@@ -46,6 +45,15 @@ MIN_SIZE_FRACTION = 0.7
 UNSAFE_GRACE_S = 5.0
 
 
+@dataclass(frozen=True)
+class Pace:
+    """What the hospitals allow, whatever the key: rounds `min_cycle_s` apart, each of `quorum` contributors."""
+
+    min_cycle_s: float = 0.0
+    quorum: int = 0
+    needs_overlap: bool = False  # a round takes longer than the dropouts need between two rounds
+
+
 @dataclass
 class _Absence:
     """`started_at` is the end of the round `round_id`, which is an estimate while that round is in flight."""
@@ -69,7 +77,7 @@ class ReadinessTracker:
         self._round_s = 0.0
         self._key_cycle_s, self._contributor_count = 0.0, 0
         self._dropout_counts: deque[int] = deque(maxlen=16)
-        self._opening_times: deque[float] = deque(maxlen=6)
+        self._opening_times: deque[float] = deque(maxlen=12)
         self._observed_at = -math.inf
 
     def record_open(self, round_id: int, contributor_ids: Collection[int], key_cycle_s: float, now: float) -> None:
@@ -125,9 +133,10 @@ class ReadinessTracker:
         delays_s = np.array([0.0] + [delay_s for delay_s, _ in arrivals])
         counts = ready_count + np.arange(len(delays_s))
         time_cost = KEY_LIMITED_TIME_COST if is_key_limited else 1
-        cycle_s = (now - self._opening_times[0]) / len(self._opening_times) if self._opening_times else FIRST_CYCLE_S
-        cycle_s = max(cycle_s, min_cycle_s, 1e-3)
-        elapsed_s = now - self._opening_times[-1] if self._opening_times else 0
+        intervals_s = np.diff([*self._opening_times, now])
+        # The longest interval may be an outage or a pause of the job.
+        cycle_s = float(np.sort(intervals_s)[:-1].mean()) if len(intervals_s) > 1 else FIRST_CYCLE_S
+        cycle_s, elapsed_s = max(cycle_s, min_cycle_s, self._key_cycle_s, 1e-3), float(intervals_s[-1:].sum())
         costs_s = np.maximum(time_cost * delays_s, delays_s - max(MAX_GAP_CYCLES * cycle_s - elapsed_s, 0))
         values = counts**WAITING_EXPONENT / (cycle_s + costs_s)
         values[counts < min(max(self.pace.quorum, safe_count), counts[-1])] = 0

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from numpy.typing import ArrayLike
 
@@ -22,7 +22,7 @@ from padsum.scheduling.decisions import (
 from padsum.scheduling.failures import FailureHistory
 from padsum.scheduling.graph_planner import GraphPlanner
 from padsum.scheduling.network import Network
-from padsum.scheduling.planner import Planner, Proposal, get_min_period_s
+from padsum.scheduling.planner import PACED_STOCK_FRACTION, Planner, Proposal, get_min_period_s
 from padsum.scheduling.readiness import ReadinessTracker
 from padsum.scheduling.reasons import explain_missing_hospitals, explain_missing_key, find_excluded_hospitals
 from padsum.scheduling.settings import RoundSettings
@@ -40,6 +40,9 @@ FREQUENT_FAILURE_RATE = 0.5
 MAX_AWAITED_PERIODS = 1.75
 # For this long after a saved round, a hospital without a new report or update is not named as missing.
 REPORT_GRACE_S = 1.0
+# At a start or after an outage, links appear report by report. A much smaller round waits this long for the others.
+LINK_STARTUP_S = 3.0
+MIN_STARTUP_FRACTION = 0.9
 
 
 @dataclass(frozen=True)
@@ -79,6 +82,7 @@ class Scheduler:
         self._ready_ids: set[int] = set()
         self._blocked_links: Collection[Link] = ()
         self._opened_at = self._ended_at = self._preview_at = -math.inf
+        self._feasible_since = math.inf
         self._vector_bytes = 0
         self._key_wait: Wait | None = None
 
@@ -113,6 +117,7 @@ class Scheduler:
         `expects_overlap` says that the leader could open a further round before this one ends. Overlapping rounds
         suffer each other's failures, so both need more spares.
         """
+        self._stock.remove_hospitals(self._member_ids.difference(member_ids))
         members = self._member_ids = set(member_ids)
         self._blocked_links = blocked_links
         available_ids = self._stock.select_reporting(members.intersection(live_ids), now)
@@ -172,24 +177,29 @@ class Scheduler:
         self, network: Network, narrow_sizer: PadSizer, wide_sizer: PadSizer, now: float
     ) -> PlannedRound | Wait:
         proposal = self._propose_round(network, narrow_sizer)
+        self._feasible_since = min(self._feasible_since, now) if math.isfinite(proposal.period_s) else math.inf
         if (layout := proposal.layout) is None:
             retry_s = proposal.period_s * proposal.rotation_length / ATTEMPTS_PER_ROTATION
             retry_at = now + min(max(retry_s, MIN_RETRY_S), IDLE_RETRY_S)
             self._key_wait = explain_missing_key(network, proposal, self._settings.interval_s, retry_at)
             return self._key_wait
+        settled_at = self._feasible_since + LINK_STARTUP_S
+        if now < settled_at and len(layout.contributor_ids) < MIN_STARTUP_FRACTION * len(self._ready_ids):
+            return Wait("waiting for key: more links may be starting", WaitCause.KEY, settled_at)
 
         wide_layout = None
         wide_period_s = proposal.period_s * wide_sizer(len(self._ready_ids), 0, 1) / self._vector_bytes
         # Unpaced rounds with plentiful key are limited by the CPU, of which the narrow field needs less.
         if self._settings.interval_s and wide_period_s <= get_min_period_s(self._settings):
-            wide_layout = self._planner.propose_round(network, wide_sizer, self._readiness.pace).layout
+            network = replace(network, stock_bytes=network.stock_bytes * PACED_STOCK_FRACTION)
+            wide_layout = self._planner.propose_round(network, wide_sizer, self._readiness.pace.min_cycle_s).layout
         if wide_layout is not None and len(wide_layout.contributor_ids) >= len(layout.contributor_ids):
             layout = wide_layout
         safe_count = len(layout.contributor_ids) - self._failures.bound_unlisted_count(len(layout.contributor_ids))
         return PlannedRound(layout, max(safe_count, self._policy.min_participants), is_wide=layout is wide_layout)
 
     def _propose_round(self, network: Network, sizer: PadSizer) -> Proposal:
-        proposal = self._planner.propose_round(network, sizer, self._readiness.pace)
+        proposal = self._planner.propose_round(network, sizer, self._readiness.pace.min_cycle_s)
         pads_per_link = 2 if self._settings.scheme == "striped" else 1
         self.required_pad_bytes = max(proposal.link_bytes // pads_per_link, proposal.preferred_pad_bytes)
         self._vector_bytes = sizer(int(network.is_ready.sum()), 0, 1)

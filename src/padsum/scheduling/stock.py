@@ -136,7 +136,7 @@ class StockTable:
         for hospital_id, links in self._links_by_reporter.items():
             links.subtract_debits(reservation.get_debits(hospital_id, links.peer_ids))
         total_rate = sum(float(links.rates.sum()) for links in self._links_by_reporter.values())
-        return len(sender_ids) * pad_bytes / max(total_rate, 1.0)
+        return len(sender_ids) * pad_bytes / total_rate if total_rate else 0.0
 
     def end_round(self, round_id: int, now: float) -> None:
         """The reservation remains for reports that are still in transit."""
@@ -146,6 +146,10 @@ class StockTable:
                 break
             del self._reservations[earlier_id]
             self._pruned_round_id = earlier_id
+
+    def remove_hospitals(self, hospital_ids: Collection[int]) -> None:
+        for hospital_id in hospital_ids:
+            self._links_by_reporter.pop(hospital_id, None)
 
     def expire_reports(self) -> None:
         self._reported_at.clear()

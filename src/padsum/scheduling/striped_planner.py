@@ -15,16 +15,15 @@ from padsum.scheduling.failures import FailureHistory, get_max_spare_count
 from padsum.scheduling.forecast import FluidModel, list_regions, select_connected_hubs
 from padsum.scheduling.network import Floats, Mask, Network
 from padsum.scheduling.packing import Demand, Packing, SlackModel, pack_round
-from padsum.scheduling.planner import LOOKAHEAD_ROTATIONS, Pace, Proposal, add_reserve, get_min_period_s
+from padsum.scheduling.planner import LOOKAHEAD_ROTATIONS, PACED_STOCK_FRACTION, Proposal, add_reserve, get_min_period_s
 from padsum.scheduling.settings import RoundSettings
 
 MAX_HOLDER_COUNT = 64
 # A round waits for the key of the senders that the fluid model has in this fraction of the rounds: the other ends of
 # their slow links can leave them more than half. Slower senders join whenever they have the key.
 MIN_AWAITED_PARTICIPATION = 0.75
-# A round may omit a few of the awaited senders. That evens out the stock, which dropouts make uneven.
-MAX_OMITTED_FRACTION = 0.07
-MAX_OMITTED_COUNT = 3
+# A round of hundreds does not wait for the last few of them.
+MIN_AWAITED_FRACTION = 0.99
 # An update has the weight inclusion_rate ** -FAIRNESS_EXPONENT, for its hospital's moving average of inclusion.
 FAIRNESS_EXPONENT = 2.5
 INCLUSION_RATE_WEIGHT = 0.1
@@ -87,11 +86,11 @@ class StripedPlanner:
             rate = self._inclusion_rates[hospital_id]
             self._inclusion_rates[hospital_id] += weight * (participations.get(hospital_id, 0) - rate)
 
-    def propose_round(self, network: Network, sizer: PadSizer, pace: Pace) -> Proposal:
+    def propose_round(self, network: Network, sizer: PadSizer, min_cycle_s: float) -> Proposal:
         inclusion_rates = np.array([self._inclusion_rates[i] for i in network.hospital_ids.tolist()])
         weights = np.maximum(inclusion_rates, MIN_INCLUSION_RATE) ** -FAIRNESS_EXPONENT
-        min_period_s = max(get_min_period_s(self._settings), pace.min_cycle_s)
-        search = _Search(network, sizer, weights, self._policy, self._failures, min_period_s, pace.quorum)
+        min_period_s = max(get_min_period_s(self._settings), min_cycle_s)
+        search = _Search(network, sizer, weights, self._policy, self._failures, min_period_s)
         target = search.find_target()
         if target is None:
             return Proposal(None, math.inf, 2 * search.min_pad_bytes)
@@ -116,7 +115,6 @@ class _Search:
     policy: Policy
     failures: FailureHistory
     min_period_s: float
-    quorum: int
     preferred_pad_bytes: int = 0
 
     def __post_init__(self) -> None:
@@ -166,7 +164,7 @@ class _Search:
                 safer = replace(
                     target, demand=demand, spare_count=target.spare_count + extra_count, pad_bytes=pad_bytes
                 )
-                if packing := self._pack_target(safer, self.network.stock_bytes):
+                if packing := self._pack_target(safer, self.network.stock_bytes * PACED_STOCK_FRACTION):
                     return replace(safer, packing=packing)
         return target
 
@@ -197,7 +195,6 @@ class _Search:
         values = participations @ self.weights[is_ready] * efficiencies / np.maximum(periods_s, self.min_period_s)
         # Rounding lets the smallest pads win where key is not the limit.
         values = values.astype(np.float32)
-        omitted_count = min(max(self._ready_count - self.quorum, 0), MAX_OMITTED_COUNT)
         for index in np.argsort(-values, kind="stable")[: np.count_nonzero(values)]:
             weights = self.weights * is_ready
             weights[is_ready] *= participations[index] >= MIN_AWAITED_PARTICIPATION
@@ -208,7 +205,7 @@ class _Search:
                 failure_rates=self._failure_rates,
                 is_ready=is_ready,
                 weights=weights,
-                min_awaited_fraction=1 - min(MAX_OMITTED_FRACTION, (omitted_count + 0.5) / self._ready_count),
+                min_awaited_fraction=MIN_AWAITED_FRACTION,
                 min_contributor_count=min_count,
                 slack=slack,
             )
