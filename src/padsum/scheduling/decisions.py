@@ -24,7 +24,8 @@ class WaitCause(StrEnum):
 class Wait(msgspec.Struct, frozen=True):
     """No round opens now. Call `plan_next_round` again after any change, and at `retry_at` at the latest.
 
-    `is_key_expiring` means that links are full, yet hold less than a round needs.
+    `is_key_expiring` means that links are full, yet hold less than a round needs. `is_endless` means that the present
+    rates sustain no round at all.
     """
 
     reason: str
@@ -33,6 +34,7 @@ class Wait(msgspec.Struct, frozen=True):
     links: tuple[Link, ...] = ()
     hospital_ids: tuple[int, ...] = ()
     is_key_expiring: bool = False
+    is_endless: bool = False
 
 
 class PlannedRound(msgspec.Struct, frozen=True):

@@ -66,7 +66,7 @@ def explain_missing_key(network: Network, proposal: Proposal, interval_s: float,
     if starved_ids:
         reason += f"; most links are dead at {format_ids('hospital', starved_ids)}"
     cause = WaitCause.KEY_SHORTAGE if is_shortage else WaitCause.KEY
-    return Wait(reason, cause, retry_at, links, starved_ids, is_key_expiring)
+    return Wait(reason, cause, retry_at, links, starved_ids, is_key_expiring, math.isinf(proposal.period_s))
 
 
 def find_excluded_hospitals(
