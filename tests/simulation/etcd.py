@@ -37,7 +37,7 @@ class Cluster:
         raise EtcdError("member not found")
 
     def run_transaction(self, comparisons, success, failure):
-        is_success, values = all(map(self._compare, comparisons)), {}
+        is_success, values = all(map(self._evaluate_comparison, comparisons)), {}
         for operation in success if is_success else failure:
             [(kind, request)] = operation.items()
             key = request["key"]
@@ -47,7 +47,7 @@ class Cluster:
                 values[base64.b64decode(key).decode()] = self.values[key]
         return TransactionResult(is_success, values)
 
-    def _compare(self, comparison):
+    def _evaluate_comparison(self, comparison):
         value = self.values.get(comparison["key"])
         if comparison["target"] == "VERSION" or value is None:
             return comparison["target"] == "VERSION" and value is None
@@ -111,7 +111,7 @@ class EtcdServer:
         self.kill()
         await asyncio.sleep(0.005 if self.process.is_alive else 0)
 
-    async def watch(self):
+    async def watch_member(self):
         pass
 
     def _report_status(self, member):
@@ -127,10 +127,12 @@ class EtcdClient:
         self._cluster, self._member = cluster, member
 
     async def run_transaction(self, comparisons, success, failure, timeout_s):
-        return await self._submit(lambda cluster: cluster.run_transaction(comparisons, success, failure), timeout_s)
+        return await self._submit_request(
+            lambda cluster: cluster.run_transaction(comparisons, success, failure), timeout_s
+        )
 
     async def list_members(self):
-        return await self._submit(Cluster.describe_members)
+        return await self._submit_request(Cluster.describe_members)
 
     async def add_learner(self, peer_url):
         def add(cluster):
@@ -139,7 +141,7 @@ class EtcdClient:
             cluster.members.append(_create_member(self._timeline, peer_url, is_learner=True))
             return cluster.describe_members()
 
-        return await self._submit(add)
+        return await self._submit_request(add)
 
     async def promote_learner(self, member_id):
         def promote(cluster):
@@ -147,7 +149,7 @@ class EtcdClient:
                 raise EtcdError("can only promote a learner member which is in sync with leader")
             member.is_learner = False
 
-        await self._submit(promote)
+        await self._submit_request(promote)
 
     async def remove_member(self, member_id):
         def remove(cluster):
@@ -155,9 +157,9 @@ class EtcdClient:
             if member.server is not None:
                 member.server.kill()
 
-        await self._submit(remove)
+        await self._submit_request(remove)
 
-    async def _submit(self, operation, timeout_s=REQUEST_TIMEOUT_S):
+    async def _submit_request(self, operation, timeout_s=REQUEST_TIMEOUT_S):
         timeline, machine, cluster = self._timeline, self.process.machine, self._cluster
         if self._member.server is None:
             raise EtcdError("etcd is not running")

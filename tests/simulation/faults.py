@@ -67,7 +67,9 @@ class Faults:
         generator = self._generator
         kinds = self._kinds or generator.choices(list(WEIGHTS), list(WEIGHTS.values()), k=generator.randint(1, 5))
         for _ in range(generator.randint(2, end_time + 3)):
-            self._timeline.schedule(generator.uniform(start_time, end_time), None, self._arm, generator.choice(kinds))
+            self._timeline.schedule(
+                generator.uniform(start_time, end_time), None, self._arm_fault, generator.choice(kinds)
+            )
 
     def add_trigger(self, trigger, callback):
         """Call `callback(process)` when a process next sends a message of the type `trigger`."""
@@ -81,33 +83,33 @@ class Faults:
         self._is_active = False
         self._armed.clear()
         for repair in list(self._repairs):
-            self._repair(repair)
+            self._run_repair(repair)
 
-    def inject(self, kind, duration_s):
+    def inject_fault(self, kind, duration_s):
         if self._is_active:
             self.counts[kind] += 1
             self._simulation.log(f"FAULT {kind} duration_s={duration_s:.2f}")
             getattr(self, f"inject_{kind}")(duration_s)
 
-    def _arm(self, kind):
+    def _arm_fault(self, kind):
         generator, timeline = self._generator, self._timeline
         duration_s, delay_s = (
             generator.choice(DURATIONS_S) * generator.uniform(0.7, 1.3),
             generator.choice((0, 0, 0.02)),
         )
         if generator.random() < 0.35:
-            self.inject(kind, duration_s)
+            self.inject_fault(kind, duration_s)
         else:
             self.add_trigger(
                 generator.choice(TRIGGERS),
-                lambda _: timeline.schedule(timeline.now + delay_s, None, self.inject, kind, duration_s),
+                lambda _: timeline.schedule(timeline.now + delay_s, None, self.inject_fault, kind, duration_s),
             )
 
     def _repair_after(self, duration_s, repair):
         self._repairs[repair] = None
-        self._timeline.schedule(self._timeline.now + duration_s, None, self._repair, repair)
+        self._timeline.schedule(self._timeline.now + duration_s, None, self._run_repair, repair)
 
-    def _repair(self, repair):
+    def _run_repair(self, repair):
         if repair in self._repairs:
             del self._repairs[repair]
             repair()
@@ -117,16 +119,16 @@ class Faults:
         self._repair_after(duration_s, lambda: setattr(target, name, normal_value))
 
     def _select_hospitals(self):
-        return self._select(self._simulation.hospitals, self._generator.choice((1, 1, 1, 2, 3, 7)))
+        return self._sample_machines(self._simulation.hospitals, self._generator.choice((1, 1, 1, 2, 3, 7)))
 
     def _select_coordinators(self):
         coordinators = self._simulation.coordinators
         leaders = [machine for machine in coordinators if machine.term is not None]
         if leaders and self._generator.random() < 0.5:
-            return self._select(leaders, 1)
-        return self._select(coordinators, self._generator.choice((1, 1, 2)))
+            return self._sample_machines(leaders, 1)
+        return self._sample_machines(coordinators, self._generator.choice((1, 1, 2)))
 
-    def _select(self, machines, count):
+    def _sample_machines(self, machines, count):
         selected = self._generator.sample(machines, count)
         self._simulation.log(f"  at {[machine.name for machine in selected]}")
         return selected
@@ -134,7 +136,7 @@ class Faults:
     def _select_machines(self):
         return self._select_hospitals() if self._generator.random() < 0.35 else self._select_coordinators()
 
-    def _crash(self, machine, duration_s, *, is_power_loss, files=None):
+    def _crash_machine(self, machine, duration_s, *, is_power_loss, files=None):
         """The machine may return with an old or empty disk, unless a majority of the replicas would then have one."""
         self._stop_machine(machine, duration_s, is_power_loss=is_power_loss)
         coordinators = self._simulation.coordinators
@@ -151,7 +153,7 @@ class Faults:
         machine.stop(is_power_loss=is_power_loss)
         self._repair_after(duration_s * self._generator.uniform(0.5, 1), lambda: machine.start())
 
-    def _partition(self, inside, outside, duration_s, directions=(1, -1)):
+    def _partition_machines(self, inside, outside, duration_s, directions=(1, -1)):
         network = self._simulation.network
         cut = network.add_partition(inside, outside, directions)
         self._repair_after(duration_s, repair := lambda: network.partitions.remove(cut))
@@ -164,41 +166,41 @@ class Faults:
 
     def inject_hospital_crash(self, duration_s):
         for machine in self._select_hospitals():
-            self._crash(machine, duration_s, is_power_loss=self._generator.random() < 0.3)
+            self._crash_machine(machine, duration_s, is_power_loss=self._generator.random() < 0.3)
 
     def inject_coordinator_crash(self, duration_s):
         for machine in self._select_coordinators():
-            self._crash(machine, duration_s, is_power_loss=self._generator.random() < 0.3)
+            self._crash_machine(machine, duration_s, is_power_loss=self._generator.random() < 0.3)
 
     def inject_total_power_loss(self, duration_s):
         hospitals = self._simulation.hospitals if self._generator.random() < 0.3 else []
         for machine in self._simulation.coordinators + hospitals:
-            self._crash(machine, duration_s, is_power_loss=True)
+            self._crash_machine(machine, duration_s, is_power_loss=True)
 
     def inject_majority_crash(self, duration_s):
         """One coordinator stays away while others restart, so the recovery needs the hospitals as witnesses."""
         coordinators = self._simulation.coordinators
-        absent, *restarted = self._select(
+        absent, *restarted = self._sample_machines(
             coordinators, self._generator.randint(len(coordinators) // 2 + 1, len(coordinators))
         )
-        self._crash(absent, 12.0, is_power_loss=False)
+        self._crash_machine(absent, 12.0, is_power_loss=False)
         for machine in restarted:
-            self._crash(machine, 0.1, is_power_loss=False)
+            self._crash_machine(machine, 0.1, is_power_loss=False)
         self.min_end_time = max(self.min_end_time, self._timeline.now + 4)
 
     def inject_stale_majority(self, duration_s):
         """A minority falls behind. Then one of the others returns with its disk of now, and the rest stay away."""
         coordinators = self._simulation.coordinators
-        restarted, *others = self._select(coordinators, len(coordinators))
+        restarted, *others = self._sample_machines(coordinators, len(coordinators))
         stale, absent = others[: len(others) // 2], others[len(others) // 2 :]
         files = dict(restarted.disk.files)
 
         def crash_majority():
-            self._crash(restarted, 0.1, is_power_loss=False, files=files)
+            self._crash_machine(restarted, 0.1, is_power_loss=False, files=files)
             for machine in absent:
-                self._crash(machine, 12.0, is_power_loss=False)
+                self._crash_machine(machine, 12.0, is_power_loss=False)
 
-        self._partition(stale, [restarted, *absent], duration_s + 1)
+        self._partition_machines(stale, [restarted, *absent], duration_s + 1)
         self._continue_after(duration_s + 1, crash_majority, 4)
 
     def inject_deposed_leader(self, duration_s):
@@ -209,17 +211,17 @@ class Faults:
 
         def restart_hospitals():
             for machine in self._select_hospitals():
-                self._partition([machine], others, 2)
-                self._crash(machine, 0.05, is_power_loss=False)
+                self._partition_machines([machine], others, 2)
+                self._crash_machine(machine, 0.05, is_power_loss=False)
 
         if leaders:
             leaders[0].process.pause(pause_s)
-            self._partition(leaders, others, pause_s + 2)
+            self._partition_machines(leaders, others, pause_s + 2)
             self._continue_after(pause_s, restart_hospitals, 1)
 
     def inject_torn_write(self, duration_s):
         for machine in self._select_machines():
-            interrupt = lambda machine=machine: self._crash(machine, duration_s, is_power_loss=False)  # noqa: E731
+            interrupt = lambda machine=machine: self._crash_machine(machine, duration_s, is_power_loss=False)  # noqa: E731
             self._set_temporarily(machine.disk, "interrupt_write", interrupt, None, 3.0)
 
     def inject_hospital_pause(self, duration_s):
@@ -245,7 +247,7 @@ class Faults:
 
     def inject_hospital_copy(self, duration_s):
         simulation = self._simulation
-        [original] = self._select(simulation.hospitals, 1)
+        [original] = self._sample_machines(simulation.hospitals, 1)
         copy = HospitalMachine(simulation, original.node_id, f"-copy-{self.counts['hospital_copy']}")
         copy.disk.restore(self._generator.choice([original.disk.files, *original.snapshots]))
         shown_round_ids = simulation.checker.shown_round_ids
@@ -281,7 +283,7 @@ class Faults:
         outside = [machine for machine in simulation.network.machines.values() if machine not in inside]
         if generator.random() < 0.3:
             outside = generator.sample(outside, len(outside) // 2)
-        self._partition(inside, outside, 1.5 * duration_s, generator.choice(((1,), (-1,), (1, -1), (1, -1))))
+        self._partition_machines(inside, outside, 1.5 * duration_s, generator.choice(((1,), (-1,), (1, -1), (1, -1))))
 
     def inject_connection_resets(self, duration_s):
         network, probability = self._simulation.network, self._generator.choice((0.05, 0.2, 1.0))

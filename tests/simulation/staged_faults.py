@@ -16,19 +16,19 @@ class StagedFaults(Faults):
             return is_healthy and leaders and leaders[0]
 
         def end_term(leader):
-            restarted, *others = self._select(coordinators, len(coordinators))
+            restarted, *others = self._sample_machines(coordinators, len(coordinators))
             stale, absent = others[: len(others) // 2], others[len(others) // 2 :]
             files, round_count = dict(restarted.disk.files), len(self._simulation.checker.rounds)
-            end_partition = self._partition(stale, [restarted, *absent], 8.0)
+            end_partition = self._partition_machines(stale, [restarted, *absent], 8.0)
 
             def crash_majority(_):
-                self._crash(restarted, 0.1, is_power_loss=False, files=files)
+                self._crash_machine(restarted, 0.1, is_power_loss=False, files=files)
                 for machine in absent:
                     self._stop_machine(machine, 25.0)
                 for machine in stale:
                     # This discards the frames that the partition holds.
                     self._stop_machine(machine, 0.1)
-                self._repair(end_partition)
+                self._run_repair(end_partition)
                 self._run_when(has_witness_generation, interrupt_recovery, 8.0)
 
             self._run_when(lambda: len(self._simulation.checker.rounds) > round_count, crash_majority, 8.0)
@@ -45,7 +45,7 @@ class StagedFaults(Faults):
                 for machine in coordinators:
                     machine.etcd.kill()
             else:
-                self.inject(self._generator.choice(("coordinator_crash", "full_disk", "partition")), duration_s)
+                self.inject_fault(self._generator.choice(("coordinator_crash", "full_disk", "partition")), duration_s)
             self.min_end_time = max(self.min_end_time, self._timeline.now + 6)
 
         self._run_when(find_idle_leader, end_term, 3.0)
@@ -62,7 +62,7 @@ class StagedFaults(Faults):
             if self._generator.random() < 0.3:
                 leader.process.pause(3 + duration_s)
             else:
-                self._crash(leader, duration_s, is_power_loss=False)
+                self._crash_machine(leader, duration_s, is_power_loss=False)
 
         # Rounds overlap only while neither pacing nor key limits them.
         if not self._simulation.settings.interval_s:

@@ -47,7 +47,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
         self._machine = ReplicaMachine(config.coordinator_id, replica_ids, environment.create_token())
         directory = config.data_directory / REPLICA_DIRECTORY_NAME
         self._store: ReplicaStore[EntryT, StateT] = ReplicaStore(directory, log_format, observer, environment.disk)
-        self._peers = PeerSet(config, environment, self._poll)
+        self._peers = PeerSet(config, environment, self._store.recent_blob_sizes, self._advance_machine)
         self._etcd = environment.create_etcd(config)
         self._membership = EtcdMembership(config, environment, self._etcd, self._peers, self._machine)
         self._leadership: Leadership[EntryT, StateT] | None = None
@@ -70,7 +70,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
     def _get_conflict(self) -> str | None:
         """Return why the application commits nothing although this replica leads."""
 
-    def _poll(self) -> None:
+    def _advance_machine(self) -> None:
         """An error ends `run`. In a callback of the event loop it would only be logged."""
         try:
             if self._is_running and not self._failure.done():
@@ -114,7 +114,9 @@ class Driver(ABC, Generic[EntryT, StateT]):
             case effects.RunEtcd(generation, is_bootstrap):
                 self._membership.set_generation(generation, is_bootstrap)
             case effects.ProposeFirstEntry() | effects.ProposeVoters() if (role := self._machine.leader) is not None:
-                self._leadership = self._leadership or Leadership(self._machine, role, self._store, self._poll)
+                self._leadership = self._leadership or Leadership(
+                    self._machine, role, self._store, self._advance_machine
+                )
                 self._leadership.propose_entry(partial(self._create_control_entry, effect, role.term), ())
             case effects.WithdrawEntries(reason) if self._leadership is not None:
                 self._leadership.handle_withdrawal(reason)
@@ -179,7 +181,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
             self._machine.handle_failure(operation.slot, str(error))
         elif not self._failure.done():
             self._failure.set_exception(error)
-        self._poll()
+        self._advance_machine()
 
     def _broadcast_changes(self) -> None:
         """Send the report at once, unless only its log positions and echoes have changed. Those go out in replies."""

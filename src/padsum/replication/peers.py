@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import TypeVar
 
 from padsum.clock import get_monotonic_time
@@ -22,6 +22,8 @@ MAX_FAILURE_TIMEOUT_S = 15.0
 # The failure timeout is this multiple of the longest event loop stall that a replica has had within STALL_WINDOW_S.
 STALL_FACTOR = 3.0
 STALL_WINDOW_S = 30.0
+# Large blobs predict stalls that have not been measured yet, or that recur less often than STALL_WINDOW_S.
+BLOB_BYTES_PER_TIMEOUT_S = 3e6
 HANDSHAKE_STALL_COUNT = 20
 # A transfer may take any time, as long as its peer sends a byte this often.
 TRANSFER_IDLE_TIMEOUT_S = 45.0
@@ -67,12 +69,18 @@ class Peer:
 class PeerSet:
     """Calls `on_change` after each heartbeat, failure and tick."""
 
-    def __init__(self, config: CoordinatorConfig, environment: Environment, on_change: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        config: CoordinatorConfig,
+        environment: Environment,
+        blob_sizes: Iterable[int],
+        on_change: Callable[[], None],
+    ) -> None:
         self.by_id: dict[int, Peer] = {}
         self.heartbeats: dict[int, Heartbeat] = {}
         self.stall_s = 0.0
         self.failure_timeout_s = MIN_FAILURE_TIMEOUT_S
-        self._environment, self._on_change = environment, on_change
+        self._environment, self._blob_sizes, self._on_change = environment, blob_sizes, on_change
         self._broadcast_count = 0
         self._broadcast = Notifier()
         self._stalls: deque[tuple[float, float]] = deque()
@@ -126,7 +134,8 @@ class PeerSet:
         self.stall_s = max((busy_s for _, busy_s in self._stalls), default=0.0)
         recent = [item for key, item in self.heartbeats.items() if self.by_id[key].heard_at > now - STALL_WINDOW_S]
         timeout_s = STALL_FACTOR * max([self.stall_s, *(heartbeat.stall_s for heartbeat in recent)])
-        self.failure_timeout_s = min(max(timeout_s, MIN_FAILURE_TIMEOUT_S), MAX_FAILURE_TIMEOUT_S)
+        blob_time_s = max(self._blob_sizes) / BLOB_BYTES_PER_TIMEOUT_S
+        self.failure_timeout_s = min(max(timeout_s, blob_time_s, MIN_FAILURE_TIMEOUT_S), MAX_FAILURE_TIMEOUT_S)
         live_peers = self.get_live_peers()
         for peer in self.by_id.values():
             if peer not in live_peers:

@@ -58,7 +58,7 @@ class Replica(Driver[EntryT, StateT]):
             await store.open()
             await store.probe_disk()
             self._is_running = True
-            self._poll()
+            self._advance_machine()
             with unwrap_task_errors():
                 async with asyncio.TaskGroup() as tasks:
                     tasks.create_task(self._peers.run(self._build_heartbeat))
@@ -149,7 +149,7 @@ class Replica(Driver[EntryT, StateT]):
                 self._peers.receive_heartbeat(peer_id, request)
             case Append():
                 self._machine.handle_append(peer_id, request)
-                self._poll()
+                self._advance_machine()
                 await self._polled.wait_until(lambda: self._machine.append is not request)
             case AddEtcdLearner() | PromoteEtcdLearner():
                 return await self._membership.handle_request(peer_id, request)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import operator
+from collections import deque
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -23,6 +24,7 @@ from padsum.tasks import Notifier
 
 REPLICA_DIRECTORY_NAME = "replica"
 READ_BATCH_COUNT = 128
+RECENT_BLOB_COUNT = 512
 # Blobs are refused below this much free space. The rest lets etcd allocate a 64 MB log file and a prune be committed.
 RESERVED_BYTES = 96 * 2**20
 # A write counts as failed after this long, plus the time for its blob at the minimum rate.
@@ -67,6 +69,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
         # What a reader has found damaged and the scrubber has not yet repaired.
         self.damaged_segments: set[int] = set()
         self.damaged_blobs: dict[bytes, EntryT] = {}
+        self.recent_blob_sizes = deque([0], maxlen=RECENT_BLOB_COUNT)
         self._observer = observer
         # The uncommitted records and the latest committed ones, by index.
         self._records: dict[int, Record[EntryT]] = {}
@@ -258,7 +261,9 @@ class ReplicaStore(Generic[EntryT, StateT]):
         return index == 0 or any(record.entry.entry_hash == entry_hash for record in await self.read_records(index, 1))
 
     async def read_blob(self, digest: bytes) -> bytes | None:
-        return await self.run(lambda: self.blobs.read(digest))
+        data = await self.run(lambda: self.blobs.read(digest))
+        self.recent_blob_sizes.append(len(data or b""))
+        return data
 
     async def delete_transient_blobs(self) -> None:
         """Delete those of the committed entries that are no longer active."""
@@ -285,7 +290,8 @@ class ReplicaStore(Generic[EntryT, StateT]):
                 self.blobs.write(entry, digest, data)
 
         await self.run_write(write_verified, sum(len(data) for _, _, data in items))
-        for _, digest, _ in items:
+        for _, digest, data in items:
+            self.recent_blob_sizes.append(len(data))
             self.damaged_blobs.pop(digest, None)
             if self._observer is not None:
                 self._observer.record(BlobWritten(digest))

@@ -41,23 +41,23 @@ class TransactionResult(Struct, frozen=True):
     values: dict[str, bytes]
 
 
-def _encode(data: str | bytes) -> str:
+def _encode_base64(data: str | bytes) -> str:
     return base64.b64encode(data.encode() if isinstance(data, str) else data).decode()
 
 
 def build_comparison(key: str, value: bytes | None, relation: str = "EQUAL") -> Json:
     """Require that the value of `key` is in `relation` to `value`, or that `key` does not exist if `value` is None."""
     if value is None:
-        return {"key": _encode(key), "target": "VERSION", "result": "EQUAL", "version": 0}
-    return {"key": _encode(key), "target": "VALUE", "result": relation, "value": _encode(value)}
+        return {"key": _encode_base64(key), "target": "VERSION", "result": "EQUAL", "version": 0}
+    return {"key": _encode_base64(key), "target": "VALUE", "result": relation, "value": _encode_base64(value)}
 
 
 def build_get(key: str) -> Json:
-    return {"request_range": {"key": _encode(key)}}
+    return {"request_range": {"key": _encode_base64(key)}}
 
 
 def build_put(key: str, value: bytes) -> Json:
-    return {"request_put": {"key": _encode(key), "value": _encode(value)}}
+    return {"request_put": {"key": _encode_base64(key), "value": _encode_base64(value)}}
 
 
 def _parse_members(reply: Json) -> list[EtcdMember]:
@@ -76,7 +76,7 @@ class EtcdClient:
     async def close(self) -> None:
         await self._session.close()
 
-    async def _post(self, path: str, body: Json, timeout_s: float = REQUEST_TIMEOUT_S) -> Json:
+    async def _post_json(self, path: str, body: Json, timeout_s: float = REQUEST_TIMEOUT_S) -> Json:
         timeout = aiohttp.ClientTimeout(total=timeout_s)
         try:
             async with self._session.post(f"/v3/{path}", json=body, timeout=timeout) as response:
@@ -91,7 +91,9 @@ class EtcdClient:
     async def run_transaction(
         self, comparisons: Sequence[Json], success: Sequence[Json], failure: Sequence[Json], timeout_s: float
     ) -> TransactionResult:
-        reply = await self._post("kv/txn", {"compare": comparisons, "success": success, "failure": failure}, timeout_s)
+        reply = await self._post_json(
+            "kv/txn", {"compare": comparisons, "success": success, "failure": failure}, timeout_s
+        )
         values = {
             base64.b64decode(pair["key"]).decode(): base64.b64decode(pair.get("value", ""))
             for response in reply.get("responses", ())
@@ -100,22 +102,22 @@ class EtcdClient:
         return TransactionResult(reply.get("succeeded", False), values)
 
     async def get_status(self) -> EtcdStatus:
-        reply = await self._post("maintenance/status", {})
+        reply = await self._post_json("maintenance/status", {})
         return EtcdStatus(reply["header"]["member_id"], reply.get("leader"), int(reply.get("dbSize", 0)))
 
     async def list_members(self) -> list[EtcdMember]:
-        return _parse_members(await self._post("cluster/member/list", {}))
+        return _parse_members(await self._post_json("cluster/member/list", {}))
 
     async def add_learner(self, peer_url: str) -> list[EtcdMember]:
         """Add a non-voting member and return all members."""
-        return _parse_members(await self._post("cluster/member/add", {"peerURLs": [peer_url], "isLearner": True}))
+        return _parse_members(await self._post_json("cluster/member/add", {"peerURLs": [peer_url], "isLearner": True}))
 
     async def promote_learner(self, member_id: str) -> None:
-        await self._post("cluster/member/promote", {"ID": member_id})
+        await self._post_json("cluster/member/promote", {"ID": member_id})
 
     async def remove_member(self, member_id: str) -> None:
-        await self._post("cluster/member/remove", {"ID": member_id})
+        await self._post_json("cluster/member/remove", {"ID": member_id})
 
     async def transfer_leadership(self, member_id: str) -> None:
         """Make `member_id` the etcd leader. Only the current etcd leader accepts this request."""
-        await self._post("maintenance/transfer-leadership", {"targetID": member_id})
+        await self._post_json("maintenance/transfer-leadership", {"targetID": member_id})

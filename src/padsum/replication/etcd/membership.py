@@ -55,7 +55,7 @@ class EtcdMembership:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._etcd.watch())
+            tasks.create_task(self._etcd.watch_member())
             while True:
                 if self._request is not None:
                     self._task, self._request = tasks.create_task(self._keep_member(*self._request)), None

@@ -129,7 +129,7 @@ class EtcdProcess:
             self._process = self._client = None
             await asyncio.to_thread(shutil.rmtree, self._directory, ignore_errors=True)
 
-    async def watch(self) -> None:
+    async def watch_member(self) -> None:
         """Keep `status` and `is_running` current, and end a member that has stopped answering."""
         while True:
             process = self._process
