@@ -152,6 +152,9 @@ class Script:
                     self._in_transit += [(key, message) for key in hospital_ids if key in self.connected_ids]
                 case leader_effects.Commit():
                     self._in_transit.append((None, effect))
+                case leader_effects.DecodeSum(round_id):
+                    effect.compute()
+                    self.leader.handle_decoded_sum(round_id)
                 case leader_effects.Fence():
                     self.leader.handle_fence()
                 case leader_effects.Record(event):

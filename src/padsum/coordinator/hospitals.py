@@ -23,6 +23,7 @@ BEACON_CHECK_INTERVAL_S = 0.25
 # Half-open connections and a second copy of a hospital need more than one.
 MAX_CONNECTIONS_PER_HOSPITAL = 4
 MAX_REFUSAL_COUNT = 16
+LARGE_FRAME_BYTES = 2**21
 # The limit outside rounds. A leader adds what its rounds' uploads need.
 BASE_FRAME_LIMIT_BYTES = 2**18
 # A Witness message can contain the roster.
@@ -47,6 +48,7 @@ class HospitalConnections:
         self._connections: dict[int, list[HospitalConnection]] = {}
         # The connections that were opened before the aggregators were ready.
         self._movable_connections: dict[Connection, None] = {}
+        self._large_frame_lock = asyncio.Lock()
         self._term_changed = asyncio.Event()
         self._upload_limit_bytes = 0
 
@@ -76,19 +78,8 @@ class HospitalConnections:
         try:
             refusal_count = 0
             while refusal_count < MAX_REFUSAL_COUNT:
-                frame = await connection.receive()
-                if isinstance(frame, AddedUpload):
-                    if self.term is not None:
-                        self.term.handle_message(connection, frame.upload, frame.aggregator_id)
-                    continue
                 try:
-                    message = decode_hospital_message(frame)
-                    if isinstance(message, Witness):
-                        self._replica.observe_witness(hospital_id, message.entry)
-                    elif isinstance(message, RosterOffer):
-                        self._offer_roster(message.signed_roster)
-                    elif self.term is not None:
-                        self.term.handle_message(connection, message)
+                    await self._receive_message(connection)
                 except ProtocolError as error:
                     refusal_count += 1
                     self._refuse(connection, truncate_text(error))
@@ -119,6 +110,24 @@ class HospitalConnections:
                         else:
                             connection.abort("the hospital has left the roster")
             await wait_for_event(self._term_changed, BEACON_CHECK_INTERVAL_S)
+
+    async def _receive_message(self, connection: HospitalConnection) -> None:
+        frame = await connection.receive()
+        if isinstance(frame, AddedUpload):
+            if self.term is not None:
+                self.term.handle_message(connection, frame.upload, frame.aggregator_id)
+            return
+        if len(frame) >= LARGE_FRAME_BYTES:
+            # Uploads arrive together. Adding all in one iteration would delay the heartbeats between the coordinators.
+            async with self._large_frame_lock:
+                await asyncio.sleep(0.001)
+        message = decode_hospital_message(frame)
+        if isinstance(message, Witness):
+            self._replica.observe_witness(connection.peer.node_id, message.entry)
+        elif isinstance(message, RosterOffer):
+            self._offer_roster(message.signed_roster)
+        elif self.term is not None:
+            self.term.handle_message(connection, message)
 
     def _create_beacon(self) -> Beacon:
         return Beacon(None if self.term is None else self.term.leader.term, self._replica.needs_witnesses)

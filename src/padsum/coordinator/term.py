@@ -12,7 +12,16 @@ from padsum.coordinator.aggregators.remote import HospitalConnection
 from padsum.coordinator.key_relay import KeyRelay
 from padsum.coordinator.replica import RoundLeadership, RoundReplica
 from padsum.protocol.key_messages import KeyReport
-from padsum.protocol.leader.effects import Commit, DisableAggregators, Effect, Fence, FetchPartialSums, Record, Send
+from padsum.protocol.leader.effects import (
+    Commit,
+    DecodeSum,
+    DisableAggregators,
+    Effect,
+    Fence,
+    FetchPartialSums,
+    Record,
+    Send,
+)
 from padsum.protocol.leader.machine import Leader
 from padsum.protocol.log import JobChanged, RosterChanged
 from padsum.protocol.manifests import get_max_message_bytes
@@ -24,6 +33,8 @@ from padsum.tasks import wait_for_event
 from padsum.transport.connection import Connection, FrameResumer
 
 MAX_SLEEP_S = 0.5
+# Decoding a longer sum on the event loop would delay the heartbeats between the coordinators.
+MIN_THREADED_VALUE_COUNT = 500_000
 FENCE_RETRY_S = 0.5
 SILENCE_CHECK_INTERVAL_S = 0.25
 # Ends the session of a hospital that has stopped reading, before versions pile up in its send buffer.
@@ -165,6 +176,8 @@ class LeaderTerm:
             frame = self._snapshot_frame[1]
         else:
             frame = encode_message(message)
+            if isinstance(message, Open):
+                self._snapshot_frame = None
         for hospital_id in hospital_ids:
             if (connection := self._connections.get(hospital_id)) is not None:
                 connection.send(frame)
@@ -186,6 +199,8 @@ class LeaderTerm:
             case Record(event):
                 self._observer.record(event)
                 _log_event(event)
+            case DecodeSum():
+                tasks.create_task(self._decode_sum(effect))
             case Commit():
                 tasks.create_task(self._commit(effect))
             case Fence():
@@ -195,6 +210,14 @@ class LeaderTerm:
         self.leader.handle_partial_sums(
             round_id, [item for item in await asyncio.gather(*requests) if item is not None]
         )
+        self._has_input.set()
+
+    async def _decode_sum(self, effect: DecodeSum) -> None:
+        if effect.value_count < MIN_THREADED_VALUE_COUNT:
+            effect.compute()
+        else:
+            await asyncio.to_thread(effect.compute)
+        self.leader.handle_decoded_sum(effect.round_id)
         self._has_input.set()
 
     async def _commit(self, commit: Commit) -> None:

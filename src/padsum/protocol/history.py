@@ -45,6 +45,11 @@ class ModelHistory:
         self.model = model
         while sum(len(kept.aggregate) for _, kept in self._steps) > max_bytes:
             self._steps.popleft()
+        if self._snapshot is not None:
+            snapshot_digest, snapshot = self._snapshot
+            steps = self.get_steps_since(snapshot_digest)
+            if steps is None or sum(len(kept.aggregate) for kept in steps) >= len(snapshot.model):
+                self._snapshot = None
 
     def get_catch_up(self, model_digest: bytes) -> tuple[Snapshot | None, tuple[Publish, ...]]:
         """Return the messages that lead from that model to the current one.
@@ -53,13 +58,10 @@ class ModelHistory:
         """
         if (steps := self.get_steps_since(model_digest)) is not None:
             return None, steps
-        if self._snapshot is not None:
-            snapshot_digest, snapshot = self._snapshot
-            steps = self.get_steps_since(snapshot_digest)
-            if steps is not None and sum(len(step.aggregate) for step in steps) < len(snapshot.model):
-                return snapshot, steps
-        self._snapshot = self.model.digest, Snapshot(memoryview(self.model.serialize()))
-        return self._snapshot[1], ()
+        if self._snapshot is None:
+            self._snapshot = self.model.digest, Snapshot(memoryview(self.model.serialize()))
+        snapshot_digest, snapshot = self._snapshot
+        return snapshot, self.get_steps_since(snapshot_digest) or ()
 
     def get_steps_since(self, model_digest: bytes) -> tuple[Publish, ...] | None:
         """Return the steps from that model to the current one, or None if it is not a recent version."""

@@ -1,6 +1,6 @@
 """What the leader asks its daemon to do, in order."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
 from padsum.events import Event
@@ -41,8 +41,17 @@ class DisableAggregators:
 
 
 @dataclass(frozen=True)
+class DecodeSum:
+    """Call `compute`, in any thread, and then answer with `handle_decoded_sum`. Its time is linear in `value_count`."""
+
+    round_id: int
+    value_count: int
+    compute: Callable[[], None]
+
+
+@dataclass(frozen=True)
 class Record:
     event: Event
 
 
-Effect = Send | Commit | Fence | FetchPartialSums | DisableAggregators | Record
+Effect = Send | Commit | Fence | FetchPartialSums | DisableAggregators | DecodeSum | Record

@@ -197,6 +197,9 @@ class Leader:
     def handle_partial_sums(self, round_id: int, partial_sums: Collection[bytes]) -> None:
         self._effects += self.rounds[round_id].close_round(partial_sums)
 
+    def handle_decoded_sum(self, round_id: int) -> None:
+        self._effects.append(self.rounds[round_id].build_final_commit(self.planner.widths))
+
     def handle_fence(self) -> None:
         """The fence started after these Hello messages, so no hospital has seen a later version than `state`."""
         self._confirmed_hellos, self._fenced_hellos = self._fenced_hellos or [], None
@@ -256,10 +259,7 @@ class Leader:
         if self.history is not None:
             model, oldest_round = self.history.model, self.round
             if oldest_round is not None:
-                commit = oldest_round.build_final_commit(
-                    self.state, model, self.planner.widths, self._checkpoint_period
-                )
-                self._effects += [] if commit is None else [commit]
+                self._effects += oldest_round.start_ending(self.state, model, self._checkpoint_period)
             self._schedule_round(model, now)
         effects, self._effects = self._effects, []
         return effects

@@ -2,6 +2,8 @@
 
 import math
 from collections.abc import Collection
+from functools import partial
+from typing import NamedTuple
 
 import msgspec
 
@@ -9,9 +11,10 @@ from padsum.errors import PadsumError
 from padsum.events import RoundCloseCommitted
 from padsum.masking.errors import ChecksumError, FieldError
 from padsum.masking.layout import build_scheme, count_key_bytes
+from padsum.masking.task import IntegerVector
 from padsum.protocol.leader.collection import RECONNECT_TIMEOUT_S, OpenRound
 from padsum.protocol.leader.decoding import Decoder
-from padsum.protocol.leader.effects import Commit, DisableAggregators, Effect, FetchPartialSums, Record
+from padsum.protocol.leader.effects import Commit, DecodeSum, DisableAggregators, Effect, FetchPartialSums, Record
 from padsum.protocol.leader.health import RoundObservations
 from padsum.protocol.leader.latency import MIN_SLACK_S
 from padsum.protocol.leader.summation import Summation
@@ -41,6 +44,13 @@ INHERITED_RECONNECT_TIMEOUT_S = 3.0
 INHERITED_UNMASK_TIMEOUT_FRACTION = 1 / 3
 
 
+class _DecodedRound(NamedTuple):
+    total: IntegerVector
+    participant_count: int
+    next_model: Model
+    commit: Commit
+
+
 class LeaderRound:
     """Without `start_collection`, the round is inherited from an earlier leader."""
 
@@ -60,6 +70,8 @@ class LeaderRound:
         self._timing = timing
         self._disconnected_ids: set[int] = set()
         self._failure_reason: str | None = None
+        # A string says why the sum is not exact.
+        self._decoding_result: _DecodedRound | str | None = None
         self._is_closing = self._is_ending = False
         self._unconfirmed_ids = set(plan.layout.holder_ids)
         self._confirmations_due_at = math.inf
@@ -181,38 +193,30 @@ class LeaderRound:
         self._is_closing = True
         return [commit]
 
-    def build_final_commit(
-        self, state: LogState, model: Model, widths: WidthController, checkpoint_period: int
-    ) -> Commit | None:
-        """Return, once, the commit that ends the round. All earlier rounds must have ended, at `state` and `model`."""
+    def start_ending(self, state: LogState, model: Model, checkpoint_period: int) -> list[Effect]:
+        """Return, once, the effect that ends the round. All earlier rounds must have ended, at `state` and `model`."""
         if self._is_ending:
-            return None
-        if self._failure_reason is None and self.closed_phase is not None and self.closed_phase.decoder.can_decode():
-            decoder, plan = self.closed_phase.decoder, self.plan
-            try:
-                decoded = decoder.decode_sum()
-            except ChecksumError as error:
-                self._failure_reason = str(error)
-                widths.record_overflow(plan.task)
-                # No sum overflows the worst-case field, and uploads and responses have passed their own checks.
-                is_remote = self.open_phase is not None and bool(self.open_phase.summation.group_remote_senders())
-                self.has_wrong_partial_sum = is_remote and plan.task == plan.task.widen()
-            else:
-                self._is_ending, participant_count = True, len(decoder.participant_ids)
-                widths.record_sum(plan.task, decoded.total, participant_count)
-                closed_round_count = state.job_closed_round_count - len(state.later_closed_entries)
-                summary = RoundSummary(
-                    plan.round_id, participant_count, closed_round_count, plan.encoding or b"", decoder.participant_ids
-                )
-                model = self.next_model = model.apply_aggregate(decoded.total, summary)
-                has_checkpoint = (state.saved_round_count + 1) % checkpoint_period == 0 or model.is_finished
-                commit = decoder.build_saved_commit(decoded, model, closed_round_count, has_checkpoint)
-                return Commit(msgspec.structs.replace(commit.body, encoding=plan.encoding), commit.blobs)
-        if self._failure_reason is None:
-            return None
-        self._is_ending, layout = True, self.plan.layout
-        drawn_key_bytes = count_key_bytes(layout, self.scheme, layout.contributor_ids)
-        return Commit(RoundAbandoned(self.plan.round_id, truncate_text(self._failure_reason), drawn_key_bytes))
+            return []
+        if self._failure_reason is not None:
+            return [self._build_abandon_commit(self._failure_reason)]
+        if self.closed_phase is None or not (decoder := self.closed_phase.decoder).can_decode():
+            return []
+        self._is_ending = True
+        compute = partial(self._decode_sum, decoder, state, model, checkpoint_period)
+        return [DecodeSum(self.plan.round_id, self.plan.task.length, compute)]
+
+    def build_final_commit(self, widths: WidthController) -> Commit:
+        """Call this after the DecodeSum effect."""
+        result, self._decoding_result, task = self._decoding_result, None, self.plan.task
+        if isinstance(result, _DecodedRound):
+            self.next_model = result.next_model
+            widths.record_sum(task, result.total, result.participant_count)
+            return result.commit
+        widths.record_overflow(task)
+        # No sum overflows the worst-case field, and uploads and responses have passed their own checks.
+        if self.open_phase is not None and self.open_phase.summation.group_remote_senders() and task == task.widen():
+            self.has_wrong_partial_sum, self.observations.wrong_sum_ids = True, ()
+        return self._build_abandon_commit(str(result))
 
     def get_overdue_ids(self, now: float) -> set[int]:
         """Return the members that are connected but have let a message of this round go unanswered."""
@@ -238,6 +242,26 @@ class LeaderRound:
             participant_ids = tuple(sorted(self.open_phase.summation.uploader_ids))
             failed_ids -= self.open_phase.get_complete_holder_ids(participant_ids)
         return RoundResult(self.next_model is not None, participant_ids, tuple(sorted(failed_ids)))
+
+    def _decode_sum(self, decoder: Decoder, state: LogState, model: Model, checkpoint_period: int) -> None:
+        try:
+            decoded = decoder.decode_sum()
+        except ChecksumError as error:
+            self._decoding_result = str(error)
+            return
+        plan, participant_ids = self.plan, decoder.participant_ids
+        closed_count = state.job_closed_round_count - len(state.later_closed_entries)
+        summary = RoundSummary(plan.round_id, len(participant_ids), closed_count, plan.encoding or b"", participant_ids)
+        model = model.apply_aggregate(decoded.total, summary)
+        has_checkpoint = (state.saved_round_count + 1) % checkpoint_period == 0 or model.is_finished
+        commit = decoder.build_saved_commit(decoded, model, closed_count, has_checkpoint)
+        commit = Commit(msgspec.structs.replace(commit.body, encoding=plan.encoding), commit.blobs)
+        self._decoding_result = _DecodedRound(decoded.total, len(participant_ids), model, commit)
+
+    def _build_abandon_commit(self, reason: str) -> Commit:
+        self._is_ending, layout = True, self.plan.layout
+        drawn_key_bytes = count_key_bytes(layout, self.scheme, layout.contributor_ids)
+        return Commit(RoundAbandoned(self.plan.round_id, truncate_text(reason), drawn_key_bytes))
 
     def _remove_holder(self, hospital_id: int) -> None:
         self._disconnected_ids.add(hospital_id)
