@@ -24,7 +24,7 @@ def show_status(
     from rich.text import Text
 
     from padsum.config.nodes import load_operator_config
-    from padsum.coordinator.status_text import format_status
+    from padsum.coordinator.monitoring.text import format_status
     from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient
 
     as_json = as_json or links

@@ -1,4 +1,7 @@
-"""Where each job lies in the round log. The file is a cache: a missing or outdated one is rebuilt from the log."""
+"""Where each job lies in the round log, and the timeline of the latest one.
+
+The file is a cache: a missing or outdated one is rebuilt from the log.
+"""
 
 import asyncio
 import contextlib
@@ -8,13 +11,17 @@ import msgspec
 from msgspec.structs import replace
 
 from padsum.coordinator.log_reader import LogReader, iterate_entries
+from padsum.coordinator.models import replay_entries
 from padsum.coordinator.requests import JobInfo
+from padsum.coordinator.timeline import Timeline
 from padsum.errors import PadsumError
-from padsum.learning.model import load_model
-from padsum.protocol.log import Entry, JobChanged, RoundSaved
+from padsum.learning.model import GlobalModel, load_model
+from padsum.learning.progress import JobProgress
+from padsum.protocol.history import ModelHistory
+from padsum.protocol.log import Entry, JobChanged, RoundAbandoned, RoundSaved
 from padsum.storage import FileWriter, write_durably
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 FILE_NAME = "jobs.json"
 # A restart reads at most this many entries again.
 SAVE_INTERVAL_ENTRY_COUNT = 512
@@ -27,6 +34,7 @@ class _IndexFile(msgspec.Struct, frozen=True):
     index: int = 0
     entry_hash: bytes = b""
     jobs: tuple[JobInfo, ...] = ()
+    timeline: Timeline = msgspec.field(default_factory=Timeline)
 
 
 class JobIndex:
@@ -44,13 +52,19 @@ class JobIndex:
             last_entries = await self._log.read_entries(content.index, 1) if content.index else []
             if [entry.entry_hash for entry in last_entries] != [content.entry_hash]:
                 content = _IndexFile()
-            jobs, entry = list(content.jobs), None
+            jobs, timeline, entry = list(content.jobs), content.timeline.copy(), None
             async for entry in iterate_entries(self._log, content.index + 1, self._log.state.index):
                 _apply_entry(jobs, entry)
+                if jobs:
+                    timeline = await self._extend_timeline(timeline, jobs[-1], entry)
             if entry is not None:
-                content = replace(content, index=entry.index, entry_hash=entry.entry_hash)
+                content = replace(content, index=entry.index, entry_hash=entry.entry_hash, timeline=timeline)
             self._content = replace(content, jobs=tuple([await self._read_settings(job) for job in jobs]))
             return self._content.jobs
+
+    async def get_timeline(self) -> tuple[tuple[JobInfo, ...], Timeline]:
+        """Return all jobs, and the timeline of the last one."""
+        return await self.list_jobs(), self._content.timeline
 
     async def save_file(self, min_entry_count: int = SAVE_INTERVAL_ENTRY_COUNT) -> None:
         """Update the file if it is at least `min_entry_count` entries behind the log."""
@@ -60,14 +74,38 @@ class JobIndex:
             await asyncio.to_thread(self._write_file, self._path, msgspec.json.encode(self._content))
 
     async def _read_settings(self, job: JobInfo) -> JobInfo:
-        if job.name is None and job.settings_index >= self._log.state.pruned_index:
-            with contextlib.suppress(PadsumError):
-                data = await self._log.read_blob(job.settings_digest)
-                progress = (await asyncio.to_thread(load_model, data)).progress
-                return replace(
-                    job, name=progress.job.name, job_id=progress.job_id, planned_round_count=progress.job.rounds
-                )
+        if job.name is None and (progress := await self._load_progress(job.settings_digest, job.settings_index)):
+            return replace(job, name=progress.job.name, job_id=progress.job_id, planned_round_count=progress.job.rounds)
         return job
+
+    async def _extend_timeline(self, timeline: Timeline, job: JobInfo, entry: Entry) -> Timeline:
+        body, progress = entry.body, timeline.progress
+        if isinstance(body, JobChanged):
+            timeline = Timeline() if body.is_new_job else timeline
+            progress = await self._load_progress(body.model_digest, entry.index)
+        elif isinstance(body, RoundSaved):
+            if body.encoding is msgspec.UNSET:
+                progress = None  # Models of format 1 charge their rounds differently.
+            elif progress is None:
+                progress = await self._load_progress(body.model_digest, entry.index) if body.has_checkpoint else None
+            elif progress.kind == "centering":
+                # The aggregate decides whether centering is repeated. The costs of later rounds follow from the log.
+                progress = await self._load_progress(job.settings_digest, job.settings_index, entry.index)
+            else:
+                progress = progress.record_round(body.summary)
+        timeline.progress = progress
+        if isinstance(body, RoundSaved | RoundAbandoned):
+            timeline.add_round(body, entry.wall_time)
+        return timeline
+
+    async def _load_progress(self, digest: bytes, index: int, last_index: int = 0) -> JobProgress | None:
+        """Load the model `digest` of entry `index`, and apply the entries up to `last_index`. None if that fails."""
+        if index >= self._log.state.pruned_index:
+            with contextlib.suppress(PadsumError):
+                history = ModelHistory(await asyncio.to_thread(load_model, await self._log.read_blob(digest)))
+                model = (await replay_entries(self._log, history, index + 1, last_index, load_model)).model
+                return model.progress if isinstance(model, GlobalModel) else None
+        return None
 
 
 def _apply_entry(jobs: list[JobInfo], entry: Entry) -> None:

@@ -11,10 +11,11 @@ from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator import maintenance_requests, requests
 from padsum.coordinator.archive import Archive
 from padsum.coordinator.models import ModelStore
+from padsum.coordinator.monitoring.builder import StatusBuilder
 from padsum.coordinator.preflight import check_restart
 from padsum.coordinator.replica import RoundReplica
 from padsum.coordinator.rosters import LatestRoster
-from padsum.coordinator.status import FederationStatus, build_status
+from padsum.coordinator.status import FederationStatus
 from padsum.coordinator.term import LeaderTerm
 from padsum.errors import PadsumError
 from padsum.learning.model import GlobalModel, load_model
@@ -66,6 +67,7 @@ class OperatorService:
         self._replica = replica
         self.archive = Archive(replica, config.data_directory, models.load_model, write_file)
         self._get_term = get_term
+        self.status_builder = StatusBuilder(config, replica)
         self.rosters = LatestRoster(config, write_file)
 
     async def run(self) -> None:
@@ -112,10 +114,7 @@ class OperatorService:
     async def get_status(self, include_links: bool) -> FederationStatus:
         # A deposed leader must not present its outdated figures as the leader's.
         term = self._get_term() if await self._replica.confirm_leadership() else None
-        return build_status(self._config, self._replica, term.leader if term else None, include_links)
-
-    async def read_rounds(self, count: int) -> list[requests.RoundInfo]:
-        return await self.archive.get_rounds(count)
+        return self.status_builder.build_status(term, include_links)
 
     async def handle_request(self, request: OperatorRequest) -> object:
         if isinstance(request, requests.LeaderRequest):

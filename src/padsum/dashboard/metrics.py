@@ -2,12 +2,13 @@
 
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
+from typing import get_args
 
 from prometheus_client import CollectorRegistry, Metric, ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
-from padsum.coordinator.status import FederationStatus
+from padsum.coordinator.status import FederationStatus, HealthLevel
 
 
 class _StatusCollector(Collector):
@@ -17,7 +18,9 @@ class _StatusCollector(Collector):
     def collect(self) -> Iterable[Metric]:
         yield from _collect_replica_metrics(self._status)
         if self._status.is_leader:
+            yield from _collect_health_metrics(self._status)
             yield from _collect_leader_metrics(self._status)
+            yield from _collect_job_metrics(self._status)
 
 
 def render_metrics(status: FederationStatus) -> bytes:
@@ -59,8 +62,17 @@ def _collect_replica_metrics(status: FederationStatus) -> Iterator[Metric]:
     yield _create_counter("key_used_bytes", "Key that masked an update in a saved round.", status.used_key_bytes)
 
 
+def _collect_health_metrics(status: FederationStatus) -> Iterator[Metric]:
+    levels = {level: level == status.health.level for level in get_args(HealthLevel)}
+    yield _create_labelled_gauge("health", "1 for the level of the health verdict.", "level", levels)
+    family = GaugeMetricFamily("padsum_problems", "The verdict's problems.", labels=["severity", "cause", "subject"])
+    for labels, count in Counter((item.severity, item.cause, item.subject) for item in status.health.problems).items():
+        family.add_metric(labels, count)
+    yield family
+
+
 def _collect_leader_metrics(status: FederationStatus) -> Iterator[Metric]:
-    is_running = status.job_status == "running" and not status.is_job_finished
+    is_running = status.job_state == "running"
     yield _create_gauge("job_running", "1 while a job is running and has rounds left.", is_running)
     yield _create_labelled_gauge("waiting", "1 for what the next round waits for.", "cause", {status.waiting_cause: 1})
     yield _create_counter("key_expired_bytes", "Expired key that this leader knows of.", status.expired_key_bytes)
@@ -73,13 +85,30 @@ def _collect_leader_metrics(status: FederationStatus) -> Iterator[Metric]:
         {item.name: status.version_round_id - (item.last_included_round_id or 0) for item in status.hospitals},
     )
     yield _create_gauge("links_quarantined", "Links that are corrupt or deliver no key.", len(status.link_problems))
+    yield _create_labelled_gauge(
+        "hospital_remaining_epsilon",
+        "The epsilon of the largest job that this hospital's lifetime budget still covers.",
+        "hospital",
+        {item.name: item.remaining_epsilon for item in status.hospitals if item.remaining_epsilon is not None},
+    )
+    yield _create_gauge("active_rounds", "Rounds that have opened and not ended.", len(status.active_rounds))
+    if status.field_bits is not None:
+        yield _create_gauge("field_bits", "log2 of the prime of the latest round.", status.field_bits)
+
+
+def _collect_job_metrics(status: FederationStatus) -> Iterator[Metric]:
     if status.epsilon is not None:
-        yield _create_gauge("epsilon", "The job's record-level epsilon so far.", status.epsilon)
+        yield _create_gauge("epsilon", "The job's patient-level epsilon so far.", status.epsilon)
     if status.job is not None:
         yield _create_gauge("job_rounds_remaining", "Rounds until the job ends.", status.job.remaining_round_count)
         if status.job.clipped_fraction is not None:
             yield _create_gauge(
                 "clipped_fraction", "Share of the values that were clipped.", status.job.clipped_fraction
             )
-        if status.job.evaluations and (auc := status.job.evaluations[-1].mean_auc) is not None:
-            yield _create_gauge("validation_auc", "Mean AUC of the latest evaluation.", auc)
+        rejected_count = status.job.rejected_sums.count if status.job.rejected_sums else 0
+        yield _create_gauge("rejected_sums", "Saved sums of this job that were not applied.", rejected_count)
+        for latest in status.job.evaluations[-1:]:
+            yield _create_gauge("validation_labels", "Labels with a defined AUC.", latest.defined_label_count)
+            if latest.mean_auc is not None:
+                yield _create_gauge("validation_auc", "Mean AUC of the latest evaluation.", latest.mean_auc)
+                yield _create_gauge("validation_auc_error", "Its standard error from noise.", latest.standard_error)

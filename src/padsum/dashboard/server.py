@@ -1,9 +1,9 @@
 """Serves the dashboard. The page itself holds no data; every request for data needs the dashboard token."""
 
-import asyncio
 import hmac
 import ssl
 from collections.abc import Awaitable, Callable
+from functools import partial
 from importlib import resources
 
 import msgspec
@@ -12,20 +12,20 @@ from prometheus_client import CONTENT_TYPE_LATEST
 
 from padsum.config.address import get_listen_address, is_loopback
 from padsum.config.nodes import CoordinatorConfig, OperatorConfig
+from padsum.coordinator.daemon import Coordinator
 from padsum.coordinator.operator import OperatorService
+from padsum.dashboard.addresses import DashboardDirectory, GetDashboardLocation, format_dashboard_url
+from padsum.dashboard.cache import CachedValue
+from padsum.dashboard.history import HISTORY_LIFETIME_S, build_history
 from padsum.dashboard.metrics import render_metrics
-from padsum.dashboard.snapshot import SnapshotSource
+from padsum.dashboard.snapshot import GetSnapshot, SnapshotSource
 from padsum.errors import PadsumError
 from padsum.transport.http import serve_application
-from padsum.transport.tls import create_server_context
+from padsum.transport.rpc import RpcClient
+from padsum.transport.tls import Identity, create_client_context, create_server_context
 
 MAX_REQUEST_BYTES = 1024
-STATIC_FILES = {
-    "/": ("index.html", "text/html"),
-    "/dashboard.css": ("dashboard.css", "text/css"),
-    "/dashboard.js": ("dashboard.js", "text/javascript"),
-    "/charts.js": ("charts.js", "text/javascript"),
-}
+CONTENT_TYPES = {"html": "text/html", "css": "text/css", "js": "text/javascript"}
 RESPONSE_HEADERS = {
     "Content-Security-Policy": "default-src 'self'; img-src data:; frame-ancestors 'none'; form-action 'none'",
     "X-Content-Type-Options": "nosniff",
@@ -38,15 +38,25 @@ Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 def get_dashboard_url(config: OperatorConfig, coordinator_id: int | None = None) -> str:
     """Return the address of a coordinator's page. The token is in the fragment, which a browser sends to no server."""
     address = config.dashboard_addresses[min(config.dashboard_addresses) if coordinator_id is None else coordinator_id]
+    return f"{format_dashboard_url(address)}#token={config.load_dashboard_token()}"
+
+
+def create_application(
+    config: CoordinatorConfig, snapshots: SnapshotSource, directory: DashboardDirectory, operators: OperatorService
+) -> web.Application:
     token = config.load_dashboard_token()
-    return f"{'http' if is_loopback(address) else 'https'}://{address}/#token={token}"
+    history = CachedValue(partial(build_history, operators.archive))
+    # Reading the files now keeps the page in step with this process while a newer release is installed.
+    static_files = {
+        f"/{path.name.removesuffix('index.html')}": (path.read_bytes(), content_type)
+        for path in (resources.files("padsum.dashboard") / "static").iterdir()
+        if (content_type := CONTENT_TYPES.get(path.name.rpartition(".")[2]))
+    }
 
-
-def create_application(token: str, snapshots: SnapshotSource, operators: OperatorService) -> web.Application:
     @web.middleware
     async def check_token(request: web.Request, handler: Handler) -> web.StreamResponse:
         given = request.headers.get("Authorization", "").encode(errors="replace")
-        if request.path not in STATIC_FILES and not hmac.compare_digest(given, f"Bearer {token}".encode()):
+        if request.path not in static_files and not hmac.compare_digest(given, f"Bearer {token}".encode()):
             raise web.HTTPUnauthorized(
                 text="the dashboard token is missing or wrong", headers={"WWW-Authenticate": "Bearer"}
             )
@@ -58,30 +68,54 @@ def create_application(token: str, snapshots: SnapshotSource, operators: Operato
         return response
 
     async def send_file(request: web.Request) -> web.Response:
-        name, content_type = STATIC_FILES[request.path]
-        content = (resources.files("padsum.dashboard") / "static" / name).read_bytes()
+        content, content_type = static_files[request.path]
         return web.Response(body=content, content_type=content_type, charset="utf-8")
 
     async def send_snapshot(_: web.Request) -> web.Response:
-        return web.Response(body=msgspec.json.encode(await snapshots.get_snapshot()), content_type="application/json")
+        locations, snapshot = directory.list_locations(), await snapshots.get_snapshot()
+        own_fields = {"coordinator_id": config.coordinator_id, "dashboards": locations}
+        return _create_json_response(msgspec.structs.asdict(snapshot) | own_fields)
+
+    async def send_history(_: web.Request) -> web.Response:
+        return _create_json_response(await history.get_value(HISTORY_LIFETIME_S))
+
+    async def send_health(_: web.Request) -> web.Response:
+        health = (await snapshots.get_snapshot()).status.health
+        return _create_json_response(health, 503 if health.level == "critical" else 200)
 
     async def send_metrics(_: web.Request) -> web.Response:
         status = await operators.get_status(include_links=False)
         return web.Response(body=render_metrics(status), headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     application = web.Application(middlewares=[check_token], client_max_size=MAX_REQUEST_BYTES)
-    application.add_routes([web.get("/api/snapshot", send_snapshot), web.get("/metrics", send_metrics)])
-    application.add_routes(web.get(path, send_file) for path in STATIC_FILES)
+    handlers = {"/api/snapshot": send_snapshot, "/api/history": send_history}
+    handlers |= {"/health": send_health, "/metrics": send_metrics}
+    application.add_routes(web.get(path, handler) for path, handler in handlers.items())
+    application.add_routes(web.get(path, send_file) for path in static_files)
     return application
 
 
-async def serve_dashboard(config: CoordinatorConfig, snapshots: SnapshotSource, operators: OperatorService) -> None:
+def _create_json_response(content: object, status_code: int = 200) -> web.Response:
+    return web.Response(body=msgspec.json.encode(content), status=status_code, content_type="application/json")
+
+
+async def serve_dashboard(config: CoordinatorConfig, coordinator: Coordinator) -> None:
     """Serve until cancelled: plain HTTP on loopback, and HTTPS anywhere else, so that the token stays secret."""
     context = None
     if not is_loopback(config.dashboard_address):
         context = create_server_context(config.credentials)
         context.verify_mode = ssl.CERT_NONE
-    application = create_application(config.load_dashboard_token(), snapshots, operators)
+    client_context = create_client_context(config.credentials)
+    peers = {
+        peer.coordinator_id: RpcClient(peer.address, client_context, Identity("coordinator", str(peer.coordinator_id)))
+        for peer in config.peers
+        if peer.coordinator_id != config.coordinator_id
+    }
+    snapshots = SnapshotSource(peers, coordinator.replica, coordinator.operators)
+    directory = DashboardDirectory(config, peers)
+    coordinator.peer_handlers[GetSnapshot] = snapshots.get_local_snapshot
+    coordinator.peer_handlers[GetDashboardLocation] = directory.get_own_location
+    application = create_application(config, snapshots, directory, coordinator.operators)
     address = get_listen_address(config.dashboard_address)
     async with serve_application(application, address, context, "dashboard_address"):
-        await asyncio.Event().wait()
+        await directory.run()

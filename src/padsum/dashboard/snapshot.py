@@ -1,89 +1,92 @@
-"""The data behind the dashboard page. A follower takes it from the leader."""
+"""The current data behind the dashboard page. A follower takes it from the leader."""
 
-import asyncio
-import math
+import contextlib
+from collections.abc import Mapping
 
 import msgspec
-import numpy as np
 
-from padsum.clock import get_monotonic_time
-from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.operator import OperatorService
 from padsum.coordinator.replica import RoundReplica
-from padsum.coordinator.requests import RoundInfo
 from padsum.coordinator.status import FederationStatus
-from padsum.coordinator.status_text import iterate_problems
+from padsum.dashboard.cache import CachedValue
+from padsum.dashboard.link_grid import LinkGrid, build_link_grid
 from padsum.errors import PadsumError
+from padsum.learning.evaluation import Evaluation, format_auc
 from padsum.transport.rpc import RpcClient
-from padsum.transport.tls import Identity, create_client_context
 
-ROUND_COUNT = 100
-LEADER_TIMEOUT_S = 3.0
-# The cache bounds the leader's work for any number of viewers. Its lifetime grows with the link table.
-MIN_CACHE_S = 1.0
-CACHE_S_PER_HOSPITAL = 0.01
+LEADER_TIMEOUT_S = 2.5
+# The cache bounds the leader's work for any number of viewers.
+SNAPSHOT_LIFETIME_S = 1.0
+MAX_EVALUATION_COUNT = 200
 
 
 class GetSnapshot(msgspec.Struct, frozen=True, tag=True):
     """A follower's request to the leader."""
 
 
-class Snapshot(msgspec.Struct, frozen=True):
-    """`stock_bytes` and `rates_bytes_per_s` are little-endian float32 arrays, with NaN for a link without a report.
+class EvaluationPoint(msgspec.Struct, frozen=True):
+    """The page shows `text` and `label_texts` as they are, so that it judges noise as `padsum status` does."""
 
-    They hold the upper triangle, row by row, of the matrix whose axes are `status.hospitals`.
-    """
+    round_count: int
+    mean_auc: float | None
+    standard_error: float
+    text: str
+    label_texts: tuple[str, ...]
+
+
+class Snapshot(msgspec.Struct, frozen=True):
+    """`evaluations` replaces those of `status.job`."""
 
     status: FederationStatus
-    problems: list[str]
-    rounds: list[RoundInfo]
-    stock_bytes: bytes
-    rates_bytes_per_s: bytes
+    job_state: str | None
+    available_ids: tuple[int, ...]
+    evaluations: tuple[EvaluationPoint, ...]
+    links: LinkGrid | None
 
 
 class SnapshotSource:
-    def __init__(self, config: CoordinatorConfig, replica: RoundReplica, operators: OperatorService) -> None:
-        context = create_client_context(config.credentials)
-        self._peers = {
-            peer.coordinator_id: RpcClient(peer.address, context, Identity("coordinator", str(peer.coordinator_id)))
-            for peer in config.peers
-            if peer.coordinator_id != config.coordinator_id
-        }
+    def __init__(self, peers: Mapping[int, RpcClient], replica: RoundReplica, operators: OperatorService) -> None:
+        self._peers = peers
         self._replica = replica
         self._operators = operators
-        self._lock = asyncio.Lock()
-        self._cached: Snapshot | None = None
-        self._expires_at = -math.inf
+        self._cache = CachedValue(self._build_snapshot)
+        self._link_grid: tuple[object, LinkGrid] | None = None
 
     async def get_snapshot(self) -> Snapshot:
         """Return the leader's snapshot, or this replica's own if no leader answers."""
         if (leader_id := self._replica.leader_id) is not None and leader_id in self._peers:
-            try:
+            with contextlib.suppress(PadsumError):
                 return await self._peers[leader_id].call(GetSnapshot(), Snapshot, LEADER_TIMEOUT_S)
-            except PadsumError:
-                pass
         return await self.get_local_snapshot(GetSnapshot())
 
     async def get_local_snapshot(self, _: GetSnapshot) -> Snapshot:
-        async with self._lock:
-            if self._cached is None or get_monotonic_time() >= self._expires_at:
-                status = await self._operators.get_status(include_links=True)
-                rounds = await self._operators.read_rounds(ROUND_COUNT) if self._replica.is_caught_up else []
-                self._cached = Snapshot(
-                    msgspec.structs.replace(status, links=()),
-                    list(iterate_problems(status)),
-                    rounds,
-                    *_pack_links(status),
-                )
-                self._expires_at = get_monotonic_time() + max(MIN_CACHE_S, CACHE_S_PER_HOSPITAL * len(status.hospitals))
-            return self._cached
+        return await self._cache.get_value(SNAPSHOT_LIFETIME_S)
+
+    async def _build_snapshot(self) -> Snapshot:
+        status = await self._operators.get_status(include_links=False)
+        if (links := self._operators.status_builder.links) is None:
+            return build_snapshot(status, None)
+        if self._link_grid is None or self._link_grid[0] is not links:
+            hospital_ids = sorted(hospital.hospital_id for hospital in status.hospitals)
+            self._link_grid = links, build_link_grid(links.network, hospital_ids, status.link_problems)
+        return build_snapshot(status, self._link_grid[1])
 
 
-def _pack_links(status: FederationStatus) -> tuple[bytes, bytes]:
-    indexes = {hospital.hospital_id: index for index, hospital in enumerate(status.hospitals)}
-    links = [link for link in status.links if link.link[0] in indexes and link.link[1] in indexes]
-    rows, columns = ([indexes[link.link[end]] for link in links] for end in (0, 1))
-    matrices = np.full((2, len(indexes), len(indexes)), np.nan, "<f4")
-    matrices[:, rows, columns] = [link.stock_bytes for link in links], [link.rate_bytes_per_s for link in links]
-    triangle = np.triu_indices(len(indexes), 1)
-    return matrices[0][triangle].tobytes(), matrices[1][triangle].tobytes()
+def build_snapshot(status: FederationStatus, links: LinkGrid | None) -> Snapshot:
+    evaluations: tuple[Evaluation, ...] = ()
+    if (progress := status.job) is not None:
+        # Counting from the end keeps the latest evaluation.
+        evaluations = progress.evaluations[:: -(len(progress.evaluations) // MAX_EVALUATION_COUNT + 1)][::-1]
+        status = msgspec.structs.replace(status, job=msgspec.structs.replace(progress, evaluations=()))
+    available_ids = tuple(hospital.hospital_id for hospital in status.hospitals if hospital.is_available)
+    return Snapshot(status, status.job_state, available_ids, tuple(map(_describe_evaluation, evaluations)), links)
+
+
+def _describe_evaluation(evaluation: Evaluation) -> EvaluationPoint:
+    return EvaluationPoint(
+        evaluation.round_count,
+        evaluation.mean_auc,
+        evaluation.standard_error,
+        evaluation.format_mean_auc(),
+        tuple(format_auc(label.auc, label.standard_error) for label in evaluation.labels),
+    )

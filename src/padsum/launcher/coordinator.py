@@ -6,7 +6,6 @@ from padsum.audit.log import AuditLog
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.daemon import Coordinator, CoordinatorEnvironment
 from padsum.dashboard.server import serve_dashboard
-from padsum.dashboard.snapshot import GetSnapshot, SnapshotSource
 from padsum.events import NodeStarted, Observer
 from padsum.storage import lock_directory
 from padsum.tasks import unwrap_task_errors
@@ -19,9 +18,7 @@ async def run_coordinator(config: CoordinatorConfig, *, observer: Observer | Non
         observer = observer or AuditLog(config.audit_directory)
         observer.record(NodeStarted(config.name))
         coordinator = Coordinator(config, observer, CoordinatorEnvironment())
-        snapshots = SnapshotSource(config, coordinator.replica, coordinator.operators)
-        coordinator.peer_handlers[GetSnapshot] = snapshots.get_local_snapshot
         with unwrap_task_errors():
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(serve_dashboard(config, snapshots, coordinator.operators))
+                tasks.create_task(serve_dashboard(config, coordinator))
                 await coordinator.run(create_server_context(config.credentials))

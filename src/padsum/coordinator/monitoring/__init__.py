@@ -1,0 +1,1 @@
+"""Builds the status of the federation and its health verdict."""

@@ -1,0 +1,130 @@
+"""Collects a FederationStatus from the replica and the leader."""
+
+import time
+
+from msgspec.structs import replace
+
+from padsum.clock import get_monotonic_time
+from padsum.config.nodes import CoordinatorConfig
+from padsum.coordinator.monitoring.hospitals import describe_hospitals
+from padsum.coordinator.monitoring.links import LinkAnalysis, analyze_links
+from padsum.coordinator.monitoring.verdict import LeaderFindings, add_verdict
+from padsum.coordinator.replica import RoundReplica
+from padsum.coordinator.status import ActiveRound, FederationStatus, LinkProblem, Verdict
+from padsum.coordinator.term import LeaderTerm
+from padsum.learning.job import PrivacySettings
+from padsum.learning.model import GlobalModel
+from padsum.learning.privacy.accounting import compute_spent_epsilon
+from padsum.protocol.leader.machine import Leader
+from padsum.scheduling.decisions import WaitCause
+from padsum.transport.pem import read_certificate
+
+# A running job has stalled if it has saved nothing for this many cycles of training, waiting and a round.
+STALL_CYCLE_COUNT = 3
+
+
+class StatusBuilder:
+    def __init__(self, config: CoordinatorConfig, replica: RoundReplica) -> None:
+        # The links behind the last status, or None if that was a follower's.
+        self.links: LinkAnalysis | None = None
+        self._config = config
+        self._replica = replica
+
+    def build_status(self, term: LeaderTerm | None, include_links: bool) -> FederationStatus:
+        """`term` must have been confirmed just before."""
+        status, now = self._describe_replica(), get_monotonic_time()
+        if term is None:
+            self.links = None
+            return add_verdict(status, LeaderFindings())
+        status = _add_leader_fields(status, term.leader, include_links, now)
+        if not status.replication.waiting_for:
+            cause, reason = _describe_wait(status, term.leader)
+            status = replace(status, waiting_cause=cause, waiting_for=reason)
+        return add_verdict(status, self._collect_findings(term, now))
+
+    def _describe_replica(self) -> FederationStatus:
+        config, state, replication = self._config, self._replica.state, self._replica.get_status()
+        roster = (state.signed_roster or config.signed_roster).roster
+        return FederationStatus(
+            federation_name=roster.federation_name,
+            health=Verdict("critical"),
+            is_leader=False,
+            replication=replication,
+            policy=config.policy,
+            scheme=config.rounds.scheme,
+            roster_version=roster.version,
+            version_round_id=state.version.round_id,
+            saved_round_count=state.saved_round_count,
+            abandoned_round_count=state.abandoned_round_count,
+            closed_round_count=state.job_closed_round_count,
+            update_count=state.update_count,
+            used_key_bytes=state.used_key_bytes,
+            drawn_key_bytes=state.drawn_key_bytes,
+            job_status=state.job_status,
+            waiting_cause="replication" if replication.waiting_for else "leader",
+            waiting_for=replication.waiting_for or f"{config.name} does not lead, and no leader has answered",
+            certificate_expires_at=read_certificate(config.credentials.certificate_path).not_valid_after_utc,
+            version_age_s=None if state.version_entry is None else max(time.time() - state.version_entry.wall_time, 0),
+        )
+
+    def _collect_findings(self, term: LeaderTerm, now: float) -> LeaderFindings:
+        leader, sessions = term.leader, term.leader.sessions
+        if self.links is None or self.links.term != leader.term or now >= self.links.expires_at:
+            self.links = analyze_links(leader, now)
+        wait = leader.wait
+        if wait is not None and wait.cause is WaitCause.PACING:
+            wait = leader.scheduler.expected_shortage
+        connected_ids = sessions.get_welcomed_ids()
+        training_s = sessions.get_training_duration(connected_ids) if connected_ids else 0.0
+        return LeaderFindings(
+            key_source_problems=term.key_relay.get_problems(),
+            links=self.links.summary,
+            key_shortage=wait if wait is not None and wait.cause is WaitCause.KEY_SHORTAGE else None,
+            # The stock lifetime covers the timeout of a plan.
+            stall_timeout_s=STALL_CYCLE_COUNT * (max(leader.timing.period_s, sessions.stock_lifetime_s) + training_s),
+        )
+
+
+def _add_leader_fields(status: FederationStatus, leader: Leader, include_links: bool, now: float) -> FederationStatus:
+    model = leader.history.model if leader.history is not None else None
+    progress = model.progress if isinstance(model, GlobalModel) else None
+    privacy = PrivacySettings() if progress is None else progress.job.privacy
+    return replace(
+        status,
+        is_leader=True,
+        job=progress,
+        epsilon=compute_spent_epsilon(progress, status.closed_round_count) if progress and privacy.enabled else None,
+        is_job_finished=model is not None and model.is_finished,
+        expired_key_bytes=leader.sessions.expired_key_bytes,
+        active_rounds=tuple(
+            ActiveRound(
+                round_id,
+                "collecting uploads" if round_.closed_phase is None else "unmasking the sum",
+                len(round_.plan.layout.contributor_ids),
+                now - round_.started_at,
+            )
+            for round_id, round_ in leader.rounds.items()
+        ),
+        field_bits=leader.field_bits,
+        hospitals=describe_hospitals(leader, privacy.delta, now),
+        link_problems=tuple(
+            LinkProblem(link, penalty.reason, max(penalty.ends_at - now, 0.0))
+            for link, penalty in sorted(leader.health.link_penalties.items())
+            if penalty.reason
+        ),
+        links=tuple(leader.scheduler.get_link_table(now)) if include_links else (),
+    )
+
+
+def _describe_wait(status: FederationStatus, leader: Leader) -> tuple[str, str]:
+    if leader.storage_problem:
+        return "replication", leader.storage_problem
+    if status.active_rounds:
+        return "round", ", ".join(f"round {item.round_id} is {item.phase}" for item in status.active_rounds)
+    if status.job_state is None:
+        return "job", "no job has been started; run `padsum job start`"
+    if status.job_state != "running":
+        return "job", "the job has finished" if status.is_job_finished else f"the job is {status.job_state}"
+    if leader.wait is None:
+        return "round", "the next round is opening"
+    return leader.wait.cause.value, leader.wait.reason

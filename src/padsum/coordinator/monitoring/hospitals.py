@@ -1,0 +1,67 @@
+"""The state of each hospital, from the leader's sessions and penalties."""
+
+import math
+from functools import lru_cache
+
+import numpy as np
+
+from padsum.coordinator.status import HospitalStatus
+from padsum.learning.job import MAX_EPSILON
+from padsum.learning.privacy.accounting import compute_cost_limit
+from padsum.protocol.leader.machine import Leader
+from padsum.protocol.roster import Member
+from padsum.scheduling.network import Floats
+
+MIN_TABLE_EPSILON = 0.005
+EPSILON_TABLE_LENGTH = 128
+
+
+def describe_hospitals(leader: Leader, delta: float, now: float) -> tuple[HospitalStatus, ...]:
+    live_ids = leader.get_live_ids(now)
+    members = leader.sessions.roster.hospitals
+    return tuple(_describe_hospital(member, leader, member.member_id in live_ids, delta, now) for member in members)
+
+
+def _describe_hospital(member: Member, leader: Leader, is_live: bool, delta: float, now: float) -> HospitalStatus:
+    session = leader.sessions.get(member.member_id)
+    report = None if session is None else session.status
+    penalty = leader.health.hospital_penalties.get(member.member_id)
+    if session is None:
+        state = "disconnected"
+    elif penalty is not None and now < penalty.ends_at:
+        state = "left out"
+    elif member.member_id in leader.timing.silent_ids:
+        state = "silent"
+    elif report is None or not is_live:
+        state = "catching up"
+    elif report.is_ready:
+        state = "ready"
+    else:
+        is_finished = leader.history is None or leader.history.model.is_finished
+        state = "idle" if is_finished or leader.state.job_status != "running" or report.problem else "training"
+    problems = [penalty and penalty.reason, report and report.problem]
+    if session is not None and session.has_duplicate(now):
+        problems.append("a second copy of this hospital is running")
+    return HospitalStatus(
+        member.member_id,
+        member.name,
+        state,
+        leader.state.last_included_round_ids.get(member.member_id),
+        "; ".join(str(problem) for problem in problems if problem),
+        is_faulty=penalty is not None and now < penalty.reported_until,
+        remaining_epsilon=None if report is None else interpolate_epsilon(report.remaining_cost, delta),
+    )
+
+
+def interpolate_epsilon(cost: float, delta: float) -> float | None:
+    """Return `compute_epsilon` to three digits. Its bisection would block the leader for too long per hospital."""
+    if not 0 < cost < math.inf:
+        return 0.0 if cost <= 0 else None
+    log_epsilon = np.interp(math.log(cost), *_tabulate_epsilon(delta), left=-math.inf)
+    return float(f"{math.exp(log_epsilon):.3g}")
+
+
+@lru_cache(maxsize=2)
+def _tabulate_epsilon(delta: float) -> tuple[Floats, Floats]:
+    epsilons = np.geomspace(MIN_TABLE_EPSILON, MAX_EPSILON, EPSILON_TABLE_LENGTH)
+    return np.log([compute_cost_limit(epsilon, delta) for epsilon in epsilons.tolist()]), np.log(epsilons)

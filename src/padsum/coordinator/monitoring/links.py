@@ -1,0 +1,56 @@
+"""The part of the status whose cost grows with the number of links."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from padsum.formatting import MAX_NAMED_COUNT
+from padsum.protocol.leader.machine import Leader
+from padsum.scheduling.decisions import ExcludedHospital, Link
+from padsum.scheduling.network import Mask, Network
+
+# 0.02 s for 40 hospitals, and 10 s for 1,000 that all have links to each other.
+CACHE_S_PER_MATRIX_CELL = 1e-5
+
+
+@dataclass(frozen=True)
+class LinkSummary:
+    """`dead_links` has the first of `dead_link_count`. `isolated_ids` are the hospitals whose links are all dead."""
+
+    link_count: int = 0
+    dead_link_count: int = 0
+    dead_links: tuple[Link, ...] = ()
+    isolated_ids: tuple[int, ...] = ()
+    excluded_hospitals: tuple[ExcludedHospital, ...] = ()
+
+
+@dataclass(frozen=True)
+class LinkAnalysis:
+    term: int
+    expires_at: float
+    network: Network
+    summary: LinkSummary
+
+
+def select_dead_links(network: Network) -> Mask:
+    """A standard-only device with a full pool shows no rate either, so a link with stock is not dead."""
+    is_dead: Mask = network.is_reported & (network.supply == 0)
+    return is_dead
+
+
+def summarize_links(network: Network, excluded_hospitals: tuple[ExcludedHospital, ...] = ()) -> LinkSummary:
+    is_link = np.tri(len(network.hospital_ids), network.hub_count, -1, dtype=bool) & network.is_reported
+    is_dead = select_dead_links(network)
+    lower_indexes, higher_indexes = np.nonzero((is_link & is_dead).T)
+    ends = (network.get_ids(indexes[:MAX_NAMED_COUNT]) for indexes in (lower_indexes, higher_indexes))
+    isolated_ids = network.get_ids(is_dead.any(axis=1) & (is_dead == network.is_reported).all(axis=1))
+    return LinkSummary(
+        int(is_link.sum()), len(lower_indexes), tuple(zip(*ends, strict=True)), isolated_ids, excluded_hospitals
+    )
+
+
+def analyze_links(leader: Leader, now: float) -> LinkAnalysis:
+    """Only links between connected hospitals count, since the others' reports are out of date."""
+    network = leader.scheduler.get_network(set(leader.sessions.get_welcomed_ids()) - leader.timing.silent_ids, now)
+    summary = summarize_links(network, tuple(leader.scheduler.get_excluded_hospitals(now)))
+    return LinkAnalysis(leader.term, now + CACHE_S_PER_MATRIX_CELL * network.rates.size, network, summary)

@@ -1,0 +1,92 @@
+"""A federation's status as plain text."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from padsum.coordinator.status import FederationStatus
+from padsum.formatting import format_bytes, replace_control_characters
+
+MAX_PROBLEM_LINE_COUNT = 20
+LABEL_WIDTH = 12
+
+
+def format_status(status: FederationStatus) -> str:
+    """Names and problem texts come from other nodes, so control characters are replaced."""
+    lines = (f"{label:<{LABEL_WIDTH}}{text}" for label, text in _iterate_rows(status))
+    return "\n".join(map(replace_control_characters, lines))
+
+
+def _iterate_rows(status: FederationStatus) -> Iterator[tuple[str, str]]:
+    yield from _iterate_health_rows(status)
+    policy = status.policy
+    yield (
+        "Federation",
+        f"{status.federation_name}: roster version {status.roster_version}, {status.scheme} masks, "
+        f"collusion threshold {policy.collusion_threshold}, at least {policy.min_participants} participants",
+    )
+    yield "Next round", status.waiting_for
+    yield (
+        "Rounds",
+        f"{status.saved_round_count} saved with {status.update_count} updates, "
+        f"{status.abandoned_round_count} abandoned; model version {status.version_round_id}",
+    )
+    yield from _iterate_job_rows(status)
+    yield (
+        "Key",
+        f"{format_bytes(status.used_key_bytes)} used, {format_bytes(status.drawn_key_bytes - status.used_key_bytes)} "
+        "destroyed"
+        + (f"; at least {format_bytes(status.expired_key_bytes)} expired" if status.expired_key_bytes else "")
+        + (f"; field of {status.field_bits:.1f} bits" if status.field_bits else ""),
+    )
+    yield (
+        "Replicas",
+        ", ".join(f"coordinator-{item.coordinator_id} {item.state}" for item in status.replication.replicas),
+    )
+    if status.hospitals:
+        yield "Hospitals", format_state_counts(Counter(hospital.state for hospital in status.hospitals))
+    budgets = [(item.remaining_epsilon, item.name) for item in status.hospitals if item.remaining_epsilon is not None]
+    if budgets:
+        (lowest, name), (highest, _) = min(budgets), max(budgets)
+        yield "", f"remaining lifetime budgets: from epsilon {lowest:g} ({name}) to {highest:g}"
+
+
+def _iterate_health_rows(status: FederationStatus) -> Iterator[tuple[str, str]]:
+    health = status.health
+    yield "Health", health.level if health.level == "healthy" else health.level.upper()
+    for index, problem in enumerate(health.problems[:MAX_PROBLEM_LINE_COUNT]):
+        advice = f". {problem.advice}" if problem.advice else ""
+        yield "" if index else "Problems", f"[{problem.severity}] {problem.summary}{advice}"
+    if len(health.problems) > MAX_PROBLEM_LINE_COUNT:
+        yield "", f"and {len(health.problems) - MAX_PROBLEM_LINE_COUNT} more; --json lists them all"
+
+
+def _iterate_job_rows(status: FederationStatus) -> Iterator[tuple[str, str]]:
+    if (progress := status.job) is None:
+        return
+    job = progress.job
+    state = "finished" if progress.is_finished else status.job_status
+    yield (
+        "Job",
+        f"{job.name}: {state}, round {progress.round_count} of {job.rounds}; "
+        + (
+            "clipping unknown"
+            if progress.clipped_fraction is None
+            else f"{progress.clipped_fraction:.1%} of the values clipped"
+        ),
+    )
+    if status.epsilon is None:
+        yield "Privacy", "differential privacy is OFF: many sums together can reveal a hospital's update"
+    else:
+        unit = "record" if progress.format_version == 1 else "patient"
+        yield (
+            "Privacy",
+            f"{unit}-level epsilon {status.epsilon:.2f} of {job.privacy.epsilon:g} at delta {job.privacy.delta:g}",
+        )
+    if progress.evaluations:
+        latest = progress.evaluations[-1]
+        auc = latest.format_mean_auc()
+        yield "Validation", f"mean AUC {auc} at round {latest.round_count}"
+
+
+def format_state_counts(counts: Counter[str]) -> str:
+    return ", ".join(f"{count} {state}" for state, count in counts.most_common())

@@ -1,0 +1,188 @@
+"""The health verdict, which `padsum status`, the page, /health and the alerts all show (journal/health-verdict.md).
+
+It follows from the state of the nodes and links, and not from what the scheduler waits for, which between paced rounds
+is only the clock.
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from typing import get_args
+
+from msgspec.structs import replace
+
+from padsum.coordinator.key_relay import KeySourceProblem
+from padsum.coordinator.monitoring.links import LinkSummary
+from padsum.coordinator.monitoring.text import format_state_counts
+from padsum.coordinator.status import (
+    SITE_STATES,
+    FederationStatus,
+    HealthLevel,
+    HospitalStatus,
+    Problem,
+    Severity,
+    Verdict,
+)
+from padsum.formatting import MAX_NAMED_COUNT, format_ids, format_names
+from padsum.replication.etcd.versions import describe_version_problems
+from padsum.scheduling.decisions import Link, Wait
+from padsum.transport.pem import describe_expiry
+
+MAX_NAMED_HOSPITAL_COUNT = 20
+
+_LEVELS: dict[Severity, HealthLevel] = {"critical": "critical", "warning": "degraded", "notice": "healthy"}
+_HOSPITAL_ADVICE = {
+    "hospital_faulty": "Have the site test the machine's memory.",
+    "hospital_disconnected": "Have the site check that `padsum hospital` runs, then run `padsum doctor`.",
+    "hospital_silent": "The connection is open, but the process is frozen or the line drops its packets.",
+}
+
+
+@dataclass(frozen=True)
+class LeaderFindings:
+    """What the leader knows besides the status. `stall_timeout_s` is the longest normal time between saved rounds."""
+
+    key_source_problems: Sequence[KeySourceProblem] = ()
+    links: LinkSummary = field(default_factory=LinkSummary)
+    key_shortage: Wait | None = None
+    stall_timeout_s: float = math.inf
+
+
+def add_verdict(status: FederationStatus, findings: LeaderFindings) -> FederationStatus:
+    """Return `status` with its `health`, and without a countdown to a round that cannot open."""
+    problems = [
+        *_find_coordinator_problems(status),
+        *_find_key_problems(status, findings),
+        *_find_missing_participants(status),
+        *_find_hospital_problems(status.hospitals),
+    ]
+    if not any(problem.severity == "critical" for problem in problems):
+        problems += _find_round_problems(status, findings.stall_timeout_s)
+    if status.job is not None and (rejected := status.job.rejected_sums) is not None:
+        problems += [Problem("warning", "rejected_sums", rejected.format_problem(), hospital_ids=rejected.suspect_ids)]
+    if not problems:
+        return replace(status, health=Verdict("healthy"))
+    problems.sort(key=lambda problem: get_args(Severity).index(problem.severity))
+    first = problems[0]
+    if first.severity == "critical" and status.waiting_cause not in ("round", "job", "backoff"):
+        cause = {"key_expiry": "key_shortage", "dead_links": "key_shortage", "stalled": status.waiting_cause}
+        status = replace(status, waiting_cause=cause.get(first.cause, first.cause), waiting_for=first.summary)
+    return replace(status, health=Verdict(_LEVELS[first.severity], tuple(problems)))
+
+
+def _get_severity(status: FederationStatus, is_blocking: bool) -> Severity:
+    return "critical" if is_blocking and status.job_state == "running" else "warning"
+
+
+def _find_coordinator_problems(status: FederationStatus) -> Iterator[Problem]:
+    if status.waiting_cause in ("replication", "leader"):
+        yield Problem("critical", status.waiting_cause, status.waiting_for)
+    replicas = {f"coordinator-{replica.coordinator_id}": replica for replica in status.replication.replicas}
+    for name, replica in replicas.items():
+        if replica.state not in ("leader", "follower") or replica.problem:
+            summary = f"{name} has a full disk" if replica.state == "disk full" else f"{name} is {replica.state}"
+            summary += f": {replica.problem}" if replica.problem else ""
+            advice = "Run `padsum prune`." if replica.state == "disk full" else "Check its machine and its log."
+            yield Problem("warning", "coordinator", summary, advice, name)
+        if replica.damaged_file_count:
+            summary = f"{name}: {replica.damaged_file_count} damaged files await repair"
+            yield Problem("warning", "damaged_files", summary, subject=name)
+    versions = {name: replica.etcd_version for name, replica in replicas.items() if replica.etcd_version}
+    for summary in describe_version_problems(versions):
+        yield Problem("warning", "etcd_version", summary)
+    if warning := describe_expiry(status.certificate_expires_at):
+        name = f"coordinator-{status.replication.coordinator_id}"
+        yield Problem("warning", "certificate", f"{name}: {warning}", subject=name)
+
+
+def _find_key_problems(status: FederationStatus, findings: LeaderFindings) -> Iterator[Problem]:
+    links, shortage, sources = findings.links, findings.key_shortage, findings.key_source_problems
+    available_ids = {hospital.hospital_id for hospital in status.hospitals if hospital.is_available}
+    usable_ids = available_ids.difference(links.isolated_ids, (item.hospital_id for item in links.excluded_hospitals))
+    lacks_links = len(usable_ids) < status.policy.min_participants <= len(available_ids)
+    is_blocking = lacks_links or shortage is not None
+    # A hospital sends no stock report while its key source fails, so the scheduler counts it as absent.
+    lacks_reports = status.waiting_cause == "hospitals" and status.policy.min_participants <= sum(
+        hospital.state == "ready" for hospital in status.hospitals
+    )
+    for source in sources:
+        severity, cause = _get_severity(status, is_blocking or lacks_reports), f"key_source_{source.cause}"
+        yield Problem(severity, cause, source.description, "", source.source_name, source.hospital_ids)
+    if shortage is not None:
+        cause = "key_expiry" if shortage.is_key_expiring else "key_shortage"
+        yield Problem(_get_severity(status, not sources), cause, shortage.reason)
+    if links.dead_link_count > sum(source.link_count for source in sources):
+        names = _format_links(links.dead_links, links.dead_link_count)
+        summary = f"{links.dead_link_count} of {links.link_count} links have no key and no supply: {names}"
+        yield Problem(_get_severity(status, lacks_links), "dead_links", summary, "Check the fibres and key devices.")
+    links_by_reason = defaultdict(list)
+    for item in status.link_problems:
+        links_by_reason[item.reason].append(item.link)
+    for reason, group in links_by_reason.items():
+        yield Problem("warning", "quarantined_links", f"quarantined ({reason}): {_format_links(group, len(group))}")
+    # If no round is possible, nearly all hospitals are excluded, and the problems above say why.
+    for excluded in () if lacks_links and (shortage or links.dead_link_count) else links.excluded_hospitals:
+        yield Problem(
+            _get_severity(status, lacks_links),
+            "hospital_excluded",
+            f"hospital {excluded.hospital_id} cannot take part: it has {excluded.usable_link_count} usable links",
+            f"It needs key on {excluded.missing_link_count} more of its links to "
+            f"{format_ids('hospital', excluded.peer_ids, MAX_NAMED_HOSPITAL_COUNT)}.",
+            hospital_ids=(excluded.hospital_id,),
+        )
+
+
+def _find_missing_participants(status: FederationStatus) -> Iterator[Problem]:
+    counts = Counter(hospital.state for hospital in status.hospitals if not hospital.is_available)
+    available_count = len(status.hospitals) - counts.total()
+    if status.is_leader and available_count < status.policy.min_participants:
+        summary = (
+            f"only {available_count} of {len(status.hospitals)} hospitals can contribute, and a round needs "
+            f"{status.policy.min_participants}: {format_state_counts(counts)}"
+        )
+        yield Problem(_get_severity(status, True), "hospitals", summary)
+
+
+def _find_hospital_problems(hospitals: Sequence[HospitalStatus]) -> Iterator[Problem]:
+    """Yield one problem per distinct text, so that a job that all refuse does not hide other problems."""
+    groups: defaultdict[tuple[str, str], list[HospitalStatus]] = defaultdict(list)
+    for hospital in sorted(hospitals, key=lambda hospital: (not hospital.is_faulty, not hospital.problem)):
+        if hospital.problem or not hospital.is_available:
+            if hospital.is_faulty:
+                cause = "hospital_faulty"
+            elif hospital.state in (*SITE_STATES, "disconnected", "silent"):
+                cause = f"hospital_{hospital.state.replace(' ', '_')}"
+            else:
+                cause = "hospital_error"
+            text = ": ".join(filter(None, ("" if hospital.is_available else hospital.state, hospital.problem)))
+            groups[cause, text].append(hospital)
+    for (cause, text), group in groups.items():
+        names = format_names([_format_hospital(hospital) for hospital in group], len(group), MAX_NAMED_HOSPITAL_COUNT)
+        subject = f"hospital{'s' * (len(group) > 1)} {names}"
+        yield Problem(
+            "notice" if group[0].state in SITE_STATES and not group[0].is_faulty else "warning",
+            cause,
+            f"all {len(group)} hospitals: {text}" if len(group) == len(hospitals) else f"{subject}: {text}",
+            _HOSPITAL_ADVICE.get(cause, ""),
+            hospital_ids=tuple(hospital.hospital_id for hospital in group),
+        )
+
+
+def _find_round_problems(status: FederationStatus, stall_timeout_s: float) -> Iterator[Problem]:
+    """These cover every cause that has no rule of its own."""
+    if status.job_state == "running" and (status.version_age_s or 0) > stall_timeout_s:
+        summary = f"no round has been saved for {status.version_age_s:.0f} s: {status.waiting_for}"
+        yield Problem("critical", "stalled", summary)
+    elif status.waiting_cause == "backoff":
+        yield Problem("warning", "backoff", status.waiting_for, "The dashboard and the leader's log have the reasons.")
+
+
+def _format_links(links: Sequence[Link], total_count: int) -> str:
+    names = format_names([f"{lower_id}-{higher_id}" for lower_id, higher_id in links[:MAX_NAMED_COUNT]], total_count)
+    return f"link{'s' * (total_count > 1)} {names}"
+
+
+def _format_hospital(hospital: HospitalStatus) -> str:
+    has_default_name = hospital.name == f"hospital-{hospital.hospital_id}"
+    return str(hospital.hospital_id) if has_default_name else f"{hospital.hospital_id} ({hospital.name})"

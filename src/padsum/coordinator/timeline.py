@@ -1,0 +1,71 @@
+"""All rounds of a job in a bounded number of buckets, whose width doubles as the job grows."""
+
+from collections import Counter
+
+import msgspec
+from msgspec.structs import replace
+
+from padsum.learning.progress import SPLITS, JobProgress
+from padsum.protocol.log import RoundAbandoned, RoundSaved
+
+MAX_BUCKET_COUNT = 128
+
+
+class Bucket(msgspec.Struct, kw_only=True):
+    """Consecutive rounds. `spent_cost` is the job's privacy cost after them, or None if that is unknown."""
+
+    first_round_id: int
+    last_round_id: int = 0
+    end_wall_time: float = 0.0
+    saved_count: int = 0
+    abandoned_count: int = 0
+    last_abandon_reason: str = ""
+    spent_cost: float | None = None
+    # By hospital ID: the number of saved rounds that list it.
+    inclusion_counts: dict[int, int] = {}
+
+
+class Timeline(msgspec.Struct):
+    """`progress` follows the job's privacy cost. It is None while no model is available to start from."""
+
+    rounds_per_bucket: int = 1
+    buckets: list[Bucket] = []
+    progress: JobProgress | None = None
+
+    def copy(self) -> "Timeline":
+        """Only the last bucket ever changes in place, so the others are shared."""
+        last = [replace(bucket, inclusion_counts=dict(bucket.inclusion_counts)) for bucket in self.buckets[-1:]]
+        return replace(self, buckets=self.buckets[:-1] + last)
+
+    def add_round(self, body: RoundSaved | RoundAbandoned, wall_time: float) -> None:
+        """`progress` must already include the round."""
+        buckets = self.buckets
+        if not buckets or buckets[-1].saved_count + buckets[-1].abandoned_count == self.rounds_per_bucket:
+            if len(buckets) == MAX_BUCKET_COUNT:
+                buckets[:] = map(_merge_buckets, buckets[::2], buckets[1::2])
+                self.rounds_per_bucket *= 2
+            buckets.append(Bucket(first_round_id=body.round_id))
+        bucket = buckets[-1]
+        bucket.last_round_id, bucket.end_wall_time = body.round_id, wall_time
+        bucket.spent_cost = None if self.progress is None else max(map(self.progress.get_spent_cost, SPLITS))
+        if isinstance(body, RoundAbandoned):
+            bucket.abandoned_count += 1
+            bucket.last_abandon_reason = body.reason
+            return
+        bucket.saved_count += 1
+        counts = bucket.inclusion_counts
+        for hospital_id in body.participant_ids:
+            counts[hospital_id] = counts.get(hospital_id, 0) + 1
+
+
+def _merge_buckets(earlier: Bucket, later: Bucket) -> Bucket:
+    counts = Counter(earlier.inclusion_counts)
+    counts.update(later.inclusion_counts)
+    return replace(
+        later,
+        first_round_id=earlier.first_round_id,
+        saved_count=earlier.saved_count + later.saved_count,
+        abandoned_count=earlier.abandoned_count + later.abandoned_count,
+        last_abandon_reason=later.last_abandon_reason or earlier.last_abandon_reason,
+        inclusion_counts=dict(counts),
+    )

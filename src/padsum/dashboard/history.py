@@ -1,0 +1,50 @@
+"""The past on the dashboard page. Each coordinator reads it from its own log, so it costs the leader nothing."""
+
+import asyncio
+from functools import lru_cache
+
+import msgspec
+
+from padsum.coordinator.archive import Archive
+from padsum.coordinator.requests import JobInfo
+from padsum.coordinator.timeline import MAX_BUCKET_COUNT, Bucket
+from padsum.learning.privacy.accounting import compute_epsilon
+
+HISTORY_LIFETIME_S = 2.0
+MAX_JOB_COUNT = 20
+
+_compute_cached_epsilon = lru_cache(maxsize=2 * MAX_BUCKET_COUNT)(compute_epsilon)
+
+
+class HistoryColumn(msgspec.Struct, frozen=True):
+    """`inclusion_counts` replaces those of `bucket`, in the order of `History.hospital_ids`."""
+
+    bucket: Bucket
+    epsilon: float | None
+    inclusion_counts: list[int]
+
+
+class History(msgspec.Struct, frozen=True):
+    """The latest jobs with their states, and all rounds of the last one."""
+
+    jobs: list[tuple[JobInfo, str]]
+    rounds_per_column: int
+    hospital_ids: list[int]
+    columns: list[HistoryColumn]
+
+
+async def build_history(archive: Archive) -> History:
+    jobs, timeline = await archive.job_index.get_timeline()
+    hospital_ids = sorted(set[int]().union(*(bucket.inclusion_counts for bucket in timeline.buckets)))
+    columns = []
+    for bucket in timeline.buckets:
+        epsilon = None
+        if timeline.progress and timeline.progress.job.privacy.enabled and bucket.spent_cost is not None:
+            epsilon = _compute_cached_epsilon(bucket.spent_cost, timeline.progress.job.privacy.delta)
+        counts = [bucket.inclusion_counts.get(hospital_id, 0) for hospital_id in hospital_ids]
+        columns.append(HistoryColumn(msgspec.structs.replace(bucket, inclusion_counts={}), epsilon, counts))
+        await asyncio.sleep(0)
+    states: list[tuple[JobInfo, str]] = [
+        (job, "finished" if job.is_finished else job.status) for job in jobs[-MAX_JOB_COUNT:]
+    ]
+    return History(states, timeline.rounds_per_bucket, hospital_ids, columns)

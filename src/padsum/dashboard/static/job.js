@@ -1,0 +1,96 @@
+// The history of the latest job, and the list of jobs.
+
+import { Chart, getShade, renderLegend } from "./charts.js";
+import { createBadge, renderTable } from "./dom.js";
+import { UNKNOWN, formatCount, formatRange, formatTime } from "./format.js";
+
+const MIN_COLUMN_COUNT = 40;
+const MAX_ROW_COUNT = 100;
+const JOB_SEVERITIES = { running: "healthy", paused: "warning", finished: "notice" };
+const charts = Object.fromEntries(["rounds", "auc", "epsilon", "participants"].map((id) => [id, new Chart(id)]));
+
+export const createJobBadge = (state) => createBadge(state, JOB_SEVERITIES[state]);
+export const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
+
+function describeBucket(bucket) {
+  const noun = bucket.first_round_id === bucket.last_round_id ? "round ID" : "round IDs";
+  return `${noun} ${formatRange(bucket.first_round_id, bucket.last_round_id)}, ${formatTime(bucket.end_wall_time)}`;
+}
+
+function renderParticipation(status, { columns, hospital_ids, rounds_per_column }) {
+  const indexes = new Map(hospital_ids.map((id, index) => [id, index]));
+  const ids = [...new Set([...hospital_ids, ...status.hospitals.map((item) => item.hospital_id)])].sort((a, b) => a - b);
+  const groupSize = Math.ceil(ids.length / MAX_ROW_COUNT);
+  const groups = ids.flatMap((_, index) => (index % groupSize ? [] : [ids.slice(index, index + groupSize)]));
+  const countUpdates = (row, column) => sumValues(groups[row].map((id) => columns[column].inclusion_counts[indexes.get(id)] ?? 0));
+  // Row 0 shows the abandoned rounds.
+  const getFill = (row, column) => {
+    const { saved_count, abandoned_count } = columns[column].bucket;
+    if (!row || !saved_count) return abandoned_count ? ["critical", row ? 0.25 : 1] : null;
+    const updateCount = countUpdates(row - 1, column);
+    return updateCount ? getShade(updateCount / saved_count / groups[row - 1].length) : ["empty"];
+  };
+  const describeCell = (row, column) => {
+    const [{ bucket }, group] = [columns[column], groups[row - 1]];
+    return [
+      describeBucket(bucket),
+      `${bucket.saved_count} saved, ${bucket.abandoned_count} abandoned`,
+      bucket.last_abandon_reason && `last reason: ${bucket.last_abandon_reason}`,
+      group && `hospital ${formatRange(group[0], group.at(-1))}: ${countUpdates(row - 1, column)} of ${bucket.saved_count * group.length} updates`,
+    ].filter(Boolean).join("\n");
+  };
+  const [rowLabels, columnLabels] = [["", ...groups.map(([id]) => id)], columns.map(({ bucket }) => bucket.first_round_id)];
+  charts.rounds.drawGrid({ rowLabels, columnLabels, getFill, describeCell, minColumnCount: MIN_COLUMN_COUNT });
+  const entries = [[getShade(1), "in the sum"], [["empty"], "not in the sum"], [["critical"], "round abandoned"]];
+  renderLegend("rounds-legend", entries, rounds_per_column > 1 ? `${formatCount(rounds_per_column)} rounds per column` : "");
+}
+
+function renderCurves({ job, hospitals }, { columns, hospital_ids }) {
+  let savedCount = 0;
+  const rows = columns.filter(({ bucket }) => bucket.saved_count).map((column) => ({ ...column, x: (savedCount += column.bucket.saved_count) }));
+  const drawCurve = (chart, points, limit) => {
+    const maxY = Math.max(limit, ...points.map((point) => point.y));
+    chart.drawCurve({ points, maxX: savedCount, minY: 0, maxY, formatY: (y) => +y.toPrecision(3) });
+  };
+  const participants = rows.map(({ x, bucket, inclusion_counts }) => {
+    const y = sumValues(inclusion_counts) / bucket.saved_count;
+    return { x, y, text: `${describeBucket(bucket)}\n${+y.toFixed(1)} hospitals per sum` };
+  });
+  if (rows.length) drawCurve(charts.participants, participants, hospitals.length || hospital_ids.length);
+  else charts.participants.drawNotice("no saved round yet");
+  const epsilons = rows.filter(({ epsilon }) => epsilon !== null).map(({ x, bucket, epsilon }) => (
+    { x, y: epsilon, text: `${describeBucket(bucket)}\nε = ${epsilon.toFixed(2)}` }
+  ));
+  if (epsilons.length) drawCurve(charts.epsilon, epsilons, job?.job.privacy.epsilon ?? 0);
+  else charts.epsilon.drawNotice(job && !job.job.privacy.enabled ? "differential privacy is off" : "no history yet");
+}
+
+function renderEvaluations({ evaluations, status: { job, is_leader } }) {
+  if (!evaluations.length) return charts.auc.drawNotice(is_leader ? "no evaluation yet" : "unknown without a leader");
+  const points = evaluations.map(({ round_count, mean_auc, standard_error, text, label_texts }) => {
+    const lines = label_texts.length > 1 ? label_texts.map((auc, index) => `${job.job.labels[index]}: ${auc}`) : [];
+    return { x: round_count, y: mean_auc, error: standard_error, text: [`round ${round_count}: ${text}`, ...lines].join("\n") };
+  });
+  const lowest = Math.min(0.9, ...points.map(({ y, error }) => (y === null ? 0.5 : y - error)));
+  const minY = Math.max(Math.floor(10 * lowest) / 10, 0);
+  charts.auc.drawCurve({ points, maxX: job.round_count, minY, maxY: 1, formatY: (y) => y.toFixed(2) });
+}
+
+/** `jobHistory` is null until it has loaded. */
+export function renderJob(snapshot, jobHistory) {
+  renderEvaluations(snapshot);
+  if (jobHistory?.columns.length) {
+    renderParticipation(snapshot.status, jobHistory);
+    renderCurves(snapshot.status, jobHistory);
+  } else {
+    for (const id of ["rounds", "epsilon", "participants"]) charts[id].drawNotice(jobHistory ? "no round yet" : "the history has not loaded");
+    renderLegend("rounds-legend", []);
+  }
+  renderTable("jobs", ["Number", "Name", "State", "Saved rounds", "Started"], (jobHistory?.jobs ?? []).toReversed().map(([job, state]) => [
+    job.number,
+    job.name ?? UNKNOWN,
+    createJobBadge(state),
+    formatCount(job.round_count) + (job.planned_round_count ? ` of ${formatCount(job.planned_round_count)}` : ""),
+    formatTime(job.start_wall_time),
+  ]));
+}

@@ -1,0 +1,99 @@
+// The banner, the problems, the coordinators and the headline figures.
+
+import { createBadge, createElement, renderInto, renderTable } from "./dom.js";
+import { UNKNOWN, formatBytes, formatCount, formatDuration } from "./format.js";
+import { createJobBadge } from "./job.js";
+import { getToken } from "./session.js";
+
+const TITLES = {
+  healthy: "✓ Healthy", degraded: "▲ Degraded", critical: "✕ Critical", stale: "? Out of date",
+  paused: "‖ Paused", stopped: "■ Stopped", finished: "✓ Finished", idle: "No job", unknown: "padsum",
+};
+
+export function renderBanner(level, headline, alternatives = []) {
+  document.body.dataset.level = level;
+  document.title = level === "unknown" ? "padsum" : `${TITLES[level]} · padsum`;
+  renderInto("level", TITLES[level]);
+  renderInto("headline", headline);
+  renderInto("alternatives", ...(alternatives.length ? ["Open", ...alternatives] : []));
+}
+
+/** A loopback address on another machine needs a tunnel, so it gets no link. */
+function createDashboardLink({ coordinator_id, url, tunnel_host }) {
+  const name = `coordinator-${coordinator_id}`;
+  if (tunnel_host) return createElement("span", { title: `Tunnel to ${url} on ${tunnel_host}` }, ` ${name} (via ${tunnel_host})`);
+  return createElement("a", { href: `${url}#token=${encodeURIComponent(getToken())}` }, name);
+}
+
+/** `staleAgeS` is the age of a snapshot that is out of date, and otherwise null. */
+export function renderHealth(snapshot, staleAgeS) {
+  const { status, job_state, coordinator_id, dashboards } = snapshot;
+  const alternatives = dashboards.filter((item) => item.coordinator_id !== coordinator_id).map(createDashboardLink);
+  let { problems } = status.health;
+  if (staleAgeS !== null) {
+    const summary = `coordinator-${coordinator_id} does not answer. Everything below is ${formatDuration(staleAgeS)} old.`;
+    renderBanner("stale", summary, alternatives);
+    problems = [{ severity: "unknown", summary }, ...problems];
+  } else if (status.health.level === "healthy") {
+    renderBanner(job_state === "running" ? "healthy" : (job_state ?? "idle"), status.waiting_for);
+  } else {
+    const rest = problems.length > 1 ? ` (+${problems.length - 1} more)` : "";
+    renderBanner(status.health.level, problems[0].summary + rest, status.is_leader ? [] : alternatives);
+  }
+  renderInto("problems-title", problems.length ? `Problems (${problems.length})` : "Problems");
+  const items = problems.map(({ severity, summary, advice = "" }) => [
+    createBadge(severity, severity),
+    createElement("div", {}, summary, createElement("p", { class: "detail" }, advice)),
+  ]);
+  renderInto("problems", ...(items.length ? items : [["None"]]).map((children) => createElement("li", {}, ...children)));
+  renderReplicas(snapshot, staleAgeS !== null);
+}
+
+function renderReplicas({ status, coordinator_id, dashboards }, isStale) {
+  renderTable("replicas", ["Coordinator", "State", "Log entries", "Free disk", "etcd"], status.replication.replicas.map((replica) => {
+    const isOwn = replica.coordinator_id === coordinator_id;
+    const dashboard = !isOwn && dashboards.find((item) => item.coordinator_id === replica.coordinator_id);
+    const details = [formatCount(replica.commit_index), formatBytes(replica.free_bytes), replica.etcd_version];
+    return [
+      dashboard ? createDashboardLink(dashboard) : `coordinator-${replica.coordinator_id}${isOwn ? " (this)" : ""}`,
+      isStale ? createBadge("unknown") : createBadge(replica.state, { leader: "healthy", follower: "" }[replica.state] ?? "warning"),
+      ...details.map((text) => (replica.state === "unreachable" ? UNKNOWN : text)),
+    ];
+  }));
+}
+
+function listJobFigures({ status, job_state, evaluations }) {
+  const [{ job }, latest] = [status, evaluations.at(-1)];
+  const reason = status.is_leader ? "no job" : "unknown without a leader";
+  if (!job) return ["Job", "Validation AUC", "Privacy spent (ε)"].map((name) => [name, UNKNOWN, reason]);
+  const { name, rounds, privacy } = job.job;
+  const [auc, labelCount] = latest?.text.replace("+-", "±").split(" over ") ?? [UNKNOWN];
+  const unit = job.format_version === 1 ? "record" : "patient";
+  return [
+    ["Job", [`${formatCount(job.round_count)} of ${formatCount(rounds)}`, createJobBadge(job_state)], name],
+    ["Validation AUC", auc, latest ? `at round ${formatCount(latest.round_count)}${labelCount ? `, over ${labelCount}` : ""}` : "no evaluation yet"],
+    privacy.enabled
+      ? ["Privacy spent (ε)", `${status.epsilon.toFixed(2)} of ${privacy.epsilon}`, `per ${unit}, at δ = ${privacy.delta.toExponential()}`]
+      : ["Privacy spent (ε)", "unlimited", "differential privacy is off"],
+  ];
+}
+
+export function renderFigures(snapshot) {
+  const { status, available_ids } = snapshot;
+  const { policy, active_rounds, drawn_key_bytes, used_key_bytes, update_count } = status;
+  renderInto("federation", status.federation_name);
+  renderInto("policy", `${status.scheme} masks · collusion threshold ${policy.collusion_threshold} · roster version ${status.roster_version}`);
+  const age = status.version_age_s === null ? "" : ` · model changed ${formatDuration(status.version_age_s)} ago`;
+  const expired = status.expired_key_bytes ? ` · ≥ ${formatBytes(status.expired_key_bytes)} expired` : "";
+  const figures = [
+    ...listJobFigures(snapshot),
+    ["Hospitals available", status.is_leader ? `${available_ids.length} of ${status.hospitals.length}` : UNKNOWN, `a round needs ${policy.min_participants}`],
+    ["Saved rounds, all jobs", formatCount(status.saved_round_count), `${formatCount(status.abandoned_round_count)} abandoned${age}`],
+    ["Rounds in flight", status.is_leader ? active_rounds.length : UNKNOWN, active_rounds.map((round) => `${round.round_id} ${round.phase.split(" ")[0]}`).join(", ")],
+    ["Key per update", update_count ? formatBytes(drawn_key_bytes / update_count) : UNKNOWN, status.field_bits ? `field width now ${status.field_bits.toFixed(1)} bits` : ""],
+    ["Key used", formatBytes(used_key_bytes), `${formatBytes(drawn_key_bytes - used_key_bytes)} destroyed${expired}`],
+  ];
+  renderInto("figures", ...figures.map(([name, value, detail]) => createElement(
+    "div", {}, createElement("dt", {}, name), createElement("dd", { class: "value" }, ...[value].flat()), createElement("dd", { class: "detail" }, detail),
+  )));
+}
