@@ -2,6 +2,21 @@
 groups:
   - name: padsum
     rules:
+      # These two follow the leader's health verdict. The first has no cause label, so a change of cause does not reset it.
+      - alert: PadsumCritical
+        expr: max(padsum_health{level="critical"}) == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            No round can be saved:{{ range query "padsum_problems{severity='critical'}" }}
+            {{ .Labels.cause }}{{ with .Labels.subject }} ({{ . }}){{ end }};{{ end }} see `padsum status`.
+      - alert: PadsumDegraded
+        expr: max by (cause, subject) (padsum_problems{severity="warning"}) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.cause }}{{ with $labels.subject }} ({{ . }}){{ end }}; see `padsum status`."}
+      # The others need no leader, or look at trends.
       - alert: PadsumNoLeader
         expr: max(padsum_is_leader) == 0 or absent(padsum_is_leader)
         for: 2m
@@ -27,16 +42,6 @@ groups:
         for: 15m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has files that no peer has repaired."}
-      - alert: PadsumKeyShortage
-        expr: padsum_waiting{cause="key_shortage"} == 1
-        for: 10m
-        labels: {severity: ticket}
-        annotations: {summary: "The links cannot pay for a round at their present rates."}
-      - alert: PadsumLinkQuarantined
-        expr: padsum_links_quarantined > 0
-        for: 30m
-        labels: {severity: ticket}
-        annotations: {summary: "{{ $value }} links are corrupt or deliver no key."}
       - alert: PadsumManyRoundsAbandoned
         expr: max(increase(padsum_rounds_abandoned_total[1h])) > 2 + 0.1 * max(increase(padsum_rounds_saved_total[1h]))
         labels: {severity: ticket}

@@ -1,18 +1,19 @@
 """The dashboard, the metrics and `padsum status` of a running cluster."""
 
 import json
-import os
 import re
-import shutil
-import subprocess
 import urllib.error
 import urllib.request
 from pathlib import Path
 
 import pytest
+from playwright.sync_api import expect
 from prometheus_client.parser import text_string_to_metric_families
 
 from padsum.dashboard.server import get_dashboard_url
+from padsum.learning.model import load_model
+from padsum.learning.privacy.accounting import compute_spent_epsilon
+from tests.support.browser import open_page
 from tests.support.cluster import run_padsum, start_cluster
 from tests.support.waiting import wait_until
 
@@ -37,7 +38,7 @@ def get_path(cluster, coordinator_id, path, token=None, method="GET"):
         return response.read().decode()
 
 
-@pytest.mark.parametrize("path", ["/api/snapshot", "/metrics"])
+@pytest.mark.parametrize("path", ["/api/snapshot", "/api/history", "/health", "/metrics"])
 def test_data_needs_the_token_and_is_read_only(cluster, path):
     for token in ("", "wrong"):
         with pytest.raises(urllib.error.HTTPError, match="401"):
@@ -54,8 +55,17 @@ def test_every_coordinator_serves_the_leaders_view(cluster, coordinator_id):
 
     snapshot = wait_until(get_complete_snapshot, "the leader answers")
     assert len(snapshot["status"]["hospitals"]) == 12
-    assert max(len(item["participant_ids"]) for item in snapshot["rounds"]) >= 11
-    assert len(snapshot["stock_bytes"]) == 66 * 4 * 4 // 3
+    assert len(snapshot["links"]["groups"]) == 12
+
+
+def test_history_has_the_epsilon_of_each_stored_model(cluster):
+    leader_id = cluster.wait_for_rounds().replication.leader_id
+    columns = json.loads(get_path(cluster, leader_id, "/api/history"))["columns"]
+    columns = [column for column in columns if not column["bucket"]["abandoned_count"]]
+    for column in (columns[0], columns[1], columns[-1]):
+        round_id = column["bucket"]["last_round_id"]
+        stored = cluster.call_operator(lambda client, round_id=round_id: client.get_model(round_id))
+        assert column["epsilon"] == compute_spent_epsilon(load_model(stored.model).progress)
 
 
 def test_metrics_cover_the_example_alerts(cluster):
@@ -65,45 +75,102 @@ def test_metrics_cover_the_example_alerts(cluster):
     assert values["padsum_rounds_saved_total"] >= status.saved_round_count
     assert 0 < values["padsum_epsilon"] <= 8
     alerts = (Path(__file__).parents[2] / "deploy" / "alerts.yml").read_text()
-    assert set(re.findall(r"padsum_\w+", alerts)) <= values.keys()
+    assert set(re.findall(r"padsum_\w+", alerts)) <= {*values, "padsum_problems"}
 
 
 def test_status_command(cluster):
     text = run_padsum("status", cluster.directory).stdout
-    assert "record-level epsilon" in text
+    assert "patient-level epsilon" in text
     assert "leader" in text
     status = json.loads(run_padsum("status", cluster.directory, "--json", "--links").stdout)
     assert status["saved_round_count"] >= 3
     assert len(status["links"]) == 66
 
 
-@pytest.mark.skipif(shutil.which("chromium") is None, reason="needs Chromium")
-def test_page_renders_in_a_browser(cluster, tmp_path):
-    def render_page(url):
-        flags = "--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking"
-        flags += " --disable-component-update --disable-sync --virtual-time-budget=1500 --dump-dom"
-        command = ["chromium", *flags.split(), f"--user-data-dir={tmp_path}", url]
-        command += ["--no-sandbox"] if os.geteuid() == 0 else []
-        return subprocess.run(command, capture_output=True, text=True, check=True).stdout
-
+def test_login_recovers_from_bad_tokens(cluster):
     url = get_dashboard_url(cluster.load_operator_config())
-    page = wait_until(
-        lambda: "<td>leader</td>" in (dom := render_page(url).replace(' class=""', "")) and dom, "it renders"
-    )
-    assert "&lt;img src=x&gt;job" in page
-    assert JOB_NAME not in page
-    assert "<li>" in page  # The last part of the page, so no chart has raised an error.
-    assert "<td>" not in render_page(url.partition("#")[0] + "#token=wrong")
+    with open_page(url.partition("#")[0]) as page:
+        page.fill("#token", "x" * 9000)
+        page.keyboard.press("Enter")
+        expect(page.locator("#login-error")).to_contain_text("16 to 1,000")
+        page.goto(url)
+        expect(page.locator("#figures")).to_contain_text(JOB_NAME)
+        expect(page.locator("#jobs")).to_contain_text(JOB_NAME)
+        assert "token" not in page.url
+        page.goto(url + "x")
+        expect(page.locator("#login-error")).to_contain_text("is wrong")
+        expect(page.locator("main")).to_be_hidden()
+
+
+def test_keyboard_selection_and_theme_survive_updates(cluster):
+    with open_page(get_dashboard_url(cluster.load_operator_config())) as page:
+        expect(page.locator("#jobs")).to_contain_text(JOB_NAME)
+        page.focus("#links")
+        for key in ("Home", "ArrowRight", "ArrowDown", "ArrowDown"):
+            page.keyboard.press(key)
+        page.locator("#hospitals td").nth(1).select_text()
+        expect(page.locator("#jobs")).not_to_have_text(page.locator("#jobs").text_content())
+        expect(page.locator("#tooltip")).to_contain_text("hospital-2 ↔ hospital-1")
+        assert page.evaluate("getSelection().anchorNode.nodeName") == "TD"
+        page.select_option("#theme", "dark")
+        page.reload()
+        expect(page.locator("body")).to_have_css("background-color", "rgb(16, 21, 28)")
+
+
+def test_frozen_hospitals_are_critical_everywhere(cluster):
+    frozen_nodes = [cluster.nodes[f"hospital-{index}"] for index in (3, 4, 5)]
+    with open_page(get_dashboard_url(cluster.load_operator_config())) as page:
+        try:
+            for node in frozen_nodes:
+                node.pause()
+            expect(page.locator("#headline")).to_contain_text("only 9 of 12 hospitals can contribute")
+            expect(page.locator("#hospitals td").nth(1)).to_have_text("hospital-3")
+            assert "CRITICAL" in run_padsum("status", cluster.directory).stdout.splitlines()[0]
+            with pytest.raises(urllib.error.HTTPError, match="503"):
+                get_path(cluster, 1, "/health")
+        finally:
+            for node in frozen_nodes:
+                node.resume()
+        expect(page.locator("#figures")).to_contain_text("12 of 12")
+
+
+def test_dead_key_server_is_named_first(cluster):
+    cluster.nodes["key-server-0"].kill()
+    try:
+        status = cluster.wait_for_status(
+            lambda status: status.health.level == "critical" and status.health.problems[0].subject == "key-server-0",
+            "the key server is named",
+        )
+        assert status.waiting_cause == "key_source_unreachable"
+        assert 'subject="key-server-0"' in get_path(cluster, status.replication.leader_id, "/metrics")
+    finally:
+        cluster.nodes["key-server-0"].start()
+
+
+def test_page_of_a_frozen_coordinator_looks_old_and_leads_to_another(cluster):
+    with open_page(get_dashboard_url(cluster.load_operator_config())) as page:
+        expect(page.locator("#replicas a")).to_have_count(2)
+        page.locator("#jobs").scroll_into_view_if_needed()
+        cluster.nodes["coordinator-0"].pause()
+        try:
+            expect(page.locator("#level")).to_contain_text("Out of date")
+            expect(page.locator("#level")).to_be_in_viewport()
+            expect(page.locator("#replicas")).not_to_contain_text("leader")
+            page.locator("#alternatives a").first.click()
+            expect(page.locator("#problems")).to_contain_text("coordinator-0 is unreachable")
+        finally:
+            cluster.nodes["coordinator-0"].resume()
 
 
 def test_missing_coordinators_are_problems_without_a_leader(cluster):
+    def list_summaries():
+        health = json.loads(get_path(cluster, 2, "/api/snapshot"))["status"]["health"]
+        return {problem["summary"] for problem in health["problems"] if health["level"] == "critical"}
+
     cluster.nodes["coordinator-0"].kill()
     cluster.nodes["coordinator-1"].kill()
-    expected_problems = {"coordinator-0 is unreachable", "coordinator-1 is unreachable"}
-    wait_until(
-        lambda: expected_problems <= set(json.loads(get_path(cluster, 2, "/api/snapshot"))["problems"]),
-        "the dashboard names both",
-    )
+    expected_summaries = {"coordinator-0 is unreachable", "coordinator-1 is unreachable"}
+    wait_until(lambda: expected_summaries <= list_summaries(), "the dashboard names both")
     cluster.nodes["coordinator-0"].start()
     cluster.nodes["coordinator-1"].start()
     cluster.wait_for_rounds()

@@ -64,3 +64,16 @@ async def test_saved_index_avoids_a_scan_and_keeps_the_names_of_pruned_jobs(tmp_
 async def test_index_of_another_log_is_rebuilt(tmp_path, job_names):
     await Archive(MemoryLog("a", "b"), tmp_path).job_index.save_file()
     assert tuple(job.name for job in await Archive(MemoryLog(*job_names), tmp_path).list_jobs()) == job_names
+
+
+async def test_timeline_covers_the_latest_job_and_survives_a_restart(tmp_path):
+    log = MemoryLog("a", "b")
+    _, expected_timeline = await Archive(log, tmp_path).job_index.get_timeline()
+    buckets = expected_timeline.buckets
+    assert [(item.first_round_id, item.last_round_id) for item in buckets] == [(i, i + 3) for i in range(301, 601, 4)]
+    assert sum(bucket.inclusion_counts[1] for bucket in buckets) == 100
+    assert sum(bucket.abandoned_count for bucket in buckets) == 200
+    for index in (100, 401, 431, len(log.entries)):
+        log.state.index = index
+        await Archive(log, tmp_path).job_index.save_file(min_entry_count=1)
+    assert (await Archive(log, tmp_path).job_index.get_timeline())[1] == expected_timeline

@@ -12,7 +12,7 @@ async def test_deposed_leader_answers_as_a_follower(tmp_path, monkeypatch):
     replica = mock.Mock(confirm_leadership=mock.AsyncMock(return_value=False))
     term = mock.Mock(confirm=mock.AsyncMock(side_effect=LeadershipLostError))
     service = operator.OperatorService(mock.MagicMock(data_directory=tmp_path), replica, mock.Mock(), lambda: term)
-    monkeypatch.setattr(operator, "build_status", build_status := mock.Mock())
+    monkeypatch.setattr(service.status_builder, "build_status", build_status := mock.Mock())
 
     await service.handle_request(GetStatus())
 

@@ -109,10 +109,11 @@ def _find_key_problems(status: FederationStatus, findings: LeaderFindings) -> It
     for source in sources:
         severity, cause = _get_severity(status, is_blocking or lacks_reports), f"key_source_{source.cause}"
         yield Problem(severity, cause, source.description, "", source.source_name, source.hospital_ids)
-    if shortage is not None:
+    failed_link_count = sum(source.link_count for source in sources)
+    if shortage is not None and 2 * failed_link_count <= links.link_count:
         cause = "key_expiry" if shortage.is_key_expiring else "key_shortage"
-        yield Problem(_get_severity(status, not sources), cause, shortage.reason)
-    if links.dead_link_count > sum(source.link_count for source in sources):
+        yield Problem(_get_severity(status, True), cause, shortage.reason)
+    if links.dead_link_count > failed_link_count:
         names = _format_links(links.dead_links, links.dead_link_count)
         summary = f"{links.dead_link_count} of {links.link_count} links have no key and no supply: {names}"
         yield Problem(_get_severity(status, lacks_links), "dead_links", summary, "Check the fibres and key devices.")
@@ -173,7 +174,9 @@ def _find_round_problems(status: FederationStatus, stall_timeout_s: float) -> It
     """These cover every cause that has no rule of its own."""
     if status.job_state == "running" and (status.version_age_s or 0) > stall_timeout_s:
         summary = f"no round has been saved for {status.version_age_s:.0f} s: {status.waiting_for}"
-        yield Problem("critical", "stalled", summary)
+        # The duration of a hospital's first update is unknown until it ends.
+        is_training = status.waiting_cause == "hospitals" and any(item.state == "training" for item in status.hospitals)
+        yield Problem("warning" if is_training else "critical", "stalled", summary)
     elif status.waiting_cause == "backoff":
         yield Problem("warning", "backoff", status.waiting_for, "The dashboard and the leader's log have the reasons.")
 

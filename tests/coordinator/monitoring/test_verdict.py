@@ -1,0 +1,85 @@
+import math
+from itertools import combinations
+
+import pytest
+from msgspec.structs import replace
+
+from padsum.coordinator.key_relay import KeySourceProblem
+from padsum.coordinator.monitoring.hospitals import interpolate_epsilon
+from padsum.coordinator.monitoring.links import LinkSummary, summarize_links
+from padsum.coordinator.monitoring.text import format_status
+from padsum.coordinator.monitoring.verdict import LeaderFindings, add_verdict
+from padsum.coordinator.status import SITE_STATES
+from padsum.learning.job import JobSpec
+from padsum.learning.privacy.accounting import compute_epsilon
+from padsum.learning.progress import JobProgress, RejectedSums
+from padsum.protocol.key_messages import KeyProblemCause
+from padsum.scheduling.decisions import ExcludedHospital, Wait, WaitCause
+from tests.support.statuses import create_network, create_status
+
+SHORTAGE = Wait("key shortage", WaitCause.KEY_SHORTAGE, 0.0)
+
+
+def list_causes(status, **findings):
+    health = add_verdict(status, LeaderFindings(**findings)).health
+    return [health.level, *(problem.cause for problem in health.problems)]
+
+
+@pytest.mark.parametrize("state", ["disconnected", "silent"])
+def test_too_few_hospitals_are_critical_before_the_round_is_due(state):
+    assert list_causes(create_status(["training"] * 20)) == ["healthy"]
+    assert list_causes(create_status([state] * 8)) == ["degraded", f"hospital_{state}"]
+    assert list_causes(create_status([state] * 9)) == ["critical", "hospitals", f"hospital_{state}"]
+    assert list_causes(create_status([state] * 9, job_status="paused"))[0] == "degraded"
+    assert "is due" not in format_status(add_verdict(create_status([state] * 9), LeaderFindings()))
+
+
+@pytest.mark.parametrize("state", SITE_STATES)
+def test_decision_of_a_site_is_a_notice_until_it_prevents_rounds(state):
+    cause = f"hospital_{state.replace(' ', '_')}"
+    assert list_causes(create_status([state])) == ["healthy", cause]
+    assert list_causes(create_status([state] * 9)) == ["critical", "hospitals", cause]
+
+
+def test_hospitals_with_the_same_problem_share_a_line():
+    hospitals = [replace(item, state="idle", problem="wrong labels") for item in create_status().hospitals[:3]]
+    hospitals += [replace(create_status().hospitals[3], name="North", state="disconnected")]
+    status = add_verdict(create_status(hospitals=(*hospitals, *create_status().hospitals[4:])), LeaderFindings())
+    expected_summaries = ["hospitals 0, 1, 2: idle: wrong labels", "hospital 3 (North): disconnected"]
+    assert [problem.summary for problem in status.health.problems] == expected_summaries
+
+
+@pytest.mark.parametrize("cause", KeyProblemCause)
+def test_key_source_replaces_its_effects(cause):
+    links = summarize_links(create_network(range(20), 20, combinations(range(20), 2)))
+    assert list_causes(create_status(), links=links) == ["critical", "dead_links"]
+    sources = [KeySourceProblem(cause, "key-server-0", (1,), (), 190, "it fails")]
+    causes = list_causes(create_status(), links=links, key_shortage=SHORTAGE, key_source_problems=sources)
+    assert causes == ["critical", f"key_source_{cause}"]
+
+
+def test_only_a_link_without_stock_and_rate_is_dead():
+    assert summarize_links(create_network([2, 5, 7], 3)) == LinkSummary(3)
+    assert summarize_links(create_network([2, 5, 7], 3, [(0, 1), (0, 2)])) == LinkSummary(3, 2, ((2, 5), (2, 7)), (2,))
+
+
+def test_excluded_hospital_is_listed_with_the_links_that_it_needs():
+    links = LinkSummary(excluded_hospitals=(ExcludedHospital(4, 3, 2, (7, 8, 9)),))
+    text = format_status(add_verdict(create_status(), LeaderFindings(links=links)))
+    assert "hospital 4 cannot take part" in text and "2 more of its links to hospitals 7, 8, 9" in text
+
+
+def test_remaining_causes():
+    expiry = replace(SHORTAGE, is_key_expiring=True)
+    assert list_causes(create_status(), key_shortage=expiry) == ["critical", "key_expiry"]
+    assert list_causes(create_status(version_age_s=700), stall_timeout_s=650) == ["critical", "stalled"]
+    assert list_causes(create_status(version_age_s=700, is_job_finished=True), stall_timeout_s=650) == ["healthy"]
+    assert list_causes(create_status(etcd_versions=("3.5.30", "3.6.1", ""))) == ["degraded", "etcd_version"]
+    progress = JobProgress(JobSpec(), "0" * 32, 1.0, rejected_sums=RejectedSums(1, 5, 3.0, (2,)))
+    assert list_causes(create_status(job=progress)) == ["degraded", "rejected_sums"]
+
+
+def test_interpolated_epsilon_agrees_with_the_accounting():
+    assert interpolate_epsilon(math.inf, 1e-5) is None
+    for cost in (0, 1e-4, 0.03, 2.7, 9, 150):
+        assert interpolate_epsilon(cost, 1e-5) == pytest.approx(compute_epsilon(cost, 1e-5), rel=0.006)
