@@ -1,4 +1,4 @@
-"""Times the job list and the search for a round or an earlier job's model in a long synthetic log."""
+"""Times the job list, the dashboard's history and the search for a round or an earlier job's model in a long synthetic log."""
 
 import argparse
 import asyncio
@@ -6,9 +6,12 @@ import tempfile
 import time
 from pathlib import Path
 
+import numpy as np
+
 from padsum.coordinator.archive import Archive
 from padsum.coordinator.log_reader import bisect_saved_rounds
 from padsum.coordinator.round_log import RoundStore
+from padsum.dashboard.history import build_history
 from padsum.learning.job import JobSpec
 from padsum.learning.model import create_model
 from padsum.masking.layout import Layout
@@ -16,12 +19,18 @@ from padsum.masking.policy import Policy
 from padsum.masking.task import Task
 from padsum.operations.backup_files import BackupLog, BackupManifest, write_manifest
 from padsum.protocol.log import Entry, JobChanged, RoundClosed, RoundOpened, RoundSaved
+from padsum.protocol.model import RoundSummary
 from padsum.protocol.plan import RoundPlan
 from padsum.replication.records import Ballot, Record
 
-JOB_COUNT = 20
 HOSPITAL_IDS = tuple(range(40))
 DIGEST = bytes(32)
+
+
+def create_centered_model(round_count):
+    """The log has no aggregates, so the model must be past its centering round."""
+    model = create_model(JobSpec(rounds=round_count + 1))
+    return model.apply_aggregate(np.zeros(model.task.length, int), RoundSummary(0, len(HOSPITAL_IDS), 1))
 
 
 def iterate_bodies(model, round_ids):
@@ -30,15 +39,15 @@ def iterate_bodies(model, round_ids):
     for round_id in round_ids:
         yield RoundOpened(RoundPlan(round_id, 1, 1, DIGEST, Task("test", 1, 1), Policy(4, 14), layout, nonces, 25.0))
         yield RoundClosed(round_id, DIGEST, HOSPITAL_IDS, DIGEST)
-        yield RoundSaved(round_id, HOSPITAL_IDS, 1, DIGEST, DIGEST, False)
+        yield RoundSaved(round_id, HOSPITAL_IDS, 1, DIGEST, DIGEST, False, encoding=b"")
     yield JobChanged("stopped", model.digest, False)
 
 
-async def write_backup(directory, round_count):
-    job_round_count = round_count // JOB_COUNT
+async def write_backup(directory, round_count, job_count):
+    job_round_count = round_count // job_count
     async with RoundStore(directory) as store:
         for first_round_id in range(1, round_count, job_round_count):
-            model, records = create_model(JobSpec(rounds=job_round_count)), []
+            model, records = create_centered_model(job_round_count), []
             index, entry_hash = store.head_state.index, store.head_state.head_hash
             for body in iterate_bodies(model, range(first_round_id, first_round_id + job_round_count)):
                 entry = Entry(index + 1, entry_hash, 1, 0, time.time(), body, bytes(64))
@@ -58,20 +67,25 @@ async def time_operation(description, operation):
     return result
 
 
-async def run_benchmark(directory, round_count):
-    await write_backup(directory, round_count)
+async def run_benchmark(directory, round_count, job_count):
+    await write_backup(directory, round_count, job_count)
     log = BackupLog(directory)
     await time_operation("build the job index", Archive(log, directory).job_index.save_file(min_entry_count=1))
     jobs = await time_operation("list the jobs", Archive(log, directory).list_jobs())
     assert sum(job.round_count for job in jobs) == round_count
-    progress = await time_operation("load the third job", Archive(log, directory).get_progress(3))
-    assert progress.job_id == jobs[2].job_id
+    progress = await time_operation("load the first job", Archive(log, directory).get_progress(1))
+    assert progress.job_id == jobs[0].job_id
     _, saved = await time_operation("find round 777", bisect_saved_rounds(log, lambda _, body: body.round_id >= 777))
     assert saved.round_id == 777
+    history = await time_operation("build the dashboard's history", build_history(Archive(log, directory)))
+    assert sum(column.bucket.saved_count for column in history.columns) == jobs[-1].round_count
+    assert 7.9 < history.columns[-1].epsilon <= 8
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rounds", type=int, default=100_000, help="A multiple of 1,000.")
+    parser.add_argument("--jobs", type=int, default=20, help="A divisor of --rounds.")
+    arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory_name:
-        asyncio.run(run_benchmark(Path(directory_name), parser.parse_args().rounds))
+        asyncio.run(run_benchmark(Path(directory_name), arguments.rounds, arguments.jobs))
