@@ -24,7 +24,7 @@ class Problem(msgspec.Struct, frozen=True):
     severity: Severity
     cause: str
     summary: str
-    advice: str = ""
+    detail: str = ""
     subject: str = ""
     hospital_ids: tuple[int, ...] = ()
 

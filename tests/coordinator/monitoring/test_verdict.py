@@ -17,7 +17,7 @@ from padsum.protocol.key_messages import KeyProblemCause
 from padsum.scheduling.decisions import ExcludedHospital, Wait, WaitCause
 from tests.support.statuses import create_network, create_status
 
-SHORTAGE = Wait("key shortage", WaitCause.KEY_SHORTAGE, 0.0)
+SHORTAGE = Wait("key shortage", WaitCause.KEY_SHORTAGE, 0.0, is_endless=True)
 
 
 def list_causes(status, **findings):
@@ -70,6 +70,7 @@ def test_excluded_hospital_is_listed_with_the_links_that_it_needs():
 
 
 def test_remaining_causes():
+    assert list_causes(create_status(), key_shortage=replace(SHORTAGE, is_endless=False))[0] == "degraded"
     expiry = replace(SHORTAGE, is_key_expiring=True)
     assert list_causes(create_status(), key_shortage=expiry) == ["critical", "key_expiry"]
     assert list_causes(create_status(version_age_s=700), stall_timeout_s=650) == ["critical", "stalled"]

@@ -54,8 +54,8 @@ def _iterate_health_rows(status: FederationStatus) -> Iterator[tuple[str, str]]:
     health = status.health
     yield "Health", health.level if health.level == "healthy" else health.level.upper()
     for index, problem in enumerate(health.problems[:MAX_PROBLEM_LINE_COUNT]):
-        advice = f". {problem.advice}" if problem.advice else ""
-        yield "" if index else "Problems", f"[{problem.severity}] {problem.summary}{advice}"
+        detail = f" - {problem.detail}" if problem.detail else ""
+        yield "" if index else "Problems", f"[{problem.severity}] {problem.summary}{detail}"
     if len(health.problems) > MAX_PROBLEM_LINE_COUNT:
         yield "", f"and {len(health.problems) - MAX_PROBLEM_LINE_COUNT} more; --json lists them all"
 

@@ -32,7 +32,7 @@ from padsum.transport.pem import describe_expiry
 MAX_NAMED_HOSPITAL_COUNT = 20
 
 _LEVELS: dict[Severity, HealthLevel] = {"critical": "critical", "warning": "degraded", "notice": "healthy"}
-_HOSPITAL_ADVICE = {
+_HOSPITAL_DETAILS = {
     "hospital_faulty": "Have the site test the machine's memory.",
     "hospital_disconnected": "Have the site check that `padsum hospital` runs, then run `padsum doctor`.",
     "hospital_silent": "The connection is open, but the process is frozen or the line drops its packets.",
@@ -83,8 +83,8 @@ def _find_coordinator_problems(status: FederationStatus) -> Iterator[Problem]:
         if replica.state not in ("leader", "follower") or replica.problem:
             summary = f"{name} has a full disk" if replica.state == "disk full" else f"{name} is {replica.state}"
             summary += f": {replica.problem}" if replica.problem else ""
-            advice = "Run `padsum prune`." if replica.state == "disk full" else "Check its machine and its log."
-            yield Problem("warning", "coordinator", summary, advice, name)
+            detail = "Run `padsum prune`." if replica.state == "disk full" else "Check its machine and its log."
+            yield Problem("warning", "coordinator", summary, detail, name)
         if replica.damaged_file_count:
             summary = f"{name}: {replica.damaged_file_count} damaged files await repair"
             yield Problem("warning", "damaged_files", summary, subject=name)
@@ -101,18 +101,19 @@ def _find_key_problems(status: FederationStatus, findings: LeaderFindings) -> It
     available_ids = {hospital.hospital_id for hospital in status.hospitals if hospital.is_available}
     usable_ids = available_ids.difference(links.isolated_ids, (item.hospital_id for item in links.excluded_hospitals))
     lacks_links = len(usable_ids) < status.policy.min_participants <= len(available_ids)
-    is_blocking = lacks_links or shortage is not None
-    # A hospital sends no stock report while its key source fails, so the scheduler counts it as absent.
-    lacks_reports = status.waiting_cause == "hospitals" and status.policy.min_participants <= sum(
-        hospital.state == "ready" for hospital in status.hospitals
-    )
+    # A supply that is only slow delays the rounds.
+    is_blocking = lacks_links or (shortage is not None and shortage.is_endless)
     for source in sources:
-        severity, cause = _get_severity(status, is_blocking or lacks_reports), f"key_source_{source.cause}"
-        yield Problem(severity, cause, source.description, "", source.source_name, source.hospital_ids)
+        summary, _, detail = source.description.partition(": ")
+        severity, cause = _get_severity(status, is_blocking), f"key_source_{source.cause}"
+        yield Problem(severity, cause, summary, detail, source.source_name, source.hospital_ids)
     failed_link_count = sum(source.link_count for source in sources)
     if shortage is not None and 2 * failed_link_count <= links.link_count:
         cause = "key_expiry" if shortage.is_key_expiring else "key_shortage"
-        yield Problem(_get_severity(status, True), cause, shortage.reason)
+        summary, _, detail = shortage.reason.partition("; ")
+        if shortage.is_key_expiring:
+            summary, detail = "key expires before the links hold enough for a round", shortage.reason
+        yield Problem(_get_severity(status, is_blocking), cause, summary, detail)
     if links.dead_link_count > failed_link_count:
         names = _format_links(links.dead_links, links.dead_link_count)
         summary = f"{links.dead_link_count} of {links.link_count} links have no key and no supply: {names}"
@@ -165,7 +166,7 @@ def _find_hospital_problems(hospitals: Sequence[HospitalStatus]) -> Iterator[Pro
             "notice" if group[0].state in SITE_STATES and not group[0].is_faulty else "warning",
             cause,
             f"all {len(group)} hospitals: {text}" if len(group) == len(hospitals) else f"{subject}: {text}",
-            _HOSPITAL_ADVICE.get(cause, ""),
+            _HOSPITAL_DETAILS.get(cause, ""),
             hospital_ids=tuple(hospital.hospital_id for hospital in group),
         )
 

@@ -21,15 +21,18 @@ const view = { sortColumn: 2, sortSign: 1, rowLimit: PAGE_ROW_COUNT };
 let rows = [];
 
 export function renderHospitals({ status }, jobHistory) {
-  const problems = new Map(status.health.problems.toReversed().flatMap((problem) => problem.hospital_ids.map((id) => [id, problem])));
+  // A hospital's own problem replaces one that it only reports.
+  const isOwn = (problem) => problem.cause.startsWith("hospital_");
+  const ordered = status.health.problems.filter((problem) => isOwn(problem) || problem.subject).sort((a, b) => isOwn(a) - isOwn(b));
+  const problems = new Map(ordered.flatMap((problem) => problem.hospital_ids.map((id) => [id, problem])));
   const columns = jobHistory?.columns ?? [];
   const savedCount = sumValues(columns.map(({ bucket }) => bucket.saved_count));
   const counts = new Map(jobHistory?.hospital_ids.map((id, index) => [id, sumValues(columns.map((column) => column.inclusion_counts[index]))]));
   rows = status.hospitals.map((hospital) => {
     const problem = problems.get(hospital.hospital_id);
-    const linkProblem = problem?.cause === "hospital_excluded" ? problem.advice : problem?.subject && `reports a problem with ${problem.subject}`;
+    const linkProblem = problem?.cause === "hospital_excluded" ? problem.detail : problem?.subject && `reports a problem with ${problem.subject}`;
     const share = savedCount ? (counts.get(hospital.hospital_id) ?? 0) / savedCount : null;
-    return { ...hospital, share, severity: problem?.severity ?? "healthy", problem: hospital.problem || linkProblem || "" };
+    return { ...hospital, share, severity: problem && isOwn(problem) ? problem.severity : "healthy", problem: hospital.problem || linkProblem || "" };
   });
   renderRows();
 }

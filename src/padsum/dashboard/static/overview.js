@@ -41,9 +41,9 @@ export function renderHealth(snapshot, staleAgeS) {
     renderBanner(status.health.level, problems[0].summary + rest, status.is_leader ? [] : alternatives);
   }
   renderInto("problems-title", problems.length ? `Problems (${problems.length})` : "Problems");
-  const items = problems.map(({ severity, summary, advice = "" }) => [
+  const items = problems.map(({ severity, summary, detail = "" }) => [
     createBadge(severity, severity),
-    createElement("div", {}, summary, createElement("p", { class: "detail" }, advice)),
+    createElement("div", {}, summary, createElement("p", { class: "detail" }, detail)),
   ]);
   renderInto("problems", ...(items.length ? items : [["None"]]).map((children) => createElement("li", {}, ...children)));
   renderReplicas(snapshot, staleAgeS !== null);
