@@ -1,4 +1,4 @@
-"""Times the job list, the dashboard's history and the search for a round or an earlier job's model in a long synthetic log."""
+"""Times the job list, the dashboard's history and searches in a long synthetic log."""
 
 import argparse
 import asyncio

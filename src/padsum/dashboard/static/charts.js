@@ -69,7 +69,7 @@ export class Chart {
     const [cellWidth, cellHeight] = [width / Math.max(columnCount, minColumnCount), height / rowCount];
     const getSpan = (index, size) => {
       const start = Math.round(index * size);
-      return [start, Math.round((index + 1) * size) - start - (size >= 5 ? 1 : 0)];
+      return [start, Math.round((index + 1) * size) - start - (size >= 7 ? 1 : 0)];
     };
     for (let row = 0; row < rowCount; row++) {
       const [top, spanHeight] = getSpan(row, cellHeight);
