@@ -1,7 +1,7 @@
 """The messages of a session between a hospital and a coordinator, and the encoding of all messages."""
 
 import math
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -24,6 +24,8 @@ NONCE_BYTES = 16
 MIN_HEARTBEAT_INTERVAL_S = 0.4
 Seconds = Annotated[float, msgspec.Meta(gt=0, le=2 * MAX_ROUND_TIMEOUT_S)]
 Duration = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
+# Why a hospital sends no update by its own administrator's decision. One that has left is no holder either.
+Abstention = Literal["awaiting approval", "refused", "paused", "left"]
 
 
 class Beacon(BaseMessage, frozen=True):
@@ -137,6 +139,7 @@ class Status(BaseMessage, frozen=True):
     plan_round_id: int = 0
     training_s: Duration = 0.0
     remaining_cost: Annotated[float, msgspec.Meta(ge=0)] = math.inf
+    abstention: Abstention | None = None
 
 
 class StockReport(BaseMessage, frozen=True):

@@ -7,6 +7,7 @@ returned effects in order.
 import math
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field, replace
+from operator import attrgetter
 
 import msgspec
 import numpy as np
@@ -37,6 +38,7 @@ from padsum.protocol.hospital.updates import Updates
 from padsum.protocol.hospital.versions import Versions
 from padsum.protocol.log import RoundSaved
 from padsum.protocol.messages import (
+    Abstention,
     Beacon,
     CoordinatorMessage,
     Hello,
@@ -100,6 +102,7 @@ class Hospital:
         versions: Versions,
         updates: Updates,
         clock: Callable[[], float],
+        get_abstention: Callable[[], Abstention | None] = lambda: None,
     ) -> None:
         self.following = Following()
         self.roster = signed_roster.roster
@@ -109,6 +112,7 @@ class Hospital:
         self._versions = versions
         self._updates = updates
         self._clock = clock
+        self._get_abstention = get_abstention
         self._effects: list[Effect] = []
         self.welcome: Welcome | None = None
         # By ascending round ID.
@@ -282,6 +286,8 @@ class Hospital:
             raise ProtocolError(f"round_id={plan.round_id} does not exceed the last round_id={last_round_id}")
         if model is None:
             raise ProtocolError("a plan arrived before any model")
+        if self._get_abstention() == "left":
+            raise ProtocolError("this hospital has left the federation")
         check_plan(plan, identity.hospital_id, identity.boot_nonce, identity.policy, self.roster, model)
         round_ = HospitalRound(identity.hospital_id, plan, self.roster, identity.signer, self._clock)
         request = round_.request_pads() if identity.hospital_id in plan.layout.contributor_ids else None
@@ -311,6 +317,8 @@ class Hospital:
         model = self._versions.model
         if model is None or model.task != round_.plan.task.widen() or not self._updates.is_ready(model, self._clock()):
             raise ProtocolError("no update is ready for the plan's model")
+        if abstention := self._get_abstention():
+            raise ProtocolError(f"this hospital sends no update: {abstention}")
         skipped_ids = round_.select_skips(pads)
         update, vector = self._updates.take_update(model, round_.plan)
         upload_effects = round_.mask_update(vector, pads, skipped_ids)
@@ -354,11 +362,12 @@ class Hospital:
         self._ended_round_id, self._drawn_round_id = ended_round_id, max(self._drawn_round_id, ended_round_id)
 
     def _has_unclaimed_update(self, model: Model, now: float) -> bool:
-        return self._updates.is_ready(model, now) and not any(item.claims_update for item in self._rounds.values())
+        is_claimed = any(item.claims_update for item in self._rounds.values())
+        return self._updates.is_ready(model, now) and not is_claimed and not self._get_abstention()
 
     def _start_training(self, now: float) -> None:
         model = self._versions.model
-        if model is None or self.welcome is None or not self.welcome.is_job_running:
+        if model is None or self.welcome is None or not self.welcome.is_job_running or self._get_abstention():
             return
         if self.following.leader_id is None and model.can_overlap(1):
             # Training during an outage makes the hospital ready as soon as it reconnects.
@@ -377,10 +386,12 @@ class Hospital:
             problem=truncate_text(self._updates.problem),
             plan_round_id=max(self._seen_plan_round_id, self._ended_round_id) if is_ready else 0,
             training_s=self._updates.training_s,
+            abstention=self._get_abstention(),
         )
         # The leader knows that its plan has claimed the update, so that change needs no message.
         sent, is_claimed = self._sent_status, not is_ready and self._seen_plan_round_id > self._ended_round_id
-        if is_claimed and sent and (sent.ended_round_id, sent.problem) == (status.ended_round_id, status.problem):
+        get_fields = attrgetter("ended_round_id", "problem", "abstention")
+        if is_claimed and sent and get_fields(sent) == get_fields(status):
             return
         if status != sent:
             self._sent_status = status

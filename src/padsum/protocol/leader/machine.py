@@ -167,6 +167,7 @@ class Leader:
                     self.sessions.record_heartbeat(hospital_id, message, now)
                 case Status():
                     session.status = message
+                    self.sessions.abstentions[hospital_id] = message.abstention
                 case StockReport():
                     self.planner.observe_stock(hospital_id, message, now)
                 case _:

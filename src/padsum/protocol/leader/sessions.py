@@ -14,6 +14,7 @@ from padsum.protocol.history import ModelHistory
 from padsum.protocol.log import LogState
 from padsum.protocol.messages import (
     MIN_HEARTBEAT_INTERVAL_S,
+    Abstention,
     Heartbeat,
     Hello,
     LeaderMessage,
@@ -69,6 +70,8 @@ class Sessions:
     def __init__(self, state: LogState, settings: RoundSettings) -> None:
         self.expired_key_bytes = 0
         self.stock_lifetime_s = settings.stock_lifetime_s
+        # What each hospital last reported, also after its session has ended.
+        self.abstentions: dict[int, Abstention | None] = {}
         self._settings = settings
         self._sessions: dict[int, Session] = {}
         # By hospital ID: the boot nonce of the process that reported last, and its count of expired bytes.
@@ -181,6 +184,7 @@ class Sessions:
             if (status := session.status) is not None
             and min_round_id <= status.ended_round_id >= session.overdue_round_id
             and hospital_id not in silent_ids
+            and status.abstention != "left"
         }
 
     def select_ready_ids(self, live_ids: Iterable[int], task_id: str, transferring_ids: Container[int]) -> set[int]:
