@@ -25,9 +25,9 @@ tags, and one if the hash differs between holders.
 They relate nothing across the two segments, since any such check of one hospital would reveal something about its update. A
 bit that flips in a working copy, between the update and its checksums, gives valid tags and a wrong sum. Those copies
 are megabytes of floats, so this is no corner case. The sender computes its symbols, checksums and first two
-syndromes twice, for 0.45 ms. A fault that repeats identically, or hits a later syndrome, still costs rounds. For that the leader
+syndromes twice, for 0.45 ms. A fault that repeats identically still costs rounds. For that the leader
 intersects the lists of wrong sums, and leaves out alternating halves. Unlike before, a good round clears nobody. This finds one
-faulty hospital, not two at once.
+faulty hospital, not two at once. A wrong later syndrome looks like an overflow: worst-case rounds follow, and nobody is named.
 
 ## No suspension
 
