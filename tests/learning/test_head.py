@@ -1,7 +1,8 @@
 import numpy as np
 import pytest
 
-from padsum.learning.head import compute_mean_product, get_centered_sensitivity
+from padsum.learning.head import BuiltinHead, compute_mean_product, get_centered_sensitivity
+from tests.support.learning import build_job
 
 
 @pytest.mark.parametrize("label_count", [2, 14])
@@ -17,3 +18,12 @@ def test_sensitivity_of_local_centering_holds_and_is_nearly_reached(label_count)
         change -= compute_mean_product(input_sum + added_input, error_sum + added_error, patient_count + 1, label_count)
         distances.append(np.linalg.norm(change))
     assert 0.85 < max(distances) / get_centered_sensitivity(label_count) <= 1
+
+
+def test_preconditioning_keeps_the_common_part_of_the_units_and_shrinks_the_rest():
+    head = BuiltinHead(build_job(parameter_count=100_000))
+    total = np.random.default_rng(0).integers(-127, 128, 100_004).astype(np.int8)
+    result = head.precondition_total(total)
+    expected_part = head.project_onto_mean_unit(total[None, :-4].astype(np.float32))
+    assert head.project_onto_mean_unit(result[None]) == pytest.approx(expected_part, abs=0.01)
+    assert result.std() == pytest.approx(0.2 * total.std(), rel=0.01)

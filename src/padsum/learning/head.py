@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from padsum.learning.job import JobSpec
 from padsum.learning.trainer import MISSING_LABEL, Examples, FloatArray
+from padsum.masking.task import IntegerVector
 
 # A record's centering vector is its unit features and a constant that counts it, with a total norm of 1.
 COUNT_WEIGHT: Final = 0.3
@@ -38,11 +39,12 @@ class BuiltinHead:
         self.center_count = job.feature_count
         self._label_count = len(job.labels)
         self._is_bounded = job.hospital_level != "off"
+        self._bias_gain = self._label_count / math.sqrt(math.sqrt(self._label_count))
         self._units_per_label = max(round(job.parameter_count / ((job.feature_count + 1) * self._label_count)), 1)
         self._matrix_shape = (job.feature_count + 1, self._label_count * self._units_per_label)
         self.parameter_count = self.center_count + math.prod(self._matrix_shape)
-        signs = np.resize(np.array([1, -1], np.float32), self._units_per_label)
-        self.output_weights = signs / np.float32(math.sqrt(self._units_per_label))
+        self._signs = np.resize(np.array([1, -1], np.int64), self._units_per_label)
+        self.output_weights = self._signs.astype(np.float32) / np.float32(math.sqrt(self._units_per_label))
 
     def get_initial_parameters(self) -> FloatArray:
         parameters = np.random.default_rng(0).standard_normal(self.parameter_count, np.float32)
@@ -94,11 +96,25 @@ class BuiltinHead:
             total /= get_centered_sensitivity(self._label_count)
         groups = total.reshape(len(total), self._label_count, -1)
         if self._is_bounded:
-            groups[-1] *= _BOUNDED_BIAS_SCALE / math.sqrt(self._label_count)
+            groups[-1] *= _BOUNDED_BIAS_SCALE / self._bias_gain
             common_part = groups @ self.output_weights * np.float32(1 - _BOUNDED_UNIT_SCALE)
             groups *= _BOUNDED_UNIT_SCALE
             groups += common_part[:, :, None] * self.output_weights
         return groups
+
+    def precondition_total(self, total: IntegerVector) -> FloatArray:
+        """Return a sum of bounded gradients with less noise between a label's units, and a faster bias.
+
+        Integer sums and single float32 operations give the same bits on every machine.
+        """
+        groups = total[: math.prod(self._matrix_shape)].reshape(-1, self._label_count, self._units_per_label)
+        common_part = np.einsum("ilu,u->il", groups, self._signs).astype(np.float32)
+        common_part *= np.float32((1 - _BOUNDED_UNIT_SCALE) / self._units_per_label)
+        result = groups.astype(np.float32)
+        result *= np.float32(_BOUNDED_UNIT_SCALE)
+        result += common_part[:, :, None] * self._signs.astype(np.float32)
+        result[-1] *= np.float32(self._bias_gain)
+        return result.ravel()
 
     def select_label(self, updates: FloatArray, label_index: int) -> FloatArray:
         """Return the values along the last axis of `updates` that belong to one label's units."""

@@ -23,7 +23,7 @@ _SECOND_MOMENT_ROUNDS: Final = 100
 _BUILTIN_ADAM_OFFSET: Final = 0.005
 _PLUGIN_ADAM_OFFSET: Final = 1e-6
 # Makes the same learning rates apply to bounded hospitals, whose sums say nothing of their numbers of patients.
-_BOUNDED_DIRECTION_SCALE: Final = 0.015
+_BOUNDED_DIRECTION_SCALE: Final = 0.012
 # A bounded sum does not shrink near the optimum, so momentum may span only a small share of a short job.
 _BOUNDED_MOMENT_SHARE: Final = 0.007
 
@@ -41,7 +41,8 @@ def get_direction_scale(progress: JobProgress, participant_count: int) -> float:
         # The mean weight per hospital is known from the centering round, so no later round reveals counts.
         return progress.centering_update_count / max(progress.centering_weight, 1.0) / participant_count
     noise_factor = 1 if job.can_share_noise else math.sqrt(MIN_HONEST_PARTICIPANTS)
-    return _BOUNDED_DIRECTION_SCALE / math.sqrt(math.sqrt(len(job.labels))) / noise_factor / participant_count
+    label_factor = math.sqrt(math.sqrt(math.sqrt(len(job.labels))))
+    return _BOUNDED_DIRECTION_SCALE / label_factor / noise_factor / participant_count
 
 
 def get_learning_rate(progress: JobProgress) -> float:
