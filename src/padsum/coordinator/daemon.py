@@ -55,7 +55,7 @@ class Coordinator:
             self._get_roster,
             observer,
             self.operators.rosters.offer_roster,
-            config.rounds.aggregator_count,
+            config.rounds,
         )
         # Answers to other coordinators besides those of replication, by the type of the request.
         self.peer_handlers: dict[type, Callable[[Any], Awaitable[object]]] = {}

@@ -14,6 +14,7 @@ from padsum.protocol.errors import ProtocolError
 from padsum.protocol.messages import Beacon, Refusal, RosterOffer, Witness, decode_hospital_message, encode_message
 from padsum.protocol.roster import Roster, SignedRoster
 from padsum.protocol.round_messages import truncate_text
+from padsum.scheduling.settings import RoundSettings
 from padsum.tasks import wait_for_event
 from padsum.transport.connection import Connection
 
@@ -37,10 +38,12 @@ class HospitalConnections:
         get_roster: Callable[[], Roster],
         observer: Observer,
         offer_roster: Callable[[SignedRoster], None] = lambda _: None,
-        aggregator_count: int | None = None,
+        settings: RoundSettings | None = None,
     ) -> None:
         self.term: LeaderTerm | None = None
-        self.aggregators = AggregatorPool(aggregator_count, lambda: Configure(get_roster(), self.get_frame_limit()))
+        self.aggregators = AggregatorPool(
+            settings or RoundSettings(), lambda: Configure(get_roster(), self.get_frame_limit())
+        )
         self._replica = replica
         self._get_roster = get_roster
         self._observer = observer

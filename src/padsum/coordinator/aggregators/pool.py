@@ -17,6 +17,7 @@ import msgspec
 from padsum.coordinator.aggregators import messages
 from padsum.coordinator.aggregators.remote import RemoteAggregator, RemoteConnection
 from padsum.protocol.plan import RoundPlan
+from padsum.scheduling.settings import RoundSettings
 from padsum.transport.connection import ConnectionClosedError, abort_when_silent
 from padsum.transport.tls import Credentials
 
@@ -27,9 +28,10 @@ ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "MALLOC_TRIM_THRESHOLD_": str(2**26)
 MIN_HOSPITAL_COUNT = 100
 HOSPITALS_PER_AGGREGATOR = 100
 MIN_COUNT, MAX_COUNT = 4, 8
-# With fewer hospitals, they start once the event loop has been this busy for BUSY_CHECK_COUNT checks in a row.
+# With fewer hospitals, they start once the event loop has been this busy for MIN_BUSY_S or a round
+# interval, whichever is longer. A burst within a paced round does not justify their memory.
 BUSY_FRACTION = 0.7
-BUSY_CHECK_COUNT = 3
+MIN_BUSY_S = 3.0
 CHECK_INTERVAL_S = 1.0
 START_TIMEOUT_S = 60.0
 SILENCE_TIMEOUT_S = 5.0
@@ -48,11 +50,11 @@ def choose_aggregator_count(hospital_count: int, core_count: int, is_busy: bool)
 
 
 class AggregatorPool:
-    """Without a ready aggregator, the coordinator serves the hospitals itself. `count` None chooses by the load."""
+    """Without a ready aggregator, the coordinator serves the hospitals itself."""
 
-    def __init__(self, count: int | None, get_configuration: Callable[[], messages.Configure]) -> None:
+    def __init__(self, settings: RoundSettings, get_configuration: Callable[[], messages.Configure]) -> None:
         self.is_disabled = False
-        self._count = count
+        self._settings = settings
         self._get_configuration = get_configuration
         self._configuration: messages.Configure | None = None
         self._slots: list[RemoteAggregator | None] = []
@@ -63,20 +65,20 @@ class AggregatorPool:
         return bool(self._slots) and all(aggregator and aggregator.is_ready for aggregator in self._slots)
 
     async def run(self, credentials: Credentials, serve: Callable[[RemoteConnection], Awaitable[None]]) -> None:
-        busy_count = 0
+        busy_s, min_busy_s = 0.0, max(MIN_BUSY_S, self._settings.interval_s)
         async with asyncio.TaskGroup() as tasks:
             while not self.is_disabled:
-                count, hospital_count = self._count, len(self._get_configuration().roster.hospitals)
+                count, hospital_count = self._settings.aggregator_count, len(self._get_configuration().roster.hospitals)
                 if count is None:
                     core_count = len(os.sched_getaffinity(0))
-                    count = choose_aggregator_count(hospital_count, core_count, busy_count >= BUSY_CHECK_COUNT)
+                    count = choose_aggregator_count(hospital_count, core_count, busy_s >= min_busy_s)
                 for index in range(len(self._slots), count):
                     self._slots.append(None)
                     tasks.create_task(self._supervise_slot(index, credentials, serve, tasks))
                 cpu_s, started_at = time.thread_time(), time.monotonic()
                 await asyncio.sleep(CHECK_INTERVAL_S)
                 is_busy = time.thread_time() - cpu_s > BUSY_FRACTION * (time.monotonic() - started_at)
-                busy_count = busy_count + 1 if is_busy else 0
+                busy_s = busy_s + CHECK_INTERVAL_S if is_busy else 0.0
 
     def divert_socket(self, tcp_socket: socket.socket, routing_id: int) -> bool:
         """Return whether an aggregator has taken the connection. A hospital returns to the same one while it runs."""
