@@ -16,4 +16,5 @@ That takes 19 s. No 3.6 or 3.7 executable was on offer, so neither has been run.
 rejected: `doctor` needs the version anyway.
 
 With 3.5.30 and two joining replicas, the first learner twice exited at its start. The likely cause is that the leader removed the
-second one's old member meanwhile, so that the member list no longer matched. The leader now changes nothing while a learner joins.
+second one's old member meanwhile, so that the member list no longer matched. The leader now changes nothing while a learner joins,
+and the next run had no such exit.

@@ -16,8 +16,9 @@ a delay is a fault: it holds one message, write or transaction until any later i
 | Fixed | any 2 | healthy | 3,433,117 | 275 |
 | Any order of writes, appends and transactions | 0 | all 10 | 105,328 | 13 |
 | The same | any 1 | healthy | 626,791 | 45 |
+| The same | any 1 | excluded replica | unfinished after 10 minutes | |
 | Any order of all steps | 0 | leader crashed in a commit | 362,960 | 50 |
-| The same | 0 | stale majority | unfinished | 550 |
+| The same | 0 | stale majority | unfinished after 10 minutes | |
 
 A start state already contains up to three faults. Timers expire in the order of their durations when nothing else can happen,
 and early only as a fault.
