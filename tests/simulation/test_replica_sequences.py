@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from padsum.coordinator.maintenance_requests import GetReplicationStatus
 from padsum.protocol.log import RoundSaved
 from padsum.replication.machine.proposer import WITNESS_DELAY_S
+from tests.simulation.checker import decode_frame
 from tests.simulation.network import Endpoint
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy, run_until_sent
 
@@ -81,13 +82,16 @@ def test_deposed_leader_does_not_answer_as_the_leader(simulation):
 def test_new_leader_saves_two_closed_rounds_in_order(simulation):
     def run_faults(simulation):
         leader, *_ = run_until_healthy(simulation)
-        # Without responses, the next round closes while its predecessor is unsaved.
         write_parts = Endpoint.writelines
+
+        def drop_late_responses(endpoint, parts):
+            """A round stays unsaved once its successor is open."""
+            is_response = b"Response" in parts[1][:24]
+            if not is_response or decode_frame(parts[1])["round_id"] == max(simulation.checker.rounds):
+                write_parts(endpoint, parts)
+
         with pytest.MonkeyPatch.context() as patch:
-            run_until(simulation, lambda: len(leader.term.leader.rounds) > 1)
-            patch.setattr(
-                Endpoint, "writelines", lambda self, parts: b"Response" in parts[1][:24] or write_parts(self, parts)
-            )
+            patch.setattr(Endpoint, "writelines", drop_late_responses)
             run_until(simulation, lambda: len(leader.term.leader.state.closed_entries) > 1)
         round_ids = leader.term.leader.state.active_round_ids
         leader.stop()
