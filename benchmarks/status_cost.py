@@ -75,7 +75,9 @@ def run_benchmark(directory, hospital_count, hub_count):
     status = time_operation("status, with a new link analysis", build_uncached_status)
     assert status.health.level == "healthy" and len(builder.links.network.hospital_ids) == hospital_count
     time_operation("status", lambda: builder.build_status(term, include_links=False))
-    grid = time_operation("link grid", lambda: build_link_grid(builder.links.network, list(range(hospital_count)), ()))
+    grid = time_operation(
+        "link grid", lambda: build_link_grid(builder.links.network, 1, list(range(hospital_count)), ())
+    )
     content = time_operation("encode the snapshot", lambda: msgspec.json.encode(build_snapshot(status, grid)))
     time_operation("metrics", lambda: render_metrics(status))
     print(f"snapshot: {len(content)} bytes")

@@ -21,7 +21,7 @@ def test_auc_that_is_mostly_noise_is_undefined():
 
 def test_grid_keeps_the_rows_of_absent_hospitals_and_drops_removed_ones():
     network = create_network([0, 5, 7, 8], 4, [(1, 2)])
-    grid = build_link_grid(network, [0, 3, 5, 7], [LinkProblem((0, 7), "", 0), LinkProblem((0, 8), "", 0)])
+    grid = build_link_grid(network, 1, [0, 3, 5, 7], [LinkProblem((0, 7), "", 0), LinkProblem((0, 8), "", 0)])
     assert grid.stock_bytes == [[0, 0, 500, 500], [0, 0, 0, 0], [500, 0, 0, 0], [500, 0, 0, 0]]
     assert np.argwhere(grid.dead_counts).tolist() == [[2, 3], [3, 2]]
     assert grid.quarantined_cells == [(0, 3)]
@@ -29,6 +29,6 @@ def test_grid_keeps_the_rows_of_absent_hospitals_and_drops_removed_ones():
 
 @pytest.mark.parametrize(("connected_count", "hub_count"), [(1000, 64), (1000, 1000), (0, 0)])
 def test_grid_of_many_hospitals_counts_every_link_once(connected_count, hub_count):
-    grid = build_link_grid(create_network(range(connected_count), hub_count), list(range(1000)), [])
+    grid = build_link_grid(create_network(range(connected_count), hub_count), 1, list(range(1000)), [])
     assert len(grid.groups) <= MAX_GROUP_COUNT
     assert np.tril(grid.link_counts).sum() == hub_count * connected_count - hub_count * (hub_count + 1) // 2

@@ -27,7 +27,9 @@ class LinkGrid(msgspec.Struct, frozen=True):
     quarantined_cells: list[tuple[int, int]]
 
 
-def build_link_grid(network: Network, hospital_ids: list[int], problems: Iterable[LinkProblem]) -> LinkGrid:
+def build_link_grid(
+    network: Network, pad_bytes: int, hospital_ids: list[int], problems: Iterable[LinkProblem]
+) -> LinkGrid:
     """`hospital_ids` is the sorted roster, of which `network` may lack some."""
     group_size = math.ceil(len(hospital_ids) / MAX_GROUP_COUNT)
     groups = [hospital_ids[start : start + group_size] for start in range(0, len(hospital_ids), group_size)]
@@ -46,7 +48,7 @@ def build_link_grid(network: Network, hospital_ids: list[int], problems: Iterabl
     means = (sum_cells(values) / np.maximum(link_counts, 1) for values in (network.stock_bytes, network.rates))
     counts, dead_counts, stock_bytes, rates = (
         matrix.clip(max=2**53).round().astype(int).tolist()
-        for matrix in (link_counts, sum_cells(select_dead_links(network)), *means)
+        for matrix in (link_counts, sum_cells(select_dead_links(network, pad_bytes)), *means)
     )
     cells = {
         (group_indexes[problem.link[0]], group_indexes[problem.link[1]])

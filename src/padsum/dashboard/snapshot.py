@@ -68,7 +68,7 @@ class SnapshotSource:
             return build_snapshot(status, None)
         if self._link_grid is None or self._link_grid[0] is not links:
             hospital_ids = sorted(hospital.hospital_id for hospital in status.hospitals)
-            self._link_grid = links, build_link_grid(links.network, hospital_ids, status.link_problems)
+            self._link_grid = links, build_link_grid(links.network, links.pad_bytes, hospital_ids, status.link_problems)
         return build_snapshot(status, self._link_grid[1])
 
 

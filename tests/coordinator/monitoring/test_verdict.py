@@ -51,16 +51,18 @@ def test_hospitals_with_the_same_problem_share_a_line():
 
 @pytest.mark.parametrize("cause", KeyProblemCause)
 def test_key_source_replaces_its_effects(cause):
-    links = summarize_links(create_network(range(20), 20, combinations(range(20), 2)))
+    links = summarize_links(create_network(range(20), 20, combinations(range(20), 2)), 1)
     assert list_causes(create_status(), links=links) == ["critical", "dead_links"]
     sources = [KeySourceProblem(cause, "key-server-0", (1,), (), 190, "it fails")]
     causes = list_causes(create_status(), links=links, key_shortage=SHORTAGE, key_source_problems=sources)
     assert causes == ["critical", f"key_source_{cause}"]
 
 
-def test_only_a_link_without_stock_and_rate_is_dead():
-    assert summarize_links(create_network([2, 5, 7], 3)) == LinkSummary(3)
-    assert summarize_links(create_network([2, 5, 7], 3, [(0, 1), (0, 2)])) == LinkSummary(3, 2, ((2, 5), (2, 7)), (2,))
+def test_only_a_link_without_a_pad_and_a_rate_is_dead():
+    assert summarize_links(create_network([2, 5, 7], 3), 500) == LinkSummary(3)
+    assert summarize_links(create_network([2, 5, 7], 3), 501).dead_link_count == 3
+    network = create_network([2, 5, 7], 3, [(0, 1), (0, 2)])
+    assert summarize_links(network, 0) == LinkSummary(3, 2, ((2, 5), (2, 7)), (2,))
 
 
 def test_excluded_hospital_is_listed_with_the_links_that_it_needs():

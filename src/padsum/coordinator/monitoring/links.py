@@ -29,18 +29,21 @@ class LinkAnalysis:
     term: int
     expires_at: float
     network: Network
+    pad_bytes: int
     summary: LinkSummary
 
 
-def select_dead_links(network: Network) -> Mask:
-    """A standard-only device with a full pool shows no rate either, so a link with stock is not dead."""
-    is_dead: Mask = network.is_reported & (network.supply == 0)
+def select_dead_links(network: Network, pad_bytes: int) -> Mask:
+    """A standard-only device with a full pool shows no rate either, so a link that holds a pad is not dead."""
+    is_dead: Mask = network.is_reported & (network.rates == 0) & (network.stock_bytes < max(pad_bytes, 1))
     return is_dead
 
 
-def summarize_links(network: Network, excluded_hospitals: tuple[ExcludedHospital, ...] = ()) -> LinkSummary:
+def summarize_links(
+    network: Network, pad_bytes: int, excluded_hospitals: tuple[ExcludedHospital, ...] = ()
+) -> LinkSummary:
     is_link = np.tri(len(network.hospital_ids), network.hub_count, -1, dtype=bool) & network.is_reported
-    is_dead = select_dead_links(network)
+    is_dead = select_dead_links(network, pad_bytes)
     lower_indexes, higher_indexes = np.nonzero((is_link & is_dead).T)
     ends = (network.get_ids(indexes[:MAX_NAMED_COUNT]) for indexes in (lower_indexes, higher_indexes))
     isolated_ids = network.get_ids(is_dead.any(axis=1) & (is_dead == network.is_reported).all(axis=1))
@@ -52,5 +55,6 @@ def summarize_links(network: Network, excluded_hospitals: tuple[ExcludedHospital
 def analyze_links(leader: Leader, now: float) -> LinkAnalysis:
     """Only links between connected hospitals count, since the others' reports are out of date."""
     network = leader.scheduler.get_network(set(leader.sessions.get_welcomed_ids()) - leader.timing.silent_ids, now)
-    summary = summarize_links(network, tuple(leader.scheduler.get_excluded_hospitals(now)))
-    return LinkAnalysis(leader.term, now + CACHE_S_PER_MATRIX_CELL * network.rates.size, network, summary)
+    pad_bytes = leader.scheduler.required_pad_bytes
+    summary = summarize_links(network, pad_bytes, tuple(leader.scheduler.get_excluded_hospitals(now)))
+    return LinkAnalysis(leader.term, now + CACHE_S_PER_MATRIX_CELL * network.rates.size, network, pad_bytes, summary)

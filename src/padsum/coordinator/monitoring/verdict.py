@@ -116,7 +116,7 @@ def _find_key_problems(status: FederationStatus, findings: LeaderFindings) -> It
         yield Problem(_get_severity(status, is_blocking), cause, summary, detail)
     if links.dead_link_count > failed_link_count:
         names = _format_links(links.dead_links, links.dead_link_count)
-        summary = f"{links.dead_link_count} of {links.link_count} links have no key and no supply: {names}"
+        summary = f"{links.dead_link_count} of {links.link_count} links generate no key and hold no pad: {names}"
         yield Problem(_get_severity(status, lacks_links), "dead_links", summary, "Check the fibres and key devices.")
     links_by_reason = defaultdict(list)
     for item in status.link_problems:
