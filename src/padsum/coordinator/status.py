@@ -1,12 +1,13 @@
 """The state of the federation, as one coordinator sees it."""
 
 from datetime import datetime
-from typing import Literal
+from typing import Literal, get_args
 
 import msgspec
 
 from padsum.learning.progress import JobProgress
 from padsum.masking.policy import Policy
+from padsum.protocol.messages import Abstention
 from padsum.replication.messages import ReplicationStatus
 from padsum.scheduling.decisions import LinkStatus
 
@@ -15,7 +16,7 @@ HealthLevel = Literal["critical", "degraded", "healthy"]
 Severity = Literal["critical", "warning", "notice"]
 
 # The hospital states that a site's administrator has chosen.
-SITE_STATES = ("awaiting approval", "refused", "paused", "left")
+SITE_STATES = get_args(Abstention)
 
 
 class Problem(msgspec.Struct, frozen=True):

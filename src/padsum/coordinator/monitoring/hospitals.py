@@ -26,12 +26,17 @@ def _describe_hospital(member: Member, leader: Leader, is_live: bool, delta: flo
     session = leader.sessions.get(member.member_id)
     report = None if session is None else session.status
     penalty = leader.health.hospital_penalties.get(member.member_id)
-    if session is None:
+    abstention = leader.sessions.abstentions.get(member.member_id)
+    if abstention == "left":
+        state = "left"
+    elif session is None:
         state = "disconnected"
     elif penalty is not None and now < penalty.ends_at:
         state = "left out"
     elif member.member_id in leader.timing.silent_ids:
         state = "silent"
+    elif abstention is not None:
+        state = abstention
     elif report is None or not is_live:
         state = "catching up"
     elif report.is_ready:

@@ -1,0 +1,21 @@
+from padsum.coordinator.monitoring.hospitals import describe_hospitals
+from padsum.protocol.messages import Status
+from tests.protocol.leader.test_machine import create_hello, create_leader
+
+
+def test_state_is_the_sites_decision_and_leaving_outlasts_the_session():
+    leader, decisions = create_leader(), ["awaiting approval", "refused", "paused", "left", None]
+
+    def list_states():
+        return [hospital.state for hospital in describe_hospitals(leader, 1e-5, 0.0)[:6]]
+
+    for hospital_id, decision in enumerate(decisions):
+        leader.handle_hello(hospital_id, create_hello(is_confirmed=True), 0.0)
+        assert list_states()[hospital_id] == "catching up"
+        leader.handle_message(hospital_id, Status(0, "", decision is None, abstention=decision), 0.0)
+    assert list_states() == [*decisions[:4], "ready", "disconnected"]
+
+    leader.handle_disconnect(2, 0.0)
+    leader.handle_disconnect(3, 0.0)
+    leader.handle_traffic({4: 60.0}, set(), 60.0)
+    assert list_states()[2:5] == ["disconnected", "left", "silent"]
