@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from padsum.cli.arguments import BundleArgument
+from padsum.cli.site import ApprovalOption, NoProxyOption, ProxyOption
 
 
 def join_federation(
@@ -16,18 +17,23 @@ def join_federation(
         Path | None, typer.Option("--data", help="learning.data. Default: BUNDLE/dataset, if it exists.")
     ] = None,
     accept_limits: Annotated[bool, typer.Option("--accept-limits", help="Agree to weaker privacy limits.")] = False,
+    require_approval: ApprovalOption = None,
+    proxy: ProxyOption = None,
+    no_proxy: NoProxyOption = None,
     service: Annotated[bool, typer.Option("--service", help="Then run `padsum install-service`.")] = False,
 ) -> None:
     """At a site: check and install what the authority has returned for its certificate request."""
     from padsum.operations import joining
     from padsum.operations.systemd import DEFAULT_USER_NAME
 
+    settings = {"require_approval": require_approval, "proxy": proxy, "no_proxy": no_proxy}
     config = joining.join_federation(
         bundle_directory,
         received_directory,
         data_directory=data_directory,
         expected_fingerprint=fingerprint,
         accepts_limits=accept_limits,
+        site_settings={key: value for key, value in settings.items() if value is not None},
     )
     print(f"{bundle_directory} is {config.name} of {config.roster.federation_name!r}.")
     print(f"The authority's fingerprint is {joining.get_authority_fingerprint(config)}.", flush=True)

@@ -346,6 +346,10 @@ def load_node_config(bundle_directory: Path, expected_type: type[Config]) -> Con
     return config
 
 
+def is_hospital_bundle(directory: Path) -> bool:
+    return (path := directory / CONFIG_FILE_NAME).exists() and read_table(path).get("role") == HospitalConfig.role
+
+
 def load_hospital_config(bundle_directory: Path) -> HospitalConfig:
     return load_node_config(bundle_directory, HospitalConfig)
 

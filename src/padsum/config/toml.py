@@ -89,6 +89,14 @@ def merge_tables(base: Mapping[str, Any], overrides: Mapping[str, Any]) -> Table
     return merged
 
 
+def flatten_table(table: Table, prefix: str = "") -> Table:
+    """Return the values by their dotted key."""
+    values = {}
+    for key, value in table.items():
+        values.update(flatten_table(value, f"{prefix}{key}.") if isinstance(value, dict) else {prefix + key: value})
+    return values
+
+
 def parse_overrides(assignments: Sequence[str]) -> Table:
     """Parse KEY=VALUE strings, with dotted keys, into a table. A value that is not valid TOML is a string."""
     table: Table = {}

@@ -11,6 +11,7 @@ from padsum.config.federation import Federation
 from padsum.config.nodes import (
     CONFIG_FILE_NAME,
     CoordinatorConfig,
+    HospitalConfig,
     NodeConfig,
     OperatorConfig,
     list_listen_addresses,
@@ -19,6 +20,7 @@ from padsum.config.nodes import (
 )
 from padsum.errors import ConfigError, PadsumError
 from padsum.launcher.process import NodeProcess, ProcessManager, stop_processes
+from padsum.operations.limits import accept_limits, read_accepted_limits
 from padsum.operations.ports import PortAllocator
 from padsum.operations.provision import provision_federation
 from padsum.replication.etcd.installation import find_etcd
@@ -136,6 +138,9 @@ class LocalCluster:
 
     def _add_node(self, name: str) -> None:
         config = load_node_config(self.directory / name, NodeConfig)
+        if isinstance(config, HospitalConfig) and read_accepted_limits(config.bundle_directory) is None:
+            # Whoever runs every node on one machine has written the federation file, and so has chosen the limits.
+            accept_limits(config)
         for key, address in list_listen_addresses(config).items():
             if not self.port_allocator.reserve_address(address):
                 raise PadsumError(f'{name}: {key} = "{address}" is in use; is this federation already running?')

@@ -15,7 +15,7 @@ import uvloop
 from padsum.config.nodes import HospitalConfig, NodeConfig, check_secret_permissions, read_latest_roster
 from padsum.errors import ConfigError
 from padsum.launcher.logs import configure_logging
-from padsum.operations.limits import check_limits
+from padsum.operations.limits import check_limits, pin_limits
 from padsum.operations.renewal import check_credentials
 from padsum.transport.pem import describe_expiry
 from padsum.transport.sessions import revoke_keys
@@ -66,7 +66,10 @@ def run_node(config: NodeConfig, serve: Callable[[], Coroutine[Any, Any, object]
     """Check the bundle's credentials and limits, then call `run_daemon` and announce the certificate's expiry ahead."""
     check_credentials(config)
     check_secret_permissions(config)
-    limits_warning = check_limits(config) if isinstance(config, HospitalConfig) else None
+    limits_warning = None
+    if isinstance(config, HospitalConfig):
+        limits_warning = check_limits(config)
+        pin_limits(config)
     revoke_keys(read_latest_roster(config).roster.revoked_keys or ())
 
     async def serve_and_watch() -> None:

@@ -22,6 +22,7 @@ from padsum.config.nodes import (
     list_listen_addresses,
     load_node_config,
 )
+from padsum.config.site import read_consent, read_site_settings
 from padsum.datasets.dataset import check_patients, load_dataset
 from padsum.errors import ConfigError, PadsumError
 from padsum.keys.diagnosis import check_key_links
@@ -35,6 +36,7 @@ from padsum.replication.etcd.installation import find_etcd
 from padsum.replication.etcd.versions import describe_version_problems, parse_version, read_etcd_version
 from padsum.storage import write_durably
 from padsum.transport.pem import describe_expiry, format_time
+from padsum.transport.proxy import use_proxy
 
 MIN_FREE_BYTES = 256 * 10**6
 # Six weeks of three-minute rounds store about 5 GB of aggregates.
@@ -59,15 +61,20 @@ def check_bundle(
 
     `workload` overrides the `parameter_count` and `round_interval_s` that the key links must supply.
     """
+    proxy = None
     try:
         config = load_node_config(bundle_directory, NodeConfig)
+        if isinstance(config, HospitalConfig):
+            read_consent(bundle_directory)
+            proxy = read_site_settings(bundle_directory).get_proxy()
     except PadsumError as error:
         return [Finding(bundle_directory.name, "configuration", "failure", str(error))]
     findings = [Finding(config.name, "configuration", "ok", f"federation {config.roster.federation_name}")]
 
     def run_check(name: str, check: Callable[[], Outcome]) -> bool:
         try:
-            severity, detail = check()
+            with use_proxy(proxy):
+                severity, detail = check()
         except (PadsumError, OSError, subprocess.SubprocessError) as error:
             severity, detail = "failure", str(error)
         findings.append(Finding(config.name, name, severity, detail))

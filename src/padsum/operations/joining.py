@@ -2,6 +2,7 @@
 
 import shutil
 from pathlib import Path
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -23,6 +24,7 @@ from padsum.errors import ConfigError
 from padsum.operations.enrolment import PENDING_DIRECTORY_NAME
 from padsum.operations.limits import Limits, get_limits, list_weaker_limits, read_accepted_limits, write_limits
 from padsum.operations.renewal import check_certificate, list_credentials
+from padsum.operations.site import write_settings
 from padsum.operations.transaction import Transaction, open_transaction
 from padsum.protocol.operators import compute_key_digest
 from padsum.protocol.signing import compute_digest
@@ -38,6 +40,7 @@ def join_federation(
     data_directory: Path | None = None,
     expected_fingerprint: str | None = None,
     accepts_limits: bool = False,
+    site_settings: dict[str, Any] | None = None,
 ) -> NodeConfig:
     """Check the received files, and copy those that a node needs. A site that has joined before keeps its node.toml."""
     bundle_directory = bundle_directory.absolute()
@@ -46,7 +49,10 @@ def join_federation(
     if expected_fingerprint is not None and expected_fingerprint.strip().lower() != fingerprint:
         raise ConfigError(f"{received_directory} is from authority {fingerprint}; expected {expected_fingerprint}")
     key_directory = _find_key_directory(bundle_directory, received)
+    if site_settings and not isinstance(received, HospitalConfig):
+        raise ConfigError(f"{', '.join(site_settings)} can be set only for a hospital, not for {received.name}")
     with open_transaction(bundle_directory) as transaction:
+        write_settings(transaction, bundle_directory, site_settings or {})
         if (bundle_directory / CONFIG_FILE_NAME).exists():
             _check_replacement(load_node_config(bundle_directory, NodeConfig), received, data_directory)
         else:

@@ -1,6 +1,6 @@
 """A site's privacy limits: the settings of node.toml that nothing from outside may weaken.
 
-`limits.toml` records what the site has accepted. Only commands at the site write it, and `padsum join` never copies it.
+`limits.toml` records what the site has accepted. Only the site writes it, and `padsum join` never copies it.
 """
 
 import operator
@@ -11,11 +11,13 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from padsum.config.nodes import HospitalConfig
-from padsum.config.toml import Table, build_table, convert_table, encode_table, format_value, read_table
+from padsum.config.toml import Table, build_table, convert_table, encode_table, flatten_table, format_value, read_table
 from padsum.errors import ConfigError, check_format_version
+from padsum.hospital.state import STATE_FILE_NAME
 from padsum.learning.job import BUILTIN_TRAINER, PrivacySettings
 from padsum.learning.settings import LearningSettings
 from padsum.masking.policy import Policy, create_policy
+from padsum.operations.site import write_consent
 from padsum.operations.transaction import Transaction, open_transaction
 
 LIMITS_FILE_NAME = "limits.toml"
@@ -56,21 +58,17 @@ def write_limits(transaction: Transaction, bundle_directory: Path, limits: Limit
     transaction.write_file(bundle_directory / LIMITS_FILE_NAME, encode_table(build_table(limits)))
 
 
-def accept_limits(config: HospitalConfig) -> None:
+def accept_limits(config: HospitalConfig, *, is_confirmed: bool = True) -> None:
     with open_transaction(config.bundle_directory) as transaction:
         write_limits(transaction, config.bundle_directory, get_limits(config))
+        write_consent(
+            transaction, config.bundle_directory, lambda old: replace(old, has_unaccepted_limits=not is_confirmed)
+        )
 
 
 def list_limits(limits: Limits) -> Table:
     """Return the values by their dotted key in node.toml."""
-
-    def flatten_table(table: Table, prefix: str) -> Table:
-        values = {}
-        for key, value in table.items():
-            values.update(flatten_table(value, f"{prefix}{key}.") if isinstance(value, dict) else {prefix + key: value})
-        return values
-
-    return flatten_table(build_table({"learning": limits.learning, "policy": limits.policy}), "")
+    return flatten_table(build_table({"learning": limits.learning, "policy": limits.policy}))
 
 
 def list_weaker_limits(config: HospitalConfig, reference: Limits) -> list[str]:
@@ -91,10 +89,23 @@ def _is_weaker(key: str, new_value: object, old_value: object, privacy: PrivacyS
     return bool(_WEAKER_TESTS.get(key, operator.ne)(new_value, old_value))
 
 
+def pin_limits(config: HospitalConfig) -> None:
+    """At the first start of a bundle without limits.toml, record its values. Call `check_limits` first.
+
+    An upgraded site whose values are weaker than the defaults finishes its job, and any other needs its approval.
+    """
+    if read_accepted_limits(config.bundle_directory) is None:
+        accept_limits(config, is_confirmed=not list_weaker_limits(config, Limits()))
+
+
 def check_limits(config: HospitalConfig) -> str | None:
-    """Raise ConfigError if node.toml is weaker than the site has accepted. Return any shortfall from the defaults."""
+    """Raise ConfigError if node.toml is weaker than the site has accepted. Return any shortfall from the defaults.
+
+    A bundle without limits.toml has accepted the defaults, unless a release without that file has already run it.
+    """
     accepted = read_accepted_limits(config.bundle_directory)
-    if accepted is not None and (weaker := list_weaker_limits(config, accepted)):
+    is_upgrade = accepted is None and (config.data_directory / STATE_FILE_NAME).exists()
+    if not is_upgrade and (weaker := list_weaker_limits(config, accepted or Limits())):
         raise ConfigError(
             f"node.toml protects less than this site has accepted: {', '.join(weaker)}; "
             f"if that is intended, run `padsum limits {config.bundle_directory} --accept`"

@@ -7,10 +7,13 @@ import subprocess
 import sys
 from pathlib import Path
 
-from padsum.config.nodes import NodeConfig, OperatorConfig
+from padsum.config.nodes import HospitalConfig, NodeConfig, OperatorConfig
+from padsum.config.site import read_site_settings
 from padsum.errors import ConfigError, PadsumError
+from padsum.operations.site import change_settings
 from padsum.operations.systemd import build_unit, get_unit_name
 from padsum.storage import write_durably
+from padsum.transport.proxy import read_proxy_variables
 
 UNIT_DIRECTORY = Path("/etc/systemd/system")
 PADSUM_COMMAND = (sys.executable, "-P", "-m", "padsum")
@@ -26,6 +29,8 @@ def install_service(config: NodeConfig, user_name: str) -> str:
         )
     bundle_directory, unit_name = str(config.bundle_directory.resolve()), get_unit_name(config)
     unit = build_unit(config, Path(bundle_directory), PADSUM_COMMAND, user_name)
+    if isinstance(config, HospitalConfig):
+        _store_proxy_variables(config.bundle_directory)
     try:
         pwd.getpwnam(user_name)
     except KeyError:
@@ -38,6 +43,13 @@ def install_service(config: NodeConfig, user_name: str) -> str:
     _run_command("systemctl", "enable", unit_name)
     _run_command("systemctl", "restart", unit_name)
     return unit_name
+
+
+def _store_proxy_variables(bundle_directory: Path) -> None:
+    """A service inherits no environment, and its unit is readable by every user, so site.toml takes the values."""
+    settings = read_site_settings(bundle_directory)
+    if (proxy := settings.get_proxy()) is not None:
+        change_settings(bundle_directory, proxy=settings.proxy or read_proxy_variables()[0], no_proxy=proxy.no_proxy)
 
 
 def _run_command(*command: str) -> None:

@@ -17,8 +17,8 @@ SHUTDOWN_TIMEOUT_S = 0.5
 @contextlib.asynccontextmanager
 async def serve_application(
     application: web.Application, address: Address, context: ssl.SSLContext | None, setting_name: str
-) -> AsyncIterator[None]:
-    """Serve until the block ends. `setting_name` is the key of `address` in node.toml, for the error message."""
+) -> AsyncIterator[int]:
+    """Yield the bound port, and serve until the block ends. `setting_name` is the key of `address`."""
     runner = web.AppRunner(
         application,
         access_log=None,
@@ -33,6 +33,6 @@ async def serve_application(
             await web.TCPSite(runner, address.host, address.port, ssl_context=context, backlog=LISTEN_BACKLOG).start()
         except OSError as error:
             raise PadsumError(f"cannot listen on {setting_name}={address}: {error}") from None
-        yield
+        yield runner.addresses[0][1]
     finally:
         await runner.cleanup()

@@ -1,0 +1,146 @@
+"""`padsum site`: the decisions of a hospital's administrator."""
+
+import shlex
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+SiteArgument = Annotated[Path, typer.Argument(metavar="BUNDLE", help="The hospital's own bundle.")]
+ProxyOption = Annotated[
+    str | None, typer.Option(metavar="URL", help='http://[USER:PASSWORD@]HOST:PORT, or "". Default: HTTPS_PROXY.')
+]
+NoProxyOption = Annotated[
+    str | None, typer.Option("--no-proxy", metavar="HOSTS", help="Hosts, domains and networks. Default: NO_PROXY.")
+]
+ApprovalOption = Annotated[bool | None, typer.Option(help="Whether each job waits for `padsum site approve`.")]
+
+app = typer.Typer(help="At a hospital: approve or refuse jobs, pause, leave, and list what was sent.")
+
+
+def read_site_text(bundle_directory: Path, as_json: bool) -> str:
+    """Return the output of `padsum status` for a hospital's bundle."""
+    import msgspec
+
+    from padsum.config.nodes import load_hospital_config
+    from padsum.hospital.status_text import format_site_status
+    from padsum.operations.site import read_site_status
+
+    status = read_site_status(load_hospital_config(bundle_directory))
+    return msgspec.json.encode(status).decode() if as_json else format_site_status(status)
+
+
+@app.command("set")
+def change_settings(
+    bundle_directory: SiteArgument,
+    require_approval: ApprovalOption = None,
+    proxy: ProxyOption = None,
+    no_proxy: NoProxyOption = None,
+    metrics_port: Annotated[int | None, typer.Option(min=0, max=65535, help="Default: 9700 + hospital ID.")] = None,
+) -> None:
+    """Change the site's own settings in site.toml."""
+    from padsum.config.nodes import load_hospital_config
+    from padsum.operations import site
+
+    needs_restart = (proxy, no_proxy, metrics_port) != (None, None, None)
+    if require_approval is None and not needs_restart:
+        raise typer.BadParameter("expected at least one option")
+    directory = load_hospital_config(bundle_directory).bundle_directory
+    site.change_settings(
+        directory, require_approval=require_approval, proxy=proxy, no_proxy=no_proxy, metrics_port=metrics_port
+    )
+    print("Saved. Restart the daemon to apply it." if needs_restart else "Saved. It applies to the current job too.")
+
+
+@app.command("review")
+def review_job(bundle_directory: SiteArgument) -> None:
+    """Show the current job's settings, who signed them, and the command that approves them."""
+    from padsum.config.nodes import load_hospital_config
+    from padsum.operations.site import describe_job_settings, read_job
+
+    job = read_job(config := load_hospital_config(bundle_directory))
+    print(describe_job_settings(config, job))
+    if job.signer_name is not None:
+        print(f"To approve it: padsum site approve {shlex.quote(str(bundle_directory))} {job.approval_code}")
+
+
+@app.command("approve")
+def approve_job(
+    bundle_directory: SiteArgument, code: Annotated[str, typer.Argument(help="From `padsum site review`.")]
+) -> None:
+    """Take part in the current job, with exactly the reviewed settings."""
+    from padsum.config.nodes import load_hospital_config
+    from padsum.hospital.status_text import format_job
+    from padsum.operations.site import decide_job
+
+    print(f"Approved job {format_job(decide_job(load_hospital_config(bundle_directory), code))}.")
+
+
+@app.command("refuse")
+def refuse_job(bundle_directory: SiteArgument) -> None:
+    """Send no further update for the current job or any revision of it."""
+    from padsum.config.nodes import load_hospital_config
+    from padsum.hospital.status_text import format_job
+    from padsum.operations.site import decide_job
+
+    print(f"Refused job {format_job(decide_job(load_hospital_config(bundle_directory), None))}.")
+
+
+@app.command("pause")
+def pause_site(bundle_directory: SiteArgument) -> None:
+    """Send no update for any job until `padsum site resume`."""
+    from padsum.config.nodes import load_hospital_config
+    from padsum.operations.site import set_state
+
+    set_state(config := load_hospital_config(bundle_directory), "paused")
+    print(f"{config.name} is paused.")
+
+
+@app.command("resume")
+def resume_site(
+    bundle_directory: SiteArgument,
+    rejoin: Annotated[bool, typer.Option("--rejoin", help="Undo `leave`, while the site is in the roster.")] = False,
+) -> None:
+    """End a pause. A refused job stays refused."""
+    from padsum.config.nodes import load_hospital_config
+    from padsum.operations.site import set_state
+
+    set_state(config := load_hospital_config(bundle_directory), "active", rejoins=rejoin)
+    print(f"{config.name} has resumed.")
+
+
+@app.command("leave")
+def leave_federation(bundle_directory: SiteArgument) -> None:
+    """Take no further part in any round. The site keeps its models and records."""
+    from padsum.config.nodes import load_hospital_config
+    from padsum.operations.site import set_state
+
+    set_state(config := load_hospital_config(bundle_directory), "left")
+    print(f"{config.name} has left. Its daemon tells the operators; stop it once the authority has removed the site.")
+
+
+@app.command("sent")
+def list_sent_data(
+    bundle_directory: SiteArgument,
+    as_json: Annotated[bool, typer.Option("--json", help="Print one JSON object per line.")] = False,
+) -> None:
+    """List, as CSV, every masked update and share that has left the site, and the rounds that were saved with it."""
+    import msgspec
+
+    from padsum.config.nodes import load_hospital_config
+    from padsum.hospital.sent_log import SENT_LOG_FILE_NAME, iterate_records
+    from padsum.hospital.status_text import format_wall_time
+
+    directory, damaged_count = load_hospital_config(bundle_directory).data_directory, 0
+    names = ("kind", "round_id", "job_id", "revision", "coordinator_id", "size_bytes", "sha256")
+    if not as_json:
+        print("time", *names, sep=",")
+    for record in iterate_records(directory):
+        if record is None:
+            damaged_count += 1
+            continue
+        row = {"time": format_wall_time(record.wall_time)} | {name: getattr(record, name) for name in names}
+        print(msgspec.json.encode(row).decode() if as_json else ",".join(map(str, row.values())))
+    if damaged_count:
+        print(f"warning: {directory / SENT_LOG_FILE_NAME} has {damaged_count} unreadable lines", file=sys.stderr)

@@ -1,0 +1,89 @@
+"""The two files of a hospital's bundle that only its administrator writes: site.toml and consent.json."""
+
+import re
+from pathlib import Path
+from typing import Annotated, Literal, TypeVar
+
+import msgspec
+
+from padsum.config.toml import convert_table, read_table
+from padsum.errors import ConfigError, check_format_version
+from padsum.learning.job import JobSpec
+from padsum.transport.proxy import Proxy, parse_proxy, select_proxy
+
+SETTINGS_FILE_NAME = "site.toml"
+CONSENT_FILE_NAME = "consent.json"
+FORMAT_VERSION = 1
+
+
+class SiteSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """docs/hospital.md explains each key."""
+
+    version: int = FORMAT_VERSION
+    # True gives the administrator the last word on each job. It is off because the site's limits already bound every
+    # job, and each job would wait for a person; turn it on if a board must review studies (journal/site-control.md).
+    require_approval: bool = False
+    proxy: str | None = None
+    no_proxy: str | None = None
+    metrics_port: Annotated[int, msgspec.Meta(ge=0, le=65535)] | None = None
+
+    def __post_init__(self) -> None:
+        check_format_version("version", self.version, FORMAT_VERSION, ConfigError)
+        if self.proxy:
+            parse_proxy(self.proxy, "", "proxy")
+
+    def get_proxy(self) -> Proxy | None:
+        return select_proxy(self.proxy, self.no_proxy)
+
+
+class VersionedFile(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: int = FORMAT_VERSION
+
+
+class JobDecision(msgspec.Struct, frozen=True):
+    job_id: str
+    approval_code: str
+    is_approved: bool
+    wall_time: float
+    job: JobSpec
+
+
+class Consent(VersionedFile, frozen=True, forbid_unknown_fields=True):
+    """`decisions` only grows. With `has_unaccepted_limits`, an upgraded node.toml protects less than the defaults."""
+
+    state: Literal["active", "paused", "left"] = "active"
+    decisions: tuple[JobDecision, ...] = ()
+    has_unaccepted_limits: bool = False
+
+    def find_decision(self, job_id: str) -> JobDecision | None:
+        return next((decision for decision in reversed(self.decisions) if decision.job_id == job_id), None)
+
+
+File = TypeVar("File", bound=VersionedFile)
+
+
+def read_versioned_file(path: Path, file_type: type[File]) -> File | None:
+    """Return the JSON file at `path`, or None if there is none."""
+    try:
+        content = path.read_bytes()
+        version = msgspec.json.decode(content, type=VersionedFile).format_version
+        check_format_version(path, version, FORMAT_VERSION, ConfigError)
+        return msgspec.json.decode(content, type=file_type)
+    except FileNotFoundError:
+        return None
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise ConfigError(f"{path} is damaged: {error}") from None
+
+
+def read_consent(bundle_directory: Path) -> Consent:
+    return read_versioned_file(bundle_directory / CONSENT_FILE_NAME, Consent) or Consent()
+
+
+def read_site_settings(bundle_directory: Path) -> SiteSettings:
+    if not (path := bundle_directory / SETTINGS_FILE_NAME).exists():
+        return SiteSettings()
+    try:
+        return convert_table(read_table(path), SiteSettings, path)
+    except ConfigError as error:
+        # The value of a mistyped key may be the proxy's URL with its password.
+        raise ConfigError(re.sub(r" = .*(@|://).*: ", ": ", str(error))) from None

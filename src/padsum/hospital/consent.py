@@ -1,0 +1,77 @@
+"""Applies the administrator's decisions. They come from files in the bundle, which no message can change."""
+
+import hashlib
+import logging
+from functools import lru_cache
+from pathlib import Path
+
+import msgspec
+
+from padsum.config.site import CONSENT_FILE_NAME, SETTINGS_FILE_NAME, Consent, read_consent, read_site_settings
+from padsum.errors import ConfigError
+from padsum.learning.progress import JobProgress
+from padsum.protocol.messages import Abstention
+
+APPROVAL_CODE_LENGTH = 32
+
+logger = logging.getLogger(__name__)
+
+
+@lru_cache(maxsize=2)
+def compute_approval_code(statement_content: bytes) -> str:
+    """Hash all that the operator has signed but the revision, so that a new signature alone needs no approval."""
+    fields = msgspec.msgpack.decode(statement_content, type=dict[str, msgspec.Raw])
+    del fields["revision"]
+    return hashlib.sha256(msgspec.msgpack.encode(fields)).hexdigest()[:APPROVAL_CODE_LENGTH]
+
+
+def find_abstention(
+    consent: Consent, requires_approval: bool, job_id: str | None, approval_code: str, is_inherited: bool
+) -> Abstention | None:
+    """A refusal covers every revision of a job. `is_inherited` marks the job that was running before an upgrade."""
+    if consent.state != "active":
+        return consent.state
+    if job_id is None:
+        return None
+    decision = consent.find_decision(job_id)
+    if decision is not None and not decision.is_approved:
+        return "refused"
+    is_approved = decision is not None and decision.approval_code == approval_code
+    needs_approval = requires_approval or (consent.has_unaccepted_limits and not is_inherited)
+    return "awaiting approval" if needs_approval and not is_approved else None
+
+
+class ConsentMonitor:
+    def __init__(self, bundle_directory: Path) -> None:
+        self._bundle_directory = bundle_directory
+        self._paths = [bundle_directory / name for name in (CONSENT_FILE_NAME, SETTINGS_FILE_NAME)]
+        self._file_versions = self._read_file_versions()
+        self._load_files()
+
+    def reload_changed_files(self) -> None:
+        """An unreadable file pauses the site, because it may have held a refusal."""
+        if (file_versions := self._read_file_versions()) != self._file_versions:
+            self._file_versions = file_versions
+            try:
+                self._load_files()
+            except (ConfigError, OSError) as error:
+                logger.error("paused until the file is repaired: %s", error)
+                self._consent = Consent("left" if self._consent.state == "left" else "paused")
+
+    def get_abstention(self, progress: JobProgress | None, inherited_job_id: str | None) -> Abstention | None:
+        job_id, signed_job = (None, None) if progress is None else (progress.job_id, progress.signed_job)
+        code = "" if signed_job is None else compute_approval_code(signed_job.content)
+        return find_abstention(self._consent, self.settings.require_approval, job_id, code, job_id == inherited_job_id)
+
+    def _load_files(self) -> None:
+        self._consent, self.settings = read_consent(self._bundle_directory), read_site_settings(self._bundle_directory)
+
+    def _read_file_versions(self) -> list[object]:
+        versions: list[object] = []
+        for path in self._paths:
+            try:
+                status = path.stat()
+                versions.append((status.st_ino, status.st_ctime_ns, status.st_size))
+            except OSError as error:
+                versions.append(error.errno)
+        return versions

@@ -1,0 +1,71 @@
+"""A hospital's status as Prometheus metrics."""
+
+from collections.abc import Iterator, Mapping
+from typing import Any, get_args
+
+from prometheus_client import CollectorRegistry, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, InfoMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from padsum.hospital.status import SiteStatus
+from padsum.protocol.key_messages import KeyProblemCause
+from padsum.protocol.messages import Abstention
+
+_PREFIX = "padsum_site_"
+
+
+def encode_metrics(status: SiteStatus) -> bytes:
+    class StatusCollector(Collector):
+        def collect(self) -> Iterator[Metric]:
+            return _iterate_metrics(status)
+
+    registry = CollectorRegistry()
+    registry.register(StatusCollector())
+    return generate_latest(registry)
+
+
+def _create_gauges(name: str, description: str, label_name: str, values: Mapping[Any, float]) -> Metric:
+    family = GaugeMetricFamily(_PREFIX + name, description, labels=[label_name])
+    for label, value in values.items():
+        family.add_metric([str(label)], value)
+    return family
+
+
+def _iterate_metrics(status: SiteStatus) -> Iterator[Metric]:
+    gauges = [
+        ("connected", "Whether the site has a session with a leader.", status.leader_id is not None),
+        ("problems", "Errors other than those of connections and links.", len(status.problems)),
+        ("job_epsilon", "Privacy budget spent on the job.", status.job_epsilon),
+        ("lifetime_epsilon", "Privacy budget spent on all jobs.", status.lifetime_epsilon),
+        ("lifetime_epsilon_limit", "Privacy budget for all jobs.", status.lifetime_epsilon_limit),
+    ]
+    if (job := status.job) is not None:
+        privacy = job.settings.privacy
+        labels = {"job_id": job.job_id, "name": job.settings.name, "revision": str(job.revision), "state": job.state}
+        yield InfoMetricFamily(_PREFIX + "job", "The current job.", labels | {"signer": job.signer_name or ""})
+        gauges += [
+            ("job_rounds", "Saved rounds of the job.", job.round_count),
+            ("job_planned_rounds", "Rounds after which the job ends.", job.settings.rounds),
+            ("job_epsilon_limit", "Privacy budget of the job.", privacy.epsilon if privacy.enabled else None),
+        ]
+    yield from (GaugeMetricFamily(_PREFIX + name, text, value) for name, text, value in gauges if value is not None)
+    for name, text, count in (
+        ("updates", "Masked updates sent.", status.update_count),
+        ("saved_updates", "Updates in saved rounds.", status.saved_count),
+        ("update_bytes", "Bytes of masked updates sent.", status.update_bytes),
+        ("sent_bytes", "Bytes of all messages to the coordinators.", status.sent_bytes),
+    ):
+        yield CounterMetricFamily(_PREFIX + name, text, count)
+    states = {state: state == (status.abstention or "active") for state in ("active", *get_args(Abstention))}
+    yield _create_gauges("participation", "1 for the state that the administrator has chosen.", "state", states)
+    connections = {item.coordinator_id: item.is_connected for item in status.coordinators}
+    yield _create_gauges("coordinator_connected", "Whether a connection is open.", "coordinator", connections)
+    stocks = {link.peer_id: link.stock_bytes for link in status.links}
+    yield _create_gauges("link_stock_bytes", "Usable key of a link.", "peer", stocks)
+    rates = {link.peer_id: link.rate_bytes_per_s for link in status.links}
+    yield _create_gauges("link_rate_bytes_per_second", "Key rate of a link.", "peer", rates)
+    link_counts = {
+        cause: sum(len(item.peer_ids) for item in status.key_problems if item.cause == cause)
+        for cause in KeyProblemCause
+    }
+    yield _create_gauges("key_problem_links", "Links whose key server or device has a problem.", "cause", link_counts)

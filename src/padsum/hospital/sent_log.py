@@ -1,0 +1,88 @@
+"""The permanent record of the masked data that has left a hospital: one JSON array per line, never rotated.
+
+Each line repeats the totals, so the status reads only the end of the file.
+"""
+
+import os
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from padsum.errors import check_format_version
+from padsum.storage import sync_directory
+
+SENT_LOG_FILE_NAME = "sent.jsonl"
+FORMAT_VERSION = 1
+TAIL_BYTES = 8192
+
+# A "share" is a holder's response, which unmasks the sum. "saved" sends nothing: the round's sum includes the update.
+RecordKind = Literal["update", "resent update", "share", "saved"]
+
+
+class SentTotals(msgspec.Struct, array_like=True):
+    """`sent_bytes` counts all messages to the coordinators, and `update_bytes` only masked updates."""
+
+    update_count: int = 0
+    saved_count: int = 0
+    update_bytes: int = 0
+    sent_bytes: int = 0
+    update_round_id: int = 0
+    saved_round_id: int = 0
+
+
+class _Versioned(msgspec.Struct, array_like=True):
+    format_version: int
+
+
+class SentRecord(_Versioned, array_like=True):
+    wall_time: float
+    kind: RecordKind
+    round_id: int
+    job_id: str
+    revision: int
+    coordinator_id: int
+    size_bytes: int
+    sha256: str
+    totals: SentTotals
+
+
+def iterate_records(data_directory: Path) -> Iterator[SentRecord | None]:
+    """Yield None for a damaged line. A crash during a write leaves one, whose message was never sent."""
+    if (path := data_directory / SENT_LOG_FILE_NAME).exists():
+        with path.open("rb") as file:
+            yield from (_decode_line(line, path) for line in file if line.strip())
+
+
+def read_totals(data_directory: Path) -> SentTotals:
+    if (path := data_directory / SENT_LOG_FILE_NAME).exists():
+        with path.open("rb") as file:
+            for offset in (max(file.seek(0, os.SEEK_END) - TAIL_BYTES, 0), 0):
+                file.seek(offset)
+                # A line that is cut at `offset` could start at its nested array.
+                for line in reversed(file.readlines()[bool(offset) :]):
+                    if (record := _decode_line(line, path)) is not None:
+                        return record.totals
+    return SentTotals()
+
+
+def append_record(data_directory: Path, record: SentRecord) -> None:
+    """An update's record is durable on return. The others reach the disk with the next update at the latest."""
+    with open(data_directory / SENT_LOG_FILE_NAME, "a+b") as file:
+        size_bytes = file.tell()
+        is_torn = size_bytes > 0 and os.pread(file.fileno(), 1, size_bytes - 1) != b"\n"
+        file.write(b"\n" * is_torn + msgspec.json.encode(record) + b"\n")
+        file.flush()
+        if record.kind == "update":
+            os.fdatasync(file.fileno())
+    if not size_bytes:
+        sync_directory(data_directory)
+
+
+def _decode_line(line: bytes, path: Path) -> SentRecord | None:
+    try:
+        check_format_version(path, msgspec.json.decode(line, type=_Versioned).format_version, FORMAT_VERSION)
+        return msgspec.json.decode(line, type=SentRecord)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return None

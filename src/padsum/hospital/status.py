@@ -1,0 +1,122 @@
+"""What a hospital knows of itself: the daemon's part, and the part that its files hold."""
+
+from typing import Literal
+
+import msgspec
+
+from padsum.config.nodes import HospitalConfig
+from padsum.config.site import VersionedFile, read_consent, read_site_settings, read_versioned_file
+from padsum.errors import ConfigError
+from padsum.hospital.consent import find_abstention
+from padsum.hospital.sent_log import read_totals
+from padsum.learning.job import JobSpec
+from padsum.learning.privacy.accounting import compute_epsilon
+from padsum.learning.privacy.budget import LEDGER_NAME
+from padsum.learning.privacy.ledger import PrivacyLedger
+from padsum.learning.progress import SPLITS
+from padsum.protocol.key_messages import KeyProblem
+from padsum.protocol.messages import Abstention
+
+STATUS_FILE_NAME = "status.json"
+
+DaemonState = Literal["running", "stopped", "not responding"]
+
+
+class CoordinatorConnection(msgspec.Struct, frozen=True):
+    coordinator_id: int
+    is_connected: bool
+    proxy_address: str | None
+    problem: str
+
+
+class LinkStatus(msgspec.Struct, frozen=True):
+    peer_id: int
+    stock_bytes: int
+    rate_bytes_per_s: float
+
+
+class SiteJob(msgspec.Struct, frozen=True):
+    """`signer_name` is None unless an operator's signature of these settings is valid."""
+
+    job_id: str
+    revision: int
+    settings: JobSpec
+    signer_name: str | None
+    approval_code: str
+    state: Literal["running", "paused or stopped", "finished"]
+    round_count: int
+    is_inherited: bool
+
+
+class DaemonStatus(VersionedFile, frozen=True):
+    """The daemon serves this on loopback, and leaves it in STATUS_FILE_NAME. `wall_time` is 0 if it has never run."""
+
+    wall_time: float = 0.0
+    metrics_port: int | None = None
+    leader_id: int | None = None
+    coordinators: tuple[CoordinatorConnection, ...] = ()
+    links: tuple[LinkStatus, ...] = ()
+    key_problems: tuple[KeyProblem, ...] = ()
+    problems: tuple[str, ...] = ()
+    job: SiteJob | None = None
+    sent_bytes: int = 0
+
+
+class SiteStatus(DaemonStatus, frozen=True, kw_only=True):
+    """The epsilons include the ledger's reservation for the next uploads. `job_epsilon` needs a job with privacy."""
+
+    name: str
+    federation_name: str
+    daemon_state: DaemonState
+    abstention: Abstention | None
+    requires_approval: bool
+    update_count: int
+    saved_count: int
+    saved_round_id: int
+    update_bytes: int
+    job_epsilon: float | None
+    lifetime_epsilon: float
+    lifetime_epsilon_limit: float | None
+
+
+def read_stored_status(config: HospitalConfig) -> DaemonStatus:
+    """A damaged file counts as none: the daemon derives all of it again."""
+    try:
+        return read_versioned_file(config.data_directory / STATUS_FILE_NAME, DaemonStatus) or DaemonStatus()
+    except ConfigError as error:
+        return DaemonStatus(problems=(str(error),))
+
+
+def get_status_path(config: HospitalConfig) -> str:
+    """Return the URL path of the daemon's status. Another hospital that has taken over the port does not serve it."""
+    return f"/status/{config.authority_public_key.hex()}/{config.hospital_id}"
+
+
+def build_site_status(config: HospitalConfig, daemon: DaemonStatus, daemon_state: DaemonState) -> SiteStatus:
+    consent, settings = read_consent(config.bundle_directory), read_site_settings(config.bundle_directory)
+    totals, ledger = read_totals(config.data_directory), PrivacyLedger(config.data_directory / LEDGER_NAME)
+    job, job_epsilon, privacy = daemon.job, None, config.learning.privacy
+    if job is not None and job.settings.privacy.enabled:
+        job_cost = max(ledger.get_job_cost(split, job.job_id) for split in SPLITS)
+        job_epsilon = compute_epsilon(job_cost, job.settings.privacy.delta)
+    fields = msgspec.structs.asdict(daemon) | {"sent_bytes": max(daemon.sent_bytes, totals.sent_bytes)}
+    if daemon_state != "running":
+        fields |= {"leader_id": None, "coordinators": (), "links": (), "metrics_port": None}
+    if consent.has_unaccepted_limits:
+        fields["problems"] += ("node.toml protects less than the defaults; see `padsum limits`",)
+    job_fields = (None, "", False) if job is None else (job.job_id, job.approval_code, job.is_inherited)
+    return SiteStatus(
+        **fields,
+        name=config.name,
+        federation_name=config.roster.federation_name,
+        daemon_state=daemon_state,
+        abstention=find_abstention(consent, settings.require_approval, *job_fields),
+        requires_approval=settings.require_approval or consent.has_unaccepted_limits,
+        update_count=totals.update_count,
+        saved_count=totals.saved_count,
+        saved_round_id=totals.saved_round_id,
+        update_bytes=totals.update_bytes,
+        job_epsilon=job_epsilon,
+        lifetime_epsilon=compute_epsilon(max(map(ledger.get_lifetime_cost, SPLITS)), privacy.delta),
+        lifetime_epsilon_limit=config.learning.lifetime_epsilon if privacy.enabled else None,
+    )

@@ -1,0 +1,134 @@
+"""At a hospital: reads its status, and records its administrator's settings and decisions."""
+
+import contextlib
+import http.client
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from padsum.config.address import LOOPBACK_HOST
+from padsum.config.nodes import HospitalConfig
+from padsum.config.site import (
+    CONSENT_FILE_NAME,
+    SETTINGS_FILE_NAME,
+    Consent,
+    JobDecision,
+    SiteSettings,
+    read_consent,
+    read_site_settings,
+)
+from padsum.config.toml import build_table, encode_table, flatten_table, format_value
+from padsum.errors import ConfigError, PadsumError
+from padsum.formatting import replace_control_characters
+from padsum.hospital.status import (
+    DaemonStatus,
+    SiteJob,
+    SiteStatus,
+    build_site_status,
+    get_status_path,
+    read_stored_status,
+)
+from padsum.hospital.status_text import format_job
+from padsum.operations.transaction import Transaction, open_transaction
+
+STATUS_TIMEOUT_S = 5.0
+
+
+def call_daemon(config: HospitalConfig, method: str, timeout_s: float) -> bytes | None:
+    """Return the body of the daemon's reply, or None if it is stopped. Raise TimeoutError."""
+    if (port := read_stored_status(config).metrics_port) is None:
+        return None
+    with contextlib.closing(http.client.HTTPConnection(LOOPBACK_HOST, port, timeout_s)) as connection:
+        try:
+            connection.request(method, get_status_path(config))
+            response = connection.getresponse()
+            return response.read() if response.status == http.client.OK else None
+        except (ConnectionError, http.client.HTTPException):
+            return None
+
+
+def read_site_status(config: HospitalConfig) -> SiteStatus:
+    try:
+        body = call_daemon(config, "GET", STATUS_TIMEOUT_S)
+    except TimeoutError:
+        return build_site_status(config, read_stored_status(config), "not responding")
+    # After a crash, another program may listen on the stored port.
+    with contextlib.suppress(msgspec.DecodeError):
+        return build_site_status(config, msgspec.json.decode(body or b"", type=DaemonStatus), "running")
+    return build_site_status(config, read_stored_status(config), "stopped")
+
+
+def write_settings(transaction: Transaction, bundle_directory: Path, changes: dict[str, Any]) -> None:
+    """A value of None in `changes` leaves its key as it is."""
+    if changes := {key: value for key, value in changes.items() if value is not None}:
+        settings = SiteSettings(**msgspec.structs.asdict(read_site_settings(bundle_directory)) | changes)
+        transaction.write_file(bundle_directory / SETTINGS_FILE_NAME, encode_table(build_table(settings)))
+
+
+def change_settings(bundle_directory: Path, **changes: Any) -> None:
+    with open_transaction(bundle_directory) as transaction:
+        write_settings(transaction, bundle_directory, changes)
+
+
+def write_consent(transaction: Transaction, bundle_directory: Path, change: Callable[[Consent], Consent]) -> None:
+    if (consent := change(previous := read_consent(bundle_directory))) != previous:
+        transaction.write_file(bundle_directory / CONSENT_FILE_NAME, msgspec.json.encode(consent))
+
+
+def set_state(config: HospitalConfig, state: Literal["active", "paused", "left"], *, rejoins: bool = False) -> None:
+    def change_state(consent: Consent) -> Consent:
+        if consent.state == "left" and state != "left" and not rejoins:
+            raise ConfigError(f"{config.name} has left; `padsum site resume --rejoin` undoes that")
+        return replace(consent, state=state)
+
+    with open_transaction(config.bundle_directory) as transaction:
+        write_consent(transaction, config.bundle_directory, change_state)
+
+
+def flush_daemon(config: HospitalConfig) -> None:
+    """Have a running daemon store its latest model and status."""
+    with contextlib.suppress(TimeoutError):
+        call_daemon(config, "POST", 6 * STATUS_TIMEOUT_S)
+
+
+def read_job(config: HospitalConfig) -> SiteJob:
+    """A decision rests on the daemon's owner-only file, not on a reply from a port that any local user could bind."""
+    flush_daemon(config)
+    if (job := read_stored_status(config).job) is None:
+        raise PadsumError(f"{config.name} has received no job")
+    return job
+
+
+def describe_job_settings(config: HospitalConfig, job: SiteJob) -> str:
+    """List every setting, and mark those that differ from the last approved revision."""
+    decisions = read_consent(config.bundle_directory).decisions
+    approved_jobs = [job.settings, *(item.job for item in decisions if item.is_approved and item.job_id == job.job_id)]
+    new, old = (flatten_table(build_table(item)) for item in (job.settings, approved_jobs[-1]))
+    lines = [f"Job {format_job(job)}"]
+    for key in new | old:
+        change = "" if new.get(key) == old.get(key) else f"  # CHANGED from {format_value(old.get(key))}"
+        lines.append(replace_control_characters(f"  {key} = {msgspec.json.encode(new.get(key)).decode()}{change}"))
+    return "\n".join(lines)
+
+
+def decide_job(config: HospitalConfig, approval_code: str | None) -> SiteJob:
+    """Approve the current job if it has `approval_code`, or with None refuse it."""
+    job = read_job(config)
+    if approval_code is not None:
+        if job.signer_name is None:
+            raise PadsumError(f"job {format_job(job)}, cannot be approved")
+        if approval_code.strip().lower() != job.approval_code:
+            raise ConfigError(
+                f"code={approval_code!r} is not that of the current job, which may have changed; "
+                "run `padsum site review` again"
+            )
+    decision = JobDecision(job.job_id, job.approval_code, approval_code is not None, time.time(), job.settings)
+    with open_transaction(config.bundle_directory) as transaction:
+        write_consent(
+            transaction, config.bundle_directory, lambda old: replace(old, decisions=(*old.decisions, decision))
+        )
+    return job
