@@ -1,5 +1,8 @@
 """`padsum status`."""
 
+import sys
+from collections.abc import Awaitable, Callable
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -15,21 +18,30 @@ def show_status(
     as_json: Annotated[bool, typer.Option("--json", help="Print JSON; with --watch, one object per line.")] = False,
     links: Annotated[bool, typer.Option("--links", help="Print JSON with the stock and rate of every link.")] = False,
 ) -> None:
-    """Show the rounds, the job, the key, the replicas, and what the next round waits for."""
+    """Show the federation's rounds, job, key and replicas, or with a hospital's bundle, that site's own status."""
     import asyncio
 
+    from padsum.cli.site import read_site_text
+    from padsum.config.nodes import is_hospital_bundle
+
+    if is_hospital_bundle(directory):
+        asyncio.run(
+            _print_status(
+                lambda: asyncio.to_thread(read_site_text, directory, as_json or links), watch, as_json or links
+            )
+        )
+    else:
+        asyncio.run(_show_federation_status(directory, watch, as_json or links, links))
+
+
+async def _show_federation_status(directory: Path, watch: bool, as_json: bool, links: bool) -> None:
     import msgspec
-    from rich.console import Console
-    from rich.live import Live
-    from rich.text import Text
 
     from padsum.config.nodes import load_operator_config
     from padsum.coordinator.monitoring.text import format_status
     from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient
 
-    as_json = as_json or links
-
-    async def read_text(client: OperatorClient) -> str:
+    async def read_text() -> str:
         try:
             status = await client.get_status(include_links=links)
         except CoordinatorsUnavailableError as error:
@@ -38,16 +50,22 @@ def show_status(
             return msgspec.json.encode({"error": str(error)}).decode() if as_json else f"error: {error}"
         return msgspec.json.encode(status).decode() if as_json else format_status(status)
 
-    async def show() -> None:
-        async with OperatorClient(load_operator_config(directory)) as client:
-            if watch and not as_json and Console().is_terminal:
-                with Live(auto_refresh=False) as live:
-                    while True:
-                        live.update(Text(await read_text(client)), refresh=True)
-                        await asyncio.sleep(WATCH_INTERVAL_S)
-            typer.echo(await read_text(client))
-            while watch:
-                await asyncio.sleep(WATCH_INTERVAL_S)
-                typer.echo(("" if as_json else "\n") + await read_text(client))
+    async with OperatorClient(load_operator_config(directory)) as client:
+        await _print_status(read_text, watch, as_json)
 
-    asyncio.run(show())
+
+async def _print_status(read_text: Callable[[], Awaitable[str]], watch: bool, as_json: bool) -> None:
+    import asyncio
+
+    if watch and not as_json and sys.stdout.isatty():
+        from rich.live import Live
+        from rich.text import Text
+
+        with Live(auto_refresh=False) as live:
+            while True:
+                live.update(Text(await read_text()), refresh=True)
+                await asyncio.sleep(WATCH_INTERVAL_S)
+    typer.echo(await read_text())
+    while watch:
+        await asyncio.sleep(WATCH_INTERVAL_S)
+        typer.echo(("" if as_json else "\n") + await read_text())

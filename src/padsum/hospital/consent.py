@@ -45,6 +45,7 @@ class ConsentMonitor:
     def __init__(self, bundle_directory: Path) -> None:
         self._bundle_directory = bundle_directory
         self._paths = [bundle_directory / name for name in (CONSENT_FILE_NAME, SETTINGS_FILE_NAME)]
+        self._consent: Consent
         self._file_versions = self._read_file_versions()
         self._load_files()
 

@@ -21,7 +21,9 @@ from padsum.config.nodes import HospitalConfig, read_latest_roster
 from padsum.errors import PadsumError
 from padsum.events import MessageRefused, NodeStarted, Observer, VersionShown
 from padsum.hospital.dialer import Dialer
+from padsum.hospital.site import Site
 from padsum.hospital.state import FileWriter, read_state, write_roster, write_state
+from padsum.hospital.status import DaemonStatus, LinkStatus
 from padsum.keys.client import KeyClient
 from padsum.learning.contributor import Contributor, create_contributor
 from padsum.learning.model import GlobalModel, load_model
@@ -34,6 +36,7 @@ from padsum.protocol.key_messages import KeyForward
 from padsum.protocol.messages import (
     MIN_HEARTBEAT_INTERVAL_S,
     NONCE_BYTES,
+    Abstention,
     Heartbeat,
     HospitalMessage,
     Refusal,
@@ -43,11 +46,12 @@ from padsum.protocol.messages import (
 )
 from padsum.protocol.model import Model
 from padsum.protocol.roster import SignedRoster
-from padsum.protocol.round_messages import Decline, Upload
+from padsum.protocol.round_messages import Decline, Response, Upload
 from padsum.storage import lock_directory, write_durably
 from padsum.tasks import unwrap_task_errors, wait_for_event
 from padsum.transport.connection import Connector, set_routing_id
 from padsum.transport.connection import connect as connect_tls
+from padsum.transport.proxy import use_proxy
 from padsum.transport.sessions import revoke_keys
 from padsum.transport.tls import Credentials, create_client_context
 
@@ -77,7 +81,7 @@ def _get_key_lifetime(settings: KeySettings) -> float:
 
 @dataclass(frozen=True)
 class HospitalEnvironment:
-    """What a simulation replaces."""
+    """What a simulation replaces. It has no administrator, and so no `create_site`."""
 
     create_key_client: Callable[[int, KeySettings, Credentials, Path], KeyClient] = KeyClient
     random_bytes: Callable[[int], bytes] = os.urandom
@@ -86,6 +90,7 @@ class HospitalEnvironment:
     load_model: Callable[[bytes], Model] = load_model
     write_file: FileWriter = write_durably
     lock_directory: Callable[[Path], contextlib.AbstractContextManager[None]] = lock_directory
+    create_site: Callable[[HospitalConfig], Site] | None = None
 
 
 class HospitalDaemon:
@@ -97,12 +102,14 @@ class HospitalDaemon:
         contributor: Contributor,
         tasks: asyncio.TaskGroup,
         environment: HospitalEnvironment,
+        site: Site | None,
     ) -> None:
         self._config = config
         self._observer = observer
         self._contributor = contributor
         self._tasks = tasks
         self._environment = environment
+        self._site = site
         self._keys = environment.create_key_client(
             config.hospital_id, config.keys, config.credentials, config.data_directory
         )
@@ -117,9 +124,9 @@ class HospitalDaemon:
             _get_key_lifetime(config.keys),
             has_higher_peers=has_link(config.hospital_id, config.hospital_id + 1, config.keys.hub_count),
         )
-        versions = Versions(read_state(config.data_directory), environment.load_model)
-        updates = Updates(contributor, config.max_staleness_s)
-        self._machine = Hospital(identity, signed_roster, versions, updates, get_monotonic_time)
+        self._versions = versions = Versions(read_state(config.data_directory), environment.load_model)
+        self._updates = updates = Updates(contributor, config.max_staleness_s)
+        self._machine = Hospital(identity, signed_roster, versions, updates, get_monotonic_time, self._get_abstention)
         context = environment.create_tls_context(config)
         self._dialers = {
             coordinator_id: Dialer(coordinator_id, address, context, connect)
@@ -128,7 +135,8 @@ class HospitalDaemon:
         self._install_roster(signed_roster)
         self._deadline_changed = asyncio.Event()
         self._sleeping_until = math.inf
-        self._last_problem = ""
+        self._last_problem = self._session_problem = ""
+        self._last_abstention: Abstention | None = None
 
     async def run(self) -> None:
         for coordinator_id, dialer in self._dialers.items():
@@ -136,8 +144,11 @@ class HospitalDaemon:
             self._tasks.create_task(dialer.run(*(partial(handler, coordinator_id) for handler in handlers)))
         self._tasks.create_task(self._send_heartbeats())
         self._tasks.create_task(self._keys.run(self._send_to_leader, lambda: self._machine.following.is_welcomed))
+        if self._site is not None:
+            self._tasks.create_task(self._site.run(self._get_status, self._read_links))
         try:
             while True:
+                self._reload_consent()
                 self._advance()
                 self._sleeping_until = self._machine.deadline
                 self._deadline_changed.clear()
@@ -145,6 +156,28 @@ class HospitalDaemon:
                 await wait_for_event(self._deadline_changed, timeout_s)
         finally:
             await self._keys.close()
+
+    def _reload_consent(self) -> None:
+        if self._site is not None:
+            self._site.consent.reload_changed_files()
+
+    def _get_abstention(self) -> Abstention | None:
+        return None if self._site is None else self._site.get_abstention(cast(GlobalModel | None, self._versions.model))
+
+    def _get_status(self) -> DaemonStatus:
+        following = self._machine.following
+        return DaemonStatus(
+            leader_id=following.leader_id if following.is_welcomed else None,
+            coordinators=tuple(dialer.get_status() for dialer in self._dialers.values()),
+            key_problems=tuple(self._keys.list_problems()),
+            problems=(self._updates.problem, self._session_problem),
+        )
+
+    async def _read_links(self) -> tuple[LinkStatus, ...]:
+        own_id, hub_count = self._config.hospital_id, self._config.keys.hub_count
+        peer_ids = sorted(key for key in self._machine.roster.hospital_ids if has_link(own_id, key, hub_count))
+        stock_bytes, rates = await self._keys.get_stock(peer_ids, self._keys.stock_lifetime_s)
+        return tuple(map(LinkStatus, peer_ids, stock_bytes.tolist(), rates.tolist()))
 
     async def _send_heartbeats(self) -> None:
         """Heartbeats start with the Hello, because the snapshot before the Welcome can take minutes."""
@@ -164,13 +197,20 @@ class HospitalDaemon:
 
     def _send_message(self, coordinator_id: int, message: HospitalMessage) -> None:
         """On a slow line, the messages of earlier rounds must not queue behind an upload."""
-        self._dialers[coordinator_id].send(encode_message(message), is_urgent=not isinstance(message, Upload))
+        frame = encode_message(message)
+        if self._site is not None and not self._site.record_message(coordinator_id, message, frame):
+            round_id = cast(Upload | Response, message).round_id
+            self._send_message(coordinator_id, Decline(round_id, "cannot write the record of sent data", False))
+            return
+        self._dialers[coordinator_id].send(frame, is_urgent=not isinstance(message, Upload))
         self._log_outgoing_message(message)
 
     def _install_roster(self, signed_roster: SignedRoster) -> None:
         revoke_keys(signed_roster.roster.revoked_keys or ())
         self._keys.set_roster(signed_roster)
         self._contributor.set_trust(self._authority_certificate, signed_roster.roster)
+        if self._site is not None:
+            self._site.set_trust((self._authority_certificate, signed_roster.roster))
 
     def _handle_connect(self, coordinator_id: int) -> None:
         if (beacon := self._machine.following.predict_beacon(coordinator_id)) is not None:
@@ -184,11 +224,14 @@ class HospitalDaemon:
             self._machine.refuse_message(coordinator_id, None, error)
         else:
             if isinstance(message, Refusal):
+                self._session_problem = f"coordinator-{coordinator_id} refused this hospital: {message.reason}"
                 logger.warning("coordinator-%d refused a message: %s", coordinator_id, message.reason)
             elif isinstance(message, KeyForward) and coordinator_id == self._machine.following.leader_id:
                 self._keys.handle_forward(message)
             else:
                 self._machine.handle_message(coordinator_id, message)
+                if self._site is not None and coordinator_id == self._machine.following.leader_id:
+                    self._site.record_inclusion(coordinator_id, message)
         self._advance()
 
     def _handle_disconnect(self, coordinator_id: int) -> None:
@@ -196,6 +239,10 @@ class HospitalDaemon:
         self._advance()
 
     def _advance(self) -> None:
+        if (welcome := self._machine.welcome) is not None and self._machine.following.is_welcomed:
+            self._session_problem = ""
+            if self._site is not None and self._versions.model is not None:
+                self._site.observe_model(cast(GlobalModel, self._versions.model), welcome.is_job_running)
         self._execute_effects(self._machine.poll())
         if self._machine.deadline < self._sleeping_until:
             self._deadline_changed.set()
@@ -208,7 +255,8 @@ class HospitalDaemon:
                 case effects.Record(event):
                     self._observer.record(event)
                     if isinstance(event, MessageRefused):
-                        logger.warning("refused a message from %s: %s", event.sender_name, event.reason)
+                        self._session_problem = f"refused a message from {event.sender_name}: {event.reason}"
+                        logger.warning("%s", self._session_problem)
                     elif isinstance(event, VersionShown):
                         logger.info("model version %d", event.round_id)
                 case effects.RecordUpdate(round_id, vector):
@@ -230,6 +278,9 @@ class HospitalDaemon:
                     self._tasks.create_task(self._call_key_servers(effect))
 
     def _log_outgoing_message(self, message: object) -> None:
+        if isinstance(message, Status) and message.abstention != self._last_abstention:
+            self._last_abstention = message.abstention
+            logger.info("participation: %s", message.abstention or "active")
         if isinstance(message, Decline):
             logger.warning("no upload in round_id=%d: %s", message.round_id, message.reason)
         elif isinstance(message, Status) and message.problem != self._last_problem:
@@ -243,6 +294,7 @@ class HospitalDaemon:
         match request:
             case effects.DrawPads(round_id, peer_ids, size_bytes, lifetime_s):
                 pads = await self._keys.draw_pads(round_id, peer_ids, size_bytes, lifetime_s, void_after_s=lifetime_s)
+                self._reload_consent()
                 self._machine.handle_pads(request, pads)
             case effects.FetchPads(round_id, key_ids_by_peer, size_bytes):
                 self._machine.handle_pads(request, await self._keys.fetch_pads(round_id, key_ids_by_peer, size_bytes))
@@ -289,13 +341,15 @@ async def run_hospital(
     environment: HospitalEnvironment | None = None,
 ) -> None:
     """Serve until cancelled."""
-    environment = environment or HospitalEnvironment()
+    environment = environment or HospitalEnvironment(create_site=Site)
     with environment.lock_directory(config.data_directory):
+        site = environment.create_site(config) if environment.create_site else None
+        proxy = site.consent.settings.get_proxy() if site else None
         observer = observer or AuditLog(config.audit_directory)
         observer.record(NodeStarted(config.name))
         contributor = contributor or create_contributor(
             config.learning, config.policy, config.data_directory, config.hospital_id
         )
-        with contextlib.closing(contributor), unwrap_task_errors():
+        with contextlib.closing(contributor), use_proxy(proxy), unwrap_task_errors():
             async with asyncio.TaskGroup() as tasks:
-                await HospitalDaemon(config, observer, connect, contributor, tasks, environment).run()
+                await HospitalDaemon(config, observer, connect, contributor, tasks, environment, site).run()

@@ -8,8 +8,10 @@ import ssl
 from collections.abc import Callable
 
 from padsum.clock import get_monotonic_time
+from padsum.hospital.status import CoordinatorConnection
 from padsum.transport.connection import Channel, Connector, abort_when_silent
 from padsum.transport.framing import Framing
+from padsum.transport.proxy import find_proxy
 from padsum.transport.tls import Address, Identity
 
 # Coordinators send beacons, so a longer time without a byte means that the connection is half open.
@@ -31,10 +33,18 @@ class Dialer:
         self._context = context
         self._connect = connect
         self._channel: Channel | None = None
+        self._last_failure = ""
 
     @property
     def is_receiving(self) -> bool:
         return self._channel is not None and self._channel.framing.is_receiving
+
+    def get_status(self) -> CoordinatorConnection:
+        is_connected, proxy = self._channel is not None, find_proxy(self._address)
+        problem = "" if is_connected else self._last_failure
+        if problem and str(self._peer) not in problem:
+            problem = f"no connection to {self._peer}: {problem}"
+        return CoordinatorConnection(self._peer.node_id, is_connected, str(proxy.address) if proxy else None, problem)
 
     def send(self, frame: bytes, is_urgent: bool) -> None:
         if self._channel is not None:
@@ -47,7 +57,7 @@ class Dialer:
         handle_frame: Callable[[bytes], None],
         handle_disconnect: Callable[[], None],
     ) -> None:
-        working_at, last_failure = get_monotonic_time(), ""
+        working_at = get_monotonic_time()
         previous_framing: Framing | None = None
         while True:
             connected_at = watchdog = None
@@ -75,7 +85,8 @@ class Dialer:
                 handle_disconnect()
                 if now - connected_at > STABLE_CONNECTION_S:
                     working_at = now
-            if failure != last_failure:
-                logger.info("no connection to %s: %s", self._peer, last_failure := failure)
+            if failure != self._last_failure:
+                self._last_failure = failure
+                logger.info("no connection to %s: %s", self._peer, failure)
             delay_s = min(max(RETRY_FRACTION * (now - working_at), MIN_RETRY_S), MAX_RETRY_S)
             await asyncio.sleep(delay_s * random.uniform(0.7, 1.3))

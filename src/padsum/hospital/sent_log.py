@@ -15,7 +15,8 @@ from padsum.storage import sync_directory
 
 SENT_LOG_FILE_NAME = "sent.jsonl"
 FORMAT_VERSION = 1
-TAIL_BYTES = 8192
+MAX_RECORD_BYTES = 300
+TAIL_BYTES = 32 * MAX_RECORD_BYTES
 
 # A "share" is a holder's response, which unmasks the sum. "saved" sends nothing: the round's sum includes the update.
 RecordKind = Literal["update", "resent update", "share", "saved"]
@@ -78,6 +79,14 @@ def append_record(data_directory: Path, record: SentRecord) -> None:
             os.fdatasync(file.fileno())
     if not size_bytes:
         sync_directory(data_directory)
+
+
+def check_writable(data_directory: Path) -> None:
+    """Append an empty line, or raise OSError."""
+    with open(data_directory / SENT_LOG_FILE_NAME, "ab", buffering=0) as file:
+        file.write(b" " * MAX_RECORD_BYTES)
+        file.write(b"\n")
+        os.fdatasync(file.fileno())
 
 
 def _decode_line(line: bytes, path: Path) -> SentRecord | None:

@@ -16,11 +16,12 @@ from padsum.config.nodes import HospitalConfig
 from padsum.hospital.consent import ConsentMonitor, compute_approval_code
 from padsum.hospital.model_store import list_model_paths, write_model
 from padsum.hospital.monitoring import serve_monitoring
-from padsum.hospital.sent_log import FORMAT_VERSION, RecordKind, SentRecord, append_record, read_totals
+from padsum.hospital.sent_log import FORMAT_VERSION, RecordKind, SentRecord, append_record, check_writable, read_totals
 from padsum.hospital.status import STATUS_FILE_NAME, DaemonStatus, LinkStatus, SiteJob, read_stored_status
 from padsum.learning.admission import JobRefusedError, JobVerifier, Trust
 from padsum.learning.model import GlobalModel
-from padsum.protocol.messages import Abstention, HospitalMessage
+from padsum.protocol.log import RoundSaved
+from padsum.protocol.messages import Abstention, CoordinatorMessage, HospitalMessage, Publish, Welcome
 from padsum.protocol.operators import get_common_name
 from padsum.protocol.round_messages import Response, Upload
 from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT
@@ -85,7 +86,16 @@ class Site:
             kind = "resent update" if message.round_id in self._uploaded_round_ids else "update"
         return self._append_record(kind, message.round_id, coordinator_id, frame)
 
-    def record_inclusion(self, coordinator_id: int, round_id: int) -> None:
+    def check_record(self) -> None:
+        """Raise OSError while the record cannot be written, so that no key or budget is spent on an unsent update."""
+        if self._storage_problems.get("record"):
+            check_writable(self._config.data_directory)
+
+    def record_inclusion(self, coordinator_id: int, message: CoordinatorMessage) -> None:
+        """Record the saved round that `message` lists this hospital in, if there is one."""
+        round_id = message.included_round_id if isinstance(message, Welcome) else 0
+        if isinstance(message, Publish) and isinstance(body := message.entry.body, RoundSaved):
+            round_id = body.round_id if self._config.hospital_id in body.participant_ids else 0
         if round_id > self._totals.saved_round_id and round_id in self._uploaded_round_ids:
             self._append_record("saved", round_id, coordinator_id, b"")
 

@@ -99,7 +99,8 @@ def build_site_status(config: HospitalConfig, daemon: DaemonStatus, daemon_state
     if job is not None and job.settings.privacy.enabled:
         job_cost = max(ledger.get_job_cost(split, job.job_id) for split in SPLITS)
         job_epsilon = compute_epsilon(job_cost, job.settings.privacy.delta)
-    fields = msgspec.structs.asdict(daemon) | {"sent_bytes": max(daemon.sent_bytes, totals.sent_bytes)}
+    fields = msgspec.structs.asdict(daemon)
+    fields["sent_bytes"] = max(daemon.sent_bytes, totals.sent_bytes)
     if daemon_state != "running":
         fields |= {"leader_id": None, "coordinators": (), "links": (), "metrics_port": None}
     if consent.has_unaccepted_limits:

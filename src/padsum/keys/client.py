@@ -74,6 +74,11 @@ class KeyClient:
         # Key that expired on the links named in `get_stock` calls. For a standard-only device: in the buffers.
         self.expired_bytes = 0
 
+    @property
+    def stock_lifetime_s(self) -> float:
+        """The `min_lifetime_s` of the last `get_stock` call, which also governs the buffers."""
+        return self._demand.min_lifetime_s
+
     def set_roster(self, roster: SignedRoster) -> None:
         """Use the links of `roster`, connect to their servers, and send it to key servers that have an older one."""
         self._roster = roster
