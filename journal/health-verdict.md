@@ -73,7 +73,8 @@ A resumed, deposed leader showed "does not lead" for one poll, and then its succ
 Reading the log per request takes seconds at 100,000 rounds. The job index already reads every entry once, so it now
 also keeps at most 128 buckets for the latest job, and merges pairs when they are full. Each coordinator serves them from
 its own log. With `benchmarks/long_log.py --jobs 1`, the history takes 13 ms, and building the index from nothing 8.3 s
-(83 microseconds per round). With 1,000 hospitals the history takes 41 ms, and yields to the event loop after each bucket.
+(83 microseconds per round). That runs in the background, and delayed the event loop by at most 69 ms.
+With 1,000 hospitals the history takes 41 ms, and yields to the event loop after each bucket.
 
 Epsilon is not in the log. Sampling the live value would lose it at a restart, and checkpoints are 100 rounds apart. The
 index therefore replays `JobProgress.record_round`, which needs only the entries, except for centering rounds, whose
