@@ -7,7 +7,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.datasets.dataset import DataError, Dataset, Examples
+from padsum.datasets.dataset import SPLIT_NAMES, DataError, Dataset, Examples
 from padsum.datasets.writer import stream_rows, write_datasets
 from padsum.errors import ConfigError
 from padsum.storage import lock_directory
@@ -42,7 +42,7 @@ def write_partition(dataset: Dataset, directories: list[Path], seed: int, concen
 def assign_rows(
     dataset: Dataset, hospital_count: int, seed: int, concentration: float
 ) -> list[dict[str, NDArray[np.intp]]]:
-    """Give each train and validation patient to one hospital. The test split stays central, so the parts have none.
+    """Give each patient to one hospital.
 
     Each class is divided in Dirichlet(`concentration`) shares: a lower value makes sizes and prevalences more uneven.
     A patient's class is their rarest positive label. Every hospital gets 8 train patients if there are enough.
@@ -72,10 +72,8 @@ def assign_rows(
         return [np.flatnonzero(row_owners == index) for index in range(hospital_count)]
 
     train_parts = divide_rows(dataset.train, min(_MIN_TRAIN_PATIENTS, patient_count // hospital_count))
-    return [
-        {"train": train_rows, "validation": validation_rows, "test": np.empty(0, np.intp)}
-        for train_rows, validation_rows in zip(train_parts, divide_rows(dataset.validation, 0), strict=True)
-    ]
+    parts = zip(train_parts, divide_rows(dataset.validation, 0), divide_rows(dataset.test, 0), strict=True)
+    return [dict(zip(SPLIT_NAMES, rows, strict=True)) for rows in parts]
 
 
 def _number_patients(examples: Examples) -> tuple[int, NDArray[np.intp]]:

@@ -6,7 +6,7 @@ from xml.etree import ElementTree
 
 from padsum.formatting import replace_control_characters
 from padsum.learning.evaluation import MAX_STANDARD_ERROR, format_auc
-from padsum.learning.progress import JobProgress, get_evaluation_interval
+from padsum.learning.progress import JobProgress
 
 _BAR_WIDTH: Final = 30
 _WIDTH, _HEIGHT, _MARGIN = 720, 400, 56
@@ -17,7 +17,7 @@ def format_history(progress: JobProgress) -> str:
     job = progress.job
     lines = [f"Job {job.name!r}: round {progress.round_count} of {job.rounds}"]
     if not progress.evaluations:
-        interval = get_evaluation_interval(job)
+        interval = progress.evaluation_interval
         return f"{lines[0]}\n" + (
             f"No evaluation yet; one runs every {interval} rounds." if interval else "No evaluation."
         )

@@ -14,9 +14,11 @@ from numpy.typing import NDArray
 
 from padsum.errors import PadsumError
 from padsum.learning import evaluation, head
+from padsum.learning.final import statistic
+from padsum.learning.final.weighting import get_max_class_weight
 from padsum.learning.job import JobSpec
 from padsum.learning.privacy.hospital_bound import get_max_norm
-from padsum.learning.progress import JobProgress
+from padsum.learning.progress import FINAL_KINDS, JobProgress
 from padsum.learning.quantizer import CLIP_SYMBOL_COUNT, INT8_BOUND, Quantizer, get_shared_step, iterate_chunks
 from padsum.masking.task import IntegerVector, Task
 
@@ -36,6 +38,7 @@ class RoundEncoding(msgspec.Struct, frozen=True, array_like=True):
 
     step: Annotated[float, msgspec.Meta(ge=_MIN_STEP, le=_MAX_STEP)]
     honest_count: Annotated[int, msgspec.Meta(ge=2)]
+    noise_deviation: float  # The plan hash covers it, so all participants of one sum size their noise alike.
 
 
 def decode_encoding(data: bytes) -> RoundEncoding:
@@ -84,10 +87,17 @@ def get_noise_deviation(progress: JobProgress) -> float:
     return sensitivity / math.sqrt(progress.max_round_cost)
 
 
+def get_norm_bound(progress: JobProgress) -> float:
+    """Return the largest norm of an honest hospital's values in the next round. A vote fits within it."""
+    if progress.kind in FINAL_KINDS:
+        return math.sqrt(2) * get_max_class_weight(progress.job, progress.kind)
+    return get_max_norm(progress.job, progress.kind)
+
+
 def plan_encoding(progress: JobProgress, honest_count: int) -> RoundEncoding:
     """Return the encoding of the next round, if every list has at least `honest_count` honest hospitals."""
     job, deviation = progress.job, get_noise_deviation(progress)
-    max_norm = get_max_norm(job, progress.kind)
+    max_norm = get_norm_bound(progress)
     if progress.kind != "training":
         layout = build_statistic_layout(progress)
         max_value = max_norm * layout.max_value_share / math.sqrt(layout.repeat_count)
@@ -98,11 +108,13 @@ def plan_encoding(progress: JobProgress, honest_count: int) -> RoundEncoding:
         typical_norm = max(max_norm / 10, 1)
         typical_value = typical_norm * job.block_count / math.sqrt(get_trained_count(job))
         step = progress.adaptive_step or 2 * (deviation + typical_value) / job.bound
-    return RoundEncoding(step, honest_count)
+    return RoundEncoding(step, honest_count, deviation)
 
 
 def build_quantizer(progress: JobProgress, encoding: RoundEncoding) -> Quantizer:
     deviation = get_noise_deviation(progress)
+    if encoding.noise_deviation != deviation:
+        raise PadsumError(f"the plan's noise_deviation={encoding.noise_deviation} differs from the job's {deviation}")
     if progress.kind != "training":
         return Quantizer(encoding.step, INT8_BOUND, deviation, encoding.honest_count, counts_clipping=False)
     sharing_count = encoding.honest_count if progress.job.can_share_noise else 1
@@ -168,7 +180,7 @@ def compute_norm_ratio(
         # Integer squares and their sums are exact in float64, so the order of summation does not matter.
         part = values[chunk].astype(np.float64)
         squared_norm += int(np.einsum("i,i", part, part))
-    signal = participant_count * get_max_norm(job, progress.kind) / quantizer.step
+    signal = participant_count * get_norm_bound(progress) / quantizer.step
     signal *= job.block_count if is_training else 1
     # Stochastic rounding has a variance of up to 1/4.
     variance = quantizer.noise_steps * quantizer.noise_steps + (1 / 12 if quantizer.is_noise_shared else 1 / 4)
@@ -204,10 +216,14 @@ class StatisticLayout:
 
 
 def build_statistic_layout(progress: JobProgress) -> StatisticLayout:
-    """Return the layout of a centering or evaluation round."""
+    """Return the layout of any round but a training round."""
     if progress.kind == "centering":
         # After a projection, the count has a larger share of the norm if the features cancel.
         is_projected = progress.job.hospital_level != "off" and progress.format_version > 1
         return StatisticLayout(progress.job.feature_count + 1, 1.0 if is_projected else head.COUNT_WEIGHT)
     label_count = len(progress.job.labels)
-    return StatisticLayout(evaluation.get_histogram_length(label_count), evaluation.get_max_record_value(label_count))
+    if progress.kind in FINAL_KINDS:
+        max_value_share = float(statistic.COLUMN_WEIGHTS.max()) / math.sqrt(2 * label_count)
+        return StatisticLayout(2 * label_count * statistic.ROW_LENGTH, max_value_share)
+    value_count = evaluation.get_histogram_length(label_count) + progress.has_votes
+    return StatisticLayout(value_count, evaluation.get_max_record_value(label_count))

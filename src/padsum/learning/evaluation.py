@@ -19,6 +19,10 @@ _COUNT_WEIGHT: Final = math.sqrt(1 / 3)
 _THRESHOLD_WEIGHT: Final = math.sqrt(2 / 3 / len(_THRESHOLDS))
 _MIN_COUNT_DEVIATIONS: Final = 4
 MAX_STANDARD_ERROR: Final = 0.1  # Above it, an interval of two standard errors covers most of the range from 0.5 to 1.
+MAX_LOGIT: Final = 30.0  # A float64 probability does not resolve larger ones.
+# A hospital's vote is +-VOTE_SIZE, so one patient moves it by at most twice that. The histograms get the rest.
+VOTE_SIZE: Final = 0.25
+VOTED_HISTOGRAM_SCALE: Final = math.sqrt(1 - 4 * VOTE_SIZE * VOTE_SIZE)
 
 
 class LabelResult(msgspec.Struct, frozen=True):
@@ -34,13 +38,18 @@ class LabelResult(msgspec.Struct, frozen=True):
 
 
 class Evaluation(msgspec.Struct, frozen=True):
-    """The result of the job's saved round number `round_count`, for the parameters that it left unchanged."""
+    """The result of the job's saved round number `round_count`, for the parameters that it left unchanged.
+
+    `vote_margin` estimates how many more hospitals find them better than the best earlier ones than find them worse.
+    """
 
     round_id: int
     round_count: int
     participant_count: int
     clipped_fraction: float | None
     labels: tuple[LabelResult, ...]
+    vote_margin: float = 0.0
+    vote_standard_error: float = 0.0
 
     @property
     def defined_label_count(self) -> int:
@@ -139,6 +148,18 @@ def _build_curve(row: Sequence[float]) -> list[float]:
 
 def _sum_squared_slopes(curve: Sequence[float]) -> float:
     return math.fsum((after - before) * (after - before) / 4 for before, after in zip(curve, curve[2:], strict=False))
+
+
+def compute_logits(scores: NDArray[np.floating]) -> NDArray[np.float64]:
+    probabilities = np.clip(scores.astype(np.float64), 1e-15, 1 - 1e-15)
+    logits: NDArray[np.float64] = np.clip(np.log(probabilities) - np.log1p(-probabilities), -MAX_LOGIT, MAX_LOGIT)
+    return logits
+
+
+def compute_vote(scores: NDArray[np.floating], best_scores: NDArray[np.floating], labels: NDArray[np.int8]) -> float:
+    """Return +-VOTE_SIZE by whether `scores` have a higher mean AUC than `best_scores`, or 0 for a tie."""
+    own_sum, best_sum = (math.fsum(filter(None, compute_exact_auc(item, labels))) for item in (scores, best_scores))
+    return VOTE_SIZE * float(np.sign(own_sum - best_sum))
 
 
 def compute_exact_auc(scores: NDArray[np.floating], labels: NDArray[np.int8]) -> list[float | None]:

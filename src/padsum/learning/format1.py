@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from padsum.learning import encoding, rounds
 from padsum.learning.privacy.hospital_bound import get_max_weight
-from padsum.learning.progress import JobProgress, get_evaluation_interval
+from padsum.learning.progress import JobProgress
 from padsum.learning.quantizer import Quantizer
 from padsum.masking.task import IntegerVector
 from padsum.protocol.model import RoundSummary
@@ -73,7 +73,7 @@ def apply_round(
 
 
 def _compute_round_cost(progress: JobProgress) -> float:
-    job, interval = progress.job, get_evaluation_interval(progress.job)
+    job, interval = progress.job, progress.evaluation_interval
     if not job.privacy.enabled:
         return 0.0
     evaluation_count = math.ceil(progress.remaining_round_count / interval) if interval else 0

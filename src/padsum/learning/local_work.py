@@ -11,7 +11,9 @@ from numpy.typing import NDArray
 from padsum.datasets.dataset import Dataset
 from padsum.errors import PadsumError
 from padsum.learning import encoding
-from padsum.learning.evaluation import build_histograms
+from padsum.learning.evaluation import VOTED_HISTOGRAM_SCALE, build_histograms, compute_vote
+from padsum.learning.final import statistic
+from padsum.learning.final.weighting import get_max_class_weight, weight_rows
 from padsum.learning.head import BuiltinHead
 from padsum.learning.model import GlobalModel
 from padsum.learning.privacy.hospital_bound import get_max_norm, limit_values
@@ -86,15 +88,54 @@ def _sum_patients(model: GlobalModel, examples: Examples, trainer: Plugin | None
         groups = head.sum_clipped_gradients(model.parameters, examples, weights, job.get_clip_norm())
     elif kind == "centering":
         groups = BuiltinHead(job).sum_unit_features(examples, weights).reshape(1, 1, -1)
+    elif kind == "evaluation":
+        return _evaluate_parameters(model, examples, trainer, weights, patient_count)
     else:
-        scores = (trainer or BuiltinHead(job)).predict(model.parameters.copy(), select_inputs(job, examples))
-        if scores.shape != examples.labels.shape:
-            raise TrainerError(f"predict returned shape={scores.shape}; expected {examples.labels.shape}")
-        groups = build_histograms(scores, examples.labels, weights).reshape(1, 2 * len(job.labels), -1)
+        return _compute_final_values(model, examples, trainer, weights)
     if not np.isfinite(groups).all():
         raise NonFiniteUpdateError(f"the {kind} result has NaN or infinite values; check the data set's features")
     limit_values(groups, job, kind, patient_count)
     return groups.ravel()
+
+
+def _predict_scores(
+    model: GlobalModel, parameters: FloatArray, examples: Examples, trainer: Plugin | None
+) -> NDArray[np.floating]:
+    scores = (trainer or BuiltinHead(model.job)).predict(parameters.copy(), select_inputs(model.job, examples))
+    if scores.shape != examples.labels.shape:
+        raise TrainerError(f"predict returned shape={scores.shape}; expected {examples.labels.shape}")
+    return scores
+
+
+def _evaluate_parameters(
+    model: GlobalModel, examples: Examples, trainer: Plugin | None, weights: FloatArray, patient_count: int
+) -> NDArray[np.float64]:
+    scores = _predict_scores(model, model.parameters, examples, trainer)
+    histograms = build_histograms(scores, examples.labels, weights)
+    limit_values(histograms.reshape(1, 2 * len(model.job.labels), -1), model.job, "evaluation", patient_count)
+    if not model.progress.has_votes:
+        return histograms
+    vote = 0.0
+    if model.best_parameters is not None:
+        vote = compute_vote(scores, _predict_scores(model, model.best_parameters, examples, trainer), examples.labels)
+    return np.append(histograms * VOTED_HISTOGRAM_SCALE, vote)
+
+
+def _compute_final_values(
+    model: GlobalModel, examples: Examples, trainer: Plugin | None, weights: FloatArray
+) -> NDArray[np.float64]:
+    progress, final = model.progress, model.progress.final_evaluation
+    if progress.kind == "test" and final is not None:
+        from padsum.learning.final.fitting import choose_test_thresholds  # SciPy would slow every hospital's start.
+
+        thresholds, is_earlier = choose_test_thresholds(final.validation), final.training_count is None
+    else:
+        thresholds = np.tile(statistic.CALIBRATION_THRESHOLDS, (len(model.job.labels), 1))
+        is_earlier = progress.earlier_best_evaluation is not None
+    parameters = model.best_parameters if is_earlier and model.best_parameters is not None else model.parameters
+    scores = _predict_scores(model, parameters, examples, trainer)
+    rows = statistic.build_rows(scores, examples.labels, weights, thresholds)
+    return weight_rows(rows, get_max_class_weight(model.job, progress.kind))
 
 
 def _sum_module_values(

@@ -12,12 +12,13 @@ from msgspec.structs import replace
 
 from padsum.errors import ConfigError, PadsumError, check_format_version
 from padsum.learning import encoding, format1, head, rounds
+from padsum.learning.final.statistic import ROW_LENGTH
 from padsum.learning.job import JobSpec
 from padsum.learning.optimizers import MAX_MAGNITUDE, get_state_names
 from padsum.learning.privacy.accounting import calibrate_budget
 from padsum.learning.progress import FORMAT_VERSION, SPLITS, JobProgress
 from padsum.learning.quantizer import Quantizer
-from padsum.learning.signed_job import JobStatement, SignedJob, sign_statement
+from padsum.learning.signed_job import JobStatement, SignedJob, Split, sign_statement
 from padsum.learning.trainer import FloatArray
 from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 from padsum.masking.task import IntegerVector, Task
@@ -34,6 +35,8 @@ FIXED_FIELDS: Final = (
     "control_variates",
     "tensors",
 )
+# A short job takes large steps, and would lose AUC to stale gradients (journal/stale-updates.md).
+_ROUNDS_PER_PENDING_ROUND: Final = 100
 _BIN32_TAG: Final = b"\xc6"  # MessagePack's type byte for binary data of 65,536 bytes or more.
 
 
@@ -110,6 +113,8 @@ class GlobalModel:
         return quantizer.get_sum_deviation(participant_count) if is_known else 0.0
 
     def can_overlap(self, pending_count: int) -> bool:
+        if self.job.clips_patients and pending_count * _ROUNDS_PER_PENDING_ROUND > self.job.rounds:
+            return False
         base = self.progress
         versions = (
             replace(base, round_count=base.round_count + count, training_count=base.training_count + count)
@@ -199,11 +204,7 @@ def create_model(
         parameters = np.array(initial_parameters, np.float32).ravel()
         if not _is_bounded(parameters):
             raise ConfigError(f"the initial parameters are not all finite and within +-{MAX_MAGNITUDE:g}")
-    earlier_costs = {}
-    if previous is not None:
-        earlier_costs = _get_statement(previous).earlier_costs
-        if any(previous.spent_costs.values()):
-            earlier_costs[previous.job_id] = {split: previous.get_spent_cost(split) for split in SPLITS}
+    earlier_costs = {} if previous is None else _collect_earlier_costs(previous, job)
     statement = JobStatement(secrets.token_hex(8), 0, job, compute_parameter_digest(parameters), earlier_costs)
     return _build_first_version(sign_statement(statement, signer), parameters)
 
@@ -240,6 +241,10 @@ def load_model(data: bytes) -> GlobalModel:
     job = stored.progress.job
     if job.privacy.enabled and stored.progress.budget < 1e-12:
         raise ModelError(f"the model is malformed: a private job has budget={stored.progress.budget}")
+    if final := stored.progress.final_evaluation:
+        lengths_bytes = {len(item.values) for item in (final.validation, final.test) if item}
+        if lengths_bytes != {4 * 2 * ROW_LENGTH * len(job.labels)}:
+            raise ModelError(f"the model's final evaluation does not fit its {len(job.labels)} labels")
     parameter_count = head.get_parameter_count(job)
     expected_lengths = dict.fromkeys(get_state_names(job), encoding.get_trained_count(job))
     expected_lengths["parameters"] = parameter_count
@@ -266,6 +271,14 @@ def _check_update(progress: JobProgress, job: JobSpec) -> None:
         raise ConfigError(f"job.rounds={job.rounds} does not exceed the {progress.round_count} rounds already saved")
     if job.privacy.enabled and calibrate_budget(job.privacy) <= max(progress.spent_costs.values(), default=0):
         raise ConfigError(f"job.privacy.epsilon={job.privacy.epsilon} is already spent")
+
+
+def _collect_earlier_costs(previous: JobProgress, job: JobSpec) -> dict[str, dict[Split, float]]:
+    """The spent costs rest on the leader's word, so none may exceed the signed budget, or else that of `job`."""
+    statement = _get_statement(previous)
+    budget = calibrate_budget((statement.job if previous.signed_job and previous.signed_job.signature else job).privacy)
+    costs = {split: min(previous.get_spent_cost(split), budget) for split in SPLITS}
+    return statement.earlier_costs | ({statement.job_id: costs} if any(costs.values()) else {})
 
 
 def _get_statement(progress: JobProgress) -> JobStatement:

@@ -7,14 +7,17 @@ import msgspec
 from msgspec.structs import replace
 
 from padsum.learning.evaluation import Evaluation
+from padsum.learning.final.statistic import FinalEvaluation
 from padsum.learning.job import JobSpec
 from padsum.learning.signed_job import Amount, Count, JobId, SignedJob, Split
 from padsum.protocol.model import RoundSummary
 
-RoundKind = Literal["centering", "training", "evaluation"]
+RoundKind = Literal["centering", "training", "evaluation", "calibration", "test"]
 
 FORMAT_VERSION: Final = 2
-SPLITS: Final[tuple[Split, ...]] = ("train", "validation")
+SPLITS: Final[tuple[Split, ...]] = ("train", "validation", "test")
+FINAL_KINDS: Final = ("calibration", "test")
+MIN_FINAL_JOB_ROUNDS: Final = 20  # A shorter job has no final evaluation.
 COST_TOLERANCE: Final = 1e-6  # Exceeds the relative rounding error of a sum of costs.
 # A hospital's later uploads on one version have falling weights, so all of them cost less than 6 rounds together.
 FULL_WEIGHT_ATTEMPT_COUNT: Final = 3
@@ -22,23 +25,14 @@ _MAX_CHARGED_ATTEMPT_COUNT: Final = 6
 CENTERING_SHARE: Final = 0.015
 _CENTERING_ATTEMPT_COUNT: Final = 3
 _DEFAULT_EVALUATION_COUNT: Final = 10
+_PRIVATE_EVALUATION_COUNT: Final = 5
 _MIN_DEFAULT_EVALUATION_INTERVAL: Final = 10
-
-
-def get_evaluation_interval(job: JobSpec) -> int:
-    """Return the number of rounds from one evaluation to the next, or 0 for a job without evaluation."""
-    if not job.has_data or job.rounds < 3:
-        return 0
-    if job.evaluation_interval is not None:
-        return job.evaluation_interval
-    return max(math.ceil(job.rounds / _DEFAULT_EVALUATION_COUNT), _MIN_DEFAULT_EVALUATION_INTERVAL)
-
-
-def count_releases(job: JobSpec, split: Split, round_count: int) -> int:
-    """Return how many of the job's last `round_count` rounds use the records of `split`."""
-    interval = get_evaluation_interval(job)
-    evaluation_count = math.ceil(round_count / interval) if interval else 0
-    return evaluation_count if split == "validation" else round_count - evaluation_count
+_CALIBRATION_RELEASE_COUNT: Final = 2  # The calibration round has the budget of this many evaluations.
+_SPLITS_BY_KIND: Final[dict[RoundKind, Split]] = {
+    "evaluation": "validation",
+    "calibration": "validation",
+    "test": "test",
+}
 
 
 class RejectedSums(msgspec.Struct, frozen=True):
@@ -91,6 +85,7 @@ class JobProgress(msgspec.Struct, frozen=True):
     rejected_sums: RejectedSums | None = None
     signed_job: SignedJob | None = None
     format_version: int = FORMAT_VERSION
+    final_evaluation: FinalEvaluation | None = None
 
     @property
     def is_finished(self) -> bool:
@@ -101,25 +96,58 @@ class JobProgress(msgspec.Struct, frozen=True):
         return max(self.job.rounds - self.round_count, 0)
 
     @property
+    def evaluation_interval(self) -> int:
+        """The number of rounds from one evaluation to the next, or 0 for a job without evaluation."""
+        job = self.job
+        if not job.has_data or job.rounds < 3:
+            return 0
+        if job.evaluation_interval is not None:
+            return job.evaluation_interval
+        count = _PRIVATE_EVALUATION_COUNT if self.has_votes else _DEFAULT_EVALUATION_COUNT
+        return max(math.ceil(job.rounds / count), _MIN_DEFAULT_EVALUATION_INTERVAL)
+
+    @property
+    def has_votes(self) -> bool:
+        """Whether each evaluation also asks the hospitals to compare the latest parameters with the best."""
+        return self.format_version > 1 and self.job.privacy.enabled
+
+    @property
+    def final_round_count(self) -> int:
+        has_final = self.format_version > 1 and self.evaluation_interval and self.job.rounds >= MIN_FINAL_JOB_ROUNDS
+        return len(FINAL_KINDS) if has_final else 0
+
+    @property
+    def earlier_best_evaluation(self) -> Evaluation | None:
+        """The best evaluation, if the round before has found the latest parameters worse."""
+        latest = self.evaluations[-1] if self.evaluations else None
+        if latest is None or latest.round_count != self.round_count or latest.mean_auc is None:
+            return None
+        return None if latest == self.best_evaluation else self.best_evaluation
+
+    @property
     def kind(self) -> RoundKind:
-        """The kind of the next round. Evaluations are counted back from the job's last round, which is one."""
+        """The kind of the next round. Evaluations are counted back from the one that precedes the final rounds."""
         if self._needs_centering():
             return "centering"
-        interval = get_evaluation_interval(self.job)
-        if interval and self.training_count and self.remaining_round_count % interval == 1:
-            return "evaluation"
-        return "training"
+        interval, remaining_count = self.evaluation_interval, self.remaining_round_count
+        if not interval or not self.training_count or not remaining_count:
+            return "training"
+        if remaining_count <= self.final_round_count:
+            final = self.final_evaluation
+            is_calibrated = final is not None and final.validation.round_id == self.last_round_id
+            return "test" if is_calibrated and remaining_count == 1 else "calibration"
+        return "evaluation" if (remaining_count - self.final_round_count) % interval == 1 else "training"
 
     @property
     def split(self) -> Split:
-        return "validation" if self.kind == "evaluation" else "train"
+        return _SPLITS_BY_KIND.get(self.kind, "train")
 
     @property
     def max_round_cost(self) -> float:
         """The cost of the next round at full weight. It depends only on the round's kind and the signed settings."""
         if self.kind == "centering":
             return self.budget * CENTERING_SHARE
-        return self.budget / (count_releases(self.job, self.split, self.job.rounds) + 1)
+        return self._share_budget(self.budget, self.job.rounds)
 
     @property
     def round_cost(self) -> float:
@@ -140,8 +168,7 @@ class JobProgress(msgspec.Struct, frozen=True):
         if self.kind == "centering":
             share = (_CENTERING_ATTEMPT_COUNT * self.max_round_cost - spent_cost) / 2
         else:
-            release_count = max(count_releases(self.job, self.split, self.remaining_round_count), 1)
-            share = (self.budget - spent_cost) / (release_count + 1)
+            share = self._share_budget(self.budget - spent_cost, self.remaining_round_count)
         return min(max(share, 0.0), self.max_round_cost)
 
     def get_spent_cost(self, split: Split, closed_round_count: int = 0) -> float:
@@ -169,6 +196,18 @@ class JobProgress(msgspec.Struct, frozen=True):
             closed_round_count=summary.closed_round_count,
             spent_costs=self.spent_costs | {self.split: spent_cost},
         )
+
+    def _share_budget(self, budget: float, round_count: int) -> float:
+        """Return the next round's part of a split's `budget` for the job's last `round_count` rounds and one more."""
+        interval, earlier_count = self.evaluation_interval, max(round_count - self.final_round_count, 0)
+        evaluation_count = math.ceil(earlier_count / interval) if interval else 0
+        release_counts = {
+            "train": earlier_count - evaluation_count,
+            "validation": evaluation_count + (_CALIBRATION_RELEASE_COUNT if self.final_round_count else 0),
+            "test": 1,
+        }
+        own_count = _CALIBRATION_RELEASE_COUNT if self.kind == "calibration" else 1
+        return budget * own_count / (max(release_counts[self.split], 1) + 1)
 
     def _needs_centering(self) -> bool:
         if not self.job.has_center or self.training_count:

@@ -8,8 +8,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from padsum.learning import encoding, head, optimizers
-from padsum.learning.evaluation import Evaluation, compute_label_results
+from padsum.learning.evaluation import VOTE_SIZE, VOTED_HISTOGRAM_SCALE, Evaluation, compute_label_results
 from padsum.learning.feedback import CONTROL_RATE, CONTROL_RETENTION
+from padsum.learning.final.statistic import FinalEvaluation, FinalSum
 from padsum.learning.optimizers import MAX_MAGNITUDE
 from padsum.learning.progress import JobProgress, RejectedSums
 from padsum.learning.quantizer import Quantizer, iterate_chunks
@@ -43,6 +44,8 @@ def apply_round(
             return progress, apply_training(base, arrays, total, quantizer.step, scale)
         case "evaluation":
             return _choose_best(record_evaluation(base, progress, total, summary, quantizer.step), arrays)
+        case "calibration" | "test":
+            return replace(progress, final_evaluation=_add_final_sum(base, total, summary, quantizer.step)), {}
 
 
 def apply_centering(
@@ -92,17 +95,35 @@ def apply_training(base: JobProgress, arrays: Arrays, total: IntegerVector, step
 def record_evaluation(
     base: JobProgress, progress: JobProgress, total: IntegerVector, summary: RoundSummary, step: float
 ) -> JobProgress:
-    results = compute_label_results(*encoding.build_statistic_layout(base).decode_total(total, step))
+    values, deviation = encoding.build_statistic_layout(base).decode_total(total, step)
+    votes = 0.0, 0.0
+    if base.has_votes:
+        votes = float(values[-1]) / VOTE_SIZE, deviation / VOTE_SIZE
+        values, deviation = values[:-1] / VOTED_HISTOGRAM_SCALE, deviation / VOTED_HISTOGRAM_SCALE
+    results = compute_label_results(values, deviation)
     evaluation = Evaluation(
-        summary.round_id, progress.round_count, summary.participant_count, progress.clipped_fraction, results
+        summary.round_id, progress.round_count, summary.participant_count, progress.clipped_fraction, results, *votes
     )
     return replace(progress, evaluations=(*progress.evaluations, evaluation)[-MAX_STORED_EVALUATIONS:])
+
+
+def _add_final_sum(base: JobProgress, total: IntegerVector, summary: RoundSummary, step: float) -> FinalEvaluation:
+    values, deviation = encoding.build_statistic_layout(base).decode_total(total, step)
+    final_sum = FinalSum(summary.round_id, summary.participant_count, values.astype("<f4").tobytes(), deviation)
+    if base.kind == "test" and base.final_evaluation is not None:
+        return replace(base.final_evaluation, test=final_sum)
+    if best := base.earlier_best_evaluation:
+        return FinalEvaluation(best.round_count, None, final_sum)
+    return FinalEvaluation(base.round_count, base.training_count, final_sum)
 
 
 def _choose_best(progress: JobProgress, arrays: Arrays) -> RoundResult:
     """The highest of several noisy scores is mostly luck, so the latest version wins unless significantly worse."""
     latest, highest = progress.evaluations[-1], progress.highest_evaluation
     advantage = 0.0 if highest is None else latest.compute_advantage(highest)
+    # Each hospital compares both versions on the same patients, so a clear vote is more precise than two noisy AUCs.
+    if highest is not None and abs(latest.vote_margin) > _SIGNIFICANT_DEVIATIONS * latest.vote_standard_error:
+        advantage = math.copysign(math.inf, latest.vote_margin)
     if latest.mean_auc is None or advantage is None or advantage < -_SIGNIFICANT_DEVIATIONS:
         return progress, {}
     progress = replace(progress, best_evaluation=latest, highest_evaluation=latest if advantage >= 0 else highest)

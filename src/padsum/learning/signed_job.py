@@ -7,7 +7,7 @@ import msgspec
 from padsum.learning.job import JobSpec
 from padsum.protocol.operators import OperatorSignature, OperatorSigner
 
-Split = Literal["train", "validation"]
+Split = Literal["train", "validation", "test"]
 Count = Annotated[int, msgspec.Meta(ge=0)]
 Amount = Annotated[float, msgspec.Meta(ge=0, le=1e30)]
 JobId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{1,32}$")]

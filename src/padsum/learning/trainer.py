@@ -50,6 +50,7 @@ class TrainerContext:
     label_names: tuple[str, ...]
     options: Mapping[str, OptionValue] = field(default_factory=dict)
     hospital_id: int | None = None
+    tensors: tuple[TensorLayout, ...] = ()  # Those of the job, once it has started.
 
 
 @runtime_checkable
@@ -114,7 +115,7 @@ Plugin: TypeAlias = Trainer | GradientTrainer
 
 
 def create_context(job: JobSpec, hospital_id: int | None = None) -> TrainerContext:
-    return TrainerContext(job.feature_count, job.labels, job.trainer_options, hospital_id)
+    return TrainerContext(job.feature_count, job.labels, job.trainer_options, hospital_id, job.tensors)
 
 
 def describe_plugin(plugin: Plugin) -> ModelDescription:

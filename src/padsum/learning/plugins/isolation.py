@@ -88,9 +88,7 @@ class IsolatedTrainer:
     """
 
     def __init__(self, import_path: str, context: TrainerContext, timeout_s: float) -> None:
-        self._load_request = LoadRequest(
-            import_path, context.feature_count, context.label_names, dict(context.options), context.hospital_id
-        )
+        self._load_request = LoadRequest(import_path, context)
         self._timeout_s = timeout_s
         self._process: _TrainerProcess | None = None
         self._call_lock = threading.Lock()
@@ -114,7 +112,7 @@ class IsolatedTrainer:
         self, parameters: FloatArray, features: Inputs, replaces_failures: bool = False
     ) -> NDArray[np.floating]:
         request = PredictRequest(copy_array(parameters), reference_array(features), replaces_failures)
-        return self._call_method("predict", request, (len(features), len(self._load_request.label_names)))
+        return self._call_method("predict", request, (len(features), len(self._load_request.context.label_names)))
 
     def describe_model(self) -> ModelDescription:
         content = self._call_method("describe_model", DescriptionRequest(), None).tobytes()

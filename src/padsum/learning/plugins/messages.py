@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.clock import get_monotonic_time
-from padsum.learning.trainer import ClipSettings, OptionValue
+from padsum.learning.trainer import ClipSettings, TrainerContext
 
 _LENGTH: Final = struct.Struct("<I")
 MAX_MESSAGE_BYTES: Final = 2**30
@@ -48,10 +48,7 @@ Array: TypeAlias = InlineArray | MappedArray
 
 class LoadRequest(msgspec.Struct, frozen=True, tag=True):
     import_path: str
-    feature_count: int
-    label_names: tuple[str, ...]
-    options: dict[str, OptionValue]
-    hospital_id: int | None
+    context: TrainerContext
 
 
 class InitialParametersRequest(msgspec.Struct, frozen=True, tag=True):

@@ -40,7 +40,6 @@ from padsum.learning.trainer import (
     Plugin,
     PredictionUnsupportedError,
     Trainer,
-    TrainerContext,
     TrainerError,
     describe_plugin,
 )
@@ -80,11 +79,8 @@ class RequestHandler:
 
     def _call_trainer(self, request: Request) -> Any:
         match request:
-            case LoadRequest(import_path, feature_count, label_names, options, hospital_id):
-                self._trainer = load_trainer(
-                    import_path, TrainerContext(feature_count, label_names, options, hospital_id)
-                )
-                self._label_count = len(label_names)
+            case LoadRequest(import_path, context):
+                self._trainer, self._label_count = load_trainer(import_path, context), len(context.label_names)
                 return []
             case InitialParametersRequest():
                 return self._trainer.get_initial_parameters()

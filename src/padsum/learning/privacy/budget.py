@@ -15,8 +15,8 @@ LEDGER_NAME: Final = "privacy-ledger.json"
 # One fsync covers up to 32 uploads, and a crash forfeits at most a thousandth of the budget or one round.
 _MAX_RESERVED_ROUNDS: Final = 32
 _RESERVED_ROUND_SHARE: Final = 0.001
-# One centering sum reveals no single hospital, but the difference of two does, so repeats get little weight.
-_MAX_CENTERING_ROUNDS: Final = 1.25
+# One centering or test sum reveals no single hospital, but the difference of two does, so repeats get little weight.
+_MAX_REPEATED_COST_RATIO: Final = 1.25
 
 logger = logging.getLogger(__name__)
 
@@ -78,8 +78,8 @@ class HospitalBudget:
         attempt_count = self._attempt_count + 1 if version == self._attempted_version else 1
         spent_cost = self._ledger.get_job_cost(progress.split, progress.job_id)
         cost = progress.compute_round_cost(spent_cost)
-        if progress.kind == "centering" and spent_cost and progress.job.hospital_level != "off":
-            cost = max(_MAX_CENTERING_ROUNDS * progress.max_round_cost - spent_cost, 0.0) / 2
+        if progress.kind in ("centering", "test") and spent_cost and progress.job.hospital_level != "off":
+            cost = max(_MAX_REPEATED_COST_RATIO * progress.max_round_cost - spent_cost, 0.0) / 2
         elif progress.kind != "centering":
             cost *= min(FULL_WEIGHT_ATTEMPT_COUNT / attempt_count, 1) ** 2
         if not self._ledger.charge(progress.split, progress.job_id, cost):

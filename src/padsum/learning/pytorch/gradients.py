@@ -65,7 +65,7 @@ class GradientClipper:
         if name is None or label_count == 1:
             return
         input_sum, error_sum = sums[f"{name}/inputs"].numpy(), sums[f"{name}/errors"].numpy()
-        sums[name] -= torch.tensor(compute_mean_product(input_sum, error_sum, patient_count, label_count))
+        sums[name] -= torch.tensor(compute_mean_product(input_sum, error_sum, patient_count, label_count).T)
         for name in self._scales:
             sums[name] /= get_centered_sensitivity(label_count)
 

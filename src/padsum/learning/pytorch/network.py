@@ -17,7 +17,10 @@ CENTER_NAME: Final = "center"
 # All flat parameters share one learning rate and one noise deviation. These factors make both fit each tensor.
 _VECTOR_SCALE: Final = 0.15
 _LATER_LAYER_SCALE: Final = 0.3
-_ENCODER_SCALE: Final = 0.1
+_FIRST_LAYER_GAIN: Final = 0.9
+_ENCODER_SCALE: Final = 0.3
+_MIN_GAIN: Final = 0.05
+_GAIN_ROW_COUNT: Final = 256
 
 
 @dataclass(frozen=True)
@@ -71,20 +74,28 @@ class Network(nn.Module):  # type: ignore[misc, unused-ignore]
 
     def build_layouts(self, label_count: int) -> tuple[TensorLayout, ...]:
         """Return the center and the trained tensors, in the order of the flat parameters."""
-        layouts, head_scale = [TensorLayout(CENTER_NAME, tuple(self.center.shape))], 1.0
-        for name, tensor in self.named_parameters():
-            if not tensor.requires_grad:
-                continue
-            is_head = name.startswith("head.")
+        tensors = {name: tensor for name, tensor in self.named_parameters() if tensor.requires_grad}
+        if not tensors:
+            raise TrainerError("the model has no parameter with requires_grad=True")
+        first_name = next((name for name, item in tensors.items() if name.startswith("head.") and item.ndim > 1), None)
+        layouts = [TensorLayout(CENTER_NAME, tuple(self.center.shape))]
+        for name, tensor in tensors.items():
             if tensor.ndim < 2:
                 scale = _VECTOR_SCALE / math.sqrt(label_count)
             else:
-                scale = (head_scale if is_head else 1) / math.sqrt(tensor[0].numel())
-                head_scale = _LATER_LAYER_SCALE if is_head else head_scale
-            layouts.append(TensorLayout(name, tuple(tensor.shape), scale * (1 if is_head else _ENCODER_SCALE)))
-        if len(layouts) == 1:
-            raise TrainerError("the model has no parameter with requires_grad=True")
+                scale = _LATER_LAYER_SCALE / math.sqrt(tensor[0].numel())
+            if name == first_name:
+                scale = _FIRST_LAYER_GAIN / max(self._measure_gain(tensor), _MIN_GAIN * math.sqrt(tensor[0].numel()))
+            elif name.startswith("encoder."):
+                scale *= _ENCODER_SCALE
+            layouts.append(TensorLayout(name, tuple(tensor.shape), scale))
         return tuple(layouts)
+
+    def _measure_gain(self, tensor: Tensor) -> float:
+        """Return the typical norm of one logit's gradient by `tensor`, on random features."""
+        logits = self.head(torch.randn(_GAIN_ROW_COUNT, len(self.center)))
+        (gradient,) = torch.autograd.grad(logits, tensor, torch.randn_like(logits).sign(), materialize_grads=True)
+        return float(gradient.norm()) / math.sqrt(logits.numel())
 
 
 def _is_frozen(layer: nn.Module) -> bool:

@@ -57,6 +57,8 @@ class ModuleTrainer:
                     )
             check_row_independence(network, lambda rows: network(network.run_stem(rows)), self._probe)
             layouts = network.build_layouts(self._label_count)
+            if [(item.name, item.shape) for item in context.tensors] == [(item.name, item.shape) for item in layouts]:
+                layouts = context.tensors  # A measured scale can differ between machines.
             scales = {layout.name: layout.scale for layout in layouts[1:]}
             self._clipper = GradientClipper(network, _sum_over_labels(model.loss), scales, stem_probe)
         except (RuntimeError, TypeError, ValueError) as error:

@@ -1,0 +1,20 @@
+"""The Python interface for researchers, which the command line uses too. See docs/data-and-models.md."""
+
+from padsum.api.federation import build_job, export_model, fetch_model, read_history, start_job, wait_for_job
+from padsum.api.models import save_model
+from padsum.api.reports import build_report, save_report
+from padsum.api.simulation import SimulationResult, simulate_job
+
+__all__ = [
+    "SimulationResult",
+    "build_job",
+    "build_report",
+    "export_model",
+    "fetch_model",
+    "read_history",
+    "save_model",
+    "save_report",
+    "simulate_job",
+    "start_job",
+    "wait_for_job",
+]

@@ -1,0 +1,91 @@
+"""Jobs on a running federation. `directory` is an operator's bundle, or for results also a backup."""
+
+import math
+import time
+import warnings
+from pathlib import Path
+from typing import Any, Final
+
+from padsum.api.calls import PathLike, call_coordinators, check_output_path, read_results
+from padsum.api.models import save_model
+from padsum.config.toml import build_table, convert_table, merge_tables
+from padsum.coordinator.requests import NoJobError
+from padsum.errors import PadsumError
+from padsum.learning.job import JobSpec
+from padsum.learning.model import GlobalModel
+from padsum.learning.progress import JobProgress
+from padsum.learning.weights import Weights
+from padsum.operations import jobs, results
+from padsum.operations.client import CoordinatorsUnavailableError
+
+_POLL_INTERVAL_S: Final = 1.0
+
+
+def build_job(data: PathLike | None = None, **settings: Any) -> JobSpec:
+    """Return a job with the backbone and labels of the imported data set `data`, and the job keys `settings`."""
+    base_job = jobs.build_job(None, None, data_directory=None if data is None else Path(data))
+    return convert_table(merge_tables(build_table(base_job), build_table(settings)), JobSpec, "the job")
+
+
+def start_job(
+    directory: PathLike,
+    job: JobSpec,
+    initial_model: PathLike | None = None,
+    report_warning: jobs.WarningCallback = warnings.warn,
+) -> GlobalModel:
+    """Sign and start `job`, and return its first version. A plug-in runs here once, for its initial parameters."""
+    weights_path = None if initial_model is None else Path(initial_model)
+    return call_coordinators(directory, lambda client: jobs.start_job(client, job, weights_path, report_warning))
+
+
+def wait_for_job(directory: PathLike, timeout_s: float = math.inf) -> JobProgress:
+    """Return the latest job's history once it has finished. Raise if it is stopped, or TimeoutError.
+
+    The coordinators must answer at the start; a later outage only delays the result.
+    """
+    deadline = time.monotonic() + timeout_s
+    if not (known_jobs := call_coordinators(directory, lambda client: client.list_jobs())):
+        raise NoJobError
+    job = known_jobs[-1]
+    while not job.is_finished:
+        state = f"{job.round_count} of {job.planned_round_count} rounds"
+        if job.status == "stopped":
+            raise PadsumError(f"an operator has stopped job {job.name!r} after {state}")
+        if (remaining_s := deadline - time.monotonic()) <= 0:
+            raise TimeoutError(f"job {job.name!r} has saved {state} after timeout_s={timeout_s:g}")
+        time.sleep(min(_POLL_INTERVAL_S, remaining_s))
+        try:
+            job = call_coordinators(directory, lambda client: client.list_jobs())[job.number - 1]
+        except CoordinatorsUnavailableError as error:
+            warnings.warn(str(error), stacklevel=2)
+    return read_history(directory, str(job.number))
+
+
+def read_history(directory: PathLike, job: str | None = None) -> JobProgress:
+    """Return the settings, counts and `evaluations` of a job, given by number, ID or name, or of the latest."""
+    return read_results(directory, lambda source: results.fetch_progress(source, job))
+
+
+def fetch_model(
+    directory: PathLike, job: str | None = None, *, best: bool = False, round_id: int | None = None
+) -> Weights:
+    """Return a job's latest version, its best one, or the one after `round_id`."""
+    return read_results(directory, lambda source: results.fetch_weights(source, job, round_id, is_best=best))
+
+
+def export_model(
+    directory: PathLike,
+    output_path: PathLike,
+    job: str | None = None,
+    *,
+    best: bool = False,
+    round_id: int | None = None,
+    backbone: str | None = None,
+    trainer: str | None = None,
+    overwrite: bool = False,
+) -> Weights:
+    """Call `fetch_model` and `save_model`."""
+    check_output_path(output_path, overwrite)
+    weights = fetch_model(directory, job, best=best, round_id=round_id)
+    save_model(weights, output_path, backbone=backbone, trainer=trainer, overwrite=overwrite)
+    return weights

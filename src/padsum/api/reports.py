@@ -1,0 +1,73 @@
+"""Reports on a job, and on a model at one site. Imports are deferred, because SciPy would slow every command."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from padsum.api.calls import PathLike, check_output_path, read_results
+from padsum.datasets.dataset import Dataset, load_dataset
+from padsum.errors import ConfigError
+from padsum.learning.plugins.prediction import check_dataset, open_predictor
+from padsum.learning.trainer import select_inputs
+from padsum.learning.weights import Weights, get_weights, load_weights
+from padsum.operations.results import fetch_job_results
+from padsum.storage import write_durably
+
+if TYPE_CHECKING:
+    from padsum.learning.final.metrics import LabelMetrics
+    from padsum.learning.plugins.prediction import Predictor
+    from padsum.learning.report.page import Report
+
+
+def build_report(
+    source: PathLike, job: str | None = None, *, data: PathLike | None = None, trainer: str | None = None
+) -> "Report":
+    """Return a job's results. `data` adds exact metrics on that data set's test split; a plug-in then needs `trainer`.
+
+    `source` is an operator's bundle, a backup or, with `data`, a safetensors export.
+    """
+    from padsum.learning.report.page import HospitalParticipation, Report, compute_test_metrics
+
+    dataset = None if data is None else load_dataset(Path(data))
+    if Path(source).is_file():
+        if dataset is None or job is not None:
+            raise ConfigError(f"{source} is a file; a report on an exported model needs --data, and takes no --job")
+        weights = load_weights(Path(source))
+        report = Report(weights.job, weights.round_count)
+    else:
+        model, participation = read_results(source, lambda results: fetch_job_results(results, job))
+        final = model.progress.final_evaluation
+        weights = get_weights(model, best=final is not None and final.training_count is None)
+        report = Report(
+            model.job,
+            weights.round_count if final is None else final.round_count,
+            compute_test_metrics(model.progress),
+            hospitals=tuple(HospitalParticipation(*row) for row in participation),
+            progress=model.progress,
+        )
+        if dataset is not None and final is not None and not weights.calibration:
+            raise ConfigError("the job has trained on since its test round; give --data an exported model instead")
+    if dataset is None:
+        return report
+    with open_predictor(weights, trainer) as predict:
+        return replace(report, local_metrics=compute_local_metrics(weights, dataset, predict))
+
+
+def compute_local_metrics(weights: Weights, dataset: Dataset, predict: "Predictor") -> dict[str, "LabelMetrics | None"]:
+    from padsum.learning.final.metrics import compute_exact_metrics
+
+    check_dataset(weights.job, dataset)
+    if not len(dataset.test):
+        return dict.fromkeys(weights.job.labels)
+    metrics = compute_exact_metrics(
+        predict(select_inputs(weights.job, dataset.test)), dataset.test, weights.calibration
+    )
+    return dict(zip(weights.job.labels, metrics, strict=True))
+
+
+def save_report(report: "Report", output_path: PathLike, *, overwrite: bool = False) -> None:
+    """Write one HTML page without scripts or external files."""
+    from padsum.learning.report.page import render_page
+
+    write_durably(check_output_path(output_path, overwrite), render_page(report))

@@ -1,0 +1,172 @@
+"""The content of a report, and its HTML page."""
+
+import statistics
+from collections.abc import Mapping
+from typing import Final
+from xml.etree import ElementTree
+from xml.etree.ElementTree import Element
+
+import msgspec
+
+from padsum.learning.curve import build_curve
+from padsum.learning.final.metrics import Estimate, LabelMetrics, compute_federated_metrics
+from padsum.learning.final.weighting import get_max_class_weight
+from padsum.learning.job import JobSpec
+from padsum.learning.privacy.accounting import compute_spent_epsilon
+from padsum.learning.progress import MIN_FINAL_JOB_ROUNDS, JobProgress
+from padsum.learning.report.markup import add_element, add_table
+from padsum.learning.report.plots import add_reliability_diagram, add_roc_curve
+
+_STYLE: Final = (
+    "body{font:15px/1.45 system-ui,sans-serif;color:#1c2530;max-width:1080px;margin:2em auto;padding:0 1em}"
+    "h2{margin-top:1.8em;border-bottom:1px solid #ccd}.table{overflow-x:auto;margin:1em 0}"
+    "table{border-collapse:collapse;font-size:13px;font-variant-numeric:tabular-nums}"
+    "th,td{text-align:left;padding:3px 18px 3px 0;border-bottom:1px solid #eee}"
+    "figure{display:inline-block;margin:.6em 1em .6em 0;break-inside:avoid}figcaption{font-weight:600}"
+    "svg{font-size:11px;max-width:min(720px,100%)}"
+)
+_HOSPITAL_STATEMENTS: Final = {
+    "off": "The size and prevalences of a hospital are not hidden from the other members.",
+    "label": "The norm of each hospital's contribution was limited per label, to obscure its size and prevalences.",
+    "vector": "The norm of each hospital's whole contribution was limited to that of one patient.",
+}
+
+
+class HospitalParticipation(msgspec.Struct, frozen=True):
+    name: str
+    round_count: int
+    is_in_test: bool
+
+
+class Report(msgspec.Struct, frozen=True):
+    """The metrics are those of the parameters after `round_count` rounds, by label.
+
+    `test_metrics` come from the federation's test round. `local_metrics` are exact, on one data set's test split.
+    """
+
+    job: JobSpec
+    round_count: int
+    test_metrics: dict[str, LabelMetrics | None] = {}
+    local_metrics: dict[str, LabelMetrics | None] = {}
+    hospitals: tuple[HospitalParticipation, ...] = ()
+    progress: JobProgress | None = None
+
+
+def compute_test_metrics(progress: JobProgress) -> dict[str, LabelMetrics | None]:
+    """Return the federation's metrics by label, or none before the job's test round."""
+    if (final := progress.final_evaluation) is None or final.test is None:
+        return {}
+    return dict(zip(progress.job.labels, compute_federated_metrics(final.validation, final.test), strict=True))
+
+
+def render_page(report: Report) -> bytes:
+    job, progress = report.job, report.progress
+    root = Element("html", lang="en")
+    head, body = add_element(root, "head"), add_element(root, "body")
+    add_element(head, "meta", charset="utf-8")
+    add_element(head, "meta", name="viewport", content="width=device-width")
+    add_element(head, "title", f"padsum report: {job.name}")
+    add_element(head, "style", _STYLE)
+    add_element(body, "h1", job.name)
+    add_element(body, "p", f"The model after {report.round_count} of {job.rounds} rounds. Not for clinical use.")
+    if progress is not None:
+        _add_federated_results(body, progress, report.test_metrics)
+    if report.local_metrics:
+        add_element(body, "h2", "Test split of this site")
+        text = "Exact figures per image, with 95% intervals from resampling patients. They have no noise, so "
+        add_element(body, "p", text + "the job's privacy guarantee does not cover this section.")
+        _add_metrics(body, report.local_metrics, "Images")
+    if progress is not None:
+        add_element(body, "h2", "Validation during training")
+        body.append(build_curve(progress))
+        add_element(body, "h2", "Privacy")
+        add_element(body, "p", _describe_privacy(progress))
+        add_element(body, "h2", "Participation")
+        rows = [(item.name, item.round_count, "yes" if item.is_in_test else "no") for item in report.hospitals]
+        add_table(body, ["Hospital", f"Rounds, of {progress.round_count}", "In the test round"], rows)
+    add_element(body, "h2", "Settings")
+    settings = {key: value for key, value in msgspec.to_builtins(job).items() if value is not None and key != "tensors"}
+    add_table(body, ["Key", "Value"], [(key, msgspec.json.encode(value).decode()) for key, value in settings.items()])
+    return b"<!doctype html>\n" + bytes(ElementTree.tostring(root, encoding="utf-8", method="html"))
+
+
+def _add_federated_results(body: Element, progress: JobProgress, metrics: Mapping[str, LabelMetrics | None]) -> None:
+    add_element(body, "h2", "Test split of the federation")
+    if (final := progress.final_evaluation) is None or final.test is None:
+        text = f"No result: the test round is the last of a job with evaluations and {MIN_FINAL_JOB_ROUNDS} rounds or more."
+        add_element(body, "p", text)
+        return
+    text = (
+        f"From one masked sum over {final.test.participant_count} hospitals. A patient's images together count once. "
+        f"A hospital's positives, and its negatives, count as at most {get_max_class_weight(progress.job, 'test'):.3g} "
+        "patients per label, so large hospitals have equal weight. The 95% intervals cover the noise and the sampling "
+        "of patients at these hospitals, not the choice of hospitals."
+    )
+    add_element(body, "p", text)
+    _add_metrics(body, metrics, "Effective patients")
+
+
+def _add_metrics(body: Element, metrics: Mapping[str, LabelMetrics | None], count_heading: str) -> None:
+    defined = {label: item for label, item in metrics.items() if item is not None}
+    if undefined := [label for label in metrics if label not in defined]:
+        add_element(body, "p", f"Too few positives or negatives for a result: {', '.join(undefined)}.")
+    if uncalibrated := [label for label, item in defined.items() if not item.thresholds]:
+        add_element(body, "p", f"Without calibration and thresholds: {', '.join(uncalibrated)}.")
+    if not defined:
+        return
+    if len(defined) > 1:
+        mean_auc = statistics.fmean(item.estimates["auc"].value for item in defined.values())
+        add_element(body, "p", f"Mean AUC over {len(defined)} labels: {mean_auc:.3f}.")
+    columns = {
+        "auc": "AUC",
+        "auprc": "AUPRC",
+        "prevalence": "Prevalence",
+        "mean_probability": "Mean probability",
+        "brier": "Brier score",
+    }
+    rows = [
+        [
+            label,
+            f"{item.positive_count:.0f} / {item.negative_count:.0f}",
+            *(format_estimate(item.estimates[name]) for name in columns),
+        ]
+        for label, item in defined.items()
+    ]
+    add_table(body, ["Label", f"{count_heading}, + / -", *columns.values()], rows)
+    text = "Calibration and thresholds come from the federation's validation split: there, the balanced threshold "
+    add_element(
+        body, "p", text + "maximizes sensitivity plus specificity, and the sensitive one gives sensitivity 0.9."
+    )
+    rows = [
+        [
+            label,
+            f"{threshold:.4g} ({name})",
+            *(format_estimate(item.estimates[f"{name}_{kind}"]) for kind in ("sensitivity", "specificity")),
+        ]
+        for label, item in defined.items()
+        for name, threshold in item.thresholds.items()
+    ]
+    add_table(body, ["Label", "Threshold", "Sensitivity", "Specificity"], rows)
+    for label, item in defined.items():
+        figure = add_element(body, "figure")
+        add_element(figure, "figcaption", label)
+        add_roc_curve(figure, item)
+        add_reliability_diagram(figure, item)
+
+
+def format_estimate(estimate: Estimate) -> str:
+    return f"{estimate.value:.3f} ({estimate.low:.3f}\N{EN DASH}{estimate.high:.3f})"
+
+
+def _describe_privacy(progress: JobProgress) -> str:
+    privacy = progress.job.privacy
+    text = "Images stayed at the hospitals. Every upload was masked with one-time pads, and only sums were revealed. "
+    if not privacy.enabled:
+        return text + "Differential privacy was off: the sums, the model and this report can reveal single patients."
+    return text + (
+        "All sums together, and so the model and the federation's figures in this report, are differentially private for "
+        f"adding or removing one patient at one hospital, with epsilon {privacy.epsilon:g} and delta {privacy.delta:g} "
+        f"(spent: epsilon {compute_spent_epsilon(progress):.2f}), provided that no more hospitals collude than the "
+        "federation's threshold. Other jobs on the same patients add to this. "
+        + _HOSPITAL_STATEMENTS[privacy.hospital_level]
+    )
