@@ -1,18 +1,22 @@
 """Imported files, optional backbones and plug-in trainers, each through a running cluster."""
 
+import asyncio
 import csv
+import json
 from dataclasses import replace
 
 import numpy as np
 import pytest
 import safetensors.numpy
 
+from padsum import api
 from padsum.datasets.dataset import load_dataset
 from padsum.datasets.images import decode_image
 from padsum.datasets.policy import LabelPolicy
 from padsum.datasets.source import NIH_LABEL_NAMES
 from padsum.datasets.synthetic import draw_examples
 from padsum.datasets.writer import save_dataset
+from padsum.errors import PadsumError
 from tests.support import faulty_trainer
 from tests.support.cluster import FEATURE_COUNT, run_padsum, start_cluster, write_dataset
 from tests.support.images import encode_dicom, encode_image, write_onnx_backbone
@@ -97,6 +101,37 @@ def test_pytorch_trainer_learns(tmp_path):
         status, model_path = export_finished_model(cluster)
     assert status.job.evaluations[-1].mean_auc > 0.9
     assert read_test_aucs(model_path, tmp_path / "dataset", "--trainer", trainer)[0] > 0.9
+
+
+def test_module_goes_from_start_to_report_through_the_api_under_default_privacy(tmp_path):
+    trainer, data = pytest.importorskip("tests.support.torch_models").HEAD_TRAINER, tmp_path / "dataset"
+
+    async def read_in_event_loop():
+        return api.read_history(cluster.directory)
+
+    with start_idle_cluster(tmp_path, {"trainer": trainer}) as cluster:
+        api.start_job(cluster.directory, api.build_job(data, trainer=trainer, rounds=30))
+        assert api.wait_for_job(cluster.directory) == asyncio.run(read_in_event_loop())
+        weights = api.export_model(cluster.directory, tmp_path / "model", best=True)
+        first_version = api.start_job(
+            cluster.directory, api.build_job(data, trainer=trainer, rounds=10**6), tmp_path / "model"
+        )
+        run_padsum("job", "update", cluster.directory, "--set", "name=second")
+        assert (
+            "timeout_s=0" in run_padsum("job", "wait", cluster.directory, "--timeout", 0, expected_exit_code=1).stderr
+        )
+        cluster.wait_for_rounds(2)
+        run_padsum("job", "stop", cluster.directory)
+        with pytest.raises(PadsumError, match="has stopped job 'second'"):
+            api.wait_for_job(cluster.directory)
+        assert "no test round" in run_padsum("report", cluster.directory, "-o", tmp_path / "report.html").stdout
+        options = ("--job", 1, "--json", "--data", data, "--trainer", trainer)
+        report = json.loads(run_padsum("report", cluster.directory, *options).stdout)
+    assert np.array_equal(first_version.parameters, weights.parameters)
+    (federated,), (exact,) = report["test_metrics"].values(), report["local_metrics"].values()
+    assert exact["estimates"]["auc"]["value"] > 0.85
+    assert federated["estimates"]["auc"]["value"] == pytest.approx(exact["estimates"]["auc"]["value"], abs=0.1)
+    assert 30 * 10 <= sum(hospital["round_count"] for hospital in report["hospitals"]) <= 30 * HOSPITAL_COUNT
 
 
 def test_flower_client_needs_no_imported_data_set(tmp_path):

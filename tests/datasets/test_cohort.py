@@ -32,7 +32,7 @@ def test_patient_has_adjacent_rows_in_one_split_at_one_hospital(tmp_path):
         tmp_path / "a.npz", embeddings=embeddings, labels=generator.integers(2, size=1000), patient_ids=patient_ids
     )
     dataset = import_dataset(tmp_path / "a.npz", tmp_path / "dataset", "embeddings:test").dataset
-    parts = [dataset.test, *(split for part in partition_dataset(dataset, 6) for split in part.splits.values())]
+    parts = [split for part in partition_dataset(dataset, 6) for split in part.splits.values()]
     assert sum(map(len, parts)) == 1000
     assert all((np.diff(part.patient_indices) >= 0).all() for part in parts)
     triples = {

@@ -55,8 +55,7 @@ def intercept_writes(callback):
 
 
 def check_recovery(run_command, root, old_contents, new_contents):
-    for actual, old, new in zip(read_contents(root), old_contents, new_contents, strict=True):
-        assert actual in (old, new)
+    assert read_contents(root) in (old_contents, new_contents)
     run_command(root, 1)
     assert read_contents(root) == new_contents
     assert len(list(root.rglob("*.npy"))) == 12 * len(new_contents)

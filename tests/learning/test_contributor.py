@@ -46,14 +46,13 @@ def test_noise_follows_the_enforced_honest_count_and_not_the_leaders(planned_cou
     assert np.sqrt(variance * honest_count) == pytest.approx(2 * model.progress.noise_multiplier, rel=0.02)
 
 
-@pytest.mark.parametrize(
-    "round_encoding", [b"\xc1", msgspec.msgpack.encode([1e-6, 10]), msgspec.msgpack.encode([0, 10])]
-)
-def test_encoding_that_leaves_no_room_for_the_noise_is_refused_without_cost(round_encoding):
-    contributor = build_contributor()
+@pytest.mark.parametrize("step", ["text", 1e-6, 0])
+def test_encoding_that_leaves_no_room_for_the_noise_is_refused_without_cost(step):
+    contributor, model = build_contributor(), create_model(build_job())
+    round_encoding = msgspec.msgpack.encode([step, *msgspec.msgpack.decode(model.plan_encoding(10))[1:]])
     remaining_cost = contributor.get_remaining_cost()
     with pytest.raises(PadsumError, match=r"malformed|too small"):
-        upload_update(contributor, create_model(build_job()), round_encoding, 10)
+        upload_update(contributor, model, round_encoding, 10)
     assert contributor.get_remaining_cost() == remaining_cost
 
 

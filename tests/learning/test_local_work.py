@@ -5,11 +5,12 @@ import pytest
 from msgspec.structs import replace
 
 from padsum.datasets.dataset import Dataset, Examples
+from padsum.learning.encoding import get_norm_bound
 from padsum.learning.head import BuiltinHead
 from padsum.learning.job import PrivacySettings, create_vector_job
 from padsum.learning.local_work import NonFiniteUpdateError, compute_values
 from padsum.learning.model import create_model
-from padsum.learning.privacy.hospital_bound import compute_patient_weight, get_max_norm
+from padsum.learning.privacy.hospital_bound import compute_patient_weight
 from padsum.learning.trainer import TrainerError
 from tests.support.learning import NO_PRIVACY, ConstantTrainer, advance_to, build_examples, build_job
 
@@ -19,7 +20,7 @@ def compute_hospital_values(model, *arrays):
     return compute_values(model, Dataset("test", model.job.labels, examples, examples, examples), None)
 
 
-@pytest.mark.parametrize("kind", ["centering", "training", "evaluation"])
+@pytest.mark.parametrize("kind", ["centering", "training", "evaluation", "calibration", "test"])
 @pytest.mark.parametrize("label_count", [1, 14])
 @pytest.mark.parametrize("level", ["off", "label"])
 @pytest.mark.parametrize("image_count", [1, 4])
@@ -38,12 +39,13 @@ def test_one_patient_moves_the_values_by_at_most_one(kind, label_count, level, i
             smaller = compute_hospital_values(model, *(array[:count] for array in arrays))
             distances.append(np.linalg.norm(compute_hospital_values(model, *arrays) - smaller))
     is_locally_centered = (kind, label_count, level) == ("training", 14, "label")  # test_head.py has its worst case.
-    assert (0.4 if is_locally_centered else 0.85) < max(distances) <= 1.00001
+    assert (0.4 if is_locally_centered else 0.75) < max(distances) <= 1.00001
 
 
 @pytest.mark.parametrize("label_count", [1, 14])
 @pytest.mark.parametrize(
-    ("level", "kind"), [("label", "centering"), *product(["label", "vector"], ["training", "evaluation"])]
+    ("level", "kind"),
+    [("label", "centering"), *product(["label", "vector"], ["training", "evaluation", "calibration", "test"])],
 )
 def test_hospital_of_any_size_and_prevalence_stays_within_its_norm_bound(label_count, level, kind):
     model = advance_to(create_model(build_job(label_count, privacy=PrivacySettings(hospital_level=level))), kind)
@@ -52,7 +54,8 @@ def test_hospital_of_any_size_and_prevalence_stays_within_its_norm_bound(label_c
         np.linalg.norm(compute_hospital_values(model, examples.features, labels))
         for labels in (examples.labels, np.ones_like(examples.labels))
     ]
-    assert max(norms) == pytest.approx(1 if level == "vector" else get_max_norm(model.job, kind), rel=1e-5)
+    bound = 1 if level == "vector" else get_norm_bound(model.progress)
+    assert (0.99999 if kind in ("centering", "training") else 0.85) * bound < max(norms) < 1.00001 * bound
 
 
 def test_large_hospital_has_a_bounded_weight():

@@ -49,13 +49,13 @@ def test_vector_lengths():
     assert (task.length, task.bound) == (15_006, 7)
 
 
-def test_schedule_starts_with_centering_and_ends_with_an_evaluation():
+def test_schedule_starts_with_centering_and_ends_with_the_test_round():
     model, kinds = create_model(build_job(rounds=205)), []
     while not model.is_finished:
         kinds.append(model.progress.kind)
         model = advance_model(model)
-    assert Counter(kinds) == {"centering": 1, "training": 194, "evaluation": 10}
-    assert (kinds[0], kinds[-1]) == ("centering", "evaluation")
+    assert Counter(kinds) == {"centering": 1, "training": 197, "evaluation": 5, "calibration": 1, "test": 1}
+    assert [kinds[0], *kinds[-3:]] == ["centering", "evaluation", "calibration", "test"]
 
 
 @pytest.mark.parametrize("optimizer", ["fedavg", "momentum", "adam"])
@@ -79,11 +79,12 @@ def test_serialization_is_canonical_messagepack_at_every_size(parameter_count):
 
 
 def test_only_dense_training_rounds_overlap():
-    model, overlaps = create_model(build_job(rounds=12, evaluation_interval=6)), []
+    model, overlaps = create_model(build_job(rounds=206, evaluation_interval=6)), []
     while not model.is_finished:
         overlaps.append(sum(model.can_overlap(count) for count in (1, 2)))
         model = advance_model(model)
-    assert overlaps == [0, 2, 2, 1, 0, 0, 2, 2, 2, 1, 0, 0]
+    assert overlaps[:12] == [0, 2, 2, 1, 0, 0, 2, 2, 2, 1, 0, 0]
+    assert not advance_model(create_model(build_job(rounds=60))).can_overlap(1)
     assert not create_model(create_vector_job(10, rounds=2)).can_overlap(2)
     assert not create_model(replace(create_vector_job(10), coordinate_fraction=0.5)).can_overlap(1)
 
@@ -136,6 +137,19 @@ def test_invalid_update_is_refused(changes, message):
         model.update_job(replace(model.job, **changes))
 
 
+def test_new_job_repeats_no_more_than_the_previous_budget():
+    previous = create_model(build_job()).progress
+    forged = replace(previous, job_id="ab", budget=1e9, spent_costs={"train": 1e9})
+    costs = create_model(build_job(), previous=forged).progress.signed_job.decode_statement().earlier_costs
+    assert costs == {previous.job_id: {"train": previous.budget, "validation": 0, "test": 0}}
+
+
+def test_plan_with_other_noise_than_the_hospitals_model_is_refused():
+    model = create_model(build_job())
+    with pytest.raises(PadsumError, match="noise_deviation"):
+        model.build_quantizer(create_model(build_job(privacy=PrivacySettings(epsilon=9))).plan_encoding(10))
+
+
 def test_best_version_survives_a_worse_one(tmp_path):
     model = create_model(build_job(privacy=NO_PRIVACY))
     with pytest.raises(PadsumError, match="no best version"):
@@ -151,7 +165,7 @@ def test_best_version_survives_a_worse_one(tmp_path):
     assert [item.mean_auc for item in model.progress.evaluations] == pytest.approx([1, 0.5], abs=0.01)
     (tmp_path / "best").write_bytes(serialize_weights(get_weights(load_model(model.serialize()), best=True)))
     weights = load_weights(tmp_path / "best")
-    assert (weights.job, weights.round_count) == (model.job, 10)
+    assert (weights.job, weights.round_count) == (model.job, 8)
     assert [np.array_equal(weights.parameters, item) for item in evaluated_parameters] == [True, False]
 
 

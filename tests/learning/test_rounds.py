@@ -32,7 +32,7 @@ def test_one_hospitals_clip_symbols_do_not_inflate_the_step(privacy):
         build_job(rounds=80, privacy=privacy),
         lambda symbols, model: model.progress.kind == "training" and symbols[-CLIP_SYMBOL_COUNT:].fill(127),
     )
-    first_step, last_step = (item.base_model.build_quantizer(item.encoding).step for item in saved_rounds[1::77])
+    first_step, last_step = (item.base_model.build_quantizer(item.encoding).step for item in saved_rounds[1::75])
     assert last_step < 4 * first_step
     assert compute_label_aucs(saved_rounds[-1].model, DATASET.test)[0] > 0.93
 

@@ -14,7 +14,7 @@ def save_model(
     trainer: str | None = None,
     overwrite: bool = False,
 ) -> None:
-    """Write safetensors, or ONNX by the suffix. ONNX needs the path of an `onnx:` backbone and of a `torch:` trainer."""
+    """Write safetensors, or ONNX by the suffix. ONNX needs the paths of an `onnx:` backbone and a `torch:` trainer."""
     path = check_output_path(output_path, overwrite)
     if path.suffix.lower() != ".onnx":
         write_durably(path, serialize_weights(weights))

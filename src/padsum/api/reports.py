@@ -10,7 +10,7 @@ from padsum.datasets.dataset import Dataset, load_dataset
 from padsum.errors import ConfigError
 from padsum.learning.plugins.prediction import check_dataset, open_predictor
 from padsum.learning.trainer import select_inputs
-from padsum.learning.weights import Weights, get_weights, load_weights
+from padsum.learning.weights import Weights, get_tested_weights, load_weights
 from padsum.operations.results import fetch_job_results
 from padsum.storage import write_durably
 
@@ -27,7 +27,7 @@ def build_report(
 
     `source` is an operator's bundle, a backup or, with `data`, a safetensors export.
     """
-    from padsum.learning.report.page import HospitalParticipation, Report, compute_test_metrics
+    from padsum.learning.report.page import Report, build_job_report
 
     dataset = None if data is None else load_dataset(Path(data))
     if Path(source).is_file():
@@ -37,16 +37,8 @@ def build_report(
         report = Report(weights.job, weights.round_count)
     else:
         model, participation = read_results(source, lambda results: fetch_job_results(results, job))
-        final = model.progress.final_evaluation
-        weights = get_weights(model, best=final is not None and final.training_count is None)
-        report = Report(
-            model.job,
-            weights.round_count if final is None else final.round_count,
-            compute_test_metrics(model.progress),
-            hospitals=tuple(HospitalParticipation(*row) for row in participation),
-            progress=model.progress,
-        )
-        if dataset is not None and final is not None and not weights.calibration:
+        weights, report = get_tested_weights(model), build_job_report(model, participation)
+        if dataset is not None and model.progress.final_evaluation and not weights.calibration:
             raise ConfigError("the job has trained on since its test round; give --data an exported model instead")
     if dataset is None:
         return report

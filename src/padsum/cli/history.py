@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from padsum.cli.operator import JobOption, ResultsArgument, read_results
+from padsum.cli.operator import JobOption, ResultsArgument
 from padsum.errors import ConfigError
 
 
@@ -18,13 +18,13 @@ def show_history(
     """Show the validation AUC of each evaluation, and of each label in the latest one."""
     import msgspec
 
+    from padsum import api
     from padsum.learning.curve import draw_curve, format_history
-    from padsum.operations.results import fetch_progress
     from padsum.storage import write_durably
 
     if plot_path is not None and plot_path.suffix.lower() != ".svg":
         raise ConfigError(f"--plot={plot_path} does not end in .svg")
-    progress = read_results(directory, lambda source: fetch_progress(source, job_reference))
+    progress = api.read_history(directory, job_reference)
     if as_json:
         fields = {"labels": progress.job.labels, "evaluations": progress.evaluations, "best": progress.best_evaluation}
         typer.echo(msgspec.json.encode(fields))

@@ -6,13 +6,13 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from padsum.cli.arguments import OperatorArgument
-from padsum.cli.operator import ResultsArgument, call_coordinators, read_results
+from padsum.cli.operator import ResultsArgument
 
 if TYPE_CHECKING:
     from padsum.learning.job import JobSpec
     from padsum.learning.progress import JobProgress
 
-app = typer.Typer(help="Start, change, pause, resume, stop or list training jobs. One job runs at a time.")
+app = typer.Typer(help="Start, change, pause, resume, stop, await or list training jobs. One job runs at a time.")
 
 JobFileArgument = Annotated[
     Path | None, typer.Argument(metavar="[JOB.toml]", help="Job keys, at the top level or in a [job] table.")
@@ -35,10 +35,11 @@ def start_job(
     ] = None,
 ) -> None:
     """Start a new job with a new privacy budget. A plug-in trainer runs here once, for its initial parameters."""
+    from padsum import api
     from padsum.operations import jobs
 
     job = jobs.build_job(job_path, assignments, data_directory=data_directory)
-    model = call_coordinators(directory, lambda client: jobs.start_job(client, job, weights_path, typer.echo))
+    model = api.start_job(directory, job, weights_path, typer.echo)
     typer.echo(f"Started job {job.name!r}: {job.rounds} rounds, {len(model.parameters)} parameters.")
     typer.echo(_describe_privacy(model.progress))
 
@@ -48,6 +49,7 @@ def update_job(
     directory: OperatorArgument, job_path: JobFileArgument = None, assignments: AssignmentsOption = None
 ) -> None:
     """Change the given keys of the current job, if any, and sign it. Its parameters and spent budget stay."""
+    from padsum.api.calls import call_coordinators
     from padsum.operations import jobs
 
     progress = call_coordinators(
@@ -60,6 +62,8 @@ def update_job(
 @app.command("pause")
 def pause_job(directory: OperatorArgument) -> None:
     """Open no more rounds until `padsum job resume`."""
+    from padsum.api.calls import call_coordinators
+
     call_coordinators(directory, lambda client: client.set_job_status("paused"))
     typer.echo("The job is paused.")
 
@@ -67,6 +71,8 @@ def pause_job(directory: OperatorArgument) -> None:
 @app.command("resume")
 def resume_job(directory: OperatorArgument) -> None:
     """Continue a paused job."""
+    from padsum.api.calls import call_coordinators
+
     call_coordinators(directory, lambda client: client.set_job_status("running"))
     typer.echo("The job is running.")
 
@@ -74,8 +80,22 @@ def resume_job(directory: OperatorArgument) -> None:
 @app.command("stop")
 def stop_job(directory: OperatorArgument) -> None:
     """End the job permanently. Its model can still be exported."""
+    from padsum.api.calls import call_coordinators
+
     call_coordinators(directory, lambda client: client.set_job_status("stopped"))
     typer.echo("The job is stopped.")
+
+
+@app.command("wait")
+def wait_for_job(
+    directory: OperatorArgument,
+    timeout_s: Annotated[float, typer.Option("--timeout", min=0, help="In seconds.")] = float("inf"),
+) -> None:
+    """Wait until the job has finished. Fail if it is stopped, or at the timeout."""
+    from padsum import api
+
+    progress = api.wait_for_job(directory, timeout_s)
+    typer.echo(f"Job {progress.job.name!r} has finished its {progress.round_count} rounds.")
 
 
 @app.command("list")
@@ -87,6 +107,7 @@ def list_jobs(
 
     import msgspec
 
+    from padsum.api.calls import read_results
     from padsum.operations.results import describe_job
 
     jobs = [describe_job(job) for job in read_results(directory, lambda source: source.list_jobs())]

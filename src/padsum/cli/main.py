@@ -42,6 +42,7 @@ COMMANDS: tuple[tuple[str, str, str], ...] = (
     # Use the model
     ("job", "job:app", "Use the model"),
     ("history", "history:show_history", "Use the model"),
+    ("report", "report:write_report", "Use the model"),
     ("export", "export:export_model", "Use the model"),
     ("predict", "predict:predict_images", "Use the model"),
     # Measure

@@ -6,7 +6,6 @@ from typing import Annotated
 import typer
 
 from padsum.cli.arguments import FederationArgument, OperatorArgument
-from padsum.cli.operator import call_coordinators
 
 YesOption = Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")]
 
@@ -59,6 +58,7 @@ def prune_aggregates(
     yes: YesOption = False,
 ) -> None:
     """Delete old aggregates and checkpoints at all coordinators, up to the latest checkpoint that permits it."""
+    from padsum.api.calls import call_coordinators
     from padsum.operations import maintenance
 
     if not yes:
@@ -74,6 +74,7 @@ def prune_aggregates(
 
 def restart_coordinators(directory: OperatorArgument) -> None:
     """Restart the coordinators one at a time, with their installed program and configuration, while rounds go on."""
+    from padsum.api.calls import call_coordinators
     from padsum.operations import maintenance
 
     call_coordinators(directory, lambda client: maintenance.restart_coordinators(client, typer.echo))
@@ -106,6 +107,7 @@ def move_coordinator(
 
 def recover_log(directory: OperatorArgument, yes: YesOption = False) -> None:
     """Continue from the newest log that a reachable coordinator holds, although saved rounds may be missing from it."""
+    from padsum.api.calls import call_coordinators
     from padsum.config.nodes import load_operator_config
     from padsum.operations.client import describe_problem
     from padsum.operations.maintenance import force_recovery

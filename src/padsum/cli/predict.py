@@ -15,6 +15,7 @@ from padsum.errors import PadsumError
 if TYPE_CHECKING:
     from padsum.learning.job import JobSpec
     from padsum.learning.plugins.prediction import Predictor
+    from padsum.learning.weights import Weights
 
 
 def predict_images(
@@ -41,7 +42,7 @@ def predict_images(
         if len(paths) == 1 and is_dataset(paths[0]):
             _print_auc(weights.job, predict, paths[0])
         else:
-            _print_probabilities(weights.job, predict, _find_files(paths), backbone, modalities or [], worker_count)
+            _print_probabilities(weights, predict, _find_files(paths), backbone, modalities or [], worker_count)
 
 
 def _find_files(paths: list[Path]) -> list[str]:
@@ -59,7 +60,7 @@ def _find_files(paths: list[Path]) -> list[str]:
 
 
 def _print_probabilities(
-    job: "JobSpec",
+    weights: "Weights",
     predict: "Predictor",
     file_paths: list[str],
     backbone_name: str | None,
@@ -70,16 +71,23 @@ def _print_probabilities(
 
     import numpy as np
 
+    from padsum.datasets.backbones.builtin import BuiltinBackbone
     from padsum.datasets.backbones.loading import load_model_backbone
     from padsum.datasets.embedding import EmbeddingTarget, choose_worker_count, read_items
     from padsum.datasets.filters import describe_modality_problem, normalize_modality
+    from padsum.learning.calibration import calibrate_scores
 
-    backbone = load_model_backbone(job.backbone, job.feature_count, backbone_name)
+    job, size = weights.job, weights.job.image_size
+    # A model on pixels gets the same bytes that an import keeps. The features of the built-in backbone are not used.
+    backbone = BuiltinBackbone() if size else load_model_backbone(job.backbone, job.feature_count, backbone_name)
     writer = csv.writer(sys.stdout, lineterminator="\n")
     writer.writerow(["file", *(_escape_formula(label, "'") for label in job.labels)])
-    target = EmbeddingTarget(backbone_name or job.backbone, backbone.identity)
+    target = EmbeddingTarget(
+        "builtin" if size else backbone_name or job.backbone, backbone.identity, kept_image_size=size
+    )
     batches = read_items(map(Path, file_paths), target, backbone, worker_count or choose_worker_count(len(file_paths)))
     modalities = list(map(normalize_modality, modalities))
+    row_type = np.dtype(("u1", (size, size)) if size else ("<f4", (job.feature_count,)))
     completed_count = failure_count = 0
     with closing(batches), show_progress("Classifying", enabled=not sys.stdout.isatty()) as report_progress:
         for batch in batches:
@@ -95,8 +103,10 @@ def _print_probabilities(
                     failure_count += 1
                 else:
                     names.append(_escape_formula(name, "./"))
-                    rows.append(np.frombuffer(result.features or b"", "<f4"))
-            for name, scores in zip(names, predict(np.stack(rows)) if rows else (), strict=True):
+                    rows.append((result.image if size else result.features) or b"")
+            inputs = np.frombuffer(b"".join(rows), row_type)
+            probabilities = calibrate_scores(predict(inputs), weights.calibration) if rows else ()
+            for name, scores in zip(names, probabilities, strict=True):
                 writer.writerow([name, *(f"{score:.6f}" for score in scores)])
             completed_count += len(batch)
             report_progress(completed_count, len(file_paths))
@@ -107,13 +117,15 @@ def _print_probabilities(
 def _print_auc(job: "JobSpec", predict: "Predictor", directory: Path) -> None:
     from padsum.datasets.dataset import load_dataset
     from padsum.learning.evaluation import compute_exact_auc
+    from padsum.learning.plugins.prediction import check_dataset
+    from padsum.learning.trainer import select_inputs
 
     dataset = load_dataset(directory)
-    _check_match("backbone", dataset.backbone, job.backbone)
-    _check_match("feature_count", dataset.feature_count, job.feature_count)
-    _check_match("labels", dataset.label_names, job.labels)
+    check_dataset(job, dataset)
     columns = [
-        compute_exact_auc(predict(examples.features), examples.labels) if len(examples) else [None] * len(job.labels)
+        compute_exact_auc(predict(select_inputs(job, examples)), examples.labels)
+        if len(examples)
+        else [None] * len(job.labels)
         for examples in dataset.splits.values()
     ]
     writer = csv.writer(sys.stdout, lineterminator="\n")
@@ -122,11 +134,6 @@ def _print_auc(job: "JobSpec", predict: "Predictor", directory: Path) -> None:
         writer.writerow(
             [_escape_formula(label, "'"), *("undefined" if auc is None else f"{auc:.4f}" for auc in values)]
         )
-
-
-def _check_match(name: str, value: object, model_value: object) -> None:
-    if value != model_value:
-        raise PadsumError(f"{name}={value!r} differs from the model's {model_value!r}")
 
 
 def _escape_formula(text: str, prefix: str) -> str:

@@ -141,12 +141,27 @@ def get_array_path(directory: Path, revision: str, split_name: str, array_name: 
     return directory / f"{split_name}-{array_name}-{revision}.npy"
 
 
+def get_staged_manifest_path(directory: Path, revision: str) -> Path:
+    return directory / f".dataset-{revision}.json"
+
+
+def get_commit_path(staged_manifest_path: Path) -> Path:
+    """Return the file whose creation makes one revision current in several sibling directories at once."""
+    return staged_manifest_path.absolute().parent.parent / f"{staged_manifest_path.stem}.committed"
+
+
+def find_manifest_path(directory: Path) -> Path:
+    """Return the current manifest, which is a staged one if a split was killed after its commit."""
+    staged_paths = directory.glob(get_staged_manifest_path(directory, "*").name)
+    return next((path for path in staged_paths if get_commit_path(path).exists()), directory / MANIFEST_NAME)
+
+
 def is_dataset(path: Path) -> bool:
-    return (path / MANIFEST_NAME).is_file()
+    return find_manifest_path(path).is_file()
 
 
 def read_manifest(directory: Path) -> DatasetManifest:
-    path = directory / MANIFEST_NAME
+    path = find_manifest_path(directory)
     if not is_dataset(directory):
         raise DataError(f"{directory} is not an imported data set (no {MANIFEST_NAME}); run `padsum data import`")
     try:

@@ -21,7 +21,10 @@ from padsum.datasets.dataset import (
     Dataset,
     DatasetManifest,
     Examples,
+    find_manifest_path,
     get_array_path,
+    get_commit_path,
+    get_staged_manifest_path,
     is_dataset,
     read_manifest,
 )
@@ -41,7 +44,7 @@ class DatasetStream:
 
 
 def write_datasets(streams: Sequence[DatasetStream]) -> None:
-    """Write one batch at a time. No existing data set is replaced until all new ones are complete and on disk."""
+    """Write one batch at a time, into sibling directories. One atomic step replaces all existing data sets."""
     for stream in streams:
         check_replaceable(stream.directory)
     revision = secrets.token_hex(_REVISION_BYTES)
@@ -50,8 +53,13 @@ def write_datasets(streams: Sequence[DatasetStream]) -> None:
             create_directory(stream.directory)
             _remove_unused_files(stream.directory)  # Those of a killed process may be what fills the disk.
             _write_revision(stream, revision)
-        for stream in streams:
-            os.replace(_get_staged_manifest_path(stream.directory, revision), stream.directory / MANIFEST_NAME)
+        staged_paths = [get_staged_manifest_path(stream.directory, revision) for stream in streams]
+        if len(streams) > 1:
+            write_durably(get_commit_path(staged_paths[0]), b"")
+        for path in staged_paths:
+            _install_manifest(path)
+        if len(streams) > 1:
+            get_commit_path(staged_paths[0]).unlink()
     finally:
         for stream in streams:
             if stream.directory.is_dir():
@@ -84,8 +92,10 @@ def check_replaceable(directory: Path) -> None:
             raise DataError(f"{error}; delete that file or choose another output directory") from error
 
 
-def _get_staged_manifest_path(directory: Path, revision: str) -> Path:
-    return directory / f".dataset-{revision}.json"
+def _install_manifest(path: Path) -> None:
+    if path.name != MANIFEST_NAME:
+        os.replace(path, path.with_name(MANIFEST_NAME))
+    sync_directory(path.parent)
 
 
 def _remove_unused_files(directory: Path) -> None:
@@ -93,10 +103,10 @@ def _remove_unused_files(directory: Path) -> None:
 
     def find_files(revision: str) -> set[Path]:
         patterns = [get_array_path(directory, revision, split, name) for split in SPLIT_NAMES for name in ARRAY_NAMES]
-        patterns.append(_get_staged_manifest_path(directory, revision))
+        patterns.append(get_staged_manifest_path(directory, revision))
         return {path for pattern in patterns for path in directory.glob(pattern.name)}
 
-    sync_directory(directory)
+    _install_manifest(find_manifest_path(directory))
     used_paths = find_files(read_manifest(directory).revision) if is_dataset(directory) else set()
     for path in find_files("[0-9a-f]" * 2 * _REVISION_BYTES) - used_paths:
         path.unlink()
@@ -119,7 +129,7 @@ def _write_revision(stream: DatasetStream, revision: str) -> None:
     for name in SPLIT_NAMES:
         manifest.example_counts[name] = _write_split(stream.directory, manifest, name, stream.batches_by_split[name])
     content = msgspec.json.format(msgspec.json.encode(manifest)) + b"\n"
-    write_durably(_get_staged_manifest_path(stream.directory, revision), content)
+    write_durably(get_staged_manifest_path(stream.directory, revision), content)
 
 
 def _write_split(directory: Path, manifest: DatasetManifest, split_name: str, batches: Iterable[Examples]) -> int:

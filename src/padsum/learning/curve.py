@@ -1,12 +1,14 @@
 """A job's evaluations as a text table and as an SVG plot."""
 
 import math
+from functools import partial
 from typing import Final
 from xml.etree import ElementTree
 
 from padsum.formatting import replace_control_characters
 from padsum.learning.evaluation import MAX_STANDARD_ERROR, format_auc
 from padsum.learning.progress import JobProgress
+from padsum.learning.report import markup
 
 _BAR_WIDTH: Final = 30
 _WIDTH, _HEIGHT, _MARGIN = 720, 400, 56
@@ -50,16 +52,17 @@ def format_history(progress: JobProgress) -> str:
 
 
 def draw_curve(progress: JobProgress) -> bytes:
+    return bytes(ElementTree.tostring(build_curve(progress), encoding="utf-8"))
+
+
+def build_curve(progress: JobProgress) -> ElementTree.Element:
     """Plot the mean AUC with its standard error, over one faint line per label."""
     evaluations = [evaluation for evaluation in progress.evaluations if evaluation.mean_auc is not None]
     values = [label.auc for evaluation in evaluations for label in evaluation.labels if label.auc is not None]
     min_tenths = min(math.floor(min(values, default=0.5) * 10), 8)
     root = ElementTree.Element("svg", xmlns="http://www.w3.org/2000/svg", viewBox=f"0 0 {_WIDTH} {_HEIGHT}")
     root.set("style", "background: white; font: 13px sans-serif")
-
-    def add_element(tag: str, text: str | None = None, **attributes: object) -> None:
-        names = {name.replace("_", "-"): str(value) for name, value in attributes.items()}
-        ElementTree.SubElement(root, tag, names).text = text
+    add_element = partial(markup.add_element, root)
 
     def get_x(round_count: float) -> float:
         return round(_MARGIN + (_WIDTH - 2 * _MARGIN) * round_count / progress.job.rounds, 1)
@@ -72,7 +75,7 @@ def draw_curve(progress: JobProgress) -> bytes:
         coordinates = " ".join(f"{get_x(x)},{get_y(y)}" for x, y in points if y is not None)
         add_element("polyline", points=coordinates, fill="none", stroke=color, stroke_width=width)
 
-    title = f"{replace_control_characters(progress.job.name)}: mean validation AUC, with the standard error from noise"
+    title = f"{progress.job.name}: mean validation AUC, with the standard error from noise"
     add_element("text", title, x=_MARGIN, y=30)
     add_element("text", "Saved rounds", x=_WIDTH / 2, y=_HEIGHT - 12, text_anchor="middle")
     for tenths in range(min_tenths, 11):
@@ -88,7 +91,7 @@ def draw_curve(progress: JobProgress) -> bytes:
         auc = item.mean_auc or 0.0
         add_line([(item.round_count, auc + sign * item.standard_error) for sign in (-1, 1)], _MEAN_COLOR, 1)
         add_element("circle", cx=get_x(item.round_count), cy=get_y(auc), r=3, fill=_MEAN_COLOR)
-    return bytes(ElementTree.tostring(root, encoding="utf-8"))
+    return root
 
 
 def _format_auc(auc: float | None, standard_error: float) -> str:

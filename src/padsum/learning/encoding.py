@@ -71,7 +71,7 @@ def build_task(progress: JobProgress) -> Task:
     task_id = f"{progress.job_id}.{progress.revision}.{progress.kind}"
     if progress.kind == "training":
         return get_training_task(progress.job, task_id)
-    if progress.kind == "evaluation":
+    if progress.kind != "centering":
         task_id += f".{progress.round_count}"
     layout = build_statistic_layout(progress)
     return Task(task_id, layout.value_count * layout.repeat_count, INT8_BOUND)

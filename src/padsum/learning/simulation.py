@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import cycle
 
 import numpy as np
 from numpy.typing import NDArray
@@ -46,13 +47,13 @@ class SavedRound:
     model: GlobalModel
 
 
-def create_contributors(job: JobSpec, datasets: Sequence[Dataset], plugin: Plugin | None = None) -> list[Contributor]:
+def create_contributors(job: JobSpec, datasets: Sequence[Dataset], plugins: Sequence[Plugin] = ()) -> list[Contributor]:
     """Return one hospital per data set, which accepts `job`, has the default policy and stores nothing."""
     settings = LearningSettings(privacy=job.privacy, lifetime_epsilon=job.privacy.epsilon)
     policy = create_policy(len(datasets))
     return [
         Contributor(settings, policy, None, index, assume_one_image_per_patient(dataset), plugin)
-        for index, dataset in enumerate(datasets)
+        for index, (dataset, plugin) in enumerate(zip(datasets, cycle(plugins or [None])))
     ]
 
 

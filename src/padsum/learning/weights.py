@@ -11,13 +11,14 @@ import safetensors
 import safetensors.numpy
 
 from padsum.errors import PadsumError
-from padsum.learning.export.tensors import get_named_tensors
+from padsum.learning.calibration import Calibration
+from padsum.learning.export.tensors import get_named_tensors, rectify_variances
 from padsum.learning.head import get_parameter_count
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
 from padsum.learning.trainer import FloatArray
 
-FORMAT_VERSION: Final = "1"
+FORMAT_VERSION: Final = "2"  # Version 1 has no calibration.
 
 
 @dataclass(frozen=True)
@@ -27,16 +28,35 @@ class Weights:
     job: JobSpec
     parameters: FloatArray
     round_count: int = 0
+    calibration: Calibration = ()
 
 
 def get_weights(model: GlobalModel, best: bool = False) -> Weights:
-    """Return the latest parameters, or with `best` those of the best evaluation."""
-    if not best:
-        return Weights(model.job, model.parameters, model.round_count)
-    evaluation = model.progress.best_evaluation
-    if model.best_parameters is None or evaluation is None or evaluation.mean_auc is None:
-        raise PadsumError(f"job {model.job.name!r} has no best version, because no evaluation has a defined AUC yet")
-    return Weights(model.job, model.best_parameters, evaluation.round_count)
+    """Return the latest parameters, or with `best` those of the best evaluation, with their calibration if any."""
+    progress, final = model.progress, model.progress.final_evaluation
+    parameters, round_count = model.parameters, model.round_count
+    is_calibrated = final is not None and final.training_count == progress.training_count
+    # If noise leaves the last evaluation undefined, the final rounds take the latest parameters as the best.
+    if best and not is_calibrated:
+        evaluation = progress.best_evaluation
+        if model.best_parameters is None or evaluation is None or evaluation.mean_auc is None:
+            raise PadsumError(
+                f"job {model.job.name!r} has no best version, because no evaluation has a defined AUC yet"
+            )
+        parameters, round_count = model.best_parameters, evaluation.round_count
+        is_calibrated = final is not None and final.round_count == round_count
+    calibration: Calibration = ()
+    if final is not None and is_calibrated:
+        from padsum.learning.final.fitting import fit_calibration  # SciPy would slow every command's start.
+
+        calibration = fit_calibration(final.validation)
+    return Weights(model.job, rectify_variances(model.job, parameters), round_count, calibration)
+
+
+def get_tested_weights(model: GlobalModel) -> Weights:
+    """Return the version that the final evaluation is about, or else the latest."""
+    final = model.progress.final_evaluation
+    return get_weights(model, best=final is not None and final.training_count is None)
 
 
 def serialize_weights(weights: Weights) -> bytes:
@@ -45,6 +65,7 @@ def serialize_weights(weights: Weights) -> bytes:
         # msgspec.json would write an infinite trainer option as null, which no job accepts.
         "job": json.dumps(msgspec.to_builtins(weights.job)),
         "round_count": str(weights.round_count),
+        "calibration": msgspec.json.encode(weights.calibration).decode(),
     }
     tensors = {"parameters": weights.parameters, **get_named_tensors(weights.job, weights.parameters)}
     return safetensors.numpy.save(tensors, metadata)
@@ -59,10 +80,13 @@ def load_weights(path: Path) -> Weights:
             version = metadata.get("padsum_format_version")
             if version is None:
                 raise PadsumError(f"{path} is not a padsum model: its metadata lacks padsum_format_version")
-            if version != FORMAT_VERSION:
+            if version not in ("1", FORMAT_VERSION):
                 raise PadsumError(f"{path} has padsum_format_version={version}; expected {FORMAT_VERSION}")
             job = msgspec.convert(json.loads(metadata["job"]), JobSpec)
-            weights = Weights(job, file.get_tensor("parameters"), int(metadata["round_count"]))
+            calibration = tuple(msgspec.json.decode(metadata.get("calibration", "[]"), type=Calibration))
+            if len(calibration) not in (0, len(job.labels)):
+                raise ValueError(f"it calibrates {len(calibration)} labels, but has {len(job.labels)}")
+            weights = Weights(job, file.get_tensor("parameters"), int(metadata["round_count"]), calibration)
     except (
         OSError,
         KeyError,

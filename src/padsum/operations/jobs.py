@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 from collections.abc import Callable
-from contextlib import closing
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -16,12 +15,11 @@ from padsum.errors import ConfigError
 from padsum.formatting import format_ids
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel, create_model, sign_update
-from padsum.learning.plugins.isolation import IsolatedTrainer
-from padsum.learning.plugins.loading import FLOWER_PREFIX
+from padsum.learning.plugins.prediction import open_plugin
+from padsum.learning.plugins.preparation import prepare_job, set_partition_count
 from padsum.learning.privacy.accounting import calibrate_budget, describe_lifetime_shortage
 from padsum.learning.progress import JobProgress
-from padsum.learning.settings import LearningSettings
-from padsum.learning.trainer import FloatArray, TrainerContext
+from padsum.learning.trainer import FloatArray
 from padsum.learning.weights import load_weights
 from padsum.operations.client import OperatorClient
 from padsum.protocol.errors import ProtocolError
@@ -37,12 +35,13 @@ async def start_job(
 ) -> GlobalModel:
     """Sign and start `job`, and return its first model. A plug-in trainer runs here once, for its parameters."""
     signer, previous = client.config.load_signer(), None
-    if job.trainer.startswith(FLOWER_PREFIX):
-        partition_count = (await client.get_roster()).next_hospital_id
-        job = replace(job, trainer_options={"num-partitions": partition_count, **job.trainer_options})
-    parameters = await asyncio.to_thread(_load_initial_parameters, job, weights_path)
+    job = set_partition_count(job, (await client.get_roster()).next_hospital_id)
+    job, parameters = await asyncio.to_thread(_load_initial_parameters, job, weights_path)
     with contextlib.suppress(NoJobError):
         previous = await client.get_progress()
+    # The new job's statement repeats the costs in the previous one, so that statement must be authentic.
+    if previous is not None and not _has_operator_signature(client, previous):
+        previous = replace(previous, signed_job=None)
     model = await asyncio.to_thread(create_model, job, parameters, signer, previous)
     await _check_lifetime_budgets(client, model.progress, report_warning)
     await client.start_job(model.serialize())
@@ -141,17 +140,21 @@ def _select_job_table(table: Table, ignored_keys: set[str]) -> Table:
     return job_table
 
 
-def _load_initial_parameters(job: JobSpec, weights_path: Path | None) -> FloatArray | None:
-    if weights_path is None:
-        if not job.has_plugin:
-            return None
-        context = TrainerContext(job.feature_count, job.labels, job.trainer_options)
-        with closing(IsolatedTrainer(job.trainer, context, LearningSettings().trainer_timeout_s)) as trainer:
-            return trainer.get_initial_parameters()
-    weights = load_weights(weights_path)
+def _load_initial_parameters(job: JobSpec, weights_path: Path | None) -> tuple[JobSpec, FloatArray | None]:
+    """Return `job` with what its plug-in adds to it, and its parameters unless they are the default ones."""
+    weights, parameters = None if weights_path is None else load_weights(weights_path), None
+    job = replace(job, tensors=() if weights is None else weights.job.tensors)
+    if job.has_plugin:
+        with open_plugin(job, job.trainer) as plugin:
+            job, parameters = prepare_job(job, plugin)
+    if weights is None:
+        return job, parameters
     for name in ("backbone", "feature_count", "labels", "trainer"):
         if getattr(weights.job, name) != getattr(job, name):
             raise ConfigError(
                 f"job.{name}={getattr(job, name)!r}, but {weights_path} has {getattr(weights.job, name)!r}"
             )
-    return weights.parameters
+    has_other_size = parameters is not None and parameters.shape != weights.parameters.shape
+    if has_other_size or weights.job.tensors not in ((), job.tensors):
+        raise ConfigError(f"the tensors of job.trainer={job.trainer!r} differ from those in {weights_path}")
+    return job, weights.parameters

@@ -1,6 +1,7 @@
 """Jobs, validation histories, models and aggregates, from a running federation or from a backup."""
 
 import contextlib
+from collections import Counter
 from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
@@ -11,9 +12,9 @@ import safetensors.numpy
 
 from padsum.config.nodes import load_operator_config
 from padsum.coordinator.archive import Archive
-from padsum.coordinator.requests import JobInfo, StoredAggregate
-from padsum.errors import ConfigError, PadsumError
-from padsum.learning.model import load_model
+from padsum.coordinator.requests import MAX_ROUND_COUNT, JobInfo, NoJobError, StoredAggregate
+from padsum.errors import ConfigError
+from padsum.learning.model import GlobalModel, load_model
 from padsum.learning.progress import JobProgress
 from padsum.learning.weights import Weights, get_weights
 from padsum.operations.backup_files import MANIFEST_FILE_NAME, BackupLog
@@ -46,7 +47,7 @@ async def find_job_number(source: ResultSource, reference: str | None) -> int | 
     if reference is None:
         return None
     jobs = await source.list_jobs()
-    matches = [job for job in jobs if reference in (str(job.number), job.job_id)]
+    matches = [job for job in jobs if str(reference) in (str(job.number), job.job_id)]
     matches = matches or [job for job in jobs if reference == job.name]
     if not matches:
         raise ConfigError(f"job={reference!r} is no number, ID or name in `padsum job list`")
@@ -68,20 +69,36 @@ async def fetch_weights(
     return get_weights(load_model(stored.model), is_best)
 
 
+async def fetch_job_results(
+    source: ResultSource, job_reference: str | None
+) -> tuple[GlobalModel, list[tuple[str, int, bool]]]:
+    """Return a job's model, and each hospital's name, its number of rounds and whether it is in the test round."""
+    if not (jobs := await source.list_jobs()):
+        raise NoJobError
+    job = jobs[(await find_job_number(source, job_reference) or 0) - 1]
+    model = load_model((await source.get_model(None, job.number)).model)
+    job = (await source.list_jobs())[job.number - 1]  # A running job may have saved rounds since the first call.
+    final = model.progress.final_evaluation
+    counts: Counter[int] = Counter()
+    test_ids, before_index = set[int](), job.version_index + 1
+    round_ids = range(job.first_round_id or 0, (model.progress.last_round_id or -1) + 1)
+    while round_ids and (rounds := await source.get_rounds(MAX_ROUND_COUNT, before_index)):
+        for item in rounds:
+            if item.round_id in round_ids:
+                counts.update(item.participant_ids)
+            if final and final.test and item.round_id == final.test.round_id:
+                test_ids.update(item.participant_ids)
+        if rounds[-1].round_id <= round_ids.start:
+            break
+        before_index = rounds[-1].entry_index
+    hospitals = (await source.get_roster()).hospitals if isinstance(source, OperatorClient) else ()
+    names = {key: f"hospital-{key}" for key in counts} | {member.member_id: member.name for member in hospitals}
+    return model, [(name, counts[key], key in test_ids) for key, name in sorted(names.items())]
+
+
 def serialize_aggregate(stored: StoredAggregate) -> bytes:
     tensors = {
         "aggregate": decode_aggregate(stored.aggregate).astype(np.int32),
         "participant_ids": np.array(stored.record.participant_ids, np.int32),
     }
     return safetensors.numpy.save(tensors, {"round_id": str(stored.record.round_id)})
-
-
-def serialize_onnx(weights: Weights, backbone: str | None) -> bytes:
-    try:
-        from padsum.learning.export.onnx_model import serialize_onnx_model
-
-        return serialize_onnx_model(weights, backbone)
-    except ModuleNotFoundError as error:
-        raise PadsumError(
-            f'an .onnx file needs {error.name}: run `pip install ".[onnx]"` in the padsum source directory'
-        ) from None

@@ -1,4 +1,5 @@
 import json
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -8,6 +9,7 @@ from padsum.datasets.backbones.backbone import embed_images
 from padsum.datasets.backbones.loading import load_backbone
 from padsum.datasets.pixels import prepare_pixels
 from padsum.errors import PadsumError
+from padsum.learning.calibration import LabelCalibration
 from padsum.learning.export.tensors import get_named_tensors
 from padsum.learning.head import BuiltinHead
 from padsum.learning.job import JobSpec
@@ -18,7 +20,7 @@ onnxruntime = pytest.importorskip("onnxruntime")
 
 import onnx  # noqa: E402
 
-from padsum.learning.export.onnx_model import Calibration, serialize_onnx_model  # noqa: E402
+from padsum.learning.export.onnx_model import serialize_onnx_model  # noqa: E402
 
 
 def create_case(backbone_name):
@@ -75,11 +77,9 @@ def test_timm_backbone():
 
 def test_calibration_applies_per_label():
     weights, images, features = create_case("builtin")
-    expected = expit(BuiltinHead(weights.job).compute_logits(weights.parameters, features) * [2, 0.5] + [-1, 3])
-    content = serialize_onnx_model(weights, calibration=Calibration([2, 0.5], [-1, 3]))
+    expected = expit(BuiltinHead(weights.job).compute_logits(weights.parameters, features) * [2, 1] + [-1, 0])
+    content = serialize_onnx_model(replace(weights, calibration=[LabelCalibration(2, -1, (0, 0)), None]))
     np.testing.assert_allclose(run_model(content, images), expected, atol=1e-4)
-    with pytest.raises(PadsumError, match=r"calibration\.scales=.* must be 2 finite"):
-        serialize_onnx_model(weights, calibration=Calibration([1], [0, 0]))
 
 
 def test_graph_that_differs_from_the_head_is_refused(monkeypatch):

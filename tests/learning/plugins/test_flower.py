@@ -3,10 +3,15 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+import safetensors.numpy
 
+from padsum.learning.job import JobSpec
+from padsum.learning.model import create_model
 from padsum.learning.plugins.isolation import IsolatedTrainer
 from padsum.learning.plugins.loading import load_trainer
+from padsum.learning.plugins.preparation import prepare_job
 from padsum.learning.trainer import Examples, PredictionUnsupportedError, TrainerContext, TrainerError
+from padsum.learning.weights import get_weights, serialize_weights
 
 pytest.importorskip("flwr")
 
@@ -95,3 +100,9 @@ def test_client_without_get_parameters_starts_from_its_module_and_gets_no_negati
     trainer.train(-np.ones_like(trainer.get_initial_parameters()), EXAMPLES, 0)
     arrays = dict(zip(client.net.state_dict(), client.received_arrays, strict=True))
     assert [name for name, array in arrays.items() if (array > 0).any()] == ["1.running_var"]
+    job, parameters = prepare_job(JobSpec(trainer="flower:client:create"), trainer)
+    tensors = safetensors.numpy.load(serialize_weights(get_weights(create_model(job, -np.ones_like(parameters)))))
+    assert {name: (array > 0).sum() for name, array in tensors.items() if array.max() > 0} == {
+        "arrays.5": 3,
+        "parameters": 3,
+    }

@@ -71,3 +71,16 @@ def test_failure_to_load_is_reported():
         pytest.raises(TrainerError, match="load"),
     ):
         contributor.compute(model)
+
+
+@pytest.mark.parametrize("expression", ["np.sqrt(features[:, :1])", "[[math.sqrt(row[0])] for row in features]"])
+def test_row_that_predict_fails_on_changes_no_other_score(tmp_path, expression):
+    source = f"import math\n{PLUGIN_SOURCE}".replace("0.5 + 0.5 * np.tanh(features[:, :1] - mean)", expression)
+    (tmp_path / "plugin.py").write_text(
+        source.replace("mean = features[:, 0].mean() if", "features = features / 100 + 0.04 #")
+    )
+    with closing(
+        separation.SeparatedTrainer(f"{tmp_path}/plugin.py:NormalizingTrainer", TrainerContext(1, ("mass",)), 60)
+    ) as trainer:
+        scores = trainer.predict(np.ones(1, np.float32), np.float32([[0], [-50], [5], [500]]))
+    assert scores[:, 0] == pytest.approx([0.2, 0.5, 0.3, 0.5])

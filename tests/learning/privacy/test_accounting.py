@@ -13,6 +13,7 @@ from padsum.learning.privacy.accounting import (
     compute_spent_epsilon,
 )
 from padsum.learning.privacy.budget import HospitalBudget
+from padsum.learning.progress import SPLITS
 from padsum.learning.settings import LearningSettings
 from tests.support.learning import NO_PRIVACY, advance_model, build_job
 
@@ -32,14 +33,14 @@ def test_hospital_limit_agrees_with_the_library(epsilon, delta):
 def test_job_ends_within_its_budget_by_an_independent_accountant(closed_counts):
     model = create_model(build_job(rounds=24))
     budget = HospitalBudget(LearningSettings(), None)
-    accountants = {split: dp_accounting.pld.PLDAccountant(value_discretization_interval=2e-3) for split in "tv"}
+    accountants = {split: dp_accounting.pld.PLDAccountant(value_discretization_interval=2e-3) for split in SPLITS}
     while not model.is_finished:
         closed_count = closed_counts[model.round_count % len(closed_counts)]
         progress = model.progress
         for _ in range(closed_count):
             budget.reserve_round(progress)
             multiplier = model.build_quantizer().noise_deviation / budget.charge_upload(progress)
-            accountants[progress.split[0]].compose(dp_accounting.GaussianDpEvent(multiplier))
+            accountants[progress.split].compose(dp_accounting.GaussianDpEvent(multiplier))
         model = advance_model(model, closed_count=closed_count)
     expected_epsilon = max(accountant.get_epsilon(1e-5) for accountant in accountants.values())
     assert 7 < expected_epsilon <= 8

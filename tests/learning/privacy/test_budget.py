@@ -8,7 +8,14 @@ from padsum.learning.model import create_model
 from padsum.learning.privacy.accounting import compute_lifetime_limit
 from padsum.learning.privacy.budget import LEDGER_NAME, HospitalBudget
 from padsum.learning.settings import LearningSettings
-from tests.support.learning import ConstantTrainer, advance_model, build_contributor, build_job, upload_update
+from tests.support.learning import (
+    ConstantTrainer,
+    advance_model,
+    advance_to,
+    build_contributor,
+    build_job,
+    upload_update,
+)
 
 LIFETIME_COST = compute_lifetime_limit(LearningSettings())
 
@@ -34,7 +41,7 @@ def test_job_without_faults_has_full_weight_in_evaluations_and_nearly_so_in_trai
         model = advance_model(model)
 
 
-@pytest.mark.parametrize(("round_count", "kind", "min_weight"), [(100, "training", 0.98), (119, "evaluation", 0.7)])
+@pytest.mark.parametrize(("round_count", "kind", "min_weight"), [(100, "training", 0.98), (117, "evaluation", 0.7)])
 def test_many_unclosed_rounds_leave_the_later_rounds_their_weight(round_count, kind, min_weight):
     model, budget = create_model(build_job(rounds=600)), HospitalBudget(LearningSettings(), None)
     while not model.is_finished:
@@ -51,14 +58,15 @@ def test_forged_progress_and_restarts_exceed_neither_the_round_cost_nor_the_budg
     for _ in range(10):
         budget = HospitalBudget(LearningSettings(), tmp_path)
         weights += [
-            charge_upload(budget, replace(progress, round_count=count, spent_costs={})) for count in [17, 18] * 5
+            charge_upload(budget, replace(progress, round_count=count, spent_costs={})) for count in [15, 16] * 5
         ]
     assert max(weights) == 1
     assert 0.8 * progress.budget < np.square(weights).sum() * progress.max_round_cost <= progress.budget * (1 + 1e-12)
 
 
-def test_repeated_centering_stays_within_its_share():
-    progress, budget = create_model(build_job()).progress, HospitalBudget(LearningSettings(), None)
+@pytest.mark.parametrize("kind", ["centering", "test"])
+def test_repeats_of_a_single_release_stay_within_their_share(kind):
+    progress, budget = advance_to(create_model(build_job()), kind).progress, HospitalBudget(LearningSettings(), None)
     assert sum(charge_upload(budget, progress) ** 2 for _ in range(100)) == pytest.approx(1.25)
 
 

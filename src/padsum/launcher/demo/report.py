@@ -1,20 +1,26 @@
 """The result of `padsum demo`."""
 
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
 from padsum.coordinator.status import FederationStatus
 from padsum.datasets.dataset import Examples
+from padsum.learning.evaluation import compute_exact_auc
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
+from padsum.learning.plugins.prediction import open_predictor
 from padsum.learning.privacy.accounting import compute_spent_epsilon
-from padsum.learning.scoring import compute_label_aucs, compute_mean_auc
+from padsum.learning.report.page import Report, render_page
+from padsum.learning.scoring import compute_mean_auc
+from padsum.learning.trainer import PredictionUnsupportedError, select_inputs
 from padsum.learning.weights import get_weights, serialize_weights
 from padsum.masking.policy import Policy
 from padsum.storage import write_durably
 
 REPORT_FILE_NAME = "report.json"
+PAGE_FILE_NAME = "report.html"
 MODEL_FILE_NAME = "model.safetensors"
 
 
@@ -53,7 +59,7 @@ def build_report(
     training_s: float,
 ) -> DemoReport:
     job, progress = model.job, model.progress
-    aucs = compute_label_aucs(model, test)
+    aucs = _compute_test_aucs(model, test)
     return DemoReport(
         saved_rounds=status.saved_round_count,
         abandoned_rounds=status.abandoned_round_count,
@@ -74,6 +80,15 @@ def build_report(
     )
 
 
-def write_results(output_directory: Path, report: DemoReport, model: GlobalModel) -> None:
+def _compute_test_aucs(model: GlobalModel, test: Examples) -> list[float | None]:
+    # The demo's user has named the trainer.
+    with suppress(PredictionUnsupportedError), open_predictor(get_weights(model), model.job.trainer) as predict:
+        if len(test):
+            return compute_exact_auc(predict(select_inputs(model.job, test)), test.labels)
+    return [None] * len(model.job.labels)
+
+
+def write_results(output_directory: Path, report: DemoReport, page: Report, model: GlobalModel) -> None:
+    write_durably(output_directory / PAGE_FILE_NAME, render_page(page))
     write_durably(output_directory / MODEL_FILE_NAME, serialize_weights(get_weights(model)))
     write_durably(output_directory / REPORT_FILE_NAME, msgspec.json.format(msgspec.json.encode(report)) + b"\n")

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -19,12 +20,23 @@ from padsum.datasets.writer import save_dataset
 from padsum.errors import ConfigError
 from padsum.launcher.cluster import LocalCluster
 from padsum.launcher.demo.display import Display
-from padsum.launcher.demo.report import MODEL_FILE_NAME, REPORT_FILE_NAME, DemoReport, build_report, write_results
+from padsum.launcher.demo.report import (
+    MODEL_FILE_NAME,
+    PAGE_FILE_NAME,
+    REPORT_FILE_NAME,
+    DemoReport,
+    build_report,
+    write_results,
+)
 from padsum.launcher.demo.setup import build_federation
 from padsum.launcher.demo.training import STALL_TIMEOUT_S, Dropouts, Training, count_connected_hospitals, describe_wait
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
+from padsum.learning.plugins.prediction import open_plugin
+from padsum.learning.report.page import build_job_report
+from padsum.learning.trainer import TrainerError
 from padsum.operations.client import OperatorClient
+from padsum.operations.results import fetch_job_results
 from padsum.replication.etcd.installation import provide_etcd
 
 DATA_DIRECTORY_NAME = "data"
@@ -56,7 +68,7 @@ def run_demo(options: DemoOptions) -> DemoReport:
     _check_options(options)
     _check_output_directory(options)
     provide_etcd(display.print_line)
-    dataset = _prepare_data(options, display)
+    dataset = _prepare_data(options, _find_image_size(options), display)
     federation = build_federation(
         options.hospital_count, options.round_count, options.overrides, options.hospital_data_directories, dataset
     )
@@ -68,6 +80,7 @@ def run_demo(options: DemoOptions) -> DemoReport:
         display.print_line(f"Dashboard: {get_dashboard_url(cluster.load_operator_config())}")
         stall_timeout_s = STALL_TIMEOUT_S + federation.rounds.interval_s
         status, model, training_s = asyncio.run(_train_model(cluster, job, options, stall_timeout_s, display))
+        job_results = asyncio.run(_fetch_job_results(cluster))
     report = build_report(
         status,
         model,
@@ -76,15 +89,15 @@ def run_demo(options: DemoOptions) -> DemoReport:
         initial_key_age_s=federation.key.initial_age_s,
         training_s=training_s,
     )
-    write_results(options.output_directory, report, model)
+    write_results(options.output_directory, report, build_job_report(*job_results), model)
     _describe_report(report, options.output_directory, display)
     display.print_line(f"The cluster has stopped. To see its dashboard again: padsum up {options.output_directory}")
     return report
 
 
 def _get_job(federation: Federation) -> JobSpec:
-    if federation.job is None or not federation.job.has_builtin_head:
-        raise ConfigError("job.trainer: the demo trains the built-in head; use `padsum up` and `padsum job start`")
+    if federation.job is None or not federation.job.has_data:
+        raise ConfigError("job.backbone: the demo trains on its own data; use `padsum up` and `padsum job start`")
     return federation.job
 
 
@@ -106,7 +119,7 @@ def _check_options(options: DemoOptions) -> None:
 def _check_output_directory(options: DemoOptions) -> None:
     """Refuse to replace a result or a data set. An interrupted import is no data set yet, and is resumed."""
     directory = options.output_directory
-    paths = [directory / name for name in (CLUSTER_DIRECTORY_NAME, REPORT_FILE_NAME, MODEL_FILE_NAME)]
+    paths = [directory / name for name in (CLUSTER_DIRECTORY_NAME, REPORT_FILE_NAME, PAGE_FILE_NAME, MODEL_FILE_NAME)]
     paths += filter(is_dataset, options.hospital_data_directories)
     needs_import = options.source_path is None or not is_dataset(options.source_path)
     if needs_import and is_dataset(options.import_directory):
@@ -118,14 +131,27 @@ def _check_output_directory(options: DemoOptions) -> None:
             )
 
 
-def _prepare_data(options: DemoOptions, display: Display) -> Dataset:
+def _find_image_size(options: DemoOptions) -> int | None:
+    """Return the size of the images that the import must keep for a model on pixels."""
+    job = _get_job(build_federation(options.hospital_count, options.round_count, options.overrides))
+    if not job.has_module:
+        return None
+    # The labels and features are still the defaults here. A real defect is reported when the job starts.
+    with suppress(TrainerError), open_plugin(job, job.trainer) as plugin:
+        return plugin.describe_model().image_size
+    return None
+
+
+def _prepare_data(options: DemoOptions, image_size: int | None, display: Display) -> Dataset:
     if options.source_path is None:
         display.print_line("Data: SYNTHETIC chest images, drawings without medical meaning. --data takes real ones.")
     else:
         display.print_line(f"Data: {options.source_path}")
         display.print_line(PATIENT_ASSUMPTION)
     with display.show_progress("Embedding") as report_progress:
-        dataset = prepare_dataset(options.source_path, options.import_directory, options.backbone_name, report_progress)
+        dataset = prepare_dataset(
+            options.source_path, options.import_directory, options.backbone_name, report_progress, image_size
+        )
     parts = partition_dataset(dataset, options.hospital_count, options.seed)
     for part, data_directory in zip(parts, options.hospital_data_directories, strict=True):
         save_dataset(data_directory, part)
@@ -182,6 +208,11 @@ async def _train_model(
     return status, model, time.monotonic() - started_at
 
 
+async def _fetch_job_results(cluster: LocalCluster) -> tuple[GlobalModel, list[tuple[str, int, bool]]]:
+    async with OperatorClient(cluster.load_operator_config()) as client:
+        return await fetch_job_results(client, None)
+
+
 def _describe_report(report: DemoReport, output_directory: Path, display: Display) -> None:
     display.print_line(
         f"Saved {report.saved_rounds} rounds ({report.abandoned_rounds} abandoned) in {report.training_s:.0f} s, with "
@@ -190,6 +221,7 @@ def _describe_report(report: DemoReport, output_directory: Path, display: Displa
     kind = "synthetic " if report.is_synthetic else ""
     display.print_line(f"Test AUC on {report.test_examples:,} {kind}images: {_format_auc(report.test_auc)}")
     display.print_line(f"Wrote {output_directory / REPORT_FILE_NAME} and {output_directory / MODEL_FILE_NAME}.")
+    display.print_line(f"Metrics and plots: {output_directory / PAGE_FILE_NAME}")
 
 
 def _format_auc(auc: float | None) -> str:

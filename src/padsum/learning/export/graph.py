@@ -1,5 +1,6 @@
 """Construction of one ONNX graph from operators and whole models."""
 
+from collections.abc import Iterable
 from typing import Any, Final
 
 import numpy as np
@@ -14,11 +15,13 @@ _MIN_OPSET_VERSION: Final = 13
 class GraphBuilder:
     """A string names a tensor of the graph. Any other operand becomes a float32 or int64 constant."""
 
-    def __init__(self) -> None:
+    def __init__(self, models: Iterable[onnx.ModelProto] = ()) -> None:
+        """`models` are those that will be added. All are converted to the highest of their operator set versions."""
+        versions = [opset.version for model in models for opset in model.opset_import if not opset.domain]
         self._nodes: list[onnx.NodeProto] = []
         self._initializers: list[onnx.TensorProto] = []
         self._functions: list[onnx.FunctionProto] = []
-        self._opset_versions = {"": _MIN_OPSET_VERSION}
+        self._opset_versions = {"": max([_MIN_OPSET_VERSION, *versions])}
         self._ir_version = 8
 
     def add_node(self, operator: str, *operands: str | ArrayLike, **attributes: Any) -> str:
@@ -29,26 +32,27 @@ class GraphBuilder:
         return output
 
     def add_model(self, model: onnx.ModelProto, operand: str, row_shape: tuple[int, ...]) -> str:
-        """Apply the graph's only foreign model to `operand` (batch, *row_shape). Return its flattened first output."""
-        if any(not opset.domain and opset.version < _MIN_OPSET_VERSION for opset in model.opset_import):
-            model = onnx.version_converter.convert_version(model, _MIN_OPSET_VERSION)
-        model = onnx.compose.add_prefix(model, "model/")
+        """Apply a foreign model to `operand` (batch, *row_shape). Return its flattened first output."""
+        if any(not opset.domain and opset.version < self._opset_versions[""] for opset in model.opset_import):
+            model = onnx.version_converter.convert_version(model, self._opset_versions[""])
+        output = f"model_{len(self._nodes)}"
+        model = onnx.compose.add_prefix(model, f"{output}/")
         self._opset_versions |= {opset.domain: opset.version for opset in model.opset_import}
         self._ir_version = max(self._ir_version, model.ir_version)
         self._functions += model.functions
         self._initializers += model.graph.initializer
         weight_names = {tensor.name for tensor in model.graph.initializer}
         (model_input,) = (value for value in model.graph.input if value.name not in weight_names)
-        nodes = [*model.graph.node, helper.make_node("Flatten", [model.graph.output[0].name], ["model_output"])]
+        nodes = [*model.graph.node, helper.make_node("Flatten", [model.graph.output[0].name], [output])]
         if (batch_size := model_input.type.tensor_type.shape.dim[0].dim_value) <= 0:
             self._nodes += [helper.make_node("Identity", [operand], [model_input.name]), *nodes]
-            return "model_output"
+            return output
         # The model takes exactly `batch_size` rows, so it runs once per chunk of the zero-padded batch.
         row_count = self.add_node("Gather", self.add_node("Shape", operand), [0])
         padding_count = self.add_node("Mod", self.add_node("Neg", row_count), [batch_size])
         pads = self.add_node("Concat", [0] * (len(row_shape) + 1), padding_count, [0] * len(row_shape), axis=0)
         chunks = self.add_node("Reshape", self.add_node("Pad", operand, pads), [-1, batch_size, *row_shape])
-        body = helper.make_graph(nodes, "chunk", [model_input], [describe_tensor("model_output", (batch_size, None))])
+        body = helper.make_graph(nodes, "chunk", [model_input], [describe_tensor(output, (batch_size, None))])
         outputs = self.add_node("Flatten", self.add_node("Scan", chunks, body=body, num_scan_inputs=1), axis=2)
         return self.add_node("Slice", outputs, [0], row_count, [0])
 

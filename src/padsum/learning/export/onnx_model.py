@@ -2,13 +2,12 @@
 
 import json
 import math
-from collections.abc import Sequence
-from dataclasses import dataclass
 from typing import Final
 
 import numpy as np
 import onnx
 import onnxruntime
+from numpy.typing import NDArray
 
 from padsum.datasets.backbones.backbone import Backbone, OnnxConvertible, embed_images
 from padsum.datasets.backbones.builtin import LOG_OFFSET, BuiltinBackbone
@@ -16,9 +15,12 @@ from padsum.datasets.backbones.loading import load_model_backbone
 from padsum.datasets.pixels import prepare_pixels
 from padsum.datasets.synthetic import draw_examples
 from padsum.errors import ConfigError, PadsumError
+from padsum.learning.calibration import NO_CALIBRATION, calibrate_scores
+from padsum.learning.evaluation import MAX_LOGIT
 from padsum.learning.export.graph import GraphBuilder, describe_tensor
 from padsum.learning.export.tensors import get_named_tensors
-from padsum.learning.head import BuiltinHead
+from padsum.learning.plugins.prediction import open_plugin, open_predictor
+from padsum.learning.trainer import Inputs
 from padsum.learning.weights import Weights
 
 INPUT_NAME: Final = "images"
@@ -27,56 +29,65 @@ MAX_DIFFERENCE: Final = 1e-4
 _PROBE_IMAGE_COUNT: Final = 3
 
 
-@dataclass(frozen=True)
-class Calibration:
-    """One value per label, for probability = sigmoid(scale * logit + offset)."""
-
-    scales: Sequence[float]
-    offsets: Sequence[float]
-
-
-def serialize_onnx_model(
-    weights: Weights, backbone_name: str | None = None, calibration: Calibration | None = None
-) -> bytes:
+def serialize_onnx_model(weights: Weights, backbone_name: str | None = None, trainer_path: str | None = None) -> bytes:
     """Return a self-contained ONNX file. `backbone_name` is needed only for `onnx:FILE[@SIZE]`."""
     job = weights.job
-    if not job.has_builtin_head:
+    if not job.clips_patients:
         raise ConfigError(f"job.trainer={job.trainer!r} has no ONNX form; export the model as safetensors")
-    label_count = len(job.labels)
-    calibration = calibration or Calibration([1.0] * label_count, [0.0] * label_count)
-    for name, values in vars(calibration).items():
-        if np.shape(values) != (label_count,) or not np.isfinite(values).all():
-            raise ConfigError(f"calibration.{name}={values!r} must be {label_count} finite numbers")
-    backbone = load_model_backbone(job.backbone, job.feature_count, backbone_name)
-
-    builder = GraphBuilder()
-    features, image_shape = _add_backbone(builder, backbone)
-    logits = _add_head(builder, builder.add_standardization(features, job.feature_count), weights)
-    logits = builder.add_node("Mul", logits, np.array(calibration.scales, float))
-    logits = builder.add_node("Add", logits, np.array(calibration.offsets, float))
-    model = builder.build_model(
-        describe_tensor(INPUT_NAME, ("batch", *image_shape)),
-        builder.add_node("Sigmoid", logits),
-        describe_tensor(OUTPUT_NAME, ("batch", label_count)),
-    )
-    metadata = {"labels": json.dumps(job.labels), "backbone": job.backbone, "job_name": job.name}
-    onnx.helper.set_model_props(model, metadata | {"round_count": str(weights.round_count)})
-    content: bytes = model.SerializeToString()
-    _verify_model(content, weights, backbone, calibration)
+    backbone = None if job.image_size else load_model_backbone(job.backbone, job.feature_count, backbone_name)
+    size = backbone.image_size if backbone else job.image_size or 0
+    images = np.stack([prepare_pixels(image, size) for image, _ in draw_examples(_PROBE_IMAGE_COUNT)])
+    inputs: Inputs = embed_images(backbone, images) if backbone else np.rint(images * 255).astype(np.uint8)
+    if job.has_builtin_head:
+        with open_predictor(weights, trainer_path) as predict:
+            module, scores = None, predict(inputs)
+    else:
+        with open_plugin(job, trainer_path) as trainer:
+            module = onnx.load_from_string(trainer.serialize_onnx(weights.parameters))
+            scores = trainer.predict(weights.parameters, inputs)
+    content: bytes = _build_model(weights, backbone, module, size).SerializeToString()
+    _verify_model(content, images, calibrate_scores(scores, weights.calibration))
     return content
 
 
-def _add_backbone(builder: GraphBuilder, backbone: Backbone) -> tuple[str, tuple[int, int, int]]:
-    """Return the features before standardization, and the shape of one input image."""
-    size = backbone.image_size
-    if isinstance(backbone, BuiltinBackbone):
-        return _add_builtin_backbone(builder, backbone), (1, size, size)
-    if not isinstance(backbone, OnnxConvertible):
+def _build_model(
+    weights: Weights, backbone: Backbone | None, module: onnx.ModelProto | None, size: int
+) -> onnx.ModelProto:
+    """`module` is a user's head, or without `backbone` the whole model."""
+    job, image_shape, backbone_model = weights.job, (1, size, size), None
+    if isinstance(backbone, OnnxConvertible):
+        image_shape = (backbone.channel_count, size, size)
+        backbone_model = onnx.load_from_string(backbone.serialize_onnx())
+    builder, rows = GraphBuilder(item for item in (backbone_model, module) if item is not None), INPUT_NAME
+    if backbone_model is not None:
+        maps = builder.add_node(
+            "Reshape", builder.add_model(backbone_model, rows, image_shape), [0, job.feature_count, -1]
+        )
+        rows = builder.add_node("Flatten", builder.add_node("GlobalAveragePool", maps))
+    elif isinstance(backbone, BuiltinBackbone):
+        rows = _add_builtin_backbone(builder, backbone)
+    elif backbone is not None:
         raise ConfigError(f"backbone={backbone.identity!r} has no ONNX form")
-    image_shape = (backbone.channel_count, size, size)
-    output = builder.add_model(onnx.load_from_string(backbone.serialize_onnx()), INPUT_NAME, image_shape)
-    maps = builder.add_node("Reshape", output, [0, backbone.feature_count, -1])
-    return builder.add_node("Flatten", builder.add_node("GlobalAveragePool", maps)), image_shape
+    if backbone is not None:
+        rows = builder.add_standardization(rows, job.feature_count)
+    else:  # Training and `predict` use images of 8 bits.
+        rows = builder.add_node("Div", builder.add_node("Round", builder.add_node("Mul", rows, 255.0)), 255.0)
+    if module is None:
+        logits = _add_head(builder, rows, weights)
+    else:
+        logits = builder.add_model(module, rows, (job.feature_count,) if backbone else image_shape)
+    if calibration := [item or NO_CALIBRATION for item in weights.calibration]:
+        logits = builder.add_node("Clip", logits, -MAX_LOGIT, MAX_LOGIT)
+        logits = builder.add_node("Mul", logits, [float(item.scale) for item in calibration])
+        logits = builder.add_node("Add", logits, [float(item.offset) for item in calibration])
+    model = builder.build_model(
+        describe_tensor(INPUT_NAME, ("batch", *image_shape)),
+        builder.add_node("Sigmoid", logits),
+        describe_tensor(OUTPUT_NAME, ("batch", len(job.labels))),
+    )
+    metadata = {"labels": json.dumps(job.labels), "backbone": job.backbone, "job_name": job.name}
+    onnx.helper.set_model_props(model, metadata | {"round_count": str(weights.round_count)})
+    return model
 
 
 def _add_builtin_backbone(builder: GraphBuilder, backbone: BuiltinBackbone) -> str:
@@ -102,11 +113,8 @@ def _add_head(builder: GraphBuilder, features: str, weights: Weights) -> str:
     return builder.add_node("ReduceSum", builder.add_node("Mul", hidden, tensors["output.weight"]), [-1], keepdims=0)
 
 
-def _verify_model(content: bytes, weights: Weights, backbone: Backbone, calibration: Calibration) -> None:
+def _verify_model(content: bytes, images: Inputs, expected: NDArray[np.floating]) -> None:
     """Run the graph against the computation of `padsum predict`; a converter can change a model without an error."""
-    images = np.stack([prepare_pixels(image, backbone.image_size) for image, _ in draw_examples(_PROBE_IMAGE_COUNT)])
-    logits = BuiltinHead(weights.job).compute_logits(weights.parameters, embed_images(backbone, images))
-    expected = np.exp(-np.logaddexp(0, -logits * np.array(calibration.scales) - np.array(calibration.offsets)))
     session = onnxruntime.InferenceSession(content, providers=["CPUExecutionProvider"])
     (actual,) = session.run(None, {INPUT_NAME: images[:, None].repeat(session.get_inputs()[0].shape[1], axis=1)})
     if not (difference := np.abs(actual - expected).max()) <= MAX_DIFFERENCE:

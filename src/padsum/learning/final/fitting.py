@@ -5,7 +5,7 @@ from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy import optimize, special
+from scipy import optimize, special  # type: ignore[import-untyped]
 
 from padsum.learning.calibration import LabelCalibration
 from padsum.learning.final.statistic import CALIBRATION_THRESHOLDS, COUNT, PREVALENCE_COUNT, THRESHOLD_COUNT, FinalSum

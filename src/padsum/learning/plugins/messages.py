@@ -118,7 +118,7 @@ def reference_array(array: NDArray[Any], dtype: DataType = "float32") -> Array:
     # The base of a slice of a memory map is the parent array, so only the whole file passes this test.
     if isinstance(array, np.memmap) and isinstance(array.base, mmap.mmap):
         return MappedArray(str(array.filename))
-    return copy_array(array, "uint8" if array.ndim == 3 else dtype)
+    return copy_array(array, "uint8" if np.ndim(array) == 3 else dtype)
 
 
 def send_message(connection: socket.socket, message: Request | Reply, deadline: float | None = None) -> None:

@@ -3,34 +3,48 @@
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
 from functools import partial
-from typing import TypeAlias
+from typing import Final, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.errors import ConfigError
+from padsum.datasets.dataset import Dataset
+from padsum.errors import ConfigError, PadsumError
+from padsum.learning.admission import get_data_fields
 from padsum.learning.head import BuiltinHead
+from padsum.learning.job import JobSpec
 from padsum.learning.plugins.isolation import IsolatedTrainer
-from padsum.learning.settings import LearningSettings
-from padsum.learning.trainer import FloatArray, TrainerContext
+from padsum.learning.trainer import Inputs, create_context
 from padsum.learning.weights import Weights
 
-Predictor: TypeAlias = Callable[[FloatArray], NDArray[np.floating]]
+_TIMEOUT_S: Final = 86_400.0  # A model on pixels may need hours for a whole data set, and the user can interrupt it.
+
+Predictor: TypeAlias = Callable[[Inputs], NDArray[np.floating]]
 
 
 @contextmanager
 def open_predictor(weights: Weights, trainer_path: str | None) -> Iterator[Predictor]:
-    """Yield a function from features to probabilities. A model file never decides which code runs."""
+    """Yield a function from features, or images, to probabilities before calibration."""
     job = weights.job
     if job.has_builtin_head:
         if trainer_path not in (None, job.trainer):
             raise ConfigError(f"--trainer={trainer_path!r} does not apply: the model has the built-in head")
         yield partial(BuiltinHead(job).predict, weights.parameters)
         return
+    with open_plugin(job, trainer_path) as trainer:
+        yield partial(trainer.predict, weights.parameters)
+
+
+def open_plugin(job: JobSpec, trainer_path: str | None) -> closing[IsolatedTrainer]:
+    """`trainer_path` must come from the user: a model file never decides which code runs."""
     if trainer_path is None:
         raise ConfigError(
             f"the model was trained with the plug-in {job.trainer!r}; if you trust that code, name it with --trainer"
         )
-    context = TrainerContext(job.feature_count, job.labels, job.trainer_options)
-    with closing(IsolatedTrainer(trainer_path, context, LearningSettings().trainer_timeout_s)) as trainer:
-        yield partial(trainer.predict, weights.parameters)
+    return closing(IsolatedTrainer(trainer_path, create_context(job), _TIMEOUT_S))
+
+
+def check_dataset(job: JobSpec, dataset: Dataset) -> None:
+    for name, value in get_data_fields(job, dataset).items():
+        if value != getattr(job, name):
+            raise PadsumError(f"{name}={value!r} differs from the model's {getattr(job, name)!r}")

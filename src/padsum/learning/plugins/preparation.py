@@ -3,7 +3,14 @@
 from msgspec.structs import replace
 
 from padsum.learning.job import IMAGE_BACKBONE_PREFIX, JobSpec
+from padsum.learning.plugins.loading import FLOWER_PREFIX
 from padsum.learning.trainer import FloatArray, Plugin, describe_plugin
+
+
+def set_partition_count(job: JobSpec, partition_count: int) -> JobSpec:
+    if not job.trainer.startswith(FLOWER_PREFIX):
+        return job
+    return replace(job, trainer_options={"num-partitions": partition_count, **job.trainer_options})
 
 
 def prepare_job(job: JobSpec, plugin: Plugin) -> tuple[JobSpec, FloatArray]:

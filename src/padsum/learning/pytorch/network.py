@@ -15,9 +15,9 @@ from padsum.learning.trainer import TrainerError
 
 CENTER_NAME: Final = "center"
 # All flat parameters share one learning rate and one noise deviation. These factors make both fit each tensor.
-_VECTOR_SCALE: Final = 0.15
+_VECTOR_SCALE: Final = 0.3
 _LATER_LAYER_SCALE: Final = 0.3
-_FIRST_LAYER_GAIN: Final = 0.9
+_FIRST_LAYER_GAIN: Final = 0.8
 _ENCODER_SCALE: Final = 0.3
 _MIN_GAIN: Final = 0.05
 _GAIN_ROW_COUNT: Final = 256
@@ -72,7 +72,7 @@ class Network(nn.Module):  # type: ignore[misc, unused-ignore]
         logits: Tensor = self.head(features * math.sqrt(self.center.numel()))
         return logits.unsqueeze(1) if logits.ndim == 1 else logits
 
-    def build_layouts(self, label_count: int) -> tuple[TensorLayout, ...]:
+    def build_layouts(self) -> tuple[TensorLayout, ...]:
         """Return the center and the trained tensors, in the order of the flat parameters."""
         tensors = {name: tensor for name, tensor in self.named_parameters() if tensor.requires_grad}
         if not tensors:
@@ -80,10 +80,7 @@ class Network(nn.Module):  # type: ignore[misc, unused-ignore]
         first_name = next((name for name, item in tensors.items() if name.startswith("head.") and item.ndim > 1), None)
         layouts = [TensorLayout(CENTER_NAME, tuple(self.center.shape))]
         for name, tensor in tensors.items():
-            if tensor.ndim < 2:
-                scale = _VECTOR_SCALE / math.sqrt(label_count)
-            else:
-                scale = _LATER_LAYER_SCALE / math.sqrt(tensor[0].numel())
+            scale = _VECTOR_SCALE if tensor.ndim < 2 else _LATER_LAYER_SCALE / math.sqrt(tensor[0].numel())
             if name == first_name:
                 scale = _FIRST_LAYER_GAIN / max(self._measure_gain(tensor), _MIN_GAIN * math.sqrt(tensor[0].numel()))
             elif name.startswith("encoder."):

@@ -30,6 +30,9 @@ _BATCH_GRADIENT_COUNT: Final = 2**24
 _PROBE_ROW_COUNT: Final = 5
 _ONNX_OPSET_VERSION: Final = 18
 _SHARED_EXPONENT = 0.5
+_BOUNDED_VECTOR_SCALE: Final = (
+    0.5  # The gradient of a bias mostly reflects prevalences, and would use up the norm bound.
+)
 
 Result = TypeVar("Result")
 
@@ -56,7 +59,7 @@ class ModuleTrainer:
                         f"the head returns shape={shape}; expected {_PROBE_ROW_COUNT, self._label_count}"
                     )
             check_row_independence(network, lambda rows: network(network.run_stem(rows)), self._probe)
-            layouts = network.build_layouts(self._label_count)
+            layouts = network.build_layouts()
             if [(item.name, item.shape) for item in context.tensors] == [(item.name, item.shape) for item in layouts]:
                 layouts = context.tensors  # A measured scale can differ between machines.
             scales = {layout.name: layout.scale for layout in layouts[1:]}
@@ -103,6 +106,9 @@ class ModuleTrainer:
         if not sums:
             raise TrainerError("the gradient of every image has failed")
         layouts = self._description.tensors[1:]
+        for item in layouts:
+            if clip.label_norm is not None and len(item.shape) < 2:
+                sums[item.name] *= _BOUNDED_VECTOR_SCALE / math.sqrt(self._label_count)
         if clip.label_norm is not None and self._label_count > 1:
             self._clipper.center_sums(sums, float(weights.sum()), self._label_count)
             # The rows of the output layer belong to one label each. All other tensors mix the labels.

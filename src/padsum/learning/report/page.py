@@ -1,7 +1,7 @@
 """The content of a report, and its HTML page."""
 
 import statistics
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Final
 from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
@@ -12,6 +12,7 @@ from padsum.learning.curve import build_curve
 from padsum.learning.final.metrics import Estimate, LabelMetrics, compute_federated_metrics
 from padsum.learning.final.weighting import get_max_class_weight
 from padsum.learning.job import JobSpec
+from padsum.learning.model import GlobalModel
 from padsum.learning.privacy.accounting import compute_spent_epsilon
 from padsum.learning.progress import MIN_FINAL_JOB_ROUNDS, JobProgress
 from padsum.learning.report.markup import add_element, add_table
@@ -59,6 +60,17 @@ def compute_test_metrics(progress: JobProgress) -> dict[str, LabelMetrics | None
     return dict(zip(progress.job.labels, compute_federated_metrics(final.validation, final.test), strict=True))
 
 
+def build_job_report(model: GlobalModel, participation: Iterable[tuple[str, int, bool]]) -> Report:
+    final = model.progress.final_evaluation
+    return Report(
+        model.job,
+        model.round_count if final is None else final.round_count,
+        compute_test_metrics(model.progress),
+        hospitals=tuple(HospitalParticipation(*row) for row in participation),
+        progress=model.progress,
+    )
+
+
 def render_page(report: Report) -> bytes:
     job, progress = report.job, report.progress
     root = Element("html", lang="en")
@@ -93,7 +105,7 @@ def render_page(report: Report) -> bytes:
 def _add_federated_results(body: Element, progress: JobProgress, metrics: Mapping[str, LabelMetrics | None]) -> None:
     add_element(body, "h2", "Test split of the federation")
     if (final := progress.final_evaluation) is None or final.test is None:
-        text = f"No result: the test round is the last of a job with evaluations and {MIN_FINAL_JOB_ROUNDS} rounds or more."
+        text = f"No result: a test round ends a job with evaluations and {MIN_FINAL_JOB_ROUNDS} rounds or more."
         add_element(body, "p", text)
         return
     text = (
@@ -164,7 +176,7 @@ def _describe_privacy(progress: JobProgress) -> str:
     if not privacy.enabled:
         return text + "Differential privacy was off: the sums, the model and this report can reveal single patients."
     return text + (
-        "All sums together, and so the model and the federation's figures in this report, are differentially private for "
+        "All sums together, and so the model and the federation's figures here, are differentially private for "
         f"adding or removing one patient at one hospital, with epsilon {privacy.epsilon:g} and delta {privacy.delta:g} "
         f"(spent: epsilon {compute_spent_epsilon(progress):.2f}), provided that no more hospitals collude than the "
         "federation's threshold. Other jobs on the same patients add to this. "

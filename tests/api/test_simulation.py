@@ -1,0 +1,95 @@
+import csv
+import os
+from pathlib import Path
+
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from padsum import api
+from padsum.datasets.images import decode_image
+from padsum.datasets.preparation import prepare_dataset
+from padsum.datasets.synthetic import write_synthetic_archive, write_synthetic_directory
+from padsum.errors import PadsumError
+from tests.support.cluster import run_padsum
+
+
+@pytest.fixture(scope="module")
+def data(tmp_path_factory):
+    root = tmp_path_factory.mktemp("api")
+    write_synthetic_archive(root / "images.npz", 2000)
+    write_synthetic_directory(root / "images", 4, 1, 1, print)
+    prepare_dataset(root / "images.npz", root / "data", "builtin", print, image_size=24)
+    return root / "data"
+
+
+@pytest.mark.parametrize("trainer_name", [None, "HEAD_TRAINER", "PIXEL_TRAINER"])
+def test_simulated_model_is_calibrated_alike_in_predict_onnx_and_the_local_report(data, tmp_path, trainer_name):
+    onnxruntime = pytest.importorskip("onnxruntime")
+    trainer = getattr(pytest.importorskip("tests.support.torch_models"), trainer_name) if trainer_name else "builtin"
+    job = api.build_job(data, rounds=30, trainer=trainer, parameter_count=5000, privacy={"epsilon": 100})
+    result = api.simulate_job(job, data, hospital_count=12)
+    exact, federated = (item["pneumonia"].estimates for item in (result.exact_metrics, result.test_metrics))
+    assert exact["auc"].value > 0.7
+    assert federated["auc"].value == pytest.approx(exact["auc"].value, abs=0.06)
+    for name in ("model.onnx", "model.safetensors"):
+        api.save_model(result.model, tmp_path / name, trainer=trainer)
+    paths = sorted((data.parent / "images").glob("*.png"))
+    output = run_padsum("predict", tmp_path / "model.safetensors", *paths, "--trainer", trainer).stdout
+    images = np.stack(
+        [decode_image(path.read_bytes(), result.model.job.image_size or 96).pixels[None] for path in paths]
+    )
+    (actual,) = onnxruntime.InferenceSession(tmp_path / "model.onnx").run(None, {"images": images})
+    assert actual[:, 0] == pytest.approx(
+        [float(row["pneumonia"]) for row in csv.DictReader(output.splitlines())], abs=1e-4
+    )
+    report = api.build_report(tmp_path / "model.safetensors", data=data, trainer=trainer)
+    assert report.local_metrics["pneumonia"].estimates["brier"].value == pytest.approx(exact["brier"].value, abs=1e-5)
+    assert exact["mean_probability"].value == pytest.approx(exact["prevalence"].value, abs=0.25)
+
+
+def test_safetensors_load_into_the_users_own_module(data, tmp_path):
+    torch, models = pytest.importorskip("torch"), pytest.importorskip("tests.support.torch_models")
+    from padsum.learning.examples.torch_head import create_model
+    from padsum.learning.plugins.loading import load_trainer
+    from padsum.learning.trainer import create_context
+
+    weights = api.simulate_job(
+        api.build_job(data, rounds=4, trainer=models.HEAD_TRAINER), data, hospital_count=12
+    ).model
+    api.save_model(weights, tmp_path / "model")
+    tensors = {name: torch.tensor(array) for name, array in safetensors.numpy.load_file(tmp_path / "model").items()}
+    context, features, normalize = create_context(weights.job), torch.randn(4, 576), torch.nn.functional.normalize
+    head = create_model(context)
+    head.load_state_dict({name.removeprefix("head."): item for name, item in tensors.items() if "head." in name})
+    actual = head(normalize(normalize(features) - tensors["center"]) * 576**0.5).sigmoid().detach()
+    expected = load_trainer(models.HEAD_TRAINER, context).predict(weights.parameters, features.numpy())
+    np.testing.assert_allclose(actual, expected, atol=1e-5)
+    with pytest.raises(PadsumError, match="exists"):
+        api.save_model(weights, tmp_path / "model")
+    with pytest.raises(PadsumError, match="name it with --trainer"):
+        api.save_model(weights, tmp_path / "model.onnx")
+
+
+@pytest.mark.parametrize(
+    ("settings", "options", "message"),
+    [
+        ({"round": 5}, {}, "round"),
+        ({"privacy": {"epsilon": -1}}, {}, "epsilon=-1"),
+        ({"labels": ["mass"]}, {}, "job.labels"),
+        ({"backbone": "images@96"}, {}, "--keep-images --image-size 96"),
+        ({}, {"hospital_count": 5}, "5"),
+        ({}, {"dropout_count": 30}, "dropout_count=30"),
+    ],
+)
+def test_bad_input_is_named(data, settings, options, message):
+    with pytest.raises(PadsumError, match=message):
+        api.simulate_job(api.build_job(data, **settings), data, **options)
+
+
+@pytest.mark.skipif("PADSUM_TEST_DATA" not in os.environ, reason="needs the real X-rays")
+def test_plain_module_learns_the_real_xrays_under_default_privacy(tmp_path):
+    trainer = pytest.importorskip("tests.support.torch_models").HEAD_TRAINER
+    prepare_dataset(Path(os.environ["PADSUM_TEST_DATA"], "pneumonia_96.npz"), tmp_path, "builtin", print)
+    result = api.simulate_job(api.build_job(tmp_path, rounds=60, trainer=trainer), tmp_path)
+    assert result.exact_metrics["pneumonia"].estimates["auc"].value > 0.89

@@ -1,0 +1,62 @@
+import dataclasses
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from padsum.datasets.partition import partition_dataset
+from padsum.learning.model import create_model, load_model
+from padsum.learning.report.page import build_job_report, compute_test_metrics, render_page
+from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
+from padsum.learning.weights import get_tested_weights, get_weights
+from tests.support.learning import NO_PRIVACY, advance_model, advance_to, build_dataset, build_job
+
+
+class DriftingTrainer:
+    """Feature 0 decides the label. Each round adds 1 to the parameter, which gives feature 1 more weight."""
+
+    def __init__(self, drift):
+        self.drift = drift
+
+    def train(self, parameters, examples, seed):
+        return parameters + 1
+
+    def predict(self, parameters, features):
+        weight = 0.5 + self.drift * parameters[0]
+        return 1 / (1 + np.exp(-(features[:, :1] + 3 + weight * (features[:, 1:2] + 2.7))))
+
+
+def train_model(drift, **fields):
+    job = build_job(rounds=22, trainer="drift:ing", optimizer="fedavg", clip_norm=1, **fields)
+    parts = partition_dataset(dataclasses.replace(build_dataset(30_000), label_names=job.labels), 60, concentration=10)
+    contributors = create_contributors(job, parts, [DriftingTrainer(drift)])
+    *_, last_round = simulate_rounds(create_model(job, np.zeros(1, np.float32)), contributors, Participation(2))
+    return load_model(last_round.model.serialize())
+
+
+@pytest.mark.parametrize(("drift", "expected_round_count"), [(0.003, 10), (-0.003, 20)])
+def test_votes_resolve_a_difference_far_below_the_noise_of_the_auc(drift, expected_round_count):
+    assert train_model(drift).progress.best_evaluation.round_count == expected_round_count
+
+
+def test_final_rounds_describe_the_best_version_and_only_that_is_calibrated():
+    model = train_model(0.1, privacy=NO_PRIVACY)
+    assert compute_test_metrics(model.progress)["label0"].estimates["auc"].value == pytest.approx(0.775, abs=0.02)
+    assert get_tested_weights(model).round_count == 10
+    assert get_weights(model, best=True).calibration[0] is not None
+    assert get_weights(model).calibration == ()
+
+
+def test_extended_job_loses_its_calibration_until_it_ends_again():
+    model = train_model(-0.003)
+    model = model.update_job(replace(model.job, rounds=30))
+    assert get_weights(model).calibration
+    assert not get_weights(advance_model(model)).calibration
+    assert advance_to(model, "test").progress.final_evaluation.round_count == 28
+
+
+def test_names_stay_text_in_the_page():
+    name = "<script>alert(1)</script>"
+    page = render_page(build_job_report(train_model(0, name=name, labels=(name,)), [(name, 22, True)])).decode()
+    assert "<script" not in page
+    assert all(text in page for text in ("&lt;script&gt;", "epsilon 8", "Specificity", "<svg"))

@@ -1,0 +1,128 @@
+import numpy as np
+import pytest
+
+from padsum.learning.trainer import ClipSettings, TrainerContext, TrainerError
+from tests.support.learning import FEATURE_COUNT, build_examples
+
+torch = pytest.importorskip("torch")
+
+from torch import nn  # noqa: E402
+
+from padsum.learning.pytorch import TorchModel  # noqa: E402
+from padsum.learning.pytorch.trainer import ModuleTrainer  # noqa: E402
+from tests.support.torch_models import IMAGE_SIZE, create_pixel_model  # noqa: E402
+
+CONTEXT = TrainerContext(FEATURE_COUNT, ("edema", "mass", "hernia"), hospital_id=0)
+
+
+class FunctionLayer(nn.Module):
+    def __init__(self, function):
+        super().__init__()
+        self.function = function
+
+    def forward(self, rows):
+        return self.function(rows)
+
+
+class IrregularHead(nn.Module):
+    """Has a weight that is also used directly, a layer that runs twice, and one that gets several rows per image."""
+
+    def __init__(self):
+        super().__init__()
+        self.tied, self.repeated, self.per_token = nn.Linear(24, 6), nn.Linear(24, 24), nn.Linear(8, 1)
+
+    def forward(self, rows):
+        rows = self.repeated(self.repeated(self.tied(rows).tanh() @ self.tied.weight))
+        return self.per_token(rows.view(-1, 3, 8))[..., 0]
+
+
+def build_perceptron(*layers):
+    return nn.Sequential(nn.Linear(FEATURE_COUNT, 8), *layers, nn.ReLU(inplace=True), nn.Linear(8, 3))
+
+
+def sum_gradients(trainer, inputs, labels, clip, weights=None):
+    weights = np.ones(len(labels), np.float32) if weights is None else np.float32(weights)
+    return trainer.sum_gradients(trainer.get_initial_parameters(), inputs, labels, weights, clip)
+
+
+@pytest.mark.parametrize("create_head", [lambda: build_perceptron(nn.LayerNorm(8)), IrregularHead])
+@pytest.mark.parametrize("clip_norm", [0.05, 100])
+def test_sum_equals_that_of_separate_backward_passes(create_head, clip_norm):
+    head, examples, positive_weights = create_head(), build_examples(12, 3), torch.tensor([1.0, 2, 3])
+    examples.labels[::2, 1] = -1
+    trainer = ModuleTrainer(lambda _: TorchModel(head, nn.BCEWithLogitsLoss(pos_weight=positive_weights)), CONTEXT)
+    scales, expected = [layout.scale for layout in trainer.describe_model().tensors[1:]], 0
+    for row, labels in zip(torch.tensor(examples.features), torch.tensor(examples.labels).float(), strict=True):
+        logits = head(row[None] / row.norm() * FEATURE_COUNT**0.5)[0]
+        losses = nn.BCEWithLogitsLoss(reduction="none", pos_weight=positive_weights)(logits, labels)
+        gradients = torch.autograd.grad(losses[labels >= 0].sum(), list(head.parameters()))
+        gradient = torch.cat([item.flatten() * scale for item, scale in zip(gradients, scales, strict=True)])
+        expected -= gradient / max(gradient.norm(), clip_norm)
+    actual = sum_gradients(trainer, examples.features, examples.labels, ClipSettings(clip_norm))
+    assert np.linalg.norm(actual - expected.numpy()) < 1e-4 * expected.norm()
+
+
+@pytest.mark.parametrize("label_norm", [None, 1.4, 1000])
+def test_one_patient_moves_the_sum_by_at_most_one(label_norm):
+    trainer, record = ModuleTrainer(lambda _: build_perceptron(), CONTEXT), build_examples(1, 3)
+    clip, distances = ClipSettings(0.01, label_norm), []
+    for count in (1, 2, 10, 300):
+        for added_labels in (record.labels, 1 - record.labels):
+            features = np.repeat(np.vstack([record.features, -record.features]), [count, 4], 0)
+            labels = np.repeat(np.vstack([record.labels, added_labels]), [count, 4], 0)
+            larger = sum_gradients(trainer, features, labels, clip, [1] * count + [0.25] * 4)
+            distances.append(np.linalg.norm(larger - sum_gradients(trainer, features[:count], labels[:count], clip)))
+    assert 0.4 < max(distances) <= 1.0001
+
+
+@pytest.mark.parametrize(
+    "function",
+    [lambda rows: rows + 0 * (4 - rows[:, :1]).log(), lambda rows: rows * torch.ones(1)[(rows[:, :1] > 4).long()]],
+    ids=["nan", "exception"],
+)
+def test_failure_on_one_image_costs_only_that_image(function):
+    trainer = ModuleTrainer(lambda _: nn.Sequential(FunctionLayer(function), build_perceptron()), CONTEXT)
+    examples, clip = build_examples(20, 3), ClipSettings(0.5)
+    expected = sum_gradients(trainer, examples.features[1:], examples.labels[1:], clip)
+    examples.features[0, 0] = 1000
+    np.testing.assert_allclose(sum_gradients(trainer, examples.features, examples.labels, clip), expected, atol=1e-5)
+    scores = trainer.predict(trainer.get_initial_parameters(), examples.features)
+    assert np.isnan(scores).any(axis=1).tolist() == [True] + [False] * 19
+
+
+@pytest.mark.parametrize(
+    ("model", "message"),
+    [
+        (build_perceptron(nn.BatchNorm1d(8)), r"head\.1 \(BatchNorm1d\) mixes"),
+        (build_perceptron(nn.BatchNorm1d(8, track_running_stats=False)).eval(), r"head\.1 \(BatchNorm1d\) mixes"),
+        (build_perceptron(nn.Dropout(), nn.Softmax(dim=0), nn.LayerNorm(8)), r"head\.2 \(Softmax\) mixes"),
+        (build_perceptron(FunctionLayer(lambda rows: rows - rows.mean(0))), r"head\.1 \(FunctionLayer\) mixes"),
+        (build_perceptron(FunctionLayer(lambda rows: rows if rows.sum() else -rows)), "control flow"),
+        (nn.Linear(FEATURE_COUNT, 2), r"shape=\(5, 2\); expected \(5, 3\)"),
+        (nn.Linear(7, 3), r"rows of shape=\(24,\)"),
+        (build_perceptron().requires_grad_(False), "no parameter with requires_grad"),
+        ("text", "but got a str"),
+    ],
+)
+def test_unusable_model_is_refused_with_its_cause(model, message):
+    with pytest.raises(TrainerError, match=message):
+        ModuleTrainer(lambda _: model, CONTEXT)
+
+
+def test_dropout_applies_to_training_only():
+    trainer, examples = ModuleTrainer(lambda _: build_perceptron(nn.Dropout()), CONTEXT), build_examples(9, 3)
+    assert np.array_equal(*(trainer.predict(trainer.get_initial_parameters(), examples.features) for _ in range(2)))
+    sums = (sum_gradients(trainer, examples.features, examples.labels, ClipSettings(1)) for _ in range(2))
+    assert not np.array_equal(*sums)
+
+
+def test_frozen_layers_run_once_per_image():
+    model, calls = create_pixel_model(CONTEXT), []
+    trainer = ModuleTrainer(lambda _: model, CONTEXT)
+    model.encoder[0].register_forward_hook(lambda *_: calls.append(1))
+    images = np.random.default_rng(0).integers(0, 256, (6, IMAGE_SIZE, IMAGE_SIZE), np.uint8)
+    sums = [
+        sum_gradients(trainer, item, np.ones((6, 3), np.int8), ClipSettings(1)) for item in [images] * 3 + [~images]
+    ]
+    assert len(calls) == 2
+    assert [np.array_equal(sums[0], item) for item in sums[1:]] == [True, True, False]
