@@ -50,7 +50,7 @@ def test_job_from_start_to_export(idle_cluster, tmp_path):
     assert 5 < status.epsilon <= 8
 
     history = json.loads(run_padsum("history", directory, "--json", "--plot", tmp_path / "auc.svg").stdout)
-    assert [item["round_count"] for item in history["evaluations"]] == [round_count + 20, round_count + 40]
+    assert [item["round_count"] for item in history["evaluations"]] == [round_count + 18, round_count + 38]
     assert history["best"]["labels"][0]["auc"] > 0.9
     assert b"<circle" in (tmp_path / "auc.svg").read_bytes()
 

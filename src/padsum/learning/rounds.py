@@ -41,7 +41,10 @@ def apply_round(
                 adaptive_step=encoding.choose_adaptive_step(base.job, quantizer, total, participant_count),
             )
             scale = optimizers.get_direction_scale(base, participant_count)
-            return progress, apply_training(base, arrays, total, quantizer.step, scale)
+            job = base.job
+            is_preconditioned = job.has_builtin_head and job.hospital_level != "off" and job.block_count == 1
+            values = head.BuiltinHead(job).precondition_total(total) if is_preconditioned else total
+            return progress, apply_training(base, arrays, values, quantizer.step, scale)
         case "evaluation":
             return _choose_best(record_evaluation(base, progress, total, summary, quantizer.step), arrays)
         case "calibration" | "test":
@@ -69,7 +72,9 @@ def apply_centering(
     return progress, {"parameters": parameters}
 
 
-def apply_training(base: JobProgress, arrays: Arrays, total: IntegerVector, step: float, scale: float) -> Arrays:
+def apply_training(
+    base: JobProgress, arrays: Arrays, total: IntegerVector | FloatArray, step: float, scale: float
+) -> Arrays:
     """Take one optimizer step in the direction `total * step * scale`."""
     job, block = base.job, encoding.get_block(base)
     changed = {name: arrays[name].copy() for name in ("parameters", *optimizers.get_state_names(job))}

@@ -37,7 +37,9 @@ def get_weights(model: GlobalModel, best: bool = False) -> Weights:
     parameters, round_count = model.parameters, model.round_count
     is_calibrated = final is not None and final.training_count == progress.training_count
     # If noise leaves the last evaluation undefined, the final rounds take the latest parameters as the best.
-    if best and not is_calibrated:
+    if best and final is not None and is_calibrated:
+        round_count = final.round_count
+    elif best:
         evaluation = progress.best_evaluation
         if model.best_parameters is None or evaluation is None or evaluation.mean_auc is None:
             raise PadsumError(
