@@ -367,6 +367,7 @@ class Leader:
         self._effects.append(Send(self.sessions.get_welcomed_ids(), outcome))
         self._effects += map(Record, self.health.record_observations(round_.observations, now))
         if (phase := round_.open_phase) is not None:
+            self.timing.overdue_counts.append(len(round_.get_overdue_ids(now)))
             self.timing.round_durations_s.append(now - round_.started_at)
             timers: dict[type, PhaseTimer | None] = {Upload: phase.upload_timer, Acknowledge: phase.acknowledge_timer}
             self._ended_rounds.append(_EndedRound(round_id, now, timers, round_))

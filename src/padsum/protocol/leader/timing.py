@@ -52,6 +52,8 @@ class Timing:
         self.round_durations_s: deque[float] = deque(maxlen=DURATION_SAMPLE_COUNT)
         self.unmask_delays_s: deque[float] = deque(maxlen=DURATION_SAMPLE_COUNT)
         self._cycles_s: deque[float] = deque(maxlen=DURATION_SAMPLE_COUNT)
+        # The number of members that each recent round has waited for in vain.
+        self.overdue_counts: deque[int] = deque([0], maxlen=DURATION_SAMPLE_COUNT)
         self._opened_at: float | None = None
 
     @property
@@ -112,6 +114,9 @@ class Timing:
         if self._settings.max_active_rounds == 1 or not self.round_durations_s:
             return False
         serial_cycle_s = statistics.median(self.round_durations_s) + training_s
+        if statistics.median_low(self.overdue_counts) and self._cycles_s:
+            # Rounds wait for hospitals that hang. Those are ready sooner if they had an update before they stopped.
+            serial_cycle_s = max(serial_cycle_s, statistics.median(self._cycles_s))
         return serial_cycle_s > MIN_TRAINING_AHEAD_GAIN * max(self.period_s, training_s)
 
     def should_overlap(self) -> bool:
