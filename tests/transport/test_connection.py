@@ -4,7 +4,13 @@ from unittest.mock import Mock
 
 import pytest
 
-from padsum.transport.connection import MAX_QUEUED_FRAME_COUNT, MAX_UNSENT_BYTES, Connection, ConnectionClosedError
+from padsum.transport.connection import (
+    MAX_QUEUED_FRAME_COUNT,
+    MAX_UNSENT_BYTES,
+    Connection,
+    ConnectionClosedError,
+    abort_when_silent,
+)
 from padsum.transport.framing import CHUNK_BYTES, HEADER, PROTOCOL_VERSION, Framing
 
 FRAME_LIMIT_BYTES = 100
@@ -63,6 +69,23 @@ async def test_reading_pauses_while_frames_are_not_consumed():
         asyncio.get_running_loop().call_soon, connection.data_received, encode_frame(b"after the pause")
     )
     assert await connection.receive() == b"after the pause"
+
+
+async def test_silence_timeout_counts_bytes_and_not_whole_frames(monkeypatch):
+    connection, transport = open_connection()
+    unsent_bytes, elapsed_s = bytearray(encode_frame(bytes(FRAME_LIMIT_BYTES))), 0.0
+
+    async def receive_one_byte(duration_s):
+        nonlocal elapsed_s
+        elapsed_s += duration_s
+        if unsent_bytes:
+            connection.data_received(bytes([unsent_bytes.pop(0)]))
+
+    monkeypatch.setattr(asyncio, "sleep", receive_one_byte)
+    await abort_when_silent(connection, timeout_s=12.0)
+    assert elapsed_s == 2.0 * (HEADER.size + FRAME_LIMIT_BYTES) + 12.0
+    assert await connection.receive() == bytes(FRAME_LIMIT_BYTES)
+    transport.abort.assert_called_once()
 
 
 def test_peer_that_does_not_read_is_disconnected():

@@ -9,9 +9,7 @@ other. At most one Fence is in progress.
 """
 
 import math
-from collections import deque
 from collections.abc import Collection, Mapping, Set
-from dataclasses import dataclass
 
 from padsum.errors import PadsumError
 from padsum.events import MessageRefused, RoundAbandonCommitted, RoundOpenCommitted, RoundSaveCommitted
@@ -20,8 +18,8 @@ from padsum.masking.policy import Policy
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.history import ModelHistory
 from padsum.protocol.leader.effects import Commit, DisableAggregators, Effect, Fence, Record, Send
+from padsum.protocol.leader.ended_rounds import EndedRounds
 from padsum.protocol.leader.health import Health
-from padsum.protocol.leader.latency import PhaseTimer
 from padsum.protocol.leader.planning import RoundPlanner
 from padsum.protocol.leader.rounds import LeaderRound
 from padsum.protocol.leader.sessions import Sessions
@@ -41,7 +39,6 @@ from padsum.protocol.model import Model
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.round_messages import (
     Abandon,
-    Acknowledge,
     Decline,
     HospitalRoundMessage,
     Open,
@@ -54,22 +51,8 @@ from padsum.scheduling.settings import STOCK_LIFETIME_FACTOR, RoundSettings
 
 CHECKPOINT_PERIOD = 100
 COMMIT_RETRY_S = 0.5
-# How long after a round its spare holders may still answer before they count as failed.
-LATE_ANSWER_TIMEOUT_S = 0.3
-# The number of ended rounds whose late messages still count as measurements of latency.
-MAX_ENDED_ROUND_COUNT = 16
 # A restarted hospital is sent the whole model. Hundreds of them in one poll would delay the heartbeats by seconds.
 MAX_WELCOMES_PER_POLL = 4
-
-
-@dataclass
-class _EndedRound:
-    """`unreported_round` is released once the scheduler has its result."""
-
-    round_id: int
-    ended_at: float
-    timers: dict[type, PhaseTimer | None]
-    unreported_round: LeaderRound | None
 
 
 class Leader:
@@ -84,7 +67,7 @@ class Leader:
         policy: Policy,
         settings: RoundSettings,
         now: float,
-        checkpoint_period: int | None = None,
+        checkpoint_period: int = CHECKPOINT_PERIOD,
     ) -> None:
         self.term = term
         self.state = state
@@ -105,14 +88,14 @@ class Leader:
         self.expected_storage_problem = ""
         self.deadline = now
         self._settings = settings
-        self._checkpoint_period = checkpoint_period or CHECKPOINT_PERIOD
+        self._checkpoint_period = checkpoint_period
         self._effects: list[Effect] = []
         self._refused_commits: list[Commit] = []
         self._refusal_reason = ""
         self._retry_commits_at = math.inf
         self._fenced_hellos: list[tuple[int, Hello]] | None = None
         self._confirmed_hellos: list[tuple[int, Hello]] = []
-        self._ended_rounds: deque[_EndedRound] = deque()
+        self._ended_rounds = EndedRounds(self.sessions, self.timing)
         self._next_round_id: int | None = None
         self._is_reserving = False
         # Both are as decided for the last plan.
@@ -185,9 +168,9 @@ class Leader:
 
     def handle_disconnect(self, hospital_id: int, now: float) -> None:
         if self.sessions.remove_session(hospital_id):
-            for round_ in (*self.rounds.values(), *(ended.unreported_round for ended in self._ended_rounds)):
-                if round_ is not None:
-                    round_.handle_disconnect(hospital_id, now)
+            for round_ in self.rounds.values():
+                round_.handle_disconnect(hospital_id, now)
+            self._ended_rounds.handle_disconnect(hospital_id, now)
 
     def handle_traffic(self, silences_s: Mapping[int, float], sending_ids: Set[int], now: float) -> None:
         """`silences_s` is the time without a received byte, by hospital ID. `sending_ids` are in mid-message."""
@@ -273,11 +256,8 @@ class Leader:
             self.timing.record_upload(hospital_id, request.value_count, now - request.sent_at)
         if round_id in self.rounds:
             self._effects += self.rounds[round_id].handle_message(hospital_id, message, now, aggregator_id)
-        elif ended := next((ended for ended in self._ended_rounds if ended.round_id == round_id), None):
-            if ended.unreported_round is not None:
-                ended.unreported_round.handle_message(hospital_id, message, now)
-            elif timer := ended.timers.get(type(message)):
-                timer.record_arrival(hospital_id, now)
+        else:
+            self._ended_rounds.handle_message(hospital_id, message, now)
 
     def _poll_hellos(self) -> None:
         for hospital_id, hello in self._confirmed_hellos[:MAX_WELCOMES_PER_POLL]:
@@ -366,27 +346,10 @@ class Leader:
         self.sessions.record_round_end(round_id, self.history.model.digest, overdue_ids)
         self._effects.append(Send(self.sessions.get_welcomed_ids(), outcome))
         self._effects += map(Record, self.health.record_observations(round_.observations, now))
-        if (phase := round_.open_phase) is not None:
-            self.timing.overdue_counts.append(len(round_.get_overdue_ids(now)))
-            self.timing.round_durations_s.append(now - round_.started_at)
-            timers: dict[type, PhaseTimer | None] = {Upload: phase.upload_timer, Acknowledge: phase.acknowledge_timer}
-            self._ended_rounds.append(_EndedRound(round_id, now, timers, round_))
+        self._ended_rounds.add_round(round_, now)
 
     def _report_results(self, now: float) -> None:
-        """Tell the scheduler which holders of the ended rounds have failed, once that is known."""
-        for ended in self._ended_rounds:
-            if (round_ := ended.unreported_round) is None:
-                continue
-            # A holder that has reported the round's end will not answer any more.
-            awaited_ids = self.sessions.select_lagging_ids(round_.get_unanswered_ids(), ended.round_id)
-            due_at = ended.ended_at + LATE_ANSWER_TIMEOUT_S
-            if not self.timing.transferring_ids.isdisjoint(awaited_ids):
-                due_at += ended.ended_at - round_.started_at
-            if awaited_ids and now < due_at:
-                self.deadline = min(self.deadline, due_at)
-            else:
-                ended.unreported_round = None
-                self._effects += map(Record, self.health.record_faults(round_.observations, now))
-                self.scheduler.finish_round(ended.round_id, round_.get_result(), now)
-        while len(self._ended_rounds) > MAX_ENDED_ROUND_COUNT and self._ended_rounds[0].unreported_round is None:
-            self._ended_rounds.popleft()
+        for round_ in self._ended_rounds.pop_final_rounds(now):
+            self._effects += map(Record, self.health.record_faults(round_.observations, now))
+            self.scheduler.finish_round(round_.plan.round_id, round_.get_result(), now)
+        self.deadline = min(self.deadline, self._ended_rounds.deadline)
