@@ -21,3 +21,18 @@ The mean is 0.125 without them, 0.121 at full weight, and 0.114 with either weig
 The square root was chosen because it keeps more of a slightly late update, the common case. A lag of one round, which pipelining causes, keeps its full weight.
 
 The hospital applies the weight, since the server sees only sums. It scales the signal and not the noise, which the other participants depend on.
+
+## Overlapping rounds
+
+With overlap every update is stale, so a lag of up to two rounds now keeps its full weight. With one label that costs nothing: the test AUC over 16 splits
+was 0.9268 without and 0.9263 with two unfinished rounds. The synthetic task with 14 labels is worse conditioned, and a short job takes large steps.
+Cells are test AUCs, from two to four splits:
+
+| Rounds | Momentum, in rounds | No overlap | One unfinished round | Two |
+|---|---|---|---|---|
+| 60 | 1 | 0.645 | 0.636 | 0.626 |
+| 200 | 10 | 0.647 | | 0.643 |
+| 200 | 2 | 0.647 | | 0.647 |
+| 600 | 3 | 0.648 | | 0.647 |
+
+So momentum spans 0.7% of a job with bounded hospitals, and a job may have one unfinished earlier round per 100 of its rounds.

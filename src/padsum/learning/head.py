@@ -39,7 +39,6 @@ class BuiltinHead:
         self.center_count = job.feature_count
         self._label_count = len(job.labels)
         self._is_bounded = job.hospital_level != "off"
-        self._bias_gain = self._label_count / math.sqrt(math.sqrt(self._label_count))
         self._units_per_label = max(round(job.parameter_count / ((job.feature_count + 1) * self._label_count)), 1)
         self._matrix_shape = (job.feature_count + 1, self._label_count * self._units_per_label)
         self.parameter_count = self.center_count + math.prod(self._matrix_shape)
@@ -96,7 +95,7 @@ class BuiltinHead:
             total /= get_centered_sensitivity(self._label_count)
         groups = total.reshape(len(total), self._label_count, -1)
         if self._is_bounded:
-            groups[-1] *= _BOUNDED_BIAS_SCALE / self._bias_gain
+            groups[-1] *= _BOUNDED_BIAS_SCALE / self._label_count**0.75
             common_part = groups @ self.output_weights * np.float32(1 - _BOUNDED_UNIT_SCALE)
             groups *= _BOUNDED_UNIT_SCALE
             groups += common_part[:, :, None] * self.output_weights
@@ -113,7 +112,7 @@ class BuiltinHead:
         result = groups.astype(np.float32)
         result *= np.float32(_BOUNDED_UNIT_SCALE)
         result += common_part[:, :, None] * self._signs.astype(np.float32)
-        result[-1] *= np.float32(self._bias_gain)
+        result[-1] *= np.float32(math.sqrt(self._label_count))
         return result.ravel()
 
     def select_label(self, updates: FloatArray, label_index: int) -> FloatArray:
