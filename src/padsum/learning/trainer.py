@@ -16,14 +16,22 @@ from padsum.learning.job import JobSpec, TensorLayout
 
 __all__ = [
     "MISSING_LABEL",
+    "ClipSettings",
     "Examples",
     "FloatArray",
+    "GradientTrainer",
+    "Inputs",
+    "ModelDescription",
     "OptionValue",
+    "Plugin",
     "PredictionUnsupportedError",
     "Trainer",
     "TrainerContext",
     "TrainerError",
     "TrainerFactory",
+    "create_context",
+    "describe_plugin",
+    "select_inputs",
 ]
 
 FloatArray: TypeAlias = NDArray[np.float32]

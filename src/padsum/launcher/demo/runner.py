@@ -200,7 +200,7 @@ async def _train_model(
                 for evaluation in status.job.evaluations if status.job else ():
                     if evaluation.round_count > evaluated_round_count:
                         evaluated_round_count = evaluation.round_count
-                        auc_text = _format_auc(evaluation.mean_auc)
+                        auc_text = evaluation.format_mean_auc()
                         display.print_line(f"After round {evaluation.round_count}: validation AUC {auc_text}")
 
             dropouts = Dropouts(cluster, options.dropout_count, options.seed)

@@ -75,13 +75,15 @@ def _fit_label(rows: NDArray[np.float64]) -> LabelCalibration:
     edges = CALIBRATION_THRESHOLDS
     curves = estimate_curves(rows, edges)
     centers = np.concatenate([edges[:1], (edges[:-1] + edges[1:]) / 2, edges[-1:]])
-    summation = np.tri(len(centers))
+    # The noise of a class's curve falls with its count.
+    weights = rows[:, COUNT] / rows[:, COUNT].max()
+    summations, targets = np.tri(len(centers)) * weights[:, None, None], (curves[:, 1:] * weights[:, None]).ravel()
 
     def compute_residuals(parameters: NDArray[np.float64]) -> NDArray[np.float64]:
         shares = special.expit(parameters[0] * (centers - parameters[1]))
-        design = np.vstack([summation * (1 - shares), summation * shares])
-        masses = optimize.nnls(design, curves[:, 1:].ravel(), maxiter=100 * len(centers))[0]
-        return np.asarray(design @ masses - curves[:, 1:].ravel())
+        design = np.vstack([summations[0] * (1 - shares), summations[1] * shares])
+        masses = optimize.nnls(design, targets, maxiter=100 * len(centers))[0]
+        return np.asarray(design @ masses - targets)
 
     median = _find_quantiles(make_monotone(curves.mean(axis=0)), np.array([0.5]))[0]
     bounds = np.transpose([_SCALE_RANGE, (edges[0] - 1, edges[-1] + 1)])

@@ -1,5 +1,6 @@
 """Test metrics with 95% intervals, from the federation's noisy sums or from one site's exact scores."""
 
+from collections.abc import Callable
 from typing import Final, TypeAlias
 
 import msgspec
@@ -18,7 +19,9 @@ _REPLICATE_COUNT: Final = 400
 _INTERVAL_LEVELS: Final = (0.025, 0.975)
 # As in the Agresti-Coull interval: without them, a class with no observed error would get an interval of no width.
 _PSEUDO_PATIENT_COUNT: Final = 3
-_RELIABILITY_BIN_COUNT: Final = 6
+_TAIL_MARGIN: Final = 0.07  # The mean of a normal tail beyond the outer threshold, over the range of the thresholds.
+_RESAMPLED_BIN_COUNT: Final = 1000
+_RELIABILITY_BIN_COUNT: Final = 5
 _ROC_POINT_COUNT: Final = 200
 _PRECISION_SUBDIVISION_COUNT: Final = 8
 
@@ -77,14 +80,23 @@ class _Analysis:
     """The metrics of one label. `curves` have each class's share below each of `edges`, between 0 and 1."""
 
     def __init__(
-        self, edges: Values, bin_logits: Values, curves: Values, calibration: LabelCalibration | None, is_exact: bool
+        self,
+        edges: Values,
+        bin_logits: Values,
+        curves: Values,
+        calibration: LabelCalibration | None,
+        is_exact: bool,
+        reliability_edges: Values | None = None,
     ) -> None:
         self._curves, self._calibration = curves, calibration
         self._probabilities = (calibration or NO_CALIBRATION).compute_probabilities(bin_logits)
         self._thresholds = dict(zip(OPERATING_POINT_NAMES, calibration.thresholds, strict=True)) if calibration else {}
         self._indices = {name: int(np.searchsorted(edges, value)) + 1 for name, value in self._thresholds.items()}
-        levels = np.linspace(0, 1, _RELIABILITY_BIN_COUNT + 1)[:-1]
-        self._bin_starts = np.unique(np.searchsorted(curves.mean(axis=0), levels).clip(max=len(edges)))
+        if reliability_edges is None:
+            levels = np.arange(1, _RELIABILITY_BIN_COUNT) / _RELIABILITY_BIN_COUNT
+            reliability_edges = edges[np.searchsorted(curves.mean(axis=0)[1:-2], levels)]
+        self.reliability_edges: Values = np.unique(reliability_edges)
+        self._bin_starts = np.append(0, np.searchsorted(edges, self.reliability_edges) + 1)
         # Exact bins hold tied scores. Within a federated bin, both classes are taken as uniform.
         count = _PRECISION_SUBDIVISION_COUNT
         self._bin_fractions = np.ones((1, 1)) if is_exact else (np.arange(count)[:, None] + 0.5) / count
@@ -105,6 +117,9 @@ class _Analysis:
         for name, index in self._indices.items():
             values |= {f"{name}_sensitivity": 1 - curves[1, index], f"{name}_specificity": curves[0, index]}
         bins = np.add.reduceat(monotone_masses, self._bin_starts, axis=1)
+        # A bin that noise has emptied takes the share of its neighbors.
+        padded = np.pad(bins, ((0, 0), (1, 1)))
+        bins += 1e-6 * (padded[:, :-2] + padded[:, 2:])
         return values | {str(index): share for index, share in enumerate(bins[1] / np.maximum(bins.sum(axis=0), 1e-12))}
 
     def build_metrics(self, estimates: dict[str, Estimate], counts: Values) -> LabelMetrics:
@@ -127,7 +142,8 @@ def _analyze_noisy_rows(
 ) -> LabelMetrics:
     """A parametric bootstrap: draw new patients from the estimated distributions, and new noise."""
     edges, edge_indices = np.unique(thresholds, return_inverse=True)
-    bin_logits = np.concatenate([edges[:1], (edges[:-1] + edges[1:]) / 2, edges[-1:]])
+    margin = _TAIL_MARGIN * (edges[-1] - edges[0])
+    bin_logits = np.concatenate([edges[:1] - margin, (edges[:-1] + edges[1:]) / 2, edges[-1:] + margin])
     base_curves = fitting.make_monotone(fitting.estimate_curves(rows, thresholds))
     analysis = _Analysis(edges, bin_logits, base_curves, calibration, is_exact=False)
 
@@ -163,29 +179,43 @@ def _analyze_noisy_rows(
 def _analyze_exact_scores(
     logits: Values, labels: NDArray[np.int8], patients: NDArray[np.integer], calibration: LabelCalibration | None
 ) -> LabelMetrics:
-    bin_logits, bin_indices = np.unique(logits, return_inverse=True)
-    # Bin i + 1 holds the scores equal to edge i, so the first bin is empty.
-    cell_indices = labels.astype(int) * (len(bin_logits) + 1) + bin_indices + 1
+    distinct_logits = np.unique(logits)
+    analysis, compute_exact_values = _bin_scores(logits, labels, distinct_logits, calibration)
+    # Coarser bins change a replicate's deviation from the estimate very little, and are much faster.
+    edges = distinct_logits[:: -(-len(distinct_logits) // _RESAMPLED_BIN_COUNT)]
+    edges = np.union1d(edges, [*analysis.reliability_edges, *(calibration.thresholds if calibration else ())])
+    _, compute_values = _bin_scores(logits, labels, edges, calibration, analysis.reliability_edges)
     distinct_patients, patient_numbers = np.unique(patients, return_inverse=True)
+    generator, base_values, estimates = np.random.default_rng(0), compute_values(None), {}
+    # Exponential weights (the Bayesian bootstrap) never leave a class empty.
+    replicates = [
+        compute_values(generator.standard_exponential(len(distinct_patients))[patient_numbers])
+        for _ in range(_REPLICATE_COUNT)
+    ]
+    for name, value in compute_exact_values(None).items():
+        errors = np.quantile([item[name] for item in replicates], _INTERVAL_LEVELS) - base_values[name]
+        estimates[name] = Estimate(float(value), *np.clip(value + errors, 0, 1).tolist())
+    return analysis.build_metrics(estimates, np.bincount(labels).astype(float))
+
+
+def _bin_scores(
+    logits: Values,
+    labels: NDArray[np.int8],
+    edges: Values,
+    calibration: LabelCalibration | None,
+    reliability_edges: Values | None = None,
+) -> tuple[_Analysis, Callable[[Values | None], dict[str, float]]]:
+    """Return the analysis, and a function from the rows' weights to the metrics. No logit is below `edges[0]`."""
+    cell_indices = labels.astype(int) * (len(edges) + 1) + np.searchsorted(edges, logits, "right")
 
     def build_curves(weights: Values | None) -> tuple[Values, Values]:
-        sums = np.bincount(cell_indices, weights, 2 * len(bin_logits) + 2).reshape(2, -1).cumsum(axis=1, dtype=float)
+        sums = np.bincount(cell_indices, weights, 2 * len(edges) + 2).reshape(2, -1).cumsum(axis=1, dtype=float)
         return np.pad(sums / sums[:, -1:], ((0, 0), (1, 0))), sums[:, -1]
 
     def compute_values(weights: Values | None) -> dict[str, float]:
         curves, counts = build_curves(weights)
         return analysis.compute_values(curves, counts[1] / counts.sum(), curves)
 
-    curves, counts = build_curves(None)
-    analysis = _Analysis(bin_logits, np.append(bin_logits[0], bin_logits), curves, calibration, is_exact=True)
-    generator = np.random.default_rng(0)
-    # Exponential weights (the Bayesian bootstrap) never leave a class empty.
-    replicates = [
-        compute_values(generator.exponential(size=len(distinct_patients))[patient_numbers])
-        for _ in range(_REPLICATE_COUNT)
-    ]
-    estimates = {
-        name: Estimate(float(value), *np.quantile([item[name] for item in replicates], _INTERVAL_LEVELS).tolist())
-        for name, value in compute_values(None).items()
-    }
-    return analysis.build_metrics(estimates, counts)
+    bin_logits, curves = np.append(edges[0], edges), build_curves(None)[0]
+    analysis = _Analysis(edges, bin_logits, curves, calibration, is_exact=True, reliability_edges=reliability_edges)
+    return analysis, compute_values

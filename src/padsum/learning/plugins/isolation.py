@@ -44,6 +44,8 @@ from padsum.learning.trainer import (
 
 # Importing a deep learning framework on a loaded machine can take longer than a training call may.
 MIN_LOAD_TIMEOUT_S: Final = 120.0
+# A timeout ends the process and its cache, so a large site would otherwise never finish its first pass.
+_IMAGES_PER_TIMEOUT: Final = 10_000
 _REPLY_DECODER: Final[msgspec.msgpack.Decoder[Reply]] = msgspec.msgpack.Decoder(Reply)
 
 
@@ -112,7 +114,9 @@ class IsolatedTrainer:
         self, parameters: FloatArray, features: Inputs, replaces_failures: bool = False
     ) -> NDArray[np.floating]:
         request = PredictRequest(copy_array(parameters), reference_array(features), replaces_failures)
-        return self._call_method("predict", request, (len(features), len(self._load_request.context.label_names)))
+        return self._call_method(
+            "predict", request, (len(features), len(self._load_request.context.label_names)), _count_images(features)
+        )
 
     def describe_model(self) -> ModelDescription:
         content = self._call_method("describe_model", DescriptionRequest(), None).tobytes()
@@ -120,13 +124,13 @@ class IsolatedTrainer:
 
     def sum_features(self, parameters: FloatArray, inputs: Inputs, weights: FloatArray) -> FloatArray:
         request = FeatureSumRequest(copy_array(parameters), reference_array(inputs), copy_array(weights))
-        return self._call_method("sum_features", request, None)
+        return self._call_method("sum_features", request, None, _count_images(inputs))
 
     def sum_gradients(
         self, parameters: FloatArray, inputs: Inputs, labels: NDArray[np.int8], weights: FloatArray, clip: ClipSettings
     ) -> FloatArray:
         arrays = copy_array(parameters), reference_array(inputs), copy_array(weights), reference_array(labels, "int8")
-        return self._call_method("sum_gradients", GradientSumRequest(*arrays, clip), None)
+        return self._call_method("sum_gradients", GradientSumRequest(*arrays, clip), None, _count_images(inputs))
 
     def serialize_onnx(self, parameters: FloatArray) -> bytes:
         return self._call_method("serialize_onnx", OnnxRequest(copy_array(parameters)), None).tobytes()
@@ -140,7 +144,7 @@ class IsolatedTrainer:
             self._kill_process()
 
     def _call_method(
-        self, method_name: str, request: Request | None, expected_shape: tuple[int, ...] | None
+        self, method_name: str, request: Request | None, expected_shape: tuple[int, ...] | None, image_count: int = 0
     ) -> NDArray[Any]:
         with self._call_lock:
             stage, timeout_s = "loading", max(self._timeout_s, MIN_LOAD_TIMEOUT_S)
@@ -148,7 +152,7 @@ class IsolatedTrainer:
                 process = self._process or self._start_process(timeout_s)
                 if request is None:
                     return np.empty(0, np.float32)
-                stage, timeout_s = method_name, self._timeout_s
+                stage, timeout_s = method_name, self._timeout_s * max(image_count / _IMAGES_PER_TIMEOUT, 1)
                 result = _exchange_messages(process, request, timeout_s)
                 _check_result(result, expected_shape, is_probability=isinstance(request, PredictRequest))
                 return result
@@ -176,6 +180,10 @@ class IsolatedTrainer:
         with self._state_lock:
             process, self._process = self._process, None
         return process.kill() if process else None
+
+
+def _count_images(inputs: Inputs) -> int:
+    return len(inputs) if np.ndim(inputs) == 3 else 0
 
 
 def _exchange_messages(process: _TrainerProcess, request: Request, timeout_s: float) -> NDArray[Any]:

@@ -29,7 +29,6 @@ _BATCH_INPUT_COUNT: Final = 2**20
 _BATCH_GRADIENT_COUNT: Final = 2**24
 _PROBE_ROW_COUNT: Final = 5
 _ONNX_OPSET_VERSION: Final = 18
-_SHARED_EXPONENT = 0.5
 _BOUNDED_VECTOR_SCALE: Final = (
     0.5  # The gradient of a bias mostly reflects prevalences, and would use up the norm bound.
 )
@@ -115,7 +114,7 @@ class ModuleTrainer:
             output_names = [item.name for item in layouts[-2:] if item.shape[:1] == (self._label_count,)]
             shared_names = [item.name for item in layouts if item.name not in output_names]
             _limit_rows([sums[name].view(self._label_count, -1) for name in output_names], clip.label_norm)
-            shared_norm = clip.label_norm * self._label_count**_SHARED_EXPONENT
+            shared_norm = clip.label_norm * math.sqrt(self._label_count)
             _limit_rows([sums[name].view(1, -1) for name in shared_names], shared_norm)
         return np.concatenate([sums[item.name].numpy().ravel() for item in layouts])
 
