@@ -32,6 +32,7 @@ COMMANDS: tuple[tuple[str, str, str], ...] = (
     ("status", "status:show_status", "Operate"),
     ("member", "member:app", "Operate"),
     ("certificate", "certificate:app", "Operate"),
+    ("site", "site:app", "Operate"),
     ("limits", "join:show_limits", "Operate"),
     ("backup", "maintenance:back_up_log", "Operate"),
     ("restore", "maintenance:restore_log", "Operate"),

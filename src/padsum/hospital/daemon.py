@@ -312,6 +312,8 @@ class HospitalDaemon:
         def compute() -> None:
             result: object
             try:
+                if self._site is not None:
+                    self._site.check_record()
                 result = self._contributor.compute(model)
             except PadsumError as error:
                 result = error

@@ -1,4 +1,4 @@
-"""Jobs, validation histories, models and aggregates, from a running federation or from a backup."""
+"""Jobs, validation histories, models and aggregates, from a running federation, a backup or a hospital."""
 
 import contextlib
 from collections import Counter
@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 import safetensors.numpy
 
-from padsum.config.nodes import load_operator_config
+from padsum.config.nodes import is_hospital_bundle, load_hospital_config, load_operator_config
 from padsum.coordinator.archive import Archive
 from padsum.coordinator.requests import MAX_ROUND_COUNT, JobInfo, NoJobError, StoredAggregate
 from padsum.errors import ConfigError
@@ -19,18 +19,21 @@ from padsum.learning.progress import JobProgress
 from padsum.learning.weights import Weights, get_weights
 from padsum.operations.backup_files import MANIFEST_FILE_NAME, BackupLog
 from padsum.operations.client import OperatorClient
+from padsum.operations.site_results import SiteResults
 from padsum.protocol.aggregate import decode_aggregate
 
-ResultSource = OperatorClient | Archive
+ResultSource = OperatorClient | Archive | SiteResults
 
 
 @contextlib.asynccontextmanager
 async def open_results(directory: Path) -> AsyncIterator[ResultSource]:
-    """`directory` is a backup, an operator's bundle, or holds a federation's bundles."""
+    """`directory` is a backup, an operator's or a hospital's bundle, or holds a federation's bundles."""
     if (directory / MANIFEST_FILE_NAME).exists():
         backup = BackupLog(directory)
         await backup.check_last_entry()
         yield Archive(backup, directory)
+    elif is_hospital_bundle(directory):
+        yield SiteResults(load_hospital_config(directory))
     else:
         async with OperatorClient(load_operator_config(directory)) as client:
             yield client

@@ -14,6 +14,7 @@ from padsum.tasks import wait_for_event
 from padsum.transport.framing import CHUNK_BYTES, Framing, FramingError
 from padsum.transport.framing import HEADER as HEADER
 from padsum.transport.framing import PROTOCOL_VERSION as PROTOCOL_VERSION
+from padsum.transport.proxy import find_proxy, open_tunnel
 from padsum.transport.tls import Address, Identity, IdentityError, get_peer_identity
 
 # A model of 32 million parameters with its optimizer state and best version takes 640 MB.
@@ -248,15 +249,21 @@ async def _peek_routing_id(tcp_socket: socket.socket) -> int | None:
 
 
 async def connect(address: Address, context: ssl.SSLContext, expected_peer: Identity) -> Connection:
+    loop, proxy = asyncio.get_running_loop(), find_proxy(address)
     try:
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
-            _, connection = await asyncio.get_running_loop().create_connection(
-                Connection, address.host, address.port, ssl=context
-            )
+            if proxy is None:
+                _, connection = await loop.create_connection(Connection, address.host, address.port, ssl=context)
+            else:
+                tunnel = await open_tunnel(proxy, address, CONNECT_TIMEOUT_S)
+                _, connection = await loop.create_connection(
+                    Connection, sock=tunnel, ssl=context, server_hostname=address.host
+                )
     except OSError as error:
         # asyncio replaces the text of a refusal with "Connect call failed" and the address.
         cause = "connection refused" if isinstance(error, ConnectionRefusedError) else str(error) or repr(error)
-        raise ConnectionClosedError(f"cannot connect to {expected_peer} at {address}: {cause}") from None
+        route = "" if proxy is None else f" through proxy {proxy.address}"
+        raise ConnectionClosedError(f"cannot connect to {expected_peer} at {address}{route}: {cause}") from None
     if connection.close_reason is None and connection.peer != expected_peer:
         connection.abort(f"{address} is {connection.peer}; expected {expected_peer}")
     if connection.close_reason is not None:

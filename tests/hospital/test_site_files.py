@@ -1,0 +1,118 @@
+import shutil
+
+import pytest
+
+from padsum.config.federation import Federation
+from padsum.config.nodes import load_hospital_config
+from padsum.config.site import read_consent, read_site_settings
+from padsum.errors import ConfigError, PadsumError
+from padsum.hospital.consent import find_abstention
+from padsum.hospital.sent_log import SENT_LOG_FILE_NAME, iterate_records, read_totals
+from padsum.hospital.site import Site
+from padsum.hospital.state import write_state
+from padsum.operations.limits import accept_limits, check_limits, pin_limits
+from padsum.operations.provision import provision_federation
+from padsum.protocol.hospital.effects import DurableState
+from padsum.protocol.round_messages import Upload
+from padsum.transport.proxy import find_proxy, select_proxy, use_proxy
+from padsum.transport.tls import Address
+
+
+@pytest.fixture
+def config(tmp_path):
+    provision_federation(Federation(hospital_count=12), tmp_path / "federation")
+    config = load_hospital_config(tmp_path / "federation" / "hospital-0")
+    config.data_directory.mkdir()
+    return config
+
+
+def edit_config(config, old, new):
+    path = config.bundle_directory / "node.toml"
+    path.write_text(path.read_text().replace(old, new))
+    return load_hospital_config(config.bundle_directory)
+
+
+def test_bundle_without_limits_file_is_held_to_the_defaults(config):
+    with pytest.raises(ConfigError, match="enabled = false"):
+        check_limits(edit_config(config, "enabled = true", "enabled = false"))
+
+
+def test_upgraded_site_finishes_its_job_but_starts_no_other_with_weak_limits(config):
+    write_state(config.data_directory, DurableState())
+    config = edit_config(config, "epsilon = 8.0", "epsilon = 9.0")
+    assert "epsilon = 9.0" in check_limits(config)
+    pin_limits(config)
+    consent = read_consent(config.bundle_directory)
+    assert find_abstention(consent, False, "a", "", is_inherited=True) is None
+    assert find_abstention(consent, False, "b", "", is_inherited=False) == "awaiting approval"
+    with pytest.raises(ConfigError, match="enabled = false"):
+        check_limits(edit_config(config, "enabled = true", "enabled = false"))
+    accept_limits(config)
+    assert not read_consent(config.bundle_directory).has_unaccepted_limits
+
+
+@pytest.mark.parametrize("name", ["consent.json", "site.toml"])
+def test_damaged_file_pauses_a_running_site_and_prevents_a_start(config, name):
+    site = Site(config)
+    (config.bundle_directory / name).write_text("{")
+    site.consent.reload_changed_files()
+    assert site.get_abstention(None) == "paused"
+    with pytest.raises(ConfigError, match=name):
+        Site(config)
+
+
+@pytest.mark.parametrize("tail", [b'[1,17.5,"upd', bytes(20_000)], ids=["torn", "zeros"])
+def test_record_continues_after_an_interrupted_write(config, tail):
+    Site(config).record_message(0, Upload(1, None, b""), bytes(10))
+    with (config.data_directory / SENT_LOG_FILE_NAME).open("ab") as file:
+        file.write(tail)
+    Site(config).record_message(0, Upload(2, None, b""), bytes(5))
+    assert [record and record.round_id for record in iterate_records(config.data_directory)] == [1, None, 2]
+    totals = read_totals(config.data_directory)
+    assert (totals.update_count, totals.sent_bytes) == (2, 15)
+
+
+def test_record_of_another_version_is_refused(config):
+    (config.data_directory / SENT_LOG_FILE_NAME).write_text("[2]\n")
+    with pytest.raises(PadsumError, match="format_version=2"):
+        read_totals(config.data_directory)
+
+
+def test_update_is_not_sent_without_its_record(config):
+    site = Site(config)
+    shutil.rmtree(config.data_directory)
+    assert not site.record_message(0, Upload(1, None, b""), b"frame")
+    with pytest.raises(OSError):
+        site.check_record()
+    config.data_directory.mkdir()
+    site.check_record()
+    assert site.record_message(0, Upload(2, None, b""), b"frame")
+    assert [record.totals.update_count for record in iterate_records(config.data_directory)] == [1]
+
+
+@pytest.mark.parametrize(
+    "line",
+    ['proxy = "socks5://a:secret@b:1"', 'proxy = "http://a:secret/@b:1"', 'proxi = "http://a:secret@b:1"'],
+)
+def test_error_in_the_proxy_setting_omits_the_password(tmp_path, line):
+    (tmp_path / "site.toml").write_text(line)
+    with pytest.raises(ConfigError, match=r"site\.toml: prox") as error:
+        read_site_settings(tmp_path)
+    assert "secret" not in str(error.value)
+
+
+@pytest.mark.parametrize(
+    ("host", "is_proxied"),
+    [
+        ("coordinator.example.org", True),
+        ("192.0.2.200", True),
+        *((host, False) for host in ("127.0.0.2", "localhost", "::1", "kme.clinic.example", "192.0.2.7")),
+    ],
+)
+def test_environment_selects_the_proxy(monkeypatch, host, is_proxied):
+    for name, value in {"HTTPS_PROXY": "proxy.example:3128", "NO_PROXY": "*.Clinic.example, 192.0.2.0/25"}.items():
+        monkeypatch.delenv(name.lower(), raising=False)
+        monkeypatch.setenv(name, value)
+    with use_proxy(select_proxy(None, None)):
+        assert (find_proxy(Address(host, 443)) is not None) == is_proxied
+    assert select_proxy("", None) is None
