@@ -262,3 +262,16 @@ def test_faster_links_do_not_lower_the_throughput(seed):
     )
 
     assert after >= 0.94 * before
+
+
+@pytest.mark.parametrize(("region_count", "site_count", "factor"), [(2, 0, 30), (2, 0, 5), (32, 6, 5)])
+def test_faster_regions_or_sites_do_not_slow_a_uniform_network(region_count, site_count, factor):
+    rates, regions, is_fast_site = create_rates(32), np.arange(32) % region_count, np.arange(32) < site_count
+    is_faster = (regions == regions[:, None]) | is_fast_site | is_fast_site[:, None]
+
+    before, after = (
+        get_updates_per_hour(simulate(Environment(values, dropouts=(Dropouts(4),), min_step_s=0.26), 120))
+        for values in (rates, rates * np.where(is_faster, factor, 1))
+    )
+
+    assert after >= 0.96 * before

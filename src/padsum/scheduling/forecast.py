@@ -13,7 +13,9 @@ MAX_BYTE_TIME_S = 1e8
 PARTICIPATION_EXPONENT = 2.0
 # A hub belongs to a region if its links into it have this fraction of the rate of the region's own links.
 REGION_RATE_FRACTION = 0.4
-MAX_REGION_COUNT = 4
+MAX_REGION_COUNT = 6
+# Packing does not aim at the links between regions, so it uses them less well than a flow would.
+CUT_EFFICIENCY = 0.5
 MIN_LINK_COUNT_FRACTION = 0.6
 
 
@@ -51,8 +53,12 @@ class FluidModel:
     min(1, c_j t) holders per round. That is piecewise linear in t, so interpolation inverts it exactly.
     """
 
-    def __init__(self, sender_rates: Floats, holder_count: int) -> None:
+    def __init__(
+        self, sender_rates: Floats, holder_count: int, sender_regions: Indexes, candidate_regions: Indexes
+    ) -> None:
         """`sender_rates` is senders x candidates. Each round has `holder_count` of the candidates as its holders."""
+        self._cut_rate = max(float(sender_rates[sender_regions[:, None] != candidate_regions].sum()), MIN_RATE)
+        self._region_sizes = np.sort(np.bincount(candidate_regions)) * holder_count / len(candidate_regions)
         sender_count, candidate_count = sender_rates.shape
         rates = np.sort(np.clip(sender_rates, MIN_RATE, MAX_RATE), axis=1)
         rotation_length = candidate_count / holder_count
@@ -76,7 +82,10 @@ class FluidModel:
         """
         own_times_s = self._byte_times_s[:, 2 * share_counts].T
         sorted_times_s = np.sort(own_times_s, axis=1)
-        slack_times_s = self._compute_slack_times(share_counts, slack)
+        # Senders that stay within their regions do not span. Each group needs this many pads between the regions.
+        cut_pad_counts = np.minimum(share_counts[:, None], self._region_sizes[:-1]).sum(axis=1)
+        cut_times_s = slack.group_count * cut_pad_counts / (CUT_EFFICIENCY * self._cut_rate)
+        slack_times_s = np.maximum(self._compute_slack_times(share_counts, slack), cut_times_s)
         times_s = np.maximum(sorted_times_s, np.maximum(slack_times_s, sorted_times_s[:, min_count - 1])[:, None])
         # At the time of the k-th fastest sender, the faster ones join every round and the slower ones some rounds.
         slower_sums = np.cumsum(1 / times_s[:, ::-1], axis=1)[:, ::-1]

@@ -60,6 +60,8 @@ def explain_missing_key(network: Network, proposal: Proposal, interval_s: float,
         )
     elif dead_count := int((rates == 0).sum()):
         reason += f", and {dead_count} of them generate no key or are quarantined"
+    if math.isinf(proposal.period_s) and network.hub_count < len(network.hospital_ids):
+        reason += f"; only {network.hub_count} hubs report links (key.hub_count)"
     if names:
         reason += f"; slowest: {format_names(names, len(rows))}"
     starved_ids = network.get_ids(2 * (network.supply > 0).sum(axis=1) < network.hub_count - 1)

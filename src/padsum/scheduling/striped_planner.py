@@ -19,11 +19,15 @@ from padsum.scheduling.planner import LOOKAHEAD_ROTATIONS, PACED_STOCK_FRACTION,
 from padsum.scheduling.settings import RoundSettings
 
 MAX_HOLDER_COUNT = 64
+# Of the stripe counts by descending predicted value, only these are packed on trial.
+TRIED_RANKS = (0, 1, 2, 4, 7, 12, 20, 33)
 # A round waits for the key of the senders that the fluid model has in this fraction of the rounds: the other ends of
 # their slow links can leave them more than half. Slower senders join whenever they have the key.
 MIN_AWAITED_PARTICIPATION = 0.75
 # A round of hundreds does not wait for the last few of them.
 MIN_AWAITED_FRACTION = 0.99
+# The fluid model overrates many skips: their large pads take long to fill, and their slack is seldom spread evenly.
+SKIP_PENALTY = 0.4
 # An update has the weight inclusion_rate ** -FAIRNESS_EXPONENT, for its hospital's moving average of inclusion.
 FAIRNESS_EXPONENT = 2.5
 INCLUSION_RATE_WEIGHT = 0.1
@@ -125,14 +129,19 @@ class _Search:
         self.min_pad_bytes = self._compute_pad_bytes(holder_count, max(stripe_count, 1))
         self._min_update_bytes = self.min_pad_bytes * holder_count
         self._supply = network.supply * (np.maximum(network.capacity_bytes, network.stock_bytes) >= self.min_pad_bytes)
+        self._can_hold = select_connected_hubs(self._supply > 0)
+        # By hospital: 0 if it is no hub, 1 if it is a hub outside all regions, and otherwise its region's number.
+        self._region_numbers = (np.arange(len(network.is_ready)) < network.hub_count).astype(np.intp)
+        min_region_size = max(network.hub_count // 8, 4)
+        for number, region in enumerate(list_regions(self._supply, self._can_hold, min_region_size), 2):
+            self._region_numbers[np.flatnonzero(region)] = number
 
     def find_target(self) -> _Target | None:
         """Compare rounds of all hubs with rounds of each region. Regions have separate links, so their values add."""
         threshold, min_participants = self.policy.collusion_threshold, self.policy.min_participants
         safe_count = min(self.failures.count_needed_senders(min_participants), self._ready_count)
         max_value = self._supply.sum() / 2 / self._min_update_bytes * self.weights.min()
-        can_hold = select_connected_hubs(self._supply > 0)
-        regions = list_regions(self._supply, can_hold, min_participants)
+        regions = list_regions(self._supply, self._can_hold, min_participants)
         best_targets: list[_Target] = []
         best_value = 0.0
         for factor, min_count, slack in (
@@ -141,7 +150,7 @@ class _Search:
         ):
             if best_targets and (factor * max_value <= best_value or best_targets[0].period_s <= self.min_period_s):
                 break
-            for holder_sets, size_factor in (([can_hold], 1.0), (regions, REGIONAL_ROUND_VALUE)):
+            for holder_sets, size_factor in (([self._can_hold], 1.0), (regions, REGIONAL_ROUND_VALUE)):
                 targets = [self._select_target(self._list_targets(hubs, min_count, slack)) for hubs in holder_sets]
                 found = [target for target in targets if target is not None]
                 load = sum(min(self.min_period_s / target.period_s, 1) for target in found)
@@ -183,7 +192,10 @@ class _Search:
         sender_rates = self._supply.copy()
         sender_rates[:hub_count] /= 1 + is_ready[:hub_count]
         np.fill_diagonal(sender_rates, np.inf)
-        model = FluidModel(sender_rates[is_ready][:, can_hold], holder_count)
+        regions = self._region_numbers
+        model = FluidModel(
+            sender_rates[is_ready][:, can_hold], holder_count, regions[is_ready], regions[:hub_count][can_hold]
+        )
 
         stripe_counts = np.arange(max_stripe_count, 0, -1)
         share_counts = stripe_counts + holder_count - max_stripe_count
@@ -192,10 +204,14 @@ class _Search:
         periods_s, participations = model.predict_periods(share_counts, pad_sizes, slack, min_count, self.min_period_s)
         # Senders that join only some rounds leave key unused, because their links do not fill at the same time.
         efficiencies = (participations**2).sum(axis=1) / participations.sum(axis=1)
+        efficiencies *= 1 - SKIP_PENALTY * (1 - share_counts / holder_count) ** 2
         values = participations @ self.weights[is_ready] * efficiencies / np.maximum(periods_s, self.min_period_s)
         # Rounding lets the smallest pads win where key is not the limit.
         values = values.astype(np.float32)
-        for index in np.argsort(-values, kind="stable")[: np.count_nonzero(values)]:
+        for rank, index in enumerate(np.argsort(-values, kind="stable")[: np.count_nonzero(values)]):
+            # Full links may allow only the smallest pads, and dead links only the largest.
+            if rank not in TRIED_RANKS and index not in (0, max_stripe_count - 1):
+                continue
             weights = self.weights * is_ready
             weights[is_ready] *= participations[index] >= MIN_AWAITED_PARTICIPATION
             demand = Demand(
