@@ -60,3 +60,40 @@ One run each, the last three side by side for 60 to 70 s:
 | 1.3 s | `wan` (before: 69,397 and 34.8) | 67,731 | 34.7 |
 
 We took 1.3 s. It costs updates per hour where key is not the limit, and buys larger sums and a fairer share for unreliable sites.
+
+## Rounds shorter than an absence: a quorum
+
+The narrow field allows a round every 0.75 s, and a dropout needs 1.3 to 1.5 s. The fixed wait of 1.3 s would cap `reference`
+near 104,000 updates/h. Never waiting is no better, since every round adds failures. The 92% rule is therefore replaced.
+
+If d hospitals fail per round and each misses j further rounds, rounds have N − j·d contributors and can open every
+absence / (j + 1). The scheduler measures d and the distribution of the absences, and takes the quorum with the highest
+participants^1.6 / (cycle + 4 ms × N), where the cycle is at least what the key allows. An exponent of 1 counts updates and 2
+the sum's signal-to-noise ratio. The model gives the form; both constants were chosen so that the scenarios' participant
+targets hold together. Above the quorum the old value rule applies, with time at a tenth of its price after a wait for key.
+
+Real clusters on 8 cores, one run each; other code changed between the runs too:
+
+| Step | Scenario | Updates/h | Participants |
+|---|---|---|---|
+| Quorum without the key cycle: j = 2, which gained nothing | `reference`, 180 s | 157,500 | 30.2 |
+| With the key cycle | `reference`, 180 s | 149,300 | 32.5 |
+| Measured return times; hospitals train during an outage | `reference`, 180 s | 162,760 | 33.1 |
+| Whole multiples of d only | `wan`, 90 s | 118,760 | 32.6 |
+| Measured return times | `wan`, 70 s | 128,726 | 32.1 |
+| Final | `silent_dropouts`, 180 s | 79,960 | 27.2 |
+| Final | `crashes`, 90 s | 79,480 | 27.2 |
+
+The last two miss 85,000. Their dropouts return about 3.6 s after their round opened, so three rounds of 27 take 3.6 s:
+81,000 per hour. Going down to 26 participants would gain about 3%. The rest must come from shorter absences.
+
+- **Cheap waiting after a wait for key** gains 0.6 participants and 1% in the simulated `reference`.
+- **Bursts.** Three quick rounds and a long wait gave nearly the same updates with fuller rounds, but gaps of 3.3 s. Rounds
+  now keep 60% of their mean distance once a dropout misses more than one.
+- **Rounds of 16.** A hospital that had once trained ahead of a round's end was overdue at once the next time, and left the
+  quorum. Nobody is overdue now while its round is in flight, and a round that would shrink by 30% waits longer.
+- **A site that fails in three rounds of four** was in 77 of 175 rounds of `uneven_links`. Awaiting it only after recent waits
+  for key did nothing, since there were none. It is now awaited whenever its absence is under 1.75 key periods: 98 of 155
+  rounds, for 111,260 updates/h instead of 118,940.
+- **Overlap needs spares in both rounds.** A round with 6 spares that was overlapped later met 10 failures and stalled for
+  3 s. A rule that allowed overlap only with three rounds of stock did not prevent that, and was removed.

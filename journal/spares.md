@@ -46,3 +46,19 @@ Simulated, updates per hour:
 
 Five spares instead of six would gain another 3% under exactly five dropouts. The slack stays: one corrupt link or one
 slow holder would otherwise cost a round.
+
+## Later changes
+
+- The leader reports unanswered holders itself, so the scheduler's own count of silent holders is gone.
+- With 64 holders of 400, the simulation lost 6 of 123 rounds. The count now also covers the mean plus 2.4 deviations. The
+  variance comes from successive differences, which a change of level does not inflate. At 150 hospitals, 3 of the first 53
+  rounds were still lost: reliable holders are preferred until their links are empty, and then the failures jump. The mean is
+  now at least that of all hospitals. Neither size then lost a round (0 of 104 and 0 of 247), for 15 spares instead of 12.5.
+- Overlapping rounds have their own history.
+
+## The plan's participant minimum
+
+Noise is sized for `min_participants`, so each plan raises it: its contributors, less the 99.6% binomial tail at the measured
+rate of unlisted contributors, or less one more than the loss that recently occurred twice. Each further participant of
+margin costs about 3.5% of noise variance, and a missed minimum a whole round, so here the binomial's caution is cheap. At the
+reference load the minimum is about 31 of 40 and 27 of 35, and none of 246 rounds missed it.

@@ -1,5 +1,7 @@
 # Choosing holders and skips for striped rounds
 
+The planner described here was replaced: see [spanning-planner](spanning-planner.md).
+
 ## Problem
 
 With uneven links, a round that uses every link runs at the speed of the slowest. Skips relieve slow links, but each
