@@ -79,6 +79,8 @@ def test_site_approves_pauses_refuses_and_leaves_behind_a_proxy(tmp_path):
 
         run_padsum("job", "stop", cluster.directory)
         run_padsum("job", "start", cluster.directory, *job_arguments, "--set", "name=second")
+        check_abstention("awaiting approval")
+        run_padsum("site", "set", bundle, "--no-require-approval")
         cluster.wait_for_inclusion(3)
         run_padsum("site", "leave", bundle)
         check_abstention("left")

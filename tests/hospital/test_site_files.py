@@ -51,10 +51,11 @@ def test_upgraded_site_finishes_its_job_but_starts_no_other_with_weak_limits(con
     assert not read_consent(config.bundle_directory).has_unaccepted_limits
 
 
+@pytest.mark.parametrize("content", ["{", ""])
 @pytest.mark.parametrize("name", ["consent.json", "site.toml"])
-def test_damaged_file_pauses_a_running_site_and_prevents_a_start(config, name):
+def test_damaged_file_pauses_a_running_site_and_prevents_a_start(config, name, content):
     site = Site(config)
-    (config.bundle_directory / name).write_text("{")
+    (config.bundle_directory / name).write_text(content)
     site.consent.reload_changed_files()
     assert site.get_abstention(None) == "paused"
     with pytest.raises(ConfigError, match=name):

@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 ResultsArgument = Annotated[
-    Path, typer.Argument(metavar="DIR", help="An operator's bundle, a backup, or the output of init, demo or bench.")
+    Path, typer.Argument(metavar="DIR", help="An operator's or hospital's bundle, a backup, or a federation directory.")
 ]
 JobOption = Annotated[
     str | None, typer.Option("--job", help="A number, ID or name from `padsum job list`. Default: the latest job.")

@@ -82,8 +82,10 @@ def read_consent(bundle_directory: Path) -> Consent:
 def read_site_settings(bundle_directory: Path) -> SiteSettings:
     if not (path := bundle_directory / SETTINGS_FILE_NAME).exists():
         return SiteSettings()
+    if not (table := read_table(path)):
+        raise ConfigError(f"{path} is empty, and may have lost require_approval; delete it to use the defaults")
     try:
-        return convert_table(read_table(path), SiteSettings, path)
+        return convert_table(table, SiteSettings, path)
     except ConfigError as error:
         # The value of a mistyped key may be the proxy's URL with its password.
         raise ConfigError(re.sub(r" = .*(@|://).*: ", ": ", str(error))) from None
