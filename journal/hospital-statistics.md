@@ -48,7 +48,7 @@ The bound trades directly: on 14 labels, 1.3 and 1.8 gave AUCs of 0.655 and 0.66
 **Centering** cannot have norm 1: the center's error would be five times its norm. It is now one round, so honest coordinators have nothing to subtract. Coordinators
 that repeat it against one chosen hospital reach a correlation of 0.34 with one label and 0.01 with 14.
 
-**Ten evaluations** of 20,000 validation images gave correlations of 0.41 and 0.35. A bound of 8 per label and class gives 0.12 and 0.20. With 16 hospitals and 476 images
+**Ten evaluations** of 20,000 validation images gave correlations of 0.41 and 0.35. A bound of 8 per label and class gives 0.12 and 0.20, or 0.09 and 0.13 with five evaluations. With 16 hospitals and 476 images
 it raised the AUC's standard error from 0.03 to 0.07.
 
 ## The observer
