@@ -29,7 +29,7 @@ def compute_losses(directory: Path) -> list[float]:
     labels = np.concatenate([dataset.validation.labels for dataset in job.datasets])
     head, losses = BuiltinHead(job.initial_model.job), []
     for saved_round in job.replay_rounds():
-        logits = head.compute_logits(saved_round.next_model.parameters, features)
+        logits = head.compute_logits(saved_round.model.parameters, features)
         losses.append(float((np.logaddexp(0, logits) - labels * logits)[labels >= 0].mean()))
     return losses
 
