@@ -1,4 +1,5 @@
 import asyncio
+import weakref
 from functools import partial
 from unittest.mock import Mock
 
@@ -86,6 +87,15 @@ async def test_silence_timeout_counts_bytes_and_not_whole_frames(monkeypatch):
     assert elapsed_s == 2.0 * (HEADER.size + FRAME_LIMIT_BYTES) + 12.0
     assert await connection.receive() == bytes(FRAME_LIMIT_BYTES)
     transport.abort.assert_called_once()
+
+
+def test_closed_connection_is_freed_without_the_cycle_collector():
+    connection, _ = open_connection()
+    reference, framing = weakref.ref(connection), connection.framing
+    connection.connection_lost(None)
+    del connection
+    assert reference() is None
+    assert framing.unsent_bytes == 0
 
 
 def test_peer_that_does_not_read_is_disconnected():

@@ -191,7 +191,7 @@ class Connection(asyncio.Protocol):
 
     def _set_closed(self, reason: str) -> None:
         self.close_reason = self.close_reason or reason
-        self.framing.discard_records()
+        self.framing.end_stream()
         self._readable.set()
 
 

@@ -90,7 +90,9 @@ class Framing:
         self.unsent_bytes -= len(records[0][1])
         return records.popleft()
 
-    def discard_records(self) -> None:
+    def end_stream(self) -> None:
+        """Keep only what `resume_frame` needs. The callback would hold the connection's TLS buffers in a cycle."""
+        self._get_frame_limit = lambda: 0
         self._urgent_records.clear()
         self._normal_records.clear()
         self.unsent_bytes = 0
