@@ -1,5 +1,7 @@
 # How long a round waits
 
+Later changes: [slow-lines.md](slow-lines.md) and [overlapping-rounds.md](overlapping-rounds.md).
+
 **Problem.** A reset connection is noticed at once, but a paused hospital is not. A fixed timeout is either seconds lost in
 every round on a fast network, or a site left out for good on a slow one. The same code must run at 0.1 s per round on 32
 cores and at several seconds on 2.
