@@ -60,6 +60,7 @@ oscillation of the common gradient. With the bound, noise dominates, and the mea
 
 ## What it costs
 
+- **The 14-label task** reaches 0.652 after 60 and 600 rounds, where 8813761 has 0.649 and 0.664 (ten splits each).
 - **Small federations.** The signal grows with the number of hospitals and no longer with their patients. docs/privacy.md has the figures.
 - **Little data with many labels:** 0.82 where the docs of 8813761 report 0.855.
 - **Other tasks.** Two more 14-label tasks had Gaussian features, 96,000 images and prevalences down to 1%. With a decaying spectrum, 60 rounds reached 0.669, where 8813761 had 0.662 after 60
