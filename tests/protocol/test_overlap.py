@@ -109,4 +109,4 @@ def test_hospital_gives_one_update_to_one_of_many_plans_and_bounds_its_rounds():
     script.disconnect_hospital(0)
     script.connect_hospital(0)
     script.run_for(0.1)
-    assert script.leader.sessions.get(0).hello.round_ids == tuple(range(10 - MAX_ACTIVE_ROUND_COUNT, 10))
+    assert script.leader.sessions.get_session(0).hello.round_ids == tuple(range(10 - MAX_ACTIVE_ROUND_COUNT, 10))

@@ -69,7 +69,7 @@ class HospitalConnections:
     async def serve_hospital(self, connection: HospitalConnection) -> None:
         hospital_id, roster = connection.peer.node_id, self._get_roster()
         if hospital_id not in roster.hospital_ids:
-            self._refuse(connection, f"hospital_id={hospital_id} is not in roster version={roster.version}")
+            self._refuse_message(connection, f"hospital_id={hospital_id} is not in roster version={roster.version}")
             return
         connections = self._connections.setdefault(hospital_id, [])
         connections.append(connection)
@@ -85,7 +85,7 @@ class HospitalConnections:
                     await self._receive_message(connection)
                 except ProtocolError as error:
                     refusal_count += 1
-                    self._refuse(connection, truncate_text(error))
+                    self._refuse_message(connection, truncate_text(error))
         finally:
             connections.remove(connection)
             if isinstance(connection, Connection):
@@ -135,6 +135,6 @@ class HospitalConnections:
     def _create_beacon(self) -> Beacon:
         return Beacon(None if self.term is None else self.term.leader.term, self._replica.needs_witnesses)
 
-    def _refuse(self, connection: HospitalConnection, reason: str) -> None:
+    def _refuse_message(self, connection: HospitalConnection, reason: str) -> None:
         self._observer.record(MessageRefused(str(connection.peer), None, reason))
         connection.send(encode_message(Refusal(reason)))

@@ -155,7 +155,8 @@ class OperatorService:
                 return self.rosters.signed_roster.roster
             case requests.GetRemainingCosts():
                 sessions = {
-                    member_id: term.leader.sessions.get(member_id) for member_id in term.leader.sessions.member_ids
+                    member_id: term.leader.sessions.get_session(member_id)
+                    for member_id in term.leader.sessions.member_ids
                 }
                 return {
                     member_id: item.status.remaining_cost

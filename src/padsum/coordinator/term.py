@@ -136,7 +136,7 @@ class LeaderTerm:
     def _handle_hello(self, connection: HospitalConnection, hello: Hello) -> None:
         """A hospital may guess the term before the first beacon, and repeats its Hello until the Welcome arrives."""
         hospital_id = connection.peer.node_id
-        previous, session = self._connections.get(hospital_id), self.leader.sessions.get(hospital_id)
+        previous, session = self._connections.get(hospital_id), self.leader.sessions.get_session(hospital_id)
         is_repeated = previous is connection and session and session.hello.session_number == hello.session_number
         if hello.term != self.leader.term or is_repeated:
             return
@@ -195,16 +195,16 @@ class LeaderTerm:
                 tasks.create_task(self._await_partial_sums(round_id, requests))
             case DisableAggregators(reason):
                 logger.error("this coordinator ends its aggregators and adds the uploads itself: %s", reason)
-                self._aggregators.disable()
+                self._aggregators.disable_aggregators()
             case Record(event):
                 self._observer.record(event)
                 _log_event(event)
             case DecodeSum():
                 tasks.create_task(self._decode_sum(effect))
             case Commit():
-                tasks.create_task(self._commit(effect))
+                tasks.create_task(self._commit_entry(effect))
             case Fence():
-                tasks.create_task(self._fence())
+                tasks.create_task(self._run_fence())
 
     async def _await_partial_sums(self, round_id: int, requests: list[asyncio.Future[bytes | None]]) -> None:
         self.leader.handle_partial_sums(
@@ -220,7 +220,7 @@ class LeaderTerm:
         self.leader.handle_decoded_sum(effect.round_id)
         self._has_input.set()
 
-    async def _commit(self, commit: Commit) -> None:
+    async def _commit_entry(self, commit: Commit) -> None:
         try:
             entry = await self._leadership.commit(commit.body, commit.blobs)
         except StorageUnavailableError as error:
@@ -229,7 +229,7 @@ class LeaderTerm:
             self.leader.handle_commit(commit, entry, get_monotonic_time())
         self._has_input.set()
 
-    async def _fence(self) -> None:
+    async def _run_fence(self) -> None:
         while True:
             try:
                 await self._leadership.confirm()

@@ -149,7 +149,7 @@ class HospitalDaemon:
         try:
             while True:
                 self._reload_consent()
-                self._advance()
+                self._poll_machine()
                 self._sleeping_until = self._machine.deadline
                 self._deadline_changed.clear()
                 timeout_s = min(self._sleeping_until - get_monotonic_time(), MAX_SLEEP_S) + 0.001
@@ -215,7 +215,7 @@ class HospitalDaemon:
     def _handle_connect(self, coordinator_id: int) -> None:
         if (beacon := self._machine.following.predict_beacon(coordinator_id)) is not None:
             self._machine.handle_message(coordinator_id, beacon)
-            self._advance()
+            self._poll_machine()
 
     def _handle_frame(self, coordinator_id: int, frame: bytes) -> None:
         try:
@@ -232,13 +232,13 @@ class HospitalDaemon:
                 self._machine.handle_message(coordinator_id, message)
                 if self._site is not None and coordinator_id == self._machine.following.leader_id:
                     self._site.record_inclusion(coordinator_id, message)
-        self._advance()
+        self._poll_machine()
 
     def _handle_disconnect(self, coordinator_id: int) -> None:
         self._machine.handle_disconnect(coordinator_id)
-        self._advance()
+        self._poll_machine()
 
-    def _advance(self) -> None:
+    def _poll_machine(self) -> None:
         if (welcome := self._machine.welcome) is not None and self._machine.following.is_welcomed:
             self._session_problem = ""
             if self._site is not None and self._versions.model is not None:
@@ -303,7 +303,7 @@ class HospitalDaemon:
             case effects.ReportStock():
                 stock_bytes, rates = await self._keys.get_stock(request.peer_ids, request.min_lifetime_s)
                 self._machine.handle_stock(request, stock_bytes, rates, self._keys.expired_bytes)
-        self._advance()
+        self._poll_machine()
 
     def _start_training(self, model: GlobalModel) -> None:
         loop = asyncio.get_running_loop()
@@ -331,7 +331,7 @@ class HospitalDaemon:
 
     async def _await_contribution(self, results: asyncio.Queue[object]) -> None:
         self._machine.handle_contribution(await results.get())
-        self._advance()
+        self._poll_machine()
 
 
 async def run_hospital(

@@ -110,7 +110,7 @@ class AggregatorPool:
             if aggregator is not None and aggregator.aggregator_id in sender_ids
         ]
 
-    def disable(self) -> None:
+    def disable_aggregators(self) -> None:
         """End all aggregators, and start none until the coordinator restarts."""
         self.is_disabled = True
         for aggregator in filter(None, self._slots):

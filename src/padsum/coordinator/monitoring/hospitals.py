@@ -23,7 +23,7 @@ def describe_hospitals(leader: Leader, delta: float, now: float) -> tuple[Hospit
 
 
 def _describe_hospital(member: Member, leader: Leader, is_live: bool, delta: float, now: float) -> HospitalStatus:
-    session = leader.sessions.get(member.member_id)
+    session = leader.sessions.get_session(member.member_id)
     report = None if session is None else session.status
     penalty = leader.health.hospital_penalties.get(member.member_id)
     abstention = leader.sessions.abstentions.get(member.member_id)

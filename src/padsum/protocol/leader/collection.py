@@ -144,7 +144,7 @@ class OpenRound:
             self._accepts_uploads = False
             self.upload_timer.finish_phase(self._timing.transferring_ids)
             if upload_count < minimum:
-                self._finish(f"upload_count={upload_count} is below min_participants={minimum}")
+                self._finish_phase(f"upload_count={upload_count} is below min_participants={minimum}")
                 return []
         send_at = self._send_manifests_at
         if self._manifests and not self._sent_manifest_count:
@@ -169,14 +169,14 @@ class OpenRound:
         if now < self.deadline:
             return
         if self.summation.select_list(self.holder_ids):
-            self._finish()
+            self._finish_phase()
             return
         reconnect_deadline = self._get_reconnect_deadline(self._disconnect_times, is_round_at_risk=True)
         self.deadline = self._timeout_at if expected_ids else min(reconnect_deadline, self._timeout_at)
         if now >= self.deadline:
-            self._finish(self.summation.explain_missing_list(self.holder_ids))
+            self._finish_phase(self.summation.explain_missing_list(self.holder_ids))
 
-    def _finish(self, failure_reason: str | None = None) -> None:
+    def _finish_phase(self, failure_reason: str | None = None) -> None:
         self.failure_reason, self.deadline = failure_reason, math.inf
         for timer in (self.upload_timer, self.acknowledge_timer):
             if timer is not None:

@@ -139,7 +139,7 @@ class Leader:
         self, hospital_id: int, message: SessionMessage, now: float, aggregator_id: int | None = None
     ) -> None:
         """With `aggregator_id`, `message` is an upload whose payload that aggregator has verified and kept."""
-        session = self.sessions.get(hospital_id)
+        session = self.sessions.get_session(hospital_id)
         if session is None or not session.is_welcomed:
             return
         session.heard_at = now
@@ -261,7 +261,7 @@ class Leader:
 
     def _poll_hellos(self) -> None:
         for hospital_id, hello in self._confirmed_hellos[:MAX_WELCOMES_PER_POLL]:
-            if (session := self.sessions.get(hospital_id)) is not None and session.hello is hello:
+            if (session := self.sessions.get_session(hospital_id)) is not None and session.hello is hello:
                 self._welcome_hospital(hospital_id)
         del self._confirmed_hellos[:MAX_WELCOMES_PER_POLL]
         can_fence = self._fenced_hellos is None and not self._confirmed_hellos

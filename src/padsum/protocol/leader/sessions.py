@@ -95,7 +95,7 @@ class Sessions:
         paced_interval_s = min(self._settings.interval_s / STOCK_REPORTS_PER_ROUND, MAX_STOCK_REPORT_INTERVAL_S)
         self.report_interval_s = max(self._heartbeat_interval_s, paced_interval_s)
 
-    def get(self, hospital_id: int) -> Session | None:
+    def get_session(self, hospital_id: int) -> Session | None:
         return self._sessions.get(hospital_id)
 
     def check_admission(self, hospital_id: int, hello: Hello, now: float) -> None:
