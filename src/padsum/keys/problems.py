@@ -18,7 +18,9 @@ class ProblemTable:
 
     def report_problem(self, cause: KeyProblemCause, detail: str, peer_id: int | None = None, call: str = "") -> None:
         """Record the problem, and log it if it is new. `detail` goes to the leader, so it must not quote a reply."""
-        if (cause, peer_id, call) not in self._details:
+        previous_detail = self._details.get((cause, peer_id, call))
+        # The first error of a broken connection rarely says why the reconnection fails.
+        if previous_detail is None or (cause is KeyProblemCause.UNREACHABLE and detail != previous_detail):
             link_name = "" if peer_id is None else f", link to hospital-{peer_id}"
             logger.warning("%s%s: %s", self.source_name, link_name, detail)
         self._details[cause, peer_id, call] = detail
