@@ -6,18 +6,19 @@ import pytest
 
 from padsum.keys.buffer import Block
 from padsum.keys.etsi import format_key_ids, parse_key_ids
-from padsum.keys.link import HEARTBEAT_INTERVAL_S, BufferedLink, LinkMessage, Offer
+from padsum.keys.link import HEARTBEAT_INTERVAL_S, MAC_KEY_BYTES, BufferedLink, LinkMessage, Offer
 from tests.support.keys import read_material
 
 KEY_BYTES = 32
 LIFETIME_S = 300
+PAD_BYTES = 100 - MAC_KEY_BYTES
 
 
 class LinkPair:
     """The two ends of a link, and a device that delivers each copy once."""
 
     def __init__(self):
-        self.ends = [BufferedLink(LIFETIME_S), BufferedLink(LIFETIME_S)]
+        self.ends = [BufferedLink(0, 1, LIFETIME_S), BufferedLink(1, 0, LIFETIME_S)]
         self.now = 0.0
         self.copies = {}
         self.materials = []
@@ -54,7 +55,7 @@ class LinkPair:
             self.draw_keys(side, key_count)
         self.exchange_messages()
 
-    def draw_pad(self, side, size_bytes=100, round_id=1):
+    def draw_pad(self, side, size_bytes=PAD_BYTES, round_id=1):
         return self.ends[side].draw_pad(round_id, size_bytes, 25, 25, self.now)
 
     def get_stocks(self):
@@ -73,11 +74,11 @@ def test_pads_of_overlapping_rounds_are_fetched_once_in_any_order(pair):
     assert pair.draw_pad(0, round_id=3) is None
     pair.exchange_messages()
     for pad in reversed(pads):
-        assert (pad.size, len(pad.key_id), len(pad.reference)) == (100, 64, 32)
-        assert pair.ends[0].fetch_pad(pad.reference, 100) is None
-        copy = pair.ends[1].fetch_pad(pad.reference, 100)
+        assert (pad.size, len(pad.key_id), len(pad.reference)) == (PAD_BYTES, 64, 32)
+        assert pair.ends[0].fetch_pad(pad.reference, PAD_BYTES) is None
+        copy = pair.ends[1].fetch_pad(pad.reference, PAD_BYTES)
         assert (read_material(copy), copy.key_id) == (read_material(pad), pad.key_id)
-        assert pair.ends[1].fetch_pad(pad.reference, 100) is None
+        assert pair.ends[1].fetch_pad(pad.reference, PAD_BYTES) is None
     assert pair.get_stocks() == [64, 64]
 
 
@@ -95,8 +96,8 @@ def test_lost_copy_costs_only_its_key(pair):
     pair.draw_keys(0, 5)
     del pair.copies[list(pair.copies)[2]]
     pair.exchange_messages()
-    pad = pair.draw_pad(0, 128)
-    assert read_material(pair.ends[1].fetch_pad(pad.reference, 128)) == read_material(pad)
+    pad = pair.draw_pad(0, 128 - MAC_KEY_BYTES)
+    assert read_material(pair.ends[1].fetch_pad(pad.reference, 128 - MAC_KEY_BYTES)) == read_material(pad)
 
 
 @pytest.mark.parametrize("ending", ["sender", "recipient", "timeout"])
@@ -112,7 +113,7 @@ def test_copy_is_zeroed_with_its_round(pair, ending):
         pair.ends[ending == "recipient"].void_round(1, pad.reference)
     pair.exchange_messages()
     assert not any(map(any, pair.materials))
-    assert pair.ends[1].fetch_pad(pad.reference, 100) is None
+    assert pair.ends[1].fetch_pad(pad.reference, PAD_BYTES) is None
 
 
 def test_end_of_a_later_round_spares_an_earlier_one(pair):
@@ -121,7 +122,7 @@ def test_end_of_a_later_round_spares_an_earlier_one(pair):
     pair.draw_pad(0, round_id=2)
     pair.ends[0].void_round(2)
     pair.exchange_messages()
-    assert pair.ends[1].fetch_pad(pad.reference, 100) is not None
+    assert pair.ends[1].fetch_pad(pad.reference, PAD_BYTES) is not None
 
 
 def test_buffered_key_expires(pair):
@@ -139,9 +140,9 @@ def test_buffered_key_expires(pair):
 def test_restart_of_one_end_destroys_the_key_of_the_other(pair):
     pair.fill_buffers()
     pad = pair.draw_pad(1)
-    pair.ends[1] = BufferedLink(LIFETIME_S)
+    pair.ends[1] = BufferedLink(1, 0, LIFETIME_S)
     pair.exchange_messages()
-    assert (pair.draw_pad(0), pair.ends[0].fetch_pad(pad.reference, 100)) == (None, None)
+    assert (pair.draw_pad(0), pair.ends[0].fetch_pad(pad.reference, PAD_BYTES)) == (None, None)
     pair.fill_buffers()
     assert pair.get_stocks() == [320, 320]
 
@@ -163,7 +164,32 @@ def reverse_key_ids(payload):
 def test_leader_that_swaps_key_ids_gets_no_pad_used(pair):
     pair.draw_keys(0, 8)
     pair.exchange_messages(reverse_key_ids)
-    assert pair.ends[1].fetch_pad(pair.draw_pad(0).reference, 100) is None
+    assert pair.ends[1].fetch_pad(pair.draw_pad(0).reference, PAD_BYTES) is None
+
+
+def test_pad_of_another_sender_is_never_delivered_as_a_colluders(pair):
+    """The device finds keys by ID alone, and the leader relays hospital 0's messages as those of hospital 2."""
+    pair.ends[1] = BufferedLink(1, 2, LIFETIME_S)
+    pair.exchange_messages()
+    pair.fill_buffers()
+    assert not any(read_material(pair.ends[1].fetch_pad(pair.draw_pad(0).reference, PAD_BYTES)))
+
+
+@pytest.mark.parametrize("byte_index", [0, MAC_KEY_BYTES, 99, 127])
+def test_copy_is_zeroed_unless_its_sender_knows_every_byte_of_its_keys(pair, byte_index):
+    pair.draw_keys(0, 4)
+    copy_id = list(pair.copies)[byte_index // KEY_BYTES]
+    pair.copies[copy_id] = bytearray(pair.copies[copy_id])
+    pair.copies[copy_id][byte_index % KEY_BYTES] ^= 1
+    pair.exchange_messages()
+    assert not any(read_material(pair.ends[1].fetch_pad(pair.draw_pad(0).reference, PAD_BYTES)))
+
+
+def test_mac_key_is_no_part_of_the_pad(pair):
+    pair.draw_keys(0, 4)
+    material = b"".join(pair.copies.values())
+    pair.exchange_messages()
+    assert read_material(pair.draw_pad(0)) == material[MAC_KEY_BYTES:100]
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -189,7 +215,7 @@ def test_lying_leader_cannot_cause_reuse_and_the_link_recovers(pair, seed):
         elif action < 0.55:
             pair.ends[side].handle_payload(generator.choice(payloads[-40:]), pair.now)
         elif action < 0.555:
-            pair.ends[side] = BufferedLink(LIFETIME_S)
+            pair.ends[side] = BufferedLink(side, 1 - side, LIFETIME_S)
         elif action < 0.75:
             if (pad := pair.draw_pad(side, KEY_BYTES * generator.randint(2, 4), round_id)) is not None:
                 record_use(side, pad)

@@ -220,7 +220,9 @@ class KeyClient:
         if device.standard_only:
             # The federation's own key servers deliver each key once, even across their restarts.
             guard = RepeatGuard(device.lifetime_s if device in self._settings.devices else 0.0)
-            source = StandardSource(endpoint, device, self._demand, self._health_tests, self._open_seen_ids(), guard)
+            source = StandardSource(
+                self._hospital_id, endpoint, device, self._demand, self._health_tests, self._open_seen_ids(), guard
+            )
         else:
             source = BatchSource(endpoint, self._health_tests)
         source.endpoint.start_probe()

@@ -5,17 +5,21 @@ and returns a receipt. A pad then names its keys by the sender's random stream I
 
 The leader carries the messages and may drop, repeat, redirect or forge them. That can destroy key but not reuse it: key
 enters a buffer only from the device, each direction has its own buffer, and a key leaves its buffer on its first use.
-Nor can it swap keys: a pad's reference, which the sender signs in its manifest, ends with a digest of the key IDs.
+Nor can it swap keys: a pad's reference, which the sender signs in its manifest, ends with a one-time MAC over the two
+hospital IDs and the keys. A device need not check who drew a key, so without the MAC a colluder could have a holder
+subtract another sender's pad as its own (journal/proof-check.md).
 """
 
-import hashlib
+import hmac
 import math
 import secrets
+import zlib
 from collections import deque
 from dataclasses import dataclass
 from typing import Annotated, NamedTuple
 
 import msgspec
+from cryptography.hazmat.primitives.poly1305 import Poly1305
 from msgspec import Meta, Struct
 
 from padsum.keys.buffer import Block, KeyBuffer, destroy_blocks
@@ -34,8 +38,13 @@ PEER_TIMEOUT_S = 3 * HEARTBEAT_INTERVAL_S
 FIRST_BACKOFF_S = 0.25
 MAX_BACKOFF_S = 60.0
 
-# A pad's reference has 16 bytes per range of keys: the stream ID, the first index and the key count.
-_DIGEST_BYTES = 16
+# Precedes each pad in its keys, and masks nothing.
+MAC_KEY_BYTES = 32
+
+# A pad's reference has 16 bytes per range of keys: the stream ID, the first index and the key count. It ends with a
+# CRC-32 of the key IDs, which tells other keys from damaged ones, and the MAC.
+_CRC_BYTES = 4
+_MAC_BYTES = KEY_ID_SIZE - _CRC_BYTES
 _INDEX_BITS = 40
 _COUNT_BITS = 24
 INDEX_LIMIT = 2**_INDEX_BITS
@@ -100,11 +109,12 @@ _decode = msgspec.msgpack.Decoder(LinkMessage).decode
 class BufferedLink:
     """A key expires `lifetime_s` after its request. Call `expire_keys` and `build_payload` periodically."""
 
-    def __init__(self, lifetime_s: float) -> None:
+    def __init__(self, hospital_id: int, peer_id: int, lifetime_s: float) -> None:
         self.is_accepting = True
         self.rate_bytes_per_s = 0.0
         # The offers whose copies the caller has yet to fetch and pass to `add_copies`.
         self.received_offers: deque[ReceivedOffer] = deque()
+        self._hospital_id, self._peer_id = hospital_id, peer_id
         self._lifetime_s = lifetime_s
         self._stream_id, self._copies_id = _generate_id(), _generate_id()
         self._outgoing, self._incoming = KeyBuffer(), KeyBuffer()
@@ -175,22 +185,28 @@ class BufferedLink:
         self, round_id: int, size_bytes: int, min_lifetime_s: float, void_after_s: float, now: float
     ) -> Pad | None:
         first_index = self._find_usable_index(min_lifetime_s, now)
-        blocks = self._outgoing.take_bytes(first_index, self._get_confirmed_index(), size_bytes)
+        blocks = self._outgoing.take_bytes(first_index, self._get_confirmed_index(), MAC_KEY_BYTES + size_bytes)
         if not blocks:
             return None
         self._outgoing.destroy_range(0, first_index)
         self._reservations.setdefault(round_id, (first_index, now + void_after_s))
-        return self._join_pad(blocks, size_bytes, _encode_reference(self._stream_id, blocks))
+        mac = _compute_mac(self._hospital_id, self._peer_id, blocks)
+        return self._join_pad(blocks, size_bytes, _encode_ranges(self._stream_id, blocks) + mac)
 
     def fetch_pad(self, reference: bytes, size_bytes: int) -> Pad | None:
-        """Return the copy of a peer's pad. The keys that `reference` names are gone afterwards, on failure too."""
+        """Return the copy of a peer's pad. The keys that `reference` names are gone afterwards, on failure too.
+
+        A copy with a wrong MAC is zeroed. It then holds no secret, and the round reports it as corrupt by its tag.
+        """
         blocks = self._take_copies(reference)
         if (
-            _encode_reference(self._peer.stream_id, blocks) != reference
-            or sum(len(block.material) for block in blocks) < size_bytes
+            _encode_ranges(self._peer.stream_id, blocks) != reference[:-_MAC_BYTES]
+            or sum(len(block.material) for block in blocks) < MAC_KEY_BYTES + size_bytes
         ):
             destroy_blocks(blocks)
             return None
+        if not hmac.compare_digest(_compute_mac(self._peer_id, self._hospital_id, blocks), reference[-_MAC_BYTES:]):
+            destroy_blocks(blocks)
         return self._join_pad(blocks, size_bytes, reference)
 
     def void_round(self, round_id: int, unfetched_reference: bytes = b"") -> None:
@@ -319,7 +335,7 @@ class BufferedLink:
 
     def _take_copies(self, reference: bytes) -> list[Block]:
         blocks = []
-        for part in split_key_ids(reference[:-_DIGEST_BYTES]):
+        for part in split_key_ids(reference[:-KEY_ID_SIZE]):
             rest, key_count = divmod(int.from_bytes(part), 2**_COUNT_BITS)
             stream_id, first_index = divmod(rest, INDEX_LIMIT)
             if stream_id == self._peer.stream_id:
@@ -331,6 +347,8 @@ class BufferedLink:
     def _join_pad(self, blocks: list[Block], size_bytes: int, reference: bytes) -> Pad:
         material = memoryview(bytearray().join([block.material for block in blocks]))
         destroy_blocks(blocks)
+        zero_buffer(material[:MAC_KEY_BYTES])
+        material = material[MAC_KEY_BYTES:]
         zero_buffer(material[size_bytes:])
         requested_at = min(block.requested_at for block in blocks)
         return Pad(
@@ -346,7 +364,17 @@ def _generate_id() -> int:
     return secrets.randbits(62) + 1
 
 
-def _encode_reference(stream_id: int, blocks: list[Block]) -> bytes:
+def _compute_mac(sender_id: int, recipient_id: int, blocks: list[Block]) -> bytes:
+    """Cover the unused end of the last key too, so that a forger must know every key in full."""
+    mac = Poly1305(blocks[0].material[:MAC_KEY_BYTES])
+    mac.update(sender_id.to_bytes(4) + recipient_id.to_bytes(4))
+    mac.update(blocks[0].material[MAC_KEY_BYTES:])
+    for block in blocks[1:]:
+        mac.update(block.material)
+    return mac.finalize()[:_MAC_BYTES]
+
+
+def _encode_ranges(stream_id: int, blocks: list[Block]) -> bytes:
     """Merge adjacent blocks, because the two ends may have cut the same keys into different blocks."""
     ranges: list[list[int]] = []
     for block in blocks:
@@ -358,5 +386,4 @@ def _encode_reference(stream_id: int, blocks: list[Block]) -> bytes:
         ((stream_id << _INDEX_BITS | first_index) << _COUNT_BITS | end_index - first_index).to_bytes(KEY_ID_SIZE)
         for first_index, end_index in ranges
     ]
-    digest = hashlib.blake2b(b"".join([block.key_ids for block in blocks]), digest_size=_DIGEST_BYTES).digest()
-    return b"".join([*parts, digest])
+    return b"".join([*parts, zlib.crc32(b"".join([block.key_ids for block in blocks])).to_bytes(_CRC_BYTES)])

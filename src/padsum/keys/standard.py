@@ -20,7 +20,7 @@ from padsum.keys.device import DeviceApi, choose_key_bytes
 from padsum.keys.endpoint import MAX_CONNECTIONS, Endpoint, is_task_running
 from padsum.keys.etsi import DeviceStatus
 from padsum.keys.health import QUARANTINE_S, HealthTests
-from padsum.keys.link import MAX_OFFER_KEY_COUNT, BufferedLink
+from padsum.keys.link import MAC_KEY_BYTES, MAX_OFFER_KEY_COUNT, BufferedLink
 from padsum.keys.rate import RateEstimator
 from padsum.keys.repeat_guard import DeliveryCall, RepeatGuard
 from padsum.keys.seen_ids import SeenKeyIds, SeenKeyIdsFullError
@@ -66,6 +66,7 @@ class StandardSource:
 
     def __init__(
         self,
+        hospital_id: int,
         endpoint: Endpoint,
         device: KeyDevice,
         demand: Demand,
@@ -74,6 +75,7 @@ class StandardSource:
         guard: RepeatGuard,
     ) -> None:
         self.endpoint = endpoint
+        self._hospital_id = hospital_id
         self._problems = endpoint.problems
         self._api = DeviceApi(endpoint, device)
         self._device = device
@@ -83,7 +85,7 @@ class StandardSource:
         self._guard = guard
         self._remaining_lifetime_s = device.lifetime_s - device.max_key_age_s
         self._peers: dict[int, _Peer] = {}
-        # The time and pad size of each draw within USAGE_WINDOW_S.
+        # The time and size of each draw within USAGE_WINDOW_S.
         self._recent_draws: deque[tuple[float, int]] = deque()
         self._usage_bytes = 0.0
         self._can_record_ids = True
@@ -98,7 +100,8 @@ class StandardSource:
                 task.cancel()
         for peer_id in peer_ids:
             if peer_id not in self._peers:
-                self._peers[peer_id] = _Peer(peer_id, BufferedLink(self._remaining_lifetime_s))
+                link = BufferedLink(self._hospital_id, peer_id, self._remaining_lifetime_s)
+                self._peers[peer_id] = _Peer(peer_id, link)
         self._api.concurrency = -(-MAX_CONNECTIONS // max(2 * len(self._peers), 1))
         return {peer_id: peer.link for peer_id, peer in self._peers.items()}
 
@@ -106,7 +109,7 @@ class StandardSource:
         self, round_id: int, peer_ids: Sequence[int], size_bytes: int, min_lifetime_s: float, void_after_s: float
     ) -> dict[int, Pad]:
         now, pads = get_monotonic_time(), {}
-        self._recent_draws.append((now, size_bytes))
+        self._recent_draws.append((now, MAC_KEY_BYTES + size_bytes))
         for peer in filter(None, map(self._peers.get, peer_ids)):
             if (pad := peer.link.draw_pad(round_id, size_bytes, min_lifetime_s, void_after_s, now)) is not None:
                 pads[peer.peer_id] = pad
@@ -134,7 +137,7 @@ class StandardSource:
         self._expired_bytes = 0
         for index, peer_id in enumerate(peer_ids):
             if (peer := self._peers.get(peer_id)) is not None:
-                stock_bytes = peer.link.get_stock_bytes(min_lifetime_s, now)
+                stock_bytes = max(peer.link.get_stock_bytes(min_lifetime_s, now) - MAC_KEY_BYTES, 0)
                 stock.stock_bytes[index] = stock_bytes + (pad_bytes if stock_bytes >= pad_bytes else 0)
                 stock.rates[index] = peer.link.get_total_rate()
         return stock
@@ -195,6 +198,7 @@ class StandardSource:
             return 0
         usage_bytes = min(self._usage_bytes, USAGE_WINDOW_S * peer.estimator.rate)
         target_bytes = int(PAD_MARGIN_FACTOR * demand.pad_bytes + USAGE_FACTOR * usage_bytes)
+        target_bytes += MAC_KEY_BYTES if demand.pad_bytes else 0
         target_bytes = min(max(target_bytes, 0 if peer.has_drawn else PROBE_BYTES), demand.max_buffer_bytes)
         # Key is replaced before it stops counting as stock, so that a round that is due then does not wait.
         refill_s = 2 * DRAW_INTERVAL_S + target_bytes / max(peer.estimator.rate, 1.0)
