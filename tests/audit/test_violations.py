@@ -116,6 +116,19 @@ def test_p1_spanning_groups(tmp_path, groups, expected_count):
         assert_violation(history, "P1", f"{expected_count} disjoint spanning groups")
 
 
+def test_p1_groups_that_do_not_span_in_the_check_field(tmp_path, monkeypatch):
+    """Each group skips the points 0 and 2, which are equal modulo the replaced prime."""
+    history = HistoryBuilder(tmp_path, "striped", lambda key: sorted({*HOSPITAL_IDS} - {key, key % 2 * 2}))
+    groups = ((3, 4), (5, 6), (7, 8))
+    changes = {events.PlanAccepted: {"skip_limit": 2, "prime": 89}, events.ListConfirmed: {"groups": groups}}
+    for log in history.events.values():
+        log[:] = [replace(event, **changes.get(type(event), {})) for event in log]
+    history.write()
+    assert verify_history(history.directory).violations == []
+    monkeypatch.setattr("padsum.audit.privacy.CHECK_PRIME", 2)
+    assert "1 disjoint spanning groups" in verify_history(history.directory).violations[0]
+
+
 def test_p1_too_few_participants_skip_no_link(tmp_path):
     history = HistoryBuilder(tmp_path, "striped", skip_first_peer(range(2, 12)))
     assert_violation(history, "P1", "2 disjoint spanning groups")
@@ -328,6 +341,13 @@ def test_p7_more_skips_than_the_limit(tmp_path):
 def test_p7_pad_too_short_for_the_update(history):
     history.change_event("key-server-0", events.KeysDelivered, ROUND_2, size_bytes=4)
     assert_violation(history, "P7", "round_id=2 drew a pad of 4 bytes")
+
+
+@pytest.mark.parametrize("prime", [0, 257])
+def test_p7_pad_holds_the_entropy_of_the_sum_but_not_its_symbols(history, prime):
+    history.change_plans(2, prime=prime, spare_count=10, skip_limit=0)
+    history.change_event("key-server-0", events.KeysDelivered, ROUND_2, size_bytes=49)
+    assert_violation(history, "P7", "round_id=2 drew a pad of 49 bytes")
 
 
 def test_p2_destroyed_key_returns_in_a_later_round(history):

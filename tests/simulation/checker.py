@@ -12,9 +12,12 @@ from dataclasses import dataclass, field
 import msgspec
 
 from padsum.audit.replicas import parse_aggregate
+from padsum.masking.segments import choose_vector_format
+from padsum.masking.task import Task
 from tests.masking.rank import is_spanning
 
 MIN_SUM_SIZE = 10
+CHECK_PRIME = 65521
 # A masked payload of this size is all zeros with a probability below 2**-50.
 MIN_RANDOM_PAYLOAD_BYTES = 8
 
@@ -222,10 +225,16 @@ class Checker:
                 key: [point for point, holder_id in enumerate(layout["holder_ids"]) if holder_id not in ids | {key}]
                 for key, ids in recipients.items()
             }
+            task = msgspec.convert(round_.plan["task"], Task)
+            vector_format = choose_vector_format(task, len(layout["contributor_ids"]), len(layout["holder_ids"]))
             return (
                 len(round_.groups) > self._threshold
                 and len(listed_ids.intersection(member_ids)) == len(member_ids)
-                and all(is_spanning([zeros[key] for key in group], layout["skip_limit"]) for group in round_.groups)
+                and all(
+                    is_spanning([zeros[key] for key in group], layout["skip_limit"], prime)
+                    for group in round_.groups
+                    for prime in (vector_format.field.prime, CHECK_PRIME)
+                )
             )
         neighbors = {
             key: ids | {other for other in listed_ids if key in recipients[other]} for key, ids in recipients.items()

@@ -10,6 +10,8 @@ from padsum.audit.spanning import is_spanning_group
 from padsum.events import PlanAccepted
 
 MIN_SUM_SIZE = 10
+# The field in which checksums and syndromes are masked.
+CHECK_PRIME = 65521
 
 
 def count_stripes(plan: PlanAccepted) -> int:
@@ -154,8 +156,8 @@ class _RoundChecker:
         for group in groups:
             if group and plan.prime and unused_ids.issuperset(group):
                 unused_ids.difference_update(group)
-                points = (list(map(plan.holder_ids.index, list_ids(skips[sender_id]))) for sender_id in group)
-                count += is_spanning_group(points, plan.skip_limit, plan.prime)
+                points = [list(map(plan.holder_ids.index, list_ids(skips[sender_id]))) for sender_id in group]
+                count += all(is_spanning_group(points, plan.skip_limit, prime) for prime in (plan.prime, CHECK_PRIME))
         return count + sum(not skips[sender_id] for sender_id in unused_ids)
 
 

@@ -182,13 +182,16 @@ class SavedRoundChecker:
                 self._check_sum(save, aggregate)
 
     def _check_pad_size(self, round_id: int, aggregate: NDArray[np.signedinteger[Any]]) -> None:
-        """Pads with less entropy than their share of the aggregate cannot have been one-time pads."""
+        """Pads with less entropy than their share of the aggregate, in its field, cannot have been one-time pads."""
         round_facts = self._facts.rounds[round_id]
         if round_facts.plan is None or round_facts.min_pad_size is None:
             return
-        counts = np.unique(aggregate, return_counts=True)[1]
+        values, counts = np.unique(aggregate, return_counts=True)
         entropy_bits = float(counts @ np.log2(len(aggregate) / counts))
-        min_size = entropy_bits / 8 / max(count_stripes(round_facts.plan), 1)
+        # Version 0.1 recorded no prime, and its field held every value.
+        field_size = round_facts.plan.prime or int(values.max(initial=0)) - int(values.min(initial=0)) + 1
+        min_bits = max(entropy_bits, len(aggregate) * math.log2(max(field_size, 1)))
+        min_size = min_bits / 8 / max(count_stripes(round_facts.plan), 1)
         if round_facts.min_pad_size < min_size:
             message = f"a pad of {round_facts.min_pad_size} bytes, but its aggregate needs {math.ceil(min_size)}"
             self._findings.add_violation("P7", f"round_id={round_id} drew {message}")
