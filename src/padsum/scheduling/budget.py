@@ -22,6 +22,8 @@ MAX_SIMULATED_PERIODS = 600
 LIMITING_UTILIZATION = 0.9
 # With a longer absence, the dropouts and not the key would limit the rounds.
 MAX_ABSENCE_PERIODS = 1.7
+# This part of an absence is training, which the other hospitals also need between two rounds.
+TRAINING_FRACTION = 0.2
 
 
 @dataclass(frozen=True)
@@ -66,10 +68,9 @@ def compute_budget(
     # Time is scaled so that a round takes about a second, which the scheduler's retry intervals suit.
     typical_rate = float(np.median(rates[rates > 0])) * np.count_nonzero(rates) / (count * (count - 1))
     time_scale = _estimate_link_bytes(count, settings, sizer) / float(typical_rate)
+    scaled_absence_s = min(absence_s / time_scale, MAX_ABSENCE_PERIODS)
     # The graph scheme draws the same key with or without dropouts, and its losses have a closed form.
-    dropouts = (
-        (Dropouts(dropout_count, duration_s=min(absence_s / time_scale, MAX_ABSENCE_PERIODS)),) if is_striped else ()
-    )
+    dropouts = (Dropouts(dropout_count, duration_s=(1 - TRAINING_FRACTION) * scaled_absence_s),) if is_striped else ()
     # Rounds that rotate over the links start only once the links hold a whole pad.
     is_sparse = not is_striped and 0 < settings.graph_degree < count - 1
     initial_age_s = count / settings.graph_degree if is_sparse else count // (MAX_HOLDER_COUNT + 1)
@@ -77,7 +78,7 @@ def compute_budget(
         rates * time_scale,
         lifetime_s=1e9,
         initial_age_s=initial_age_s,
-        training_s=0,
+        training_s=TRAINING_FRACTION * scaled_absence_s,
         round_s=0,
         dropouts=dropouts,
         hub_count=int(np.flatnonzero(np.triu(rates).any(axis=1))[-1]) + 1,
