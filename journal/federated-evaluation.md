@@ -28,6 +28,17 @@ observed one. Without noise the estimate is within 0.003 of the exact AUC in mos
 With an error of 0.05 and true differences of 0.005, the highest score is a lottery that an early, weak version can win. A later version therefore replaces the
 best unless it is more than two standard errors of the difference below the highest score. With little noise this is the plain maximum.
 
+That rule alone hardly ever rejects a version. A private job therefore has five evaluations instead of ten, and spends a quarter of each on a vote: every hospital
+compares the latest and the best version on the same patients, and sends the sign. With 60 hospitals of 500 patients and two evaluations, 30 runs each:
+
+| True change of the AUC | Earlier version kept by the AUC rule | With the vote |
+|---|---|---|
+| -0.006 | 7% | 100% |
+| -0.002 | 0% | 100% |
+| +0.005 | 0% | 0% |
+
+With a dozen validation patients per hospital, expect no significant vote, so the latest version wins.
+
 ## Not done
 
 Class counts hardly change between evaluations, so reusing them would remove up to a third of the variance. Participation changes them, and the gain did not justify the bias.

@@ -123,7 +123,7 @@ def list_jobs(
                 time.strftime("%Y-%m-%d %H:%M", time.gmtime(job["start_wall_time"])),
                 job["status"],
                 f"{job['round_count']}/{job['planned_round_count'] or '?'}",
-                f"{job['first_round_id']}..{job['last_round_id']}" if job["round_count"] else "none",
+                f"{job['first_round_id'] or '?'}..{job['last_round_id']}" if job["round_count"] else "none",
                 "(pruned)" if job["name"] is None else repr(job["name"]),
             )
         )

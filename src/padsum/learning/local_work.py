@@ -29,6 +29,8 @@ from padsum.learning.trainer import (
     select_inputs,
 )
 
+# At an equal norm per label, a module reveals more of a prevalence than the built-in head (journal/torch-modules.md).
+_MODULE_NORM_SHARE = 0.7
 _NO_EXAMPLES = Examples(np.empty((0, 0), np.float32), np.empty((0, 0), np.int8))
 
 logger = logging.getLogger(__name__)
@@ -146,7 +148,7 @@ def _sum_module_values(
         return trainer.sum_features(model.parameters, inputs, weights)
     clip = ClipSettings(job.get_clip_norm())
     if job.hospital_level != "off":
-        label_norm = get_max_norm(job, "training") / math.sqrt(len(job.labels))
+        label_norm = _MODULE_NORM_SHARE * get_max_norm(job, "training") / math.sqrt(len(job.labels))
         clip = ClipSettings(clip.clip_norm, label_norm)
     return trainer.sum_gradients(model.parameters, inputs, examples.labels, weights, clip)
 

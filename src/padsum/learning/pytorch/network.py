@@ -20,6 +20,7 @@ _LATER_LAYER_SCALE: Final = 0.3
 _FIRST_LAYER_GAIN: Final = 0.8
 _ENCODER_SCALE: Final = 0.3
 _MIN_GAIN: Final = 0.05
+_LINEAR_HEAD_SHRINKAGE: Final = 0.15
 _GAIN_ROW_COUNT: Final = 256
 
 
@@ -72,15 +73,22 @@ class Network(nn.Module):  # type: ignore[misc, unused-ignore]
         logits: Tensor = self.head(features * math.sqrt(self.center.numel()))
         return logits.unsqueeze(1) if logits.ndim == 1 else logits
 
-    def build_layouts(self) -> tuple[TensorLayout, ...]:
+    def shrink_linear_head(self) -> None:
+        """Scale down a linear head that has PyTorch's default weights: a private job is too short to unlearn them."""
+        head = self.head
+        if type(head) is nn.Linear and head.weight.requires_grad and head.weight.abs().max() <= head.in_features**-0.5:
+            head.weight.data *= _LINEAR_HEAD_SHRINKAGE
+
+    def build_layouts(self, label_count: int) -> tuple[TensorLayout, ...]:
         """Return the center and the trained tensors, in the order of the flat parameters."""
         tensors = {name: tensor for name, tensor in self.named_parameters() if tensor.requires_grad}
         if not tensors:
             raise TrainerError("the model has no parameter with requires_grad=True")
         first_name = next((name for name, item in tensors.items() if name.startswith("head.") and item.ndim > 1), None)
+        vector_scale = _VECTOR_SCALE * math.cbrt(label_count)
         layouts = [TensorLayout(CENTER_NAME, tuple(self.center.shape))]
         for name, tensor in tensors.items():
-            scale = _VECTOR_SCALE if tensor.ndim < 2 else _LATER_LAYER_SCALE / math.sqrt(tensor[0].numel())
+            scale = vector_scale if tensor.ndim < 2 else _LATER_LAYER_SCALE / math.sqrt(tensor[0].numel())
             if name == first_name:
                 scale = _FIRST_LAYER_GAIN / max(self._measure_gain(tensor), _MIN_GAIN * math.sqrt(tensor[0].numel()))
             elif name.startswith("encoder."):

@@ -47,6 +47,7 @@ class ModuleTrainer:
         self._network = network = Network(model, context.feature_count)
         self._label_count = len(context.label_names)
         check_normalization_layers(network)
+        network.shrink_linear_head()
         row_shape = (1, model.image_size, model.image_size) if model.image_size else (context.feature_count,)
         self._probe = torch.rand(_PROBE_ROW_COUNT, *row_shape)
         try:
@@ -58,7 +59,7 @@ class ModuleTrainer:
                         f"the head returns shape={shape}; expected {_PROBE_ROW_COUNT, self._label_count}"
                     )
             check_row_independence(network, lambda rows: network(network.run_stem(rows)), self._probe)
-            layouts = network.build_layouts()
+            layouts = network.build_layouts(self._label_count)
             if [(item.name, item.shape) for item in context.tensors] == [(item.name, item.shape) for item in layouts]:
                 layouts = context.tensors  # A measured scale can differ between machines.
             scales = {layout.name: layout.scale for layout in layouts[1:]}
@@ -107,7 +108,7 @@ class ModuleTrainer:
         layouts = self._description.tensors[1:]
         for item in layouts:
             if clip.label_norm is not None and len(item.shape) < 2:
-                sums[item.name] *= _BOUNDED_VECTOR_SCALE / math.sqrt(self._label_count)
+                sums[item.name] *= _BOUNDED_VECTOR_SCALE / self._label_count
         if clip.label_norm is not None and self._label_count > 1:
             self._clipper.center_sums(sums, float(weights.sum()), self._label_count)
             # The rows of the output layer belong to one label each. All other tensors mix the labels.
