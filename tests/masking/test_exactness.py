@@ -5,7 +5,7 @@ import pytest
 
 from padsum.masking import coder
 from padsum.masking.checksum import ChecksumContext
-from padsum.masking.errors import ChecksumError, FieldError, SelfCheckError, TagError
+from padsum.masking.errors import ChecksumError, FieldError, MaskedSumError, SelfCheckError, TagError
 from padsum.masking.field import MAX_PRIME, Field, choose_field
 from padsum.masking.graph import GraphScheme
 from padsum.masking.segments import VectorFormat
@@ -136,6 +136,16 @@ def test_sum_that_wraps_everywhere_is_refused(length, pattern):
     total = 17 * (np.random.default_rng(length).integers(1, 9, length) if pattern == "random" else np.ones(length, int))
     with pytest.raises(ChecksumError):
         run_narrow_round(create_narrow_scheme("striped", length), total)
+
+
+def test_masked_sum_that_is_wrong_by_the_prime_of_the_checksums_is_refused():
+    rng, scheme = np.random.default_rng(0), create_striped(range(2), 1, 0, 0, 50, choose_field(12 * 32767))
+    round_ = MaskedRound(rng, scheme, draw_updates(rng, 12, 50, 32767), dict.fromkeys(range(12), ()))
+    errors = [np.zeros((2, segment.row_length), segment.field.dtype) for segment in scheme.segments]
+    errors[0][1, 3] = 65521
+    round_.masked_sum.merge_partial_sum(round_.coder.encode_rows(errors))
+    with pytest.raises(MaskedSumError):
+        round_.decode_sum(range(12), range(2))
 
 
 def list_corruptions(payload):

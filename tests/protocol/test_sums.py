@@ -1,10 +1,13 @@
 """Scripted runs of the Leader and Hospital state machines in a narrow field, with sums and messages that go wrong."""
 
+import itertools
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from padsum.events import MessageRefused, PlanAccepted
+from padsum.masking.coder import MaskedSum
 from padsum.masking.task import Task
 from padsum.protocol.leader import decoding
 from padsum.protocol.log import RoundAbandoned, RoundSaved
@@ -99,6 +102,20 @@ def test_bit_that_flips_at_the_leader_after_decoding_is_not_saved(script, monkey
     monkeypatch.setattr(decoding, "encode_aggregate", encode_with_flipped_bit)
     script.run_rounds(1)
     assert len(script.get_bodies(RoundAbandoned)) == 2
+    script.check_saved_sums()
+
+
+def test_leader_that_often_adds_wrongly_blames_no_hospital(script, monkeypatch):
+    encode, errors = MaskedSum.encode, itertools.cycle((1, 0))
+
+    def encode_with_wrong_symbol(self):
+        self._totals[0][0, 0] += next(errors)
+        return encode(self)
+
+    monkeypatch.setattr(MaskedSum, "encode", encode_with_wrong_symbol)
+    script.run_rounds(12)
+    assert len(script.get_bodies(RoundAbandoned)) == 12
+    assert not script.leader.health.hospital_penalties
     script.check_saved_sums()
 
 

@@ -16,7 +16,7 @@ from padsum.masking.hashing import LinearHash, derive_nonzero_symbols
 from padsum.masking.task import IntegerVector
 
 CHECK_FIELD = Field(65521)
-# A wrong sum passes with probability at most (2 / 65520) ** 5, below 2 ** -74.
+# A sum that is wrong modulo that prime passes with probability at most (2 / 65520) ** 5, below 2 ** -74.
 CHECKSUM_LENGTH = 5
 _CONSTANT_COUNT = 2**16
 

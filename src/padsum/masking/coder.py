@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.masking.checksum import CHECKSUM_LENGTH, ChecksumContext
-from padsum.masking.errors import ChecksumError, FieldError, SelfCheckError, TagError
+from padsum.masking.errors import ChecksumError, FieldError, MaskedSumError, SelfCheckError, TagError
 from padsum.masking.field import Symbols
 from padsum.masking.hashing import LinearHash
 from padsum.masking.scheme import MAX_PARTICIPANT_COUNT, Scheme, Skips
@@ -149,13 +149,7 @@ class RoundCoder:
         """Return the exact sum of the participants' updates and its checksums, or raise ChecksumError."""
         masked_rows = self.decode_rows(masked_sum, self.scheme.masked_row_count)
         values, checks = (
-            self.scheme.unmask_stripes(
-                segment.field,
-                masked_rows[index],
-                participant_ids,
-                {holder_id: response[index] for holder_id, response in responses.items()},
-            )[:, : segment.stripe_length].reshape(-1)[: segment.value_count]
-            for index, segment in enumerate(self._segments)
+            self._unmask_segment(index, rows, participant_ids, responses) for index, rows in enumerate(masked_rows)
         )
         field, _, wrap_capacity = self.scheme.vector_format
         total, checksums = field.convert_to_signed(values), checks[:CHECKSUM_LENGTH]
@@ -168,6 +162,16 @@ class RoundCoder:
                 raise ChecksumError(f"the sum does not fit prime={field.prime} with {wrap_capacity=}") from error
             raise
         return total, checksums
+
+    def _unmask_segment(
+        self, index: int, masked_rows: Symbols, participant_ids: Collection[int], responses: Mapping[int, Segmented]
+    ) -> Symbols:
+        segment, rows = self._segments[index], {holder_id: item[index] for holder_id, item in responses.items()}
+        stripes = self.scheme.unmask_stripes(segment.field, masked_rows, participant_ids, rows)
+        # Unlike the checksums, the tags also show an error that is a multiple of CHECK_FIELD's prime.
+        if self.compute_segment_tags(index, stripes).any():
+            raise MaskedSumError("the sum fails its tags: a coordinator has added or decoded it wrongly")
+        return stripes[:, : segment.stripe_length].reshape(-1)[: segment.value_count]
 
     def encode_rows(self, matrices: Segmented) -> bytes:
         return b"".join(field.encode(rows) for field, rows in zip(self._fields, matrices, strict=True))

@@ -39,6 +39,10 @@ class ChecksumError(MaskingError):
     """A decoded sum does not match the checksum that it carries."""
 
 
+class MaskedSumError(ChecksumError):
+    """A decoded sum fails its tags. Every upload and response has passed its own, so a coordinator is faulty."""
+
+
 class SchemeError(MaskingError):
     """A layout, a skip list or an array shape is invalid for the scheme."""
 

@@ -9,12 +9,12 @@ from padsum.protocol.roster import Roster
 from padsum.protocol.round_messages import SignedManifest
 
 KEY_ID_BYTES = 16
-# A pad is joined from keys of at least 256 bits, and its reference may end with a digest of their IDs.
+# A buffered pad and its MAC key are joined from keys of at least 256 bits, and its reference ends with the MAC.
 MIN_KEY_BYTES = 32
 
 
 def _get_max_key_id_bytes(scheme: Scheme) -> int:
-    return KEY_ID_BYTES * (get_pad_bytes(scheme) // MIN_KEY_BYTES + 2)
+    return KEY_ID_BYTES * (get_pad_bytes(scheme) // MIN_KEY_BYTES + 3)
 
 
 def get_max_message_bytes(scheme: Scheme) -> int:

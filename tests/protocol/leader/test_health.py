@@ -102,6 +102,17 @@ def test_search_for_a_fault_without_wrong_tags_blames_only_the_faulty_hospital(f
     assert member_ids == set(HOSPITAL_IDS) - {faulty_id}
 
 
+def test_search_finds_two_faulty_hospitals_and_calls_no_healthy_one_faulty():
+    health, generator, faulty_ids = Health(), random.Random(0), {3, 14}
+    for _ in range(400):
+        member_ids = health.select_usable_ids(HOSPITAL_IDS, 14, 0)
+        is_wrong = any(generator.random() < 0.3 for _ in member_ids & faulty_ids)
+        wrong_sum_ids = tuple(member_ids) if is_wrong else ()
+        health.record_observations(RoundObservations(24, has_exact_sum=not is_wrong, wrong_sum_ids=wrong_sum_ids), 0)
+    assert faulty_ids <= health.hospital_penalties.keys()
+    assert all(penalty.reason.startswith("suspected") for penalty in health.hospital_penalties.values())
+
+
 def test_sums_that_are_always_wrong_blame_no_hospital():
     health = Health()
     for _ in range(50):

@@ -7,7 +7,7 @@ import msgspec
 
 from padsum.errors import check_format_version
 from padsum.masking.coder import RoundCoder, Segmented
-from padsum.masking.errors import ChecksumError, FieldError, TagError
+from padsum.masking.errors import ChecksumError, FieldError, MaskedSumError, TagError
 from padsum.masking.layout import count_key_bytes, get_responder_ids
 from padsum.masking.scheme import Groups, Scheme
 from padsum.masking.task import IntegerVector
@@ -133,8 +133,8 @@ class Decoder:
         masked_sum = self._closed_sum.masked_sum
         try:
             total, checksums = self._coder.decode_sum(masked_sum, self.participant_ids, self._responses)
-        except ChecksumError:
-            if not self._scheme.vector_format.wrap_capacity:
+        except ChecksumError as error:
+            if not self._scheme.vector_format.wrap_capacity and not isinstance(error, MaskedSumError):
                 self._observations.wrong_sum_ids = self.participant_ids
             raise
         self._observations.has_exact_sum = True

@@ -99,7 +99,7 @@ class Health:
         if observations.wrong_sum_ids:
             self._suspect_search.record_wrong_sum(observations.wrong_sum_ids)
         elif observations.has_exact_sum and (faulty_id := self._suspect_search.record_exact_sum()) is not None:
-            observations.faults[faulty_id] = "faulty: it is the only hospital in every sum that failed its checksums"
+            observations.faults[faulty_id] = "suspected: it alone was in every recent sum that failed its checksums"
             observations.fatal_fault_ids.add(faulty_id)
         events += self.record_faults(observations, now)
         if len(failures) > max(COMMON_CAUSE_FRACTION * observations.member_count, 2):

@@ -10,6 +10,7 @@ class SuspectSearch:
     """The suspects were in every wrong sum. An exact sum clears nobody, because faults can be intermittent.
 
     From the second wrong sum on, their two halves are left out alternately, so each further one halves them.
+    With several such hospitals the last suspect can be healthy, so it is reported as suspected, not as faulty.
     """
 
     def __init__(self) -> None:
@@ -31,7 +32,7 @@ class SuspectSearch:
         )
 
     def record_exact_sum(self) -> int | None:
-        """Return the faulty hospital if it is the only suspect. An exact sum shows that the leader is not at fault."""
+        """Return the only suspect, if one remains. An exact sum shows that not every sum fails."""
         self._exact_count += 1
         faulty_id = next(iter(self._suspect_ids)) if len(self._suspect_ids) == 1 else None
         if faulty_id is not None or self._exact_count >= MAX_SEARCH_ROUNDS:
