@@ -38,6 +38,17 @@ def keep_update(take_update, self, *arguments):
     return result
 
 
+def skip_expiry_check(method, *arguments):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("padsum.protocol.hospital.round.check_expiry", lambda pads, now: None)
+        return method(*arguments)
+
+
+def keep_pads(end, self):
+    self._destroy_secrets = list
+    return end(self)
+
+
 def omit_missing_pads(find_sender_ids, self, expected_ids):
     sender_ids = find_sender_ids(self, self.plan.layout.contributor_ids)
     return sender_ids and tuple(key for key in sender_ids if key in self._held_symbols)
@@ -87,10 +98,11 @@ BUGS = {
     "response_without_a_missing_pad": Bug(
         "P1", ("key_server_restart", "connection_resets"), {f"{ROUND}._find_sender_ids": omit_missing_pads}
     ),
-    "no_expiry_check_after_the_arithmetic": Bug(
-        "P2", ("arithmetic_pause",), {"protocol.hospital.round.check_expiry": return_constant(None)}
+    "no_expiry_check_after_masking": Bug("P2", ("arithmetic_pause",), {f"{ROUND}.mask_update": skip_expiry_check}),
+    "no_expiry_check_after_the_response": Bug(
+        "P2", ("arithmetic_pause",), {f"{ROUND}.compute_response": skip_expiry_check}
     ),
-    "pads_kept_after_an_abandoned_round": Bug("P2", ("coordinator_crash",), {f"{ROUND}.end": return_constant([])}),
+    "pads_kept_after_an_abandoned_round": Bug("P2", ("coordinator_crash",), {f"{ROUND}.end": keep_pads}),
     "response_consumes_a_used_key": Bug("P2", (), {f"{ROUND}.__init__": subtract_a_pad_twice}),
     "commit_without_a_majority": Bug("P3", ("partition", "slow_machine"), REPLICA_BUGS["commit_without_a_majority"]),
     "restarted_replica_trusts_its_disk": Bug(
