@@ -31,7 +31,8 @@ shows the full leak with one colluder, and a buffered link did deliver another s
 
 The MAC is Poly1305 cut to 12 bytes, over both hospital IDs and *whole* keys. Over the pad alone, a colluder could end its
 pad one byte into a victim's key and test a guess of that byte. A copy with a wrong MAC is zeroed, so that it fails its tag
-and a link whose ends disagree is still reported as corrupt.
+and a link whose ends disagree is still reported as corrupt. `standard_devices` for 60 s on a shared 32-core machine, one run each:
+121,800 updates/h and 220 KB of key per update without the MAC, 121,380 and 225 KB with it, and 88,740 with it at a load of 80.
 
 ### 2. Checksums miss errors that are multiples of q (P5; fixed)
 
