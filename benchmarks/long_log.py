@@ -53,7 +53,7 @@ async def write_backup(directory, round_count, job_count):
                 entry = Entry(index + 1, entry_hash, 1, 0, time.time(), body, bytes(64))
                 records.append(Record(entry, Ballot(), index))
                 index, entry_hash = entry.index, entry.entry_hash
-            await store.append(records, {model.digest: model.serialize()})
+            await store.append_records(records, {model.digest: model.serialize()})
     write_manifest(
         directory,
         BackupManifest(1, federation_name="test", authority_public_key=DIGEST, index=index, entry_hash=entry_hash),

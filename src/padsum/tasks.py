@@ -45,6 +45,9 @@ class Notifier:
         """Return after the next `notify`, or after `timeout_s`."""
         await wait_for_event(self._event, timeout_s)
 
-    async def wait_until(self, condition: Callable[[], object]) -> None:
-        while not condition():
-            await self._event.wait()
+    async def wait_until(self, condition: Callable[[], object], timeout_s: float | None = None) -> None:
+        """Return once `condition` holds, or after `timeout_s`. It is evaluated now and after each `notify`."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while not condition():
+                    await self._event.wait()

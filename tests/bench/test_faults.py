@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+from unittest.mock import Mock
 
 import psutil
 import pytest
 
+from padsum.bench import faults as faults_module
 from padsum.bench.control import read_control
 from padsum.bench.faults import FaultInjector
 from padsum.bench.layout import parse_role
@@ -53,10 +55,12 @@ def is_stopped(node):
     return psutil.Process(node.process.pid).status() == psutil.STATUS_STOPPED
 
 
-async def test_node_that_is_down_is_not_drawn_again(nodes, tmp_path):
+async def test_node_that_is_down_is_not_drawn_again(nodes, tmp_path, monkeypatch):
+    # Each draw of targets creates one generator.
+    create_generator = Mock(wraps=faults_module.create_generator)
+    monkeypatch.setattr(faults_module, "create_generator", create_generator)
     async with inject_faults(nodes, tmp_path, Fault(at_s=0, repeat_every_s=0.1, action="kill")) as records:
-        await wait_until_async(lambda: len(records) == 3)
-        await asyncio.sleep(0.25)
+        await wait_until_async(lambda: create_generator.call_count >= 5)
         assert sorted(record.targets for record in records) == [("hospital-0",), ("hospital-1",), ("hospital-2",)]
         assert [name for name, node in nodes.items() if not node.process.is_running] == NAMES[:3]
 
@@ -72,12 +76,11 @@ async def test_leader_and_followers_follow_the_clusters_status(nodes, tmp_path):
 
 async def test_machine_that_learns_the_leader_late_does_not_hit_its_successor(nodes, tmp_path):
     started_at = get_monotonic_time()
-    lookup_delays_s = iter((0.5, 0.0))
+    late_lookup = asyncio.Future()
+    pending_lookups = [late_lookup]
 
     async def find_leader():
-        delay_s = next(lookup_delays_s)
-        await asyncio.sleep(delay_s)
-        return "coordinator-2" if delay_s else "coordinator-1"
+        return await pending_lookups.pop() if pending_lookups else "coordinator-1"
 
     faults = Fault(at_s=0.1, action="kill", target="leader"), Fault(at_s=3, action="pause", target="leader")
     scenario, records = Scenario(federation=FederationSection(hospitals=3), faults=faults), []
@@ -87,6 +90,7 @@ async def test_machine_that_learns_the_leader_late_does_not_hit_its_successor(no
     )
     task = asyncio.create_task(injector.run(started_at))
     await wait_until_async(lambda: is_stopped(nodes["coordinator-1"]))
+    assert late_lookup.cancelled()
     assert [(record.action, record.targets) for record in records] == [("pause", ("coordinator-1",))]
     task.cancel()
     await asyncio.gather(task, return_exceptions=True)
@@ -100,7 +104,14 @@ async def test_overlapping_faults_hold_until_the_last_is_undone(nodes, tmp_path)
         await wait_until_async(lambda: node.process.pid not in (first_pid, None) and is_stopped(node))
 
 
-async def test_restart_finds_an_old_or_empty_disk(nodes, tmp_path):
+async def test_restart_finds_an_old_or_empty_disk(nodes, tmp_path, monkeypatch):
+    copied_names, copy_data_directory = [], faults_module._copy_data_directory
+
+    async def copy_and_record(node, output_directory):
+        await copy_data_directory(node, output_directory)
+        copied_names.append(node.name)
+
+    monkeypatch.setattr(faults_module, "_copy_data_directory", copy_and_record)
     first_pids = {name: nodes[name].process.pid for name in NAMES[:2]}
     for name in first_pids:
         (tmp_path / name / "version").write_text("old")
@@ -109,9 +120,7 @@ async def test_restart_finds_an_old_or_empty_disk(nodes, tmp_path):
         Fault(at_s=0, duration_s=0, action="wipe_disk", indexes=(1,)),
     )
     async with inject_faults(nodes, tmp_path, *faults):
-        await wait_until_async(lambda: (tmp_path / "copies/0-0/hospital-0/version").exists())
-        await asyncio.sleep(0.3)
-        await wait_until_async(lambda: not nodes["hospital-0"].is_down)
+        await wait_until_async(lambda: "hospital-0" in copied_names and not nodes["hospital-0"].is_down)
         (tmp_path / "hospital-0/version").write_text("new")
         (tmp_path / "hospital-0/later").write_text("new")
         await wait_until_async(

@@ -6,8 +6,7 @@ import pytest
 
 from padsum.bench.proxy import Network
 from padsum.operations.ports import PortAllocator
-
-SILENCE_S = 0.3
+from tests.support.waiting import wait_until_async
 
 
 class EchoCluster:
@@ -22,6 +21,11 @@ class EchoCluster:
     async def start(self, round_trip_s=0.0, name="server"):
         self.server = await asyncio.start_server(self._echo, *self.listen)
         await self.network.add_proxy(name, self.advertised, self.listen, round_trip_s)
+
+    def count_held_chunks(self):
+        """For each identified tunnel that is cut, count the chunks queued for the server. A close counts as one."""
+        tunnels = self.network.tunnels.difference(self.network._new_tunnels)
+        return sorted(len(tunnel.server._queue) for tunnel in tunnels if not tunnel.is_open)
 
     async def _echo(self, reader, writer):
         while data := await reader.read(65536):
@@ -66,7 +70,7 @@ async def test_partition_holds_data_and_close_until_it_heals(cluster, side):
         writer.close()
         new_reader, new_writer = await asyncio.open_connection(*cluster.advertised)
         new_exchange = asyncio.create_task(exchange(new_reader, new_writer, b"b"))
-        await asyncio.sleep(SILENCE_S)
+        await wait_until_async(lambda: cluster.count_held_chunks() == [1, 2])
         assert (cluster.received, cluster.closed.is_set(), new_exchange.done()) == (b"a", False, False)
     await cluster.closed.wait()
     assert await new_exchange == b"b"

@@ -73,7 +73,7 @@ def test_product_is_exact_for_the_largest_entries(prime):
     left, right = prime - 1 - rng.integers(0, 2, (4, 400)), prime - 1 - rng.integers(0, 2, (400, 5))
     left[0] *= -1
     field = Field(prime)
-    product = field.multiply(left.astype(field.float_dtype), right.astype(field.float_dtype))
+    product = field.multiply_matrices(left.astype(field.float_dtype), right.astype(field.float_dtype))
     assert np.array_equal(product, left @ right % prime)
 
 

@@ -26,7 +26,7 @@ def test_a_valid_signature_gives_the_operator_name():
         ({"common_name": "coordinator-0"}, "coordinator-0, which is not an operator"),
         ({"common_name": "hospital-3"}, "not an operator"),
         ({"is_read_only": True}, "read-only"),
-        ({"authority": CertificateAuthority.create("test")}, "no certificate of this federation"),
+        ({"authority": CertificateAuthority.create_self_signed("test")}, "no certificate of this federation"),
     ],
 )
 def test_other_signers_are_refused(options, message):

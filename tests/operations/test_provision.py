@@ -7,13 +7,14 @@ from msgspec.structs import replace
 import padsum.operations.renewal as renewal
 from padsum.config.federation import Federation, HospitalSpec, parse_federation
 from padsum.config.nodes import (
+    CONFIG_FILE_NAME,
     NodeConfig,
     check_secret_permissions,
+    encode_node_config,
     load_coordinator_config,
     load_hospital_config,
     load_key_server_config,
     load_node_config,
-    save_node_config,
 )
 from padsum.config.toml import build_table
 from padsum.errors import ConfigError
@@ -65,7 +66,7 @@ def test_key_servers_cover_the_shards_that_hospitals_dial(directory):
 
 def test_saved_config_loads_unchanged(directory):
     config = replace(load_hospital_config(directory / "hospital-0"), max_staleness_s=5.0)
-    save_node_config(config)
+    (config.bundle_directory / CONFIG_FILE_NAME).write_bytes(encode_node_config(config))
     assert load_hospital_config(config.bundle_directory) == config
 
 

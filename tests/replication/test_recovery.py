@@ -49,7 +49,7 @@ def test_recovery_never_loses_majority_write_and_proceeds_when_all_voters_are_pr
     [
         (None, None),
         (Evidence(), "witnesses"),
-        (Evidence(doubt=" and round 9 may have been saved"), None),
+        (Evidence(uncertainty=" and round 9 may have been saved"), None),
         (Evidence(conflict="a hospital holds another entry"), None),
     ],
 )

@@ -23,7 +23,7 @@ def build_record(state, term=1, body=None):
 
 async def append_entries(store, count, term=1):
     for _ in range(count):
-        await store.append([build_record(store.head_state, term)], {})
+        await store.append_records([build_record(store.head_state, term)], {})
 
 
 class LocalSource:
@@ -86,7 +86,7 @@ async def test_blob_with_wrong_content_is_refused(tmp_path):
         digest = compute_digest(b"model")
         record = build_record(store.state, body=JobChanged("running", digest, True))
         with pytest.raises(ReplicationError, match="another digest"):
-            await store.append([record], {digest: b"other"})
+            await store.append_records([record], {digest: b"other"})
         assert store.head_state.index == 0
 
 
@@ -100,7 +100,7 @@ async def test_unknown_format_version_is_refused(tmp_path, name):
 
 async def test_excluded_replicas_are_read_from_the_segment_header(tmp_path):
     async with RoundStore(tmp_path) as store:
-        await store.append([build_record(store.state, body=VotersChanged((2,)))], {})
+        await store.append_records([build_record(store.state, body=VotersChanged((2,)))], {})
         await append_entries(store, 20)
     header = msgspec.msgpack.decode(segments.read_frames(store.segments.get_path(17))[0])
     assert header["state"]["excluded_ids"] == [2]

@@ -5,7 +5,7 @@ from datetime import timedelta
 from padsum.operations.certificates import CertificateAuthority, generate_private_key
 from padsum.protocol.operators import OperatorSigner
 
-AUTHORITY = CertificateAuthority.create("test")
+AUTHORITY = CertificateAuthority.create_self_signed("test")
 
 
 def create_operator_signer(common_name="operator-admin", authority=AUTHORITY, **options):

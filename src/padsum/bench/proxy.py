@@ -55,10 +55,10 @@ class Stream(asyncio.Protocol):
         self.tunnel.handle_connected(self)
 
     def data_received(self, data: bytes) -> None:
-        self.peer.enqueue(memoryview(data))
+        self.peer.enqueue_data(memoryview(data))
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self.peer.enqueue(None)
+        self.peer.enqueue_data(None)
         self._is_writable = True
         self.flush()
 
@@ -69,7 +69,7 @@ class Stream(asyncio.Protocol):
         self._is_writable = True
         self.flush()
 
-    def enqueue(self, data: memoryview | None) -> None:
+    def enqueue_data(self, data: memoryview | None) -> None:
         while data is None and self.line and len(self._queue) > 1 and self._queued_bytes > SOCKET_BUFFER_BYTES:
             self._queued_bytes -= len(self._queue.pop()[1] or b"")
         delay_s = self.tunnel.one_way_delay_s
@@ -168,7 +168,7 @@ class Tunnel:
         try:
             await self.loop.create_connection(lambda: self.server, *self._listen_address)
         except OSError:
-            self.client.enqueue(None)
+            self.client.enqueue_data(None)
 
 
 class Network:

@@ -59,7 +59,7 @@ class ResourceSample(BaseSample, frozen=True):
 
 
 class StatusSample(BaseSample, frozen=True):
-    """What `padsum status` would have shown, or the error in its place."""
+    """What `padsum status` would have shown, or its error."""
 
     status: dict[str, Any]
 

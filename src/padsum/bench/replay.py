@@ -57,7 +57,7 @@ class RecordedJob:
                 model = next_model
 
     def _read_blob(self, digest: bytes) -> bytes:
-        if (data := self._blobs.read(digest)) is None:
+        if (data := self._blobs.read_blob(digest)) is None:
             raise PadsumError(f"{self._blobs.get_path(digest)} is pruned or damaged")
         return data
 

@@ -22,7 +22,6 @@ from padsum.protocol.operators import OperatorSigner, compute_key_digest, is_rea
 from padsum.protocol.roster import Member, Roster, SignedRoster, verify_roster
 from padsum.protocol.signing import Signer
 from padsum.scheduling.settings import RoundSettings
-from padsum.storage import write_durably
 from padsum.transport.pem import read_certificate, read_private_key
 from padsum.transport.tls import Credentials, Identity, Role
 
@@ -383,7 +382,3 @@ def encode_node_config(config: NodeConfig) -> bytes:
     fields = msgspec.structs.asdict(config)
     del fields["bundle_directory"], fields["signed_roster"]
     return encode_table({"version": BUNDLE_VERSION, "role": config.role} | build_table(fields, config.bundle_directory))
-
-
-def save_node_config(config: NodeConfig) -> None:
-    write_durably(config.bundle_directory / CONFIG_FILE_NAME, encode_node_config(config))

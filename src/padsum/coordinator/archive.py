@@ -12,7 +12,7 @@ from padsum.learning.progress import JobProgress
 from padsum.protocol.log import Entry, JobChanged, RoundAbandoned, RoundSaved
 from padsum.storage import FileWriter, write_durably
 
-_PRUNED_ADVICE = "has been pruned; give this command a backup directory as DIR"
+_PRUNED_HINT = "has been pruned; give this command a backup directory as DIR"
 
 
 class Archive:
@@ -60,7 +60,7 @@ class Archive:
     async def get_aggregate(self, round_id: int) -> StoredAggregate:
         entry, body = await self._find_saved_round(round_id)
         if entry.index < self._log.state.pruned_index:
-            raise PrunedError(f"the aggregate of round_id={round_id} {_PRUNED_ADVICE}")
+            raise PrunedError(f"the aggregate of round_id={round_id} {_PRUNED_HINT}")
         return StoredAggregate(body, await self._log.read_blob(body.aggregate_digest))
 
     async def _find_saved_round(self, round_id: int) -> tuple[Entry, RoundSaved]:
@@ -78,4 +78,4 @@ class Archive:
                 return (
                     await replay_entries(self._log, history, entry.index + 1, index, self._load_model)
                 ).model.serialize()
-        raise PrunedError(f"the model of {description} {_PRUNED_ADVICE}")
+        raise PrunedError(f"the model of {description} {_PRUNED_HINT}")

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator import maintenance_requests as requests
+from padsum.coordinator.log_reader import iterate_entries_backwards
 from padsum.coordinator.round_log import RoundLogFormat
 from padsum.coordinator.witnesses import Witnesses, describe_conflict
 from padsum.events import Observer
@@ -26,7 +27,6 @@ from padsum.tasks import unwrap_task_errors
 
 IDLE_CONFIRMATION_INTERVAL_S = 2.0
 HANDOVER_TIMEOUT_S = 10.0
-READ_BATCH_COUNT = 256
 
 
 class RoundLeadership:
@@ -112,8 +112,8 @@ class RoundReplica(Replica[Entry, LogState]):
         match request:
             case requests.GetReplicationStatus():
                 is_confirmed, status = await self.confirm_leadership(), self.get_status()
-                is_doubtful = status.leader_id == status.coordinator_id and not is_confirmed
-                return replace(status, leader_id=None) if is_doubtful else status
+                is_unconfirmed_leader = status.leader_id == status.coordinator_id and not is_confirmed
+                return replace(status, leader_id=None) if is_unconfirmed_leader else status
             case requests.GetLogPosition(index):
                 return await self._get_log_position(index)
             case FetchRecords() | FetchBlob():
@@ -163,30 +163,27 @@ class RoundReplica(Replica[Entry, LogState]):
 
     async def _prune_aggregates(self, before_round_id: int) -> None:
         """Prune up to the latest checkpoint that is not after `before_round_id`."""
-        leadership, end_index = self._get_term(), self.state.checkpoint.entry_index + 1
-        while end_index > (lowest_index := self.state.pruned_index + 1):
-            first_index = max(end_index - READ_BATCH_COUNT, lowest_index)
-            for entry in reversed(await self.read_entries(first_index, end_index - first_index)):
-                body = entry.body
-                if isinstance(body, log.RoundSaved) and body.has_checkpoint and body.round_id <= before_round_id:
-                    await leadership.commit(log.AggregatesPruned(entry.index, body.round_id))
-                    return
-            end_index = first_index
+        leadership, state = self._get_term(), self.state
+        async for entry in iterate_entries_backwards(self, state.pruned_index + 1, state.checkpoint.entry_index):
+            if entry.index <= self.state.pruned_index:  # A concurrent request has pruned further.
+                return
+            body = entry.body
+            if isinstance(body, log.RoundSaved) and body.has_checkpoint and body.round_id <= before_round_id:
+                await leadership.commit(log.AggregatesPruned(entry.index, body.round_id))
+                return
 
     async def _wait_for_restart(self) -> None:
         """A leader resigns between two rounds, because a change of leader costs an open round its key."""
         await self._restart_requested.wait()
         if (leadership := self._term) is not None and not leadership.is_lost:
             leadership.is_handing_over = True
-            await self._wait_for_handover(lambda: not (leadership.has_active_rounds or self._store.head_state.plan))
+            await self._polled.wait_until(
+                lambda: not (leadership.has_active_rounds or self._store.head_state.plan), HANDOVER_TIMEOUT_S
+            )
             leadership.resign("an operator has asked for a restart")
             # While this replica's etcd member still runs, the next leader starts without an etcd election.
-            await self._wait_for_handover(
-                lambda: self.leader_id is not None and not (self._etcd.status and self._etcd.status.is_leader)
+            await self._polled.wait_until(
+                lambda: self.leader_id is not None and not (self._etcd.status and self._etcd.status.is_leader),
+                HANDOVER_TIMEOUT_S,
             )
         raise RestartRequestedError("an operator has asked for a restart")
-
-    async def _wait_for_handover(self, condition: Callable[[], bool]) -> None:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(HANDOVER_TIMEOUT_S):
-                await self._polled.wait_until(condition)

@@ -12,7 +12,7 @@ from padsum.replication.messages import ReplicationStatus
 from padsum.scheduling.decisions import LinkStatus
 
 HealthLevel = Literal["critical", "degraded", "healthy"]
-# critical: no round can be saved. warning: somebody should act. notice: a site's own decision.
+# critical: no round can be saved. warning: an operator should act. notice: a site's own decision.
 Severity = Literal["critical", "warning", "notice"]
 
 # The hospital states that a site's administrator has chosen.

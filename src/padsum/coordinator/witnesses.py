@@ -32,7 +32,7 @@ class Witnesses:
         for hospital_id, statement in list(self._unchecked.items()):
             entry = statement[1]
             try:
-                is_known = entry is None or await self._contains(entry)
+                is_known = entry is None or await self._has_entry(entry)
             except DamagedLogError:
                 # The entry is compared once the segment is repaired.
                 continue
@@ -48,7 +48,7 @@ class Witnesses:
             self._checked[hospital_id] = statement
         for hospital_id, entry in list(self._unknown.items()):
             with contextlib.suppress(DamagedLogError):
-                if is_loss_accepted(self._store.head_state, entry) or await self._contains(entry):
+                if is_loss_accepted(self._store.head_state, entry) or await self._has_entry(entry):
                     self._unknown.pop(hospital_id, None)
         return tuple(self._unknown.values())
 
@@ -64,22 +64,22 @@ class Witnesses:
         }
         # More than `collusion_threshold` hospitals fsync a round's RoundClosed entry before it can be saved.
         silent_ids = sorted(self._get_roster().hospital_ids - witness_ids)
-        needed_count, doubt = len(silent_ids) - self._config.policy.collusion_threshold, None
+        needed_count, uncertainty = len(silent_ids) - self._config.policy.collusion_threshold, None
         max_index = max((entry.index for entry in fresh.values() if entry is not None), default=0)
         if state.closed_entries and max_index >= state.closed_entries[0].index:
-            doubt = f" and round {state.active_round_ids[0]} may have been saved"
+            uncertainty = f" and round {state.active_round_ids[0]} may have been saved"
         elif needed_count > 0:
-            doubt = f", or for {needed_count} of {format_ids('hospital', silent_ids, max_count=10)} as witnesses"
+            uncertainty = f", or for {needed_count} of {format_ids('hospital', silent_ids, max_count=10)} as witnesses"
         return Evidence(
             conflict=describe_conflict(unknown_entries),
-            doubt=doubt,
+            uncertainty=uncertainty,
             max_term=max((entry.term for entry in unknown_entries), default=0),
             max_id=max([state.last_round_id, *map(_get_round_id, unknown_entries)]),
             has_all_witnesses=not silent_ids,
         )
 
-    async def _contains(self, entry: Entry) -> bool:
-        return entry.index > 0 and await self._store.contains(entry.index, entry.entry_hash)
+    async def _has_entry(self, entry: Entry) -> bool:
+        return entry.index > 0 and await self._store.has_entry(entry.index, entry.entry_hash)
 
     def _get_roster(self) -> Roster:
         return (self._store.head_state.signed_roster or self._config.signed_roster).roster

@@ -47,7 +47,7 @@ def _create_labelled_gauge(name: str, description: str, label: str, values: Mapp
 
 def _collect_replica_metrics(status: FederationStatus) -> Iterator[Metric]:
     replication = status.replication
-    own = next(item for item in replication.replicas if item.coordinator_id == replication.coordinator_id)
+    own = replication.own_replica
     yield _create_gauge("is_leader", "1 while this coordinator runs the rounds.", status.is_leader)
     yield _create_labelled_gauge("replica_state", "1 for this replica's state.", "state", {own.state: 1})
     yield _create_gauge("disk_free_bytes", "Free space under the data directory.", own.free_bytes)

@@ -20,7 +20,7 @@ from padsum.dashboard.history import HISTORY_LIFETIME_S, build_history
 from padsum.dashboard.metrics import render_metrics
 from padsum.dashboard.snapshot import GetSnapshot, SnapshotSource
 from padsum.errors import PadsumError
-from padsum.transport.http import serve_application
+from padsum.transport.http import create_json_response, serve_application
 from padsum.transport.rpc import RpcClient
 from padsum.transport.tls import Identity, create_client_context, create_server_context
 
@@ -74,14 +74,14 @@ def create_application(
     async def send_snapshot(_: web.Request) -> web.Response:
         locations, snapshot = directory.list_locations(), await snapshots.get_snapshot()
         own_fields = {"coordinator_id": config.coordinator_id, "dashboards": locations}
-        return _create_json_response(msgspec.structs.asdict(snapshot) | own_fields)
+        return create_json_response(msgspec.structs.asdict(snapshot) | own_fields)
 
     async def send_history(_: web.Request) -> web.Response:
-        return _create_json_response(await history.get_value(HISTORY_LIFETIME_S))
+        return create_json_response(await history.get_value(HISTORY_LIFETIME_S))
 
     async def send_health(_: web.Request) -> web.Response:
         health = (await snapshots.get_snapshot()).status.health
-        return _create_json_response(health, 503 if health.level == "critical" else 200)
+        return create_json_response(health, 503 if health.level == "critical" else 200)
 
     async def send_metrics(_: web.Request) -> web.Response:
         status = await operators.get_status(include_links=False)
@@ -93,10 +93,6 @@ def create_application(
     application.add_routes(web.get(path, handler) for path, handler in handlers.items())
     application.add_routes(web.get(path, send_file) for path in static_files)
     return application
-
-
-def _create_json_response(content: object, status_code: int = 200) -> web.Response:
-    return web.Response(body=msgspec.json.encode(content), status=status_code, content_type="application/json")
 
 
 async def serve_dashboard(config: CoordinatorConfig, coordinator: Coordinator) -> None:

@@ -8,7 +8,7 @@ from aiohttp.typedefs import Handler
 
 from padsum.key_server.batch_api import BatchApi
 from padsum.key_server.membership import Membership
-from padsum.key_server.requests import HOSPITAL_ID, ApiError, create_json_response, read_message
+from padsum.key_server.requests import HOSPITAL_ID, ApiError, read_message
 from padsum.key_server.service import KeyService
 from padsum.key_server.standard_api import StandardApi
 from padsum.keys.wire import (
@@ -22,6 +22,7 @@ from padsum.keys.wire import (
 )
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.roster import SignedRoster
+from padsum.transport.http import create_json_response
 from padsum.transport.tls import Identity, IdentityError, get_peer_identity
 
 # Open to every certificate of the federation: the first two deliver no key, a roster carries its own signature, and

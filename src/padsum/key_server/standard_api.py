@@ -9,7 +9,7 @@ import msgspec
 from aiohttp import web
 
 from padsum.key_server.links import NO_POOL, Indexes
-from padsum.key_server.requests import HOSPITAL_ID, ApiError, create_json_response, read_message
+from padsum.key_server.requests import HOSPITAL_ID, ApiError, read_message
 from padsum.key_server.service import DrawOptions, KeyNotFoundError, KeyService, NotRecipientError
 from padsum.keys.etsi import (
     NOT_FOUND_MESSAGE,
@@ -32,6 +32,7 @@ from padsum.keys.wire import (
     split_key_ids,
     zero_buffers,
 )
+from padsum.transport.http import create_json_response
 
 Value = TypeVar("Value")
 

@@ -126,7 +126,7 @@ def _has_live_member(group_ids: set[int]) -> bool:
 
 
 class ProcessManager:
-    """Creates NodeProcess objects, and ends them when it is closed or when this process dies."""
+    """Creates NodeProcess objects, and ends them when it is closed or when this process exits."""
 
     def __init__(self) -> None:
         self.processes: list[NodeProcess] = []

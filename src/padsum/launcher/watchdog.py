@@ -1,4 +1,4 @@
-"""Kills the registered process groups when its standard input closes, that is, when the launcher dies.
+"""Kills the registered process groups when its standard input closes, that is, when the launcher exits.
 
 Input lines are "+PGID" (register) and "-PGID" (unregister). A separate process is necessary because no
 code in a SIGKILLed launcher runs, and a stopped daemon cannot notice its parent's death by itself.

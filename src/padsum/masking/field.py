@@ -93,7 +93,7 @@ class Field:
         values -= multiples
         return values
 
-    def multiply(self, left: Floats, right: Floats, addend: Symbols | Floats | None = None) -> Floats:
+    def multiply_matrices(self, left: Floats, right: Floats, addend: Symbols | Floats | None = None) -> Floats:
         """Return `left @ right + addend` modulo the prime, for integer entries of magnitude up to the prime.
 
         Every partial sum is an exact integer, so the result does not depend on the BLAS summation order.

@@ -45,7 +45,7 @@ class LinearHash:
             weights, values = self._row_weights[start : start + step], rows[:, start * width : (start + step) * width]
             block = buffer[: len(rows) * len(weights) * width].reshape(len(rows), len(weights) * width)
             block[:, : values.shape[1]], block[:, values.shape[1] :] = values, 0
-            products = field.multiply(block.reshape(-1, width), self._column_weights).astype(np.int64)
+            products = field.multiply_matrices(block.reshape(-1, width), self._column_weights).astype(np.int64)
             hashes += np.einsum("rhk,hk->rk", products.reshape(len(rows), *weights.shape), weights)
         buffer.fill(0)
         return field.reduce(hashes)

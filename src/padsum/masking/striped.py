@@ -42,7 +42,7 @@ def _build_encoder(field: Field, points: _SenderPoints, stripe_count: int) -> Fl
     anchors, targets = [*points.implicit, *points.skipped], [*points.uploaded, *points.own]
     powers = _build_stripe_powers(field, len(anchors) + len(targets), len(anchors), stripe_count)
     negated_lagrange = -build_lagrange_matrix(field, anchors, targets)
-    stripe_columns = field.multiply(negated_lagrange, powers[anchors], powers[targets])
+    stripe_columns = field.multiply_matrices(negated_lagrange, powers[anchors], powers[targets])
     return np.hstack([stripe_columns, negated_lagrange[:, : len(points.implicit)]]).astype(field.float_dtype)
 
 
@@ -106,8 +106,10 @@ class StripedScheme:
         own_share = np.empty((len(points.own), row_length), field.dtype)
         for columns in self._split_columns(row_length):
             inputs = np.concatenate([stripes[:, columns], pads[:implicit_count, columns]], dtype=field.float_dtype)
-            upload[:, columns] = field.multiply(encoder[:uploaded_count], inputs, pads[implicit_count:, columns])
-            own_share[:, columns] = field.multiply(encoder[uploaded_count:], inputs)
+            upload[:, columns] = field.multiply_matrices(
+                encoder[:uploaded_count], inputs, pads[implicit_count:, columns]
+            )
+            own_share[:, columns] = field.multiply_matrices(encoder[uploaded_count:], inputs)
             inputs.fill(0)
         return upload, own_share
 
@@ -167,7 +169,7 @@ class StripedScheme:
         for columns in self._split_columns(row_length):
             shares = np.add(masked_sum[points, columns], response_rows[:, columns], dtype=field.float_dtype)
             shares -= field.prime
-            stripes[:, columns] = field.multiply(decoder, shares)
+            stripes[:, columns] = field.multiply_matrices(decoder, shares)
         return stripes
 
     def select_participants(

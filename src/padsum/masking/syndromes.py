@@ -45,7 +45,7 @@ def compute_syndromes(values: IntegerVector, wrap_capacity: int) -> Symbols:
         blocks[: len(full_rows)] = full_rows[:, columns]
         last_row = values[full_rows.size :][columns]
         blocks[-1, : len(last_row)] = last_row
-        syndromes[:, columns] = CHECK_FIELD.multiply(parity_matrix, blocks)
+        syndromes[:, columns] = CHECK_FIELD.multiply_matrices(parity_matrix, blocks)
     return syndromes
 
 
@@ -62,7 +62,7 @@ def correct_wraps(total: NDArray[np.int32], syndromes: Symbols, prime: int) -> N
         locator, evaluator = _solve_key_equation(residuals[blocks])
         # With the powers reversed, each polynomial is evaluated at 1 / (row + 1), up to a common factor.
         powers = _build_parity_matrix(len(total))[: wrap_capacity + 1]
-        is_root = CHECK_FIELD.multiply(locator[:, ::-1].astype(np.float64), powers) == 0
+        is_root = CHECK_FIELD.multiply_matrices(locator[:, ::-1].astype(np.float64), powers) == 0
         batch_indexes, rows = np.divmod(np.flatnonzero(is_root), is_root.shape[1])
         root_powers = powers[::-1, rows].T.astype(np.int64)
         # Forney's formula gives the error, which is `prime` times the wrap count.

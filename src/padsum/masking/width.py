@@ -61,7 +61,7 @@ def measure_magnitudes(total: IntegerVector) -> Magnitudes:
 def narrow_for_magnitudes(
     task: Task, magnitudes: Magnitudes, max_abs_sum: float = math.inf, min_prime: int = 0
 ) -> Task:
-    """Return `task` with the cheapest width, or without one if a field that holds `max_abs_sum` costs no more."""
+    """Return `task` with the lowest-cost width, or without one if a field that holds `max_abs_sum` costs no more."""
     syndrome_bits = 2 * math.log2(CHECK_FIELD.prime) * count_blocks(task.length) / task.length
     candidates = []
     for wrap_capacity, magnitude in zip(WRAP_CAPACITIES, magnitudes.tolist(), strict=True):

@@ -98,7 +98,7 @@ class Authority:
         return read_roster(self.directory / ROSTER_FILE_NAME, self.signer.public_key)
 
     def sign_roster(self, transaction: Transaction, roster: Roster) -> SignedRoster:
-        """Store the signed roster here and in the local operators' bundles. Show it to nobody before the commit."""
+        """Store the signed roster here and in the local operators' bundles. Do not publish it before the commit."""
         signed_roster = sign_roster(roster, self.signer)
         for path in (self.directory / ROSTER_FILE_NAME, *self.directory.parent.glob(f"operator-*/{ROSTER_FILE_NAME}")):
             transaction.write_file(path, msgspec.json.encode(signed_roster))
@@ -130,7 +130,7 @@ class Authority:
 def create_authority(transaction: Transaction, federation_directory: Path, federation: Federation) -> Authority:
     directory, signing_key = federation_directory / AUTHORITY_DIRECTORY_NAME, generate_signing_key()
     issuers = {
-        name: CertificateAuthority.create(f"{federation.name} {name} {secrets.token_hex(4)}")
+        name: CertificateAuthority.create_self_signed(f"{federation.name} {name} {secrets.token_hex(4)}")
         for name in TLS_DIRECTORY_NAMES
     }
     authority = Authority(directory, federation, issuers, Signer(signing_key), secrets.token_urlsafe(24))

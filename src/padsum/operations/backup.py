@@ -25,7 +25,6 @@ from padsum.operations.backup_files import (
 from padsum.operations.client import REQUEST_TIMEOUT_S, OperatorClient
 from padsum.operations.maintenance import prune_aggregates
 from padsum.protocol.log import RoundSaved, get_blob_digests
-from padsum.replication import segments
 from padsum.replication.errors import DamagedLogError
 from padsum.replication.records import LogPosition
 from padsum.replication.scrubber import list_segments
@@ -105,7 +104,9 @@ async def _count_missing_rounds(store: RoundStore) -> int:
     missing_count = 0
     async for entry in store.iterate_entries(1, store.pruned_index):
         if isinstance(entry.body, RoundSaved):
-            missing_count += any(store.blobs.verify(entry, digest) is None for digest in get_blob_digests(entry.body))
+            missing_count += any(
+                store.blobs.verify_blob(entry, digest) is None for digest in get_blob_digests(entry.body)
+            )
     return missing_count
 
 
@@ -122,10 +123,7 @@ async def _extend_backup(
         ),
     )
     sources = [RemoteReplica(client.coordinators[replica_id]) for replica_id in source_ids]
-
-    async def find_blob(digest: bytes) -> bytes | None:
-        return await fetch_blob(sources, digest)
-
+    find_blob = partial(fetch_blob, sources)
     await _require_same_log(client, store.directory, manifest)
     await store.probe_disk()
     await copy_log(store, sources[0], position.index, position.entry_hash, find_blob)
@@ -143,9 +141,9 @@ async def _repair_segments(store: RoundStore, source: Source) -> None:
     """Rewrite the unreadable segments, the oldest first, because each header is the state after the previous one."""
     end_index = store.head_state.index + 1
     for first_index in reversed(list_segments(store)):
-        entry_count = min(segments.SEGMENT_ENTRY_COUNT, end_index - first_index)
+        entry_count = min(store.segments.entry_count, end_index - first_index)
         try:
-            await store.run(partial(store.segments.read_state, first_index + entry_count - 1))
+            await store.run_in_thread(partial(store.segments.read_state, first_index + entry_count - 1))
         except DamagedLogError:
             records = await fetch_records(source, first_index, entry_count)
             await store.run_write(partial(store.segments.rewrite_segment, records))

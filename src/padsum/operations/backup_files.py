@@ -70,14 +70,14 @@ class BackupLog:
             raise BackupError(f"{self.segments.get_path(error.first_index)} is missing or corrupt") from None
 
     async def read_blob(self, digest: bytes) -> bytes:
-        if (data := await asyncio.to_thread(self._blobs.read, digest)) is None:
+        if (data := await asyncio.to_thread(self._blobs.read_blob, digest)) is None:
             raise BackupError(f"{self._blobs.get_path(digest)} is corrupt, or was pruned before the backup was made")
         return data
 
 
 async def find_damage(store: RoundStore) -> None:
     """Verify the log and every blob that a replica needs, and record the damage in `store`."""
-    store.commit(store.head_state.index)
+    store.mark_committed(store.head_state.index)
     for first_index in list_segments(store):
         async for _ in verify_segment(store, first_index):
             pass

@@ -51,7 +51,7 @@ class CertificateAuthority:
     private_key: PrivateKey = field(repr=False)
 
     @classmethod
-    def create(cls, common_name: str) -> "CertificateAuthority":
+    def create_self_signed(cls, common_name: str) -> "CertificateAuthority":
         private_key = generate_private_key()
         subject = _build_name(common_name)
         builder = _start_certificate(subject, private_key.public_key(), AUTHORITY_LIFETIME, is_authority=True)

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from functools import partial
 
 from padsum.clock import get_monotonic_time
-from padsum.coordinator import maintenance_requests
+from padsum.coordinator.maintenance_requests import ForceRecovery, PruneAggregates, RestartCoordinator
 from padsum.operations.client import (
     LEADER_TIMEOUT_S,
     REQUEST_TIMEOUT_S,
@@ -26,7 +26,7 @@ POLL_INTERVAL_S = 0.2
 
 async def prune_aggregates(client: OperatorClient, before_round_id: int) -> int:
     """Return the ID of the oldest round whose aggregate stays, or 0 if nothing has ever been pruned."""
-    return await client.call_leader(maintenance_requests.PruneAggregates(before_round_id), int)
+    return await client.call_leader(PruneAggregates(before_round_id), int)
 
 
 async def _wait_until(
@@ -49,7 +49,7 @@ async def force_recovery(client: OperatorClient) -> None:
             "with empty disks if need be"
         )
     for replica_id in statuses:
-        await client.coordinators[replica_id].call(maintenance_requests.ForceRecovery(), type(None), REQUEST_TIMEOUT_S)
+        await client.coordinators[replica_id].call(ForceRecovery(), type(None), REQUEST_TIMEOUT_S)
     await _wait_until(client, describe_problem, FORCE_DURATION_S + REJOIN_TIMEOUT_S)
 
 
@@ -63,29 +63,26 @@ async def restart_coordinators(
         replica_id = min(
             remaining_ids, key=lambda replica_id: (statuses[replica_id].leader_id == replica_id, replica_id)
         )
-        statuses = await _restart_coordinator(client, replica_id, _get_incarnation(statuses, replica_id))
+        statuses = await _restart_coordinator(client, replica_id, statuses[replica_id].own_replica.incarnation)
         remaining_ids.remove(replica_id)
         report_progress(f"coordinator-{replica_id} has restarted and caught up")
 
 
 async def _restart_coordinator(client: OperatorClient, replica_id: int, incarnation: str) -> ReplicaStatuses:
     def find_problem(statuses: ReplicaStatuses) -> str | None:
-        if replica_id in statuses and _get_incarnation(statuses, replica_id) == incarnation:
+        if replica_id in statuses and statuses[replica_id].own_replica.incarnation == incarnation:
             return f"coordinator-{replica_id} has not restarted"
         return _find_unhealthy(client, statuses)
 
     # The process may end before its reply leaves.
     with contextlib.suppress(RpcUnavailableError):
-        await client.coordinators[replica_id].call(
-            maintenance_requests.RestartCoordinator(), type(None), REQUEST_TIMEOUT_S
-        )
+        await client.coordinators[replica_id].call(RestartCoordinator(), type(None), REQUEST_TIMEOUT_S)
     return await _wait_until(client, find_problem, REJOIN_TIMEOUT_S)
 
 
 def _find_unhealthy(client: OperatorClient, statuses: ReplicaStatuses) -> str | None:
     states = dict.fromkeys(client.coordinators, "unreachable")
-    for replica_id, status in statuses.items():
-        states[replica_id] = next(replica.state for replica in status.replicas if replica.coordinator_id == replica_id)
+    states |= {replica_id: status.own_replica.state for replica_id, status in statuses.items()}
     problems = [
         f"coordinator-{replica_id}: {state}"
         for replica_id, state in states.items()
@@ -94,9 +91,3 @@ def _find_unhealthy(client: OperatorClient, statuses: ReplicaStatuses) -> str | 
     if problems:
         return f"a rolling restart needs all coordinators to be healthy ({', '.join(problems)})"
     return None if find_leader_status(statuses) else "no coordinator leads"
-
-
-def _get_incarnation(statuses: ReplicaStatuses, replica_id: int) -> str:
-    return next(
-        replica.incarnation for replica in statuses[replica_id].replicas if replica.coordinator_id == replica_id
-    )

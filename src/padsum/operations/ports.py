@@ -1,7 +1,7 @@
 """Race-free allocation of loopback ports for local clusters.
 
 A port is reserved by binding the UDP port with the same number. The kernel grants that to one process only and
-releases it when the process dies, and the TCP port stays free for the daemon, also across its restarts.
+releases it when the process exits, and the TCP port stays free for the daemon, also across its restarts.
 Ports lie outside the ephemeral range, so no outgoing connection can take one while its daemon is down.
 """
 

@@ -7,7 +7,6 @@ from pathlib import Path
 from padsum.config.nodes import CoordinatorConfig, check_bundle_owner
 from padsum.coordinator.round_log import RoundStore
 from padsum.operations.backup_files import BackupError, BackupLog, BackupManifest, find_damage, require_no_damage
-from padsum.replication import segments
 from padsum.replication.store import REPLICA_DIRECTORY_NAME
 from padsum.storage import lock_directory, merge_directory
 
@@ -39,13 +38,13 @@ async def restore_backup(config: CoordinatorConfig, backup_directory: Path) -> B
 
 async def _copy_verified(backup: BackupLog, staging_directory: Path) -> None:
     store = RoundStore(staging_directory)
-    for first_index in range(1, backup.state.index + 1, segments.SEGMENT_ENTRY_COUNT):
-        last_index = min(first_index + segments.SEGMENT_ENTRY_COUNT - 1, backup.state.index)
+    for first_index in range(1, backup.state.index + 1, store.segments.entry_count):
+        last_index = min(first_index + store.segments.entry_count - 1, backup.state.index)
         (last_entry,) = await backup.read_entries(last_index, 1)
         data = backup.segments.get_path(first_index).read_bytes()
         store.segments.replace_segment(first_index, last_index, last_entry.entry_hash, data)
     async with store:
-        store.commit(store.head_state.index)
+        store.mark_committed(store.head_state.index)
         async for entry in store.iterate_entries(1, backup.state.index + 1):
             for digest in store.get_needed_digests(entry):
                 # `find_damage` counts the blobs that are missing.

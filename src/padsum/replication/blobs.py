@@ -25,23 +25,23 @@ class BlobFiles:
         name = digest.hex()
         return self._transient_directory / name if is_transient else self._kept_directory / name[:2] / name
 
-    def write(self, entry: object, digest: bytes, data: bytes) -> None:
+    def write_blob(self, entry: object, digest: bytes, data: bytes) -> None:
         path = self.get_path(digest, is_transient=self._is_transient(entry))
         self._disk.create_directory(path.parent)
         self._disk.write_durably(path, data)
 
-    def read(self, digest: bytes) -> bytes | None:
+    def read_blob(self, digest: bytes) -> bytes | None:
         """Return None if the blob is missing or corrupt."""
         data = self._read_verified(self.get_path(digest), digest)
         return self._read_verified(self.get_path(digest, is_transient=True), digest) if data is None else data
 
-    def verify(self, entry: object, digest: bytes) -> int | None:
+    def verify_blob(self, entry: object, digest: bytes) -> int | None:
         """Return the size of the blob as read from the device, past the page cache, or None if it is damaged."""
         path = self.get_path(digest, is_transient=self._is_transient(entry))
         data = self._read_verified(path, digest, is_cached=False)
         return None if data is None else len(data)
 
-    def delete(self, digests: Collection[bytes]) -> None:
+    def delete_blobs(self, digests: Collection[bytes]) -> None:
         for digest in digests:
             self.get_path(digest).unlink(missing_ok=True)
 

@@ -108,7 +108,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
         match effect:
             case effects.MarkCommitted(position):
                 if any(snapshot.position == position for snapshot in self._store.snapshots):
-                    self._store.commit(position.index)
+                    self._store.mark_committed(position.index)
             case effects.CancelOperation(slot) if slot in self._tasks_by_slot:
                 self._tasks_by_slot[slot].cancel()
             case effects.RunEtcd(generation, is_bootstrap):
@@ -161,15 +161,15 @@ class Driver(ABC, Generic[EntryT, StateT]):
                     await copy_log(store, source, parent.index, parent.entry_hash, self._peers.fetch_blob)
                 except PadsumError as copy_error:
                     error = copy_error
-            if not await store.contains(parent.index, parent.entry_hash):
+            if not await store.has_entry(parent.index, parent.entry_hash):
                 raise error
             if store.progress.promised_generation < operation.generation:
                 await store.save_progress(promised_generation=operation.generation)
             if operation.records:
                 blobs = dict(zip(store.list_blob_digests(operation.records), operation.blobs, strict=False))
-                await store.append(operation.records, blobs, is_proposal=True)
+                await store.append_records(operation.records, blobs, is_proposal=True)
             else:
-                await store.truncate(parent.index)
+                await store.truncate_log(parent.index)
 
     def _end_operation(self, operation: effects.Operation, task: asyncio.Task[object]) -> None:
         del self._tasks_by_slot[operation.slot]

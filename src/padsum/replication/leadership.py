@@ -21,16 +21,16 @@ class Leadership(Generic[EntryT, StateT]):
         self, machine: ReplicaMachine, role: LeaderRole, store: ReplicaStore[EntryT, StateT], poll: Callable[[], None]
     ) -> None:
         self.term = role.term
-        self.loss_reason: str | None = None
         self._machine, self._role, self._store, self._poll = machine, role, store, poll
         self._lost = asyncio.Event()
+        self._loss_reason = ""
         self._commits: deque[tuple[StateT, EntryT, asyncio.Future[EntryT]]] = deque()
         self._confirmations: deque[tuple[int, asyncio.Future[None]]] = deque()
         self._tasks: set[asyncio.Task[Any]] = set()
 
     @property
     def is_lost(self) -> bool:
-        return self.loss_reason is not None
+        return self._lost.is_set()
 
     @property
     def is_ready(self) -> bool:
@@ -68,7 +68,7 @@ class Leadership(Generic[EntryT, StateT]):
     async def confirm_term(self) -> None:
         """Return only if this replica was the leader at some time after the call."""
         self._require_term()
-        self._confirmations.append((self._machine.context.raise_probe(), future := self._create_future()))
+        self._confirmations.append((self._machine.context.increment_probe(), future := self._create_future()))
         await future
 
     async def run_in_term(self, operation: Coroutine[Any, Any, Result]) -> Result:
@@ -98,7 +98,7 @@ class Leadership(Generic[EntryT, StateT]):
 
     def handle_end(self, reason: str) -> None:
         self.complete_requests()
-        self.loss_reason = reason
+        self._loss_reason = reason
         self._lost.set()
         for task in self._tasks:
             task.cancel()
@@ -114,7 +114,7 @@ class Leadership(Generic[EntryT, StateT]):
         return future
 
     def _create_loss_error(self) -> LeadershipLostError:
-        return LeadershipLostError(f"term={self.term} has ended: {self.loss_reason}")
+        return LeadershipLostError(f"term={self.term} has ended: {self._loss_reason}")
 
     def _require_term(self) -> None:
         if self.is_lost:

@@ -94,7 +94,7 @@ class Report(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     @property
     def generation_number(self) -> int:
-        return 0 if self.generation is None else self.generation.proposal.number
+        return 0 if self.generation is None else self.generation.number
 
     @property
     def is_leader(self) -> bool:
@@ -189,3 +189,7 @@ class ReplicationStatus(Struct, frozen=True, kw_only=True):
     commit_index: int
     waiting_for: str | None
     replicas: tuple[ReplicaStatus, ...]
+
+    @property
+    def own_replica(self) -> ReplicaStatus:
+        return next(replica for replica in self.replicas if replica.coordinator_id == self.coordinator_id)

@@ -46,6 +46,6 @@ async def _delete_batch(store: AnyStore, end_index: int) -> None:
         async with store.lock:
             await keep_named_blobs()
             batch = [digests.pop() for _ in range(min(len(digests), DELETE_BATCH_COUNT))]
-            await store.run_write(functools.partial(store.blobs.delete, batch))
+            await store.run_write(functools.partial(store.blobs.delete_blobs, batch))
     async with store.lock:
         await store.save_progress(pruned_index=end_index)

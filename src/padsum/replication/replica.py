@@ -98,9 +98,7 @@ class Replica(Driver[EntryT, StateT]):
         try:
             records = await store.read_records(first_index, count)
         except DamagedLogError:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(REPAIR_TIMEOUT_S):
-                    await self._polled.wait_until(lambda: not store.damaged_segments)
+            await self._polled.wait_until(lambda: not store.damaged_segments, REPAIR_TIMEOUT_S)
             records = await store.read_records(first_index, count)
         return [record.entry for record in records]
 

@@ -2,9 +2,9 @@
 
 import asyncio
 import contextlib
-import functools
 import logging
 from collections.abc import AsyncIterator, Callable
+from functools import partial
 
 from padsum.errors import PadsumError
 from padsum.replication.errors import DamagedLogError, ReplicationError
@@ -24,25 +24,25 @@ SEGMENT_COST_BYTES = 2**20
 logger = logging.getLogger(__name__)
 
 
-async def get_segment_end(store: AnyStore, first_index: int) -> tuple[int, bytes]:
+async def _read_segment_end(store: AnyStore, first_index: int) -> tuple[int, bytes]:
     """Return the index and the hash at which a segment must end, without reading that segment."""
     last_index = first_index + store.segments.entry_count - 1
     if last_index >= store.head_state.index:
         return store.head_state.index, store.head_state.head_hash
-    return last_index, await store.run(lambda: store.segments.read_final_hash(first_index))
+    return last_index, await store.run_in_thread(lambda: store.segments.read_final_hash(first_index))
 
 
 async def verify_segment(store: AnyStore, first_index: int) -> AsyncIterator[int]:
     """Record in `store` the damage in one segment and in its blobs, and yield the size of each intact blob."""
     with contextlib.suppress(DamagedLogError):
-        last_index, last_hash = await get_segment_end(store, first_index)
-        await store.run(lambda: store.segments.verify_segment(first_index, last_index, last_hash))
+        last_index, last_hash = await _read_segment_end(store, first_index)
+        await store.run_in_thread(lambda: store.segments.verify_segment(first_index, last_index, last_hash))
         async for entry in store.iterate_entries(first_index, last_index + 1):
             for digest in store.get_needed_digests(entry):
-                size_bytes = await store.run(functools.partial(store.blobs.verify, entry, digest))
+                size_bytes = await store.run_in_thread(partial(store.blobs.verify_blob, entry, digest))
                 if size_bytes is not None:
                     yield size_bytes
-                elif store.get_needed_digests(entry) and await store.contains(entry.index, entry.entry_hash):
+                elif store.get_needed_digests(entry) and await store.has_entry(entry.index, entry.entry_hash):
                     store.damaged_blobs[digest] = entry
 
 
@@ -54,9 +54,9 @@ def list_segments(store: AnyStore) -> range:
 async def scrub_files(store: AnyStore) -> None:
     """Verify all files in repeated passes."""
     with contextlib.suppress(ReplicationError):
-        for directory in await store.run(store.blobs.list_directories):
+        for directory in await store.run_in_thread(store.blobs.list_directories):
             async with store.lock:
-                await store.run_write(functools.partial(remove_temporary_files, directory))
+                await store.run_write(partial(remove_temporary_files, directory))
     while True:
         total_bytes = 0
         for first_index in list_segments(store):
@@ -85,23 +85,19 @@ async def repair_files(store: AnyStore, peers: PeerSet) -> None:
 
 
 async def _repair_segment(store: AnyStore, peers: PeerSet, first_index: int) -> None:
-
-    async def get_expected_end() -> tuple[int, int, bytes]:
-        return first_index, *await get_segment_end(store, first_index)
-
     async with store.lock:
         # A reader that overlaps the replacement of an uncommitted entry can see damage where there is none.
         with contextlib.suppress(DamagedLogError):
             if first_index <= store.head_state.index:
-                await store.run(functools.partial(store.segments.verify_segment, *await get_expected_end()))
+                end = await _read_segment_end(store, first_index)
+                await store.run_in_thread(partial(store.segments.verify_segment, first_index, *end))
             store.damaged_segments.discard(first_index)
             return
         for peer in peers.get_live_peers():
             with contextlib.suppress(PadsumError):
                 data = await peer.call(FetchSegment(first_index), bytes)
-                await store.run_write(
-                    functools.partial(store.segments.replace_segment, *await get_expected_end(), data)
-                )
+                end = await _read_segment_end(store, first_index)
+                await store.run_write(partial(store.segments.replace_segment, first_index, *end, data))
                 store.damaged_segments.discard(first_index)
                 logger.warning("repaired the log segment with first_index=%d from a peer", first_index)
                 return

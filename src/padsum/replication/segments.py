@@ -76,7 +76,7 @@ def _get_size(payloads: Sequence[memoryview]) -> int:
 
 
 class SegmentFiles(Generic[EntryT, StateT]):
-    """One thread at a time may call `open` or a method that writes. Reads of committed entries may overlap."""
+    """One thread at a time may call `load_tail` or a method that writes. Reads of committed entries may overlap."""
 
     def __init__(self, directory: Path, log_format: LogFormat[EntryT, StateT], disk: Disk) -> None:
         self.directory = directory
@@ -93,7 +93,7 @@ class SegmentFiles(Generic[EntryT, StateT]):
         """Return the index of the first entry in the segment of entry `index`."""
         return (index - 1) // self.entry_count * self.entry_count + 1
 
-    def open(self) -> tuple[Snapshot[StateT], list[Record[EntryT]]]:
+    def load_tail(self) -> tuple[Snapshot[StateT], list[Record[EntryT]]]:
         """Return a committed state and the records after it. The time does not depend on the log's length.
 
         The log ends before a damaged record of its last segments, which the next write removes.
@@ -131,7 +131,7 @@ class SegmentFiles(Generic[EntryT, StateT]):
         """Return the hash of the last entry of a full segment, as the next segment's header states it."""
         return self._decode_header(self._read_segment(first_index + self.entry_count, 0)[0]).state.head_hash
 
-    def write(self, snapshots: Sequence[Snapshot[StateT]], records: Sequence[Record[EntryT]]) -> None:
+    def write_records(self, snapshots: Sequence[Snapshot[StateT]], records: Sequence[Record[EntryT]]) -> None:
         """Durably replace the entries from `records` on. Each of `snapshots` precedes the record of its index."""
         end, self._end, parent_index = self._end, None, snapshots[0].state.index
         offset = end[1] if end is not None and end[0] == parent_index else self._remove_segments_after(parent_index)

@@ -45,7 +45,7 @@ class Progress(Versioned, frozen=True):
 class ReplicaStore(Generic[EntryT, StateT]):
     """`snapshots` follow the last committed entry and each later one. Those later ones may be replaced.
 
-    A caller of `append`, `truncate` or `run_write` holds `lock`.
+    A caller of `append_records`, `truncate_log` or `run_write` holds `lock`.
     """
 
     def __init__(
@@ -132,17 +132,17 @@ class ReplicaStore(Generic[EntryT, StateT]):
 
     async def open(self) -> None:
         """Load the end of the log. This needs no free disk space."""
-        snapshot, records = await self.run(self.segments.open)
+        snapshot, records = await self.run_in_thread(self.segments.load_tail)
         self.snapshots = self._apply_records(snapshot, records)
         self._records = {item.entry.index: item for item in (*await self.read_records(self.state.index, 1), *records)}
-        if payloads := await self.run(lambda: read_frames(self.directory / "progress")):
+        if payloads := await self.run_in_thread(lambda: read_frames(self.directory / "progress")):
             self.progress = msgspec.msgpack.decode(payloads[0], type=Progress)
-        await self.run(lambda: remove_temporary_files(self.directory))
+        await self.run_in_thread(lambda: remove_temporary_files(self.directory))
 
     async def close(self) -> None:
         await asyncio.to_thread(self._executor.shutdown)
 
-    async def run(self, function: Callable[[], Result]) -> Result:
+    async def run_in_thread(self, function: Callable[[], Result]) -> Result:
         """Run `function` in a thread. Cancellation takes effect after it has returned, so writes never overlap."""
         future = asyncio.get_running_loop().run_in_executor(self._executor, function)
         try:
@@ -161,7 +161,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
         deadline = get_monotonic_time() + WRITE_TIMEOUT_S + size_bytes / MIN_WRITE_BYTES_PER_S
         self._write_deadlines.append(deadline)
         try:
-            await self.run(function)
+            await self.run_in_thread(function)
         except OSError as error:
             if self._write_error is None:
                 logger.error("cannot write to %s: %s", self.directory, error)
@@ -177,14 +177,14 @@ class ReplicaStore(Generic[EntryT, StateT]):
                 await self._write_file(self.directory / "probe", bytes(self._disk.probe_bytes))
                 await self.run_write((self.directory / "probe").unlink)
                 self._write_error = None
-            self.free_bytes = await self.run(lambda: self._disk.get_free_bytes(self.directory))
+            self.free_bytes = await self.run_in_thread(lambda: self._disk.get_free_bytes(self.directory))
 
     async def save_progress(self, **changes: int) -> None:
         progress = msgspec.structs.replace(self.progress, **changes)
         await self._write_file(self.directory / "progress", encode_frame(progress))
         self.progress = progress
 
-    async def append(
+    async def append_records(
         self, records: Sequence[Record[EntryT]], blobs: Mapping[bytes, bytes], *, is_proposal: bool = False
     ) -> None:
         """Durably store `blobs`, then `records`, which replace the entries from the first different one on.
@@ -210,13 +210,13 @@ class ReplicaStore(Generic[EntryT, StateT]):
         # A crash during the rewriting of an equal record would lose an acknowledged one.
         equal_count = sum(map(operator.eq, await self.read_records(parent_index + 1, len(records)), records))
         if equal_count < len(records):
-            await self.truncate(parent_index + equal_count)
-            await self.run_write(lambda: self.segments.write(snapshots[equal_count:], records[equal_count:]))
+            await self.truncate_log(parent_index + equal_count)
+            await self.run_write(lambda: self.segments.write_records(snapshots[equal_count:], records[equal_count:]))
             self.snapshots += snapshots[equal_count + 1 :]
             self._records |= {record.entry.index: record for record in records[equal_count:]}
-        self.commit(records[-1].commit_index)
+        self.mark_committed(records[-1].commit_index)
 
-    async def truncate(self, index: int) -> None:
+    async def truncate_log(self, index: int) -> None:
         """Forget the entries after `index`. The next write removes them from the segments."""
         if not (removed := await self.read_records(index + 1, self.head_state.index - index)):
             return
@@ -234,7 +234,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
     async def write_blob(self, entry: EntryT, digest: bytes, data: bytes) -> None:
         await self._write_blobs([(entry, digest, data)], lambda: None)
 
-    def commit(self, index: int) -> None:
+    def mark_committed(self, index: int) -> None:
         """Mark the entries up to `index` as committed. The caller knows that they equal the leader's."""
         while len(self.snapshots) > 1 and self.state.index < index:
             del self.snapshots[0]
@@ -247,7 +247,10 @@ class ReplicaStore(Generic[EntryT, StateT]):
         recent = [self._records[index] for index in indexes if index in self._records]
         if len(recent) == len(indexes):
             return recent
-        return await self.run(lambda: self.segments.read_records(indexes[0], len(indexes) - len(recent))) + recent
+        return (
+            await self.run_in_thread(lambda: self.segments.read_records(indexes[0], len(indexes) - len(recent)))
+            + recent
+        )
 
     async def iterate_entries(self, first_index: int, end_index: int) -> AsyncIterator[EntryT]:
         """Yield the entries from `first_index` up to, and not including, `end_index`."""
@@ -255,13 +258,13 @@ class ReplicaStore(Generic[EntryT, StateT]):
             for record in await self.read_records(index, min(READ_BATCH_COUNT, end_index - index)):
                 yield record.entry
 
-    async def contains(self, index: int, entry_hash: bytes) -> bool:
+    async def has_entry(self, index: int, entry_hash: bytes) -> bool:
         if index == self.head_state.index:
             return entry_hash == self.head_state.head_hash
         return index == 0 or any(record.entry.entry_hash == entry_hash for record in await self.read_records(index, 1))
 
     async def read_blob(self, digest: bytes) -> bytes | None:
-        data = await self.run(lambda: self.blobs.read(digest))
+        data = await self.run_in_thread(lambda: self.blobs.read_blob(digest))
         self.recent_blob_sizes.append(len(data or b""))
         return data
 
@@ -278,7 +281,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
 
     async def _read_snapshot(self, index: int) -> Snapshot[StateT]:
         if index < self.state.index:
-            return await self.run(lambda: self.segments.read_state(index))
+            return await self.run_in_thread(lambda: self.segments.read_state(index))
         return self.get_snapshot(index)
 
     async def _write_blobs(self, items: Sequence[tuple[EntryT, bytes, bytes]], verify: Callable[[], None]) -> None:
@@ -287,7 +290,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
             for entry, digest, data in items:
                 if not has_digest(data, digest):
                     raise ReplicationError(f"the content of blob {digest.hex()} has another digest")
-                self.blobs.write(entry, digest, data)
+                self.blobs.write_blob(entry, digest, data)
 
         await self.run_write(write_verified, sum(len(data) for _, _, data in items))
         for _, digest, data in items:

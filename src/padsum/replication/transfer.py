@@ -35,13 +35,13 @@ async def serve_fetch(store: AnyStore, request: FetchRequest) -> object:
             raise BlobUnavailableError(f"this coordinator has no intact copy of blob {request.digest.hex()}")
         return data
     try:
-        return await store.run(store.segments.get_path(request.first_index).read_bytes)
+        return await store.run_in_thread(store.segments.get_path(request.first_index).read_bytes)
     except OSError as error:
         raise DamagedLogError(request.first_index) from error
 
 
 async def read_batch(store: AnyStore, request: FetchRecords) -> RecordBatch[Any]:
-    if not await store.contains(request.target.index, request.target.entry_hash):
+    if not await store.has_entry(request.target.index, request.target.entry_hash):
         raise ReplicationError(f"the source lacks the requested entry with index={request.target.index}")
     batch, size_bytes = RecordBatch[Any]([], {}, []), 0
     for record in await store.read_records(request.first_index, request.count):
@@ -88,18 +88,18 @@ async def copy_log(
     Entries that conflict with them are replaced. A blob that `find_blob` cannot supply either is left to the scrubber.
     """
     copied_index, backoff_count, target = min(store.head_state.index, index - 1), 1, LogPosition(index, entry_hash)
-    while not await store.contains(index, entry_hash):
+    while not await store.has_entry(index, entry_hash):
         # Without space only entries without blobs can be stored, so a whole batch would be discarded.
         count = min(index - copied_index, MAX_FETCHED_RECORD_COUNT if store.has_space else 1)
         request = FetchRecords(copied_index + 1, count, target=target)
         batch = await _fetch_batch(source, store.log_format.entry_type, request)
-        if not await store.contains(copied_index, batch.records[0].entry.previous_hash):
+        if not await store.has_entry(copied_index, batch.records[0].entry.previous_hash):
             copied_index, backoff_count = max(copied_index - backoff_count, 0), 2 * backoff_count
             continue
         for digest in batch.missing_digests:
             if (data := await find_blob(digest)) is not None:
                 batch.blobs[digest] = data
-        await store.append(batch.records, batch.blobs)
+        await store.append_records(batch.records, batch.blobs)
         for record in batch.records:
             for digest in store.get_needed_digests(record.entry):
                 if digest in batch.missing_digests and digest not in batch.blobs:

@@ -1,9 +1,10 @@
-"""The listening socket of an aiohttp application."""
+"""The listening socket and the JSON replies of an aiohttp application."""
 
 import contextlib
 import ssl
 from collections.abc import AsyncIterator
 
+import msgspec
 from aiohttp import web
 
 from padsum.errors import PadsumError
@@ -12,6 +13,10 @@ from padsum.transport.tls import Address
 
 KEEPALIVE_TIMEOUT_S = 3600.0
 SHUTDOWN_TIMEOUT_S = 0.5
+
+
+def create_json_response(message: object, status: int = 200) -> web.Response:
+    return web.Response(body=msgspec.json.encode(message), status=status, content_type="application/json")
 
 
 @contextlib.asynccontextmanager

@@ -154,8 +154,10 @@ class World(Struct):
 
     def collect_evidence(self, key, slot, operation):
         """The witnesses know of each witnessed entry from its proposal on, as hospitals confirm a round's list."""
-        is_doubtful = self.witnessed_hashes - {record.entry.entry_hash for record in self.nodes[key].log}
-        self._end_operation(key, ReplicaMachine.handle_success, slot, Evidence(doubt="?" if is_doubtful else None))
+        is_uncertain = self.witnessed_hashes - {record.entry.entry_hash for record in self.nodes[key].log}
+        self._end_operation(
+            key, ReplicaMachine.handle_success, slot, Evidence(uncertainty="?" if is_uncertain else None)
+        )
 
     def join_etcd(self, key, leader_id, generation):
         cluster = dict(self.clusters).get(generation, Cluster(frozenset()))

@@ -66,7 +66,7 @@ class Context:
         self.conditions[name] = started_at, duration_s
         return self.now >= started_at + duration_s
 
-    def raise_probe(self) -> int:
+    def increment_probe(self) -> int:
         self.probe += 1
         return self.probe
 

@@ -167,7 +167,7 @@ class LeaderRole:
         It also needs a majority without that replica, which may have forgotten a promise.
         """
         self._joins = {
-            report.incarnation: self._joins.get(report.incarnation) or (self._sequence, self._context.raise_probe())
+            report.incarnation: self._joins.get(report.incarnation) or (self._sequence, self._context.increment_probe())
             for report in view.reports
             if self._generation not in (report.generation, report.installing)
         }

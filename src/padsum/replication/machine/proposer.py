@@ -50,7 +50,11 @@ class Proposer:
             return None
         fenced = [report for report in reports if report.promise == proposal and report.is_fenced]
         if (incarnations := tuple(report.incarnation for report in fenced)) != self._fenced_incarnations:
-            self._fenced_incarnations, self._fenced_at, self._probe = incarnations, context.now, context.raise_probe()
+            self._fenced_incarnations, self._fenced_at, self._probe = (
+                incarnations,
+                context.now,
+                context.increment_probe(),
+            )
             self.evidence = None
             context.cancel_operations(CollectEvidence.slot)
         if len(fenced) < len(awaited) and not context.has_lasted(("promises", proposal), view.failure_timeout_s):
@@ -77,7 +81,7 @@ class Proposer:
         return None
 
     def _have_promises_overlapped(self, view: View, fenced: Sequence[Report]) -> bool:
-        """A replica can forget its promise. Once all have held at one time, the old generation can admit nobody."""
+        """A replica can forget its promise. Once all have held at one time, the old generation admits no replica."""
         return all(view.get_echo(report) >= self._probe for report in fenced)
 
 
@@ -92,7 +96,7 @@ def _build_generation(
     if basis != "quorum":
         base_term, id_floor = max(base_term, evidence.max_term) + RECOVERY_JUMP, evidence.max_id + RECOVERY_JUMP
     members = [report for report in fenced if report.local.is_writable]
-    # The bootstrap replica has little to copy. It rotates, so that one whose etcd cannot start blocks nobody.
+    # The bootstrap replica has little to copy. It rotates, in case the etcd of one replica cannot start.
     min_index = max(report.local.last.index for report in members) - MAX_BOOTSTRAP_LAG
     bootstrap_ids = sorted(report.replica_id for report in members if report.local.last.index >= min_index)
     bootstrap_id = bootstrap_ids[(proposal.number - 1) % len(bootstrap_ids)]

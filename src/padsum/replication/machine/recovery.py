@@ -13,7 +13,7 @@ from padsum.replication.messages import RecoveryBasis, Report
 
 # The application's IDs, terms and generation numbers advance by this much when the highest one in use may be unknown.
 RECOVERY_JUMP = 100_000
-ADVICE = "`padsum recover` continues without that, and may lose the latest saved rounds"
+FORCE_HINT = "`padsum recover` continues without that, and may lose the latest saved rounds"
 
 
 class Evidence(Struct, frozen=True):
@@ -22,7 +22,7 @@ class Evidence(Struct, frozen=True):
     # Describes an entry that the log lacks.
     conflict: str | None = None
     # Why the witnesses do not rule out a loss, as the continuation of a sentence.
-    doubt: str | None = None
+    uncertainty: str | None = None
     # The highest term and application ID that the log or a witness shows.
     max_term: int = 0
     max_id: int = 0
@@ -80,7 +80,7 @@ def decide_recovery(
     if len(writable_ids & voter_ids) < majority:
         needed = format_ids("coordinator", voter_ids - writable_ids)
         excluded = format_ids("coordinator", replica_ids - voter_ids)
-        return RecoveryWait(f"waiting for {needed}, because rounds were saved without {excluded}; {ADVICE}")
+        return RecoveryWait(f"waiting for {needed}, because rounds were saved without {excluded}; {FORCE_HINT}")
     if evidence is not None and evidence.conflict:
         return RecoveryWait(evidence.conflict, needs_witnesses=True)
     if has_complete_log(replica_ids, frozenset.union(*voter_id_sets), reports):
@@ -88,11 +88,15 @@ def decide_recovery(
 
     empty_ids = [report.replica_id for report in reports if report.local.promised_generation == 0]
     if source.last.index == 0:
-        return RecoveryWait(f"waiting for {absent}: the first start needs all coordinators; {ADVICE}")
+        return RecoveryWait(f"waiting for {absent}: the first start needs all coordinators; {FORCE_HINT}")
     if len(empty_ids) >= majority:
         empty = format_ids("coordinator", empty_ids)
-        return RecoveryWait(f"waiting for a restore of the empty disks of {empty}; {ADVICE}")
+        return RecoveryWait(f"waiting for a restore of the empty disks of {empty}; {FORCE_HINT}")
     waiting = f"waiting for {absent}, because a restarted coordinator may have an old disk"
     if evidence is None:
         return RecoveryWait(f"{waiting}; asking the hospitals", needs_witnesses=True)
-    return RecoveryWait(f"{waiting}{evidence.doubt}; {ADVICE}", needs_witnesses=True) if evidence.doubt else "witnesses"
+    return (
+        RecoveryWait(f"{waiting}{evidence.uncertainty}; {FORCE_HINT}", needs_witnesses=True)
+        if evidence.uncertainty
+        else "witnesses"
+    )

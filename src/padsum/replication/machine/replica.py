@@ -19,8 +19,8 @@ CANDIDATE_SPACING_S = 0.8
 CANDIDACY_DELAY_S = 1.5
 # A generation whose etcd members run, but which elects no leader for this many failure timeouts, is replaced.
 ELECTION_TIMEOUT_FACTOR = 4
-# Two proposers that cannot hear each other would preempt each other for ever, so each gets a turn of this length.
-PROPOSER_TURN_S = 10.0
+# Two proposers that cannot hear each other would preempt each other indefinitely, so each has a time slice.
+PROPOSER_TIME_SLICE_S = 10.0
 FORCE_DURATION_S = 20.0
 
 
@@ -254,13 +254,13 @@ class ReplicaMachine:
     def _make_promise(self, view: View, is_stalled: bool) -> bool:
         proposals = [report.proposal for report in view.reports if report.proposal is not None]
         proposer_id = self._promise.proposer_id if self._promise else None
-        if "turn" in self.context.timers:
+        if "time slice" in self.context.timers:
             proposals = [proposal for proposal in proposals if proposal.proposer_id == proposer_id] or proposals
         proposal = max((item for item in proposals if is_stalled or item.is_forced), default=None)
         if proposal is None or proposal.number <= view.own.promised_generation:
             return False
         if proposal.proposer_id != proposer_id:
-            self.context.start_timer("turn", PROPOSER_TURN_S)
+            self.context.start_timer("time slice", PROPOSER_TIME_SLICE_S)
         self._stop_voting(proposal.number)
         self._promise = proposal
         return True
@@ -277,7 +277,7 @@ class ReplicaMachine:
         catch_up = CatchUp(generation, generation.base_term, generation.proposal.proposer_id, generation.base, True)
         self._stop_proposing()
         self._stop_voting(generation.number, catch_up)
-        for name in ("force", "turn", "resigned"):
+        for name in ("force", "time slice", "resigned"):
             self.context.timers.pop(name, None)
 
     def _recover_log(self, view: View) -> str:
