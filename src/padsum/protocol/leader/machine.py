@@ -120,7 +120,7 @@ class Leader:
         return self._refusal_reason or self.expected_storage_problem
 
     def get_live_ids(self, now: float) -> set[int]:
-        """Return the hospitals that are up to date and owe no overdue answer."""
+        """Return the hospitals that are up to date and have no overdue response."""
         overdue_id_sets = (item.get_overdue_ids(now) for item in self.rounds.values() if not item.is_collecting)
         return self.sessions.get_live_ids(self.timing.silent_ids).difference(*overdue_id_sets)
 

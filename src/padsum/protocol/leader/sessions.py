@@ -57,7 +57,7 @@ class Session:
     # The last plan that asked for an update, and that request until the upload arrives.
     contributor_round_id: int = 0
     upload_request: UploadRequest | None = None
-    # The last round that ended while the hospital owed an answer.
+    # The last round that ended while its response was outstanding.
     overdue_round_id: int = 0
     receiving_until: float = -math.inf
     duplicate_seen_at: float | None = None

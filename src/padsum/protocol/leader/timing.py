@@ -52,7 +52,7 @@ class Timing:
         self.round_durations_s: deque[float] = deque(maxlen=DURATION_SAMPLE_COUNT)
         self.unmask_delays_s: deque[float] = deque(maxlen=DURATION_SAMPLE_COUNT)
         self._cycles_s: deque[float] = deque(maxlen=DURATION_SAMPLE_COUNT)
-        # The number of members that each recent round has waited for in vain.
+        # The number of members that each recent round has timed out on.
         self.overdue_counts: deque[int] = deque([0], maxlen=DURATION_SAMPLE_COUNT)
         self._opened_at: float | None = None
 
