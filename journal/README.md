@@ -7,37 +7,55 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 |---|---|---|
 | Start | [key-cost](key-cost.md) | Complete graph, sparse graph or striping: what a round costs in key |
 | | [baseline](baseline.md) | The commit that speed is measured against |
+| | [figures-0.1](figures-0.1.md) | Every figure of the first release |
 | Masking | [field-and-packing](field-and-packing.md) | The prime, and how key bytes become symbols |
 | | [masking-arithmetic](masking-arithmetic.md) | Exact, fast arithmetic in NumPy |
 | | [participant-selection](participant-selection.md) | Which list a round closes with |
 | | [privacy-argument](privacy-argument.md) | What writing out the proof found |
+| | [narrow-field](narrow-field.md), [pad-sampling](pad-sampling.md) | A field as narrow as the sum, and pads for any prime |
+| | [faulty-hospitals](faulty-hospitals.md) | Tags that locate wrong symbols within the round |
 | Rounds | [lying-coordinator](lying-coordinator.md) | Signatures, boot nonces, and blame for a broken hospital |
 | | [round-timeouts](round-timeouts.md) | How long a phase waits |
 | | [leader-discovery](leader-discovery.md) | A connection to every coordinator; second copies of a hospital |
+| | [slow-lines](slow-lines.md) | Deadlines that follow bytes; chunks |
+| | [overlapping-rounds](overlapping-rounds.md) | When overlap helps, and when it harms |
 | Scheduling | [striped-scheduling](striped-scheduling.md) | Holders and skips on uneven links |
 | | [spares](spares.md) | How many spare holders |
 | | [readiness](readiness.md) | Waiting for hospitals before a round |
+| | [spanning-planner](spanning-planner.md) | Spanning groups, the linear program, and why key is not relayed |
 | Key delivery | [key-pools](key-pools.md) | Pools, voiding and silent key servers |
 | | [key-delivery-speed](key-delivery-speed.md) | Batch calls beside the standard ones |
 | | [standard-only-devices](standard-only-devices.md) | Devices without extensions |
+| | [key-buffering](key-buffering.md), [key-health-tests](key-health-tests.md) | Small, slow and stuck devices |
 | Replication | [replica-recovery](replica-recovery.md) | Why etcd's data is disposable; witnesses |
 | | [leader-failure-detection](leader-failure-detection.md) | Failover without false alarms |
 | | [log-files](log-files.md) | Segments, blobs, backup and pruning |
+| | [replica-machine](replica-machine.md), [etcd-versions](etcd-versions.md) | One state machine without I/O; which etcd |
 | Learning | [private-head](private-head.md) | A head that learns under noise |
 | | [leakage-defence](leakage-defence.md) | Noise against differences between sums |
 | | [compression](compression.md) | Fewer coordinates, not fewer bits |
 | | [federated-evaluation](federated-evaluation.md) | AUC from noisy sums |
 | | [stale-updates](stale-updates.md) | Updates from slow sites |
 | | [backbones](backbones.md), [data-import](data-import.md), [plugin-trainers](plugin-trainers.md) | Own images and models |
+| | [hospital-statistics](hospital-statistics.md), [signed-jobs-and-budget](signed-jobs-and-budget.md) | Hiding a hospital's prevalences; who sets the noise |
+| | [coarse-step](coarse-step.md) | How finely noise must be resolved |
+| | [dicom-pipeline](dicom-pipeline.md), [label-tables](label-tables.md) | Input that was misread |
+| | [torch-modules](torch-modules.md), [final-evaluation](final-evaluation.md), [onnx-export](onnx-export.md) | From an own model to a result |
 | Operations | [certificates-and-membership](certificates-and-membership.md) | Identities, the roster, renewal |
 | | [local-launcher](local-launcher.md) | No orphans and no port races |
+| | [interrupted-maintenance](interrupted-maintenance.md), [revocation-and-joining](revocation-and-joining.md) | Commands that apply completely or not at all; keys |
+| | [site-control](site-control.md), [health-verdict](health-verdict.md) | What a site decides, and what operators see |
+| | [released-formats](released-formats.md) | Fixtures of the release, and installation |
 | Evidence | [fault-injection](fault-injection.md), [history-checker](history-checker.md) | The benchmark and its check |
 | | [simulation](simulation.md) | The daemons on virtual time, and the faults that it found |
 | | [separate-machines](separate-machines.md), [soak](soak.md) | Real power loss, and hours of rounds |
 | | [independent-check](independent-check.md) | Every promise against recorded traffic |
 | | [code-review](code-review.md) | What a full reading found after all tests passed |
+| | [exhaustive-search](exhaustive-search.md) | Interleavings of three replicas |
+| | [proof-check](proof-check.md), [privacy-check](privacy-check.md), [deployment-check](deployment-check.md) | Checks by models that did not write the code |
 | Speed | [round-roofline](round-roofline.md) | Where a round's time goes, and what each change gained |
 | | [scaling-beyond-400](scaling-beyond-400.md) | 1,000 hospitals, and networks that lack most links |
+| | [aggregators](aggregators.md), [cpu-per-update](cpu-per-update.md) | Beyond one event loop; the CPU time of an update |
 
 ## Switches that are off by default
 
