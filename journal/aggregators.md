@@ -31,7 +31,8 @@ signatures 9%, the kernel 10%. Overlapping rounds need 11 or 12 spares instead o
 quarter. The two durable writes per round looked like 15% in a sampled profile, but that was waiting: they cost 2.5% of the CPU.
 
 The next limit at 40 hospitals is that only one round collects at a time. At 1,000, a round moves about 475 MB through the
-leader's machine in 3 s; uploads are masked after 0.6 s but arrive until 2.6 s. Replicas as relays would spread that.
+leader's machine in 3 s; uploads are masked after 0.6 s but arrive until 2.6 s. The leader's own loop is
+85% busy there, and each aggregator 40%.
 
 ## What went wrong
 

@@ -33,15 +33,16 @@ but nothing except that scenario speaks for it.
 
 ## Does it learn faster?
 
-`real_training` across 80 ms, 100 rounds, one run each on a loaded machine (`benchmarks/time_to_loss.py`):
+`real_training` across 80 ms, shortened to 100 rounds, four seeds side by side on a loaded machine (`benchmarks/time_to_loss.py`):
 
-| `max_active_rounds` | Job | Validation loss 0.3 | 0.2 | Final loss | Test AUC |
-|---|---|---|---|---|---|
-| 1 | 104 s | 27.6 s | 67.2 s | 0.187 | 0.926 |
-| 3 | 88 s | 28.3 s | 76.3 s | 0.198 | 0.918 |
+| `max_active_rounds` | Job, s | To a validation loss of 0.3, s | To 0.22, s | Test AUC |
+|---|---|---|---|---|
+| 1 | 122, 101, 122, 101 | 44, 29, 47, 28 | 79, 60, 78, 51 | 0.939, 0.937, 0.932, 0.934 |
+| 3 | 106, 91, 104, 91 | 37, 36, 34, 29 | 68, never, 66, 58 | 0.933, 0.930, 0.922, 0.932 |
 
-That pair shows no gain, and suggested that staleness hurts. The privacy noise moves one run's loss by 0.008, though. The same job
-in one process, 12 runs per row, with standard errors:
+The job ends 12% sooner, but a loss is reached sooner in only two of the four pairs, and the AUC is lower in all of them,
+by 0.006 on average. An earlier pair agreed: 0.926 and 0.918. To isolate staleness, the same job ran in one process,
+12 runs per row, with standard errors:
 
 | Unfinished rounds at training time | Rounds to a loss of 0.22 | Final loss | Test AUC |
 |---|---|---|---|
@@ -49,8 +50,11 @@ in one process, 12 runs per row, with standard errors:
 | 1 | 58.1 ± 2.7 | 0.193 ± 0.003 | 0.928 ± 0.003 |
 | 2 | 55.0 ± 2.2 | 0.192 ± 0.003 | 0.927 ± 0.001 |
 
-Progress per round is the same, so the expected time to a loss falls with the round time, by about 15% here. A loss of
-0.003 in AUC is neither shown nor excluded. Hospitals therefore train ahead only where it shortens the cycle.
+With the scenario's own 600 rounds the sign reverses: two unfinished rounds give an AUC of 0.935 ± 0.001 against
+0.930 ± 0.001 with none, and need 374 ± 23 rounds instead of 392 ± 18 for a loss of 0.22.
+
+So staleness does not slow the progress per round, and costs no accuracy in a long job. A job of 100 rounds may lose
+0.003 to 0.006; `rounds.max_active_rounds = 1` avoids that. The 600-round job was not compared on a running cluster.
 
 With training times of 0.5 s times lognormal(0, 1) across 80 ms, the five slowest sites were in 9, 15, 16, 17 and 18
 rounds per 100 s before, and in 10, 16, 26, 26 and 30 with overlap and the narrow field.

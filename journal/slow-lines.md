@@ -36,3 +36,4 @@ uploads of the largest size count.
 `whole_network` first lost every second round, and not to a timeout of the round. Forty uploads of 15 MB were added in
 one iteration of the event loop, the heartbeats between the coordinators stopped for over 2 s, and the leader was deposed.
 Large frames now take one iteration each, and long sums are decoded in a thread. Together: 5 of 5 rounds, against 2 of 4.
+With 32 million parameters and 20 hospitals, 2 of 2 rounds were saved; a hospital took 776 MB and the coordinator 1,959 MB.
