@@ -7,16 +7,16 @@ from pathlib import Path
 
 import pytest
 
-from padsum.config.federation import Federation, HospitalSpec
+from padsum.config.federation import Federation, HospitalSpec, OperatorSpec
 from padsum.config.nodes import NodeConfig, load_hospital_config, load_node_config
 from padsum.errors import ConfigError
 from padsum.operations import renewal, service
 from padsum.operations.authority import load_authority
 from padsum.operations.doctor import check_bundle
-from padsum.operations.enrolment import create_request
+from padsum.operations.enrolment import create_request, read_request
 from padsum.operations.joining import join_federation
 from padsum.operations.limits import accept_limits
-from padsum.operations.membership import add_hospital, replace_key
+from padsum.operations.membership import add_hospital, add_operator, remove_member, replace_key
 from padsum.operations.provision import provision_federation
 from padsum.operations.systemd import build_unit
 from tests.support.cluster import run_padsum, write_dataset
@@ -111,7 +111,7 @@ def test_join_refuses_another_sites_bundle_and_another_authority(site, received)
 def test_key_replacement_keeps_the_settings_and_refuses_the_old_key(authority, site, received):
     join_federation(site, received)
     edit_config(site, "epsilon = 8.0", "epsilon = 2.0")
-    with pytest.raises(ConfigError, match="revoked key"):
+    with pytest.raises(ConfigError, match=r"revoked key.*BUNDLE/pending/request\.pem"):
         replace_key(authority, "hospital-20", site / "request.pem")
     roster = replace_key(authority, "hospital-20", create_request(site)).roster
     assert load_hospital_config(site).is_revoked(roster)
@@ -158,3 +158,31 @@ def test_unit_is_valid_and_hardened(authority, tmp_path, name):
     assert subprocess.run(["systemd-analyze", "verify", path], capture_output=True, text=True).stderr == ""
     subprocess.run(["systemd-analyze", "security", "--offline=true", "--threshold=25", path], check=True)
     assert ("AmbientCapabilities=CAP_NET_BIND_SERVICE" in path.read_text()) == (config.role != "hospital")
+
+
+def test_last_operator_that_can_publish_is_not_removed(tmp_path):
+    provision_federation(Federation(hospital_count=11, read_only_operators=("viewer",)), tmp_path)
+    authority = load_authority(tmp_path)
+    with pytest.raises(ConfigError, match="operator-admin is the last operator"):
+        remove_member(authority, "operator-admin")
+    assert authority.read_roster().roster.version == 1
+    add_operator(authority, OperatorSpec(name="ada"))
+    remove_member(authority, "operator-admin")
+    assert "operator-admin" not in renewal.list_member_names(authority)
+
+
+def test_init_prints_each_server_fingerprint_and_join_installs_the_signed_job(tmp_path):
+    request_paths = {name: create_request(tmp_path / name) for name in ("coordinator-0", "key-server-0")}
+    (tmp_path / "federation.toml").write_text(
+        'hospital_count = 11\ncoordinator_count = 3\nread_only_operators = ["ada"]\njob.parameter_count = 1200\n'
+        '[[coordinator]]\nrequest = "coordinator-0/request.pem"\n'
+        '[[key_server]]\nrequest = "key-server-0/request.pem"\n'
+    )
+    output = run_padsum("init", tmp_path / "federation.toml", "--output", tmp_path / "federation").stdout
+    assert "operators 2." in output
+    for name, path in request_paths.items():
+        assert f"{name} is enrolled with fingerprint {read_request(path).fingerprint}." in output
+    received = load_node_config(tmp_path / "federation/coordinator-0", NodeConfig)
+    assert received.load_signed_job() is not None
+    config = join_federation(tmp_path / "coordinator-0", received.bundle_directory)
+    assert config.load_signed_job() == received.load_signed_job()

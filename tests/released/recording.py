@@ -56,10 +56,19 @@ def extract_archive(content, directory):
         archive.extractall(directory)
 
 
-def record_federation(directory):
-    """Create the paths of ARCHIVED_PATTERNS in `directory`, which holds the release's `src`."""
+def build_release_options(directory):
+    """Return the `subprocess` options with which Python imports the release from `directory`."""
+    return {"cwd": directory, "env": os.environ | {"PYTHONPATH": str(directory / "src")}}
+
+
+@contextlib.contextmanager
+def record_federation(directory, image_count=40):
+    """Create the paths of ARCHIVED_PATTERNS in `directory`, which holds the release's `src`.
+
+    Yield a function that runs a command of the release. The job runs until the block ends.
+    """
     command = [sys.executable, "-m", "padsum"]
-    options = {"cwd": directory, "env": os.environ | {"PYTHONPATH": str(directory / "src")}}
+    options = build_release_options(directory)
 
     def run_release(arguments):
         return subprocess.check_output(command + arguments.split(), text=True, **options)
@@ -71,7 +80,7 @@ def record_federation(directory):
 
     expected_directory = directory / "expected"
     expected_directory.mkdir()
-    run_release("data synthesize images --images 40")
+    run_release(f"data synthesize images --images {image_count}")
     run_release("data import images --output dataset --workers 1")
     (directory / "sample-images").mkdir()
     for path in sorted((directory / "images").rglob("*.png"))[:3]:
@@ -93,6 +102,7 @@ def record_federation(directory):
             saved_count = count_saved_rounds()
             run_release("job resume federation")
             wait_until(lambda: count_saved_rounds() > saved_count, "a round after the backup is saved")
+            yield run_release
         finally:
             process.send_signal(signal.SIGINT)
 
@@ -102,7 +112,8 @@ def write_archive():
         directory = Path(name)
         if not extract_release(directory):
             raise SystemExit(f"this checkout lacks commit {RELEASED_COMMIT}")
-        record_federation(directory)
+        with record_federation(directory):
+            pass
         for pattern in ARCHIVED_PATTERNS:
             for path in sorted(directory.glob(pattern)):
                 archive.add(path, path.relative_to(directory))

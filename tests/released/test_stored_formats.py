@@ -10,6 +10,8 @@ import safetensors.numpy
 from padsum.audit.checker import verify_history
 from padsum.datasets.dataset import load_dataset
 from padsum.hospital.state import read_state
+from padsum.learning.privacy.budget import LEDGER_NAME
+from padsum.learning.privacy.ledger import PrivacyLedger
 from padsum.learning.weights import load_weights
 from tests.released.recording import ARCHIVE_PATH, extract_archive
 from tests.support.cluster import run_padsum
@@ -21,8 +23,8 @@ def release_directory(tmp_path):
     return tmp_path
 
 
-def check_exports(source_directory, release_directory):
-    """Compare the model and the aggregate of the recorded round with the release's exports."""
+def test_backup_exports_the_recorded_model_and_aggregate(release_directory):
+    source_directory = release_directory / "backup"
     expected_directory, output_path = release_directory / "expected", release_directory / "output.safetensors"
     round_id = json.loads((expected_directory / "status.json").read_text())["version_round_id"]
     run_padsum("export", source_directory, "--round", round_id, "-o", output_path, "--overwrite")
@@ -58,6 +60,18 @@ def test_dataset_keeps_every_image(release_directory):
 def test_hospital_keeps_its_version(release_directory):
     status = json.loads((release_directory / "expected/status.json").read_text())
     assert read_state(release_directory / "federation/hospital-0/data").version.round_id >= status["version_round_id"]
+
+
+def test_ledger_keeps_every_cost_when_it_is_rewritten(release_directory):
+    path = release_directory / "federation/hospital-0/data" / LEDGER_NAME
+    expected_costs = json.loads(path.read_text())["costs"]
+    assert set(expected_costs) == {"train", "validation"}
+    PrivacyLedger(path).reserve("test", "later-job", 0.1, 0.1)
+    ledger = PrivacyLedger(path)
+    assert ledger.get_lifetime_cost("test") == 0.1
+    for split, costs in expected_costs.items():
+        [(job_id, cost)] = costs.items()
+        assert ledger.get_job_cost(split, job_id) == ledger.get_lifetime_cost(split) == cost > 0
 
 
 def test_audit_log_and_round_log_verify(release_directory):

@@ -22,19 +22,19 @@ def provision_bundles(
     from padsum.operations.authority import AUTHORITY_DIRECTORY_NAME
     from padsum.operations.enrolment import read_request
     from padsum.operations.joining import get_authority_fingerprint
-    from padsum.operations.provision import provision_federation
+    from padsum.operations.provision import get_request_paths, provision_federation
 
     federation = provision_federation(load_federation(federation_path), output_directory)
     policy = federation.get_policy()
     print(
         f"Wrote {output_directory}: hospitals {len(federation.hospitals)}, "
         f"coordinators {len(federation.coordinators)}, key servers {len(federation.key_servers)}, "
-        f"operators {len(federation.operators)}."
+        f"operators {len(federation.operators) + len(federation.read_only_operators)}."
     )
     print(f"Policy: collusion_threshold {policy.collusion_threshold}, min_participants {policy.min_participants}.")
-    for hospital_id, spec in enumerate(federation.hospitals):
-        if spec.request is not None:
-            print(f"hospital-{hospital_id} is enrolled with fingerprint {read_request(spec.request).fingerprint}.")
+    for name, request_path in get_request_paths(federation).items():
+        if request_path is not None:
+            print(f"{name} is enrolled with fingerprint {read_request(request_path).fingerprint}.")
     print(f"The authority's fingerprint is {get_authority_fingerprint(load_operator_config(output_directory))}.")
     if is_loopback(require_address(federation.coordinators[0].address)):
         print(f"Start it on this machine with: padsum up {output_directory}")

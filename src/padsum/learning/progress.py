@@ -92,6 +92,12 @@ class JobProgress(msgspec.Struct, frozen=True):
         return self.round_count >= self.job.rounds
 
     @property
+    def started_in_format1(self) -> bool:
+        """If so, the job's first rounds had no hospital-level protection, whatever `job.hospital_level` is now."""
+        signed_job = self.signed_job
+        return self.format_version == 1 if signed_job is None else not signed_job.decode_statement().parameter_digest
+
+    @property
     def remaining_round_count(self) -> int:
         return max(self.job.rounds - self.round_count, 0)
 

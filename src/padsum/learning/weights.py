@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 import safetensors
 import safetensors.numpy
+from msgspec.structs import replace
 
 from padsum.errors import PadsumError
 from padsum.learning.calibration import Calibration
@@ -52,7 +53,10 @@ def get_weights(model: GlobalModel, best: bool = False) -> Weights:
         from padsum.learning.final.fitting import fit_calibration  # SciPy would slow every command's start.
 
         calibration = fit_calibration(final.validation)
-    return Weights(model.job, rectify_variances(model.job, parameters), round_count, calibration)
+    job = model.job
+    if progress.started_in_format1:
+        job = replace(job, privacy=replace(job.privacy, hospital_level="off"))
+    return Weights(job, rectify_variances(model.job, parameters), round_count, calibration)
 
 
 def get_tested_weights(model: GlobalModel) -> Weights:

@@ -10,6 +10,7 @@ from padsum.config.nodes import (
     CONFIG_FILE_NAME,
     DASHBOARD_TOKEN_FILE_NAME,
     ROSTER_FILE_NAME,
+    SIGNED_JOB_FILE_NAME,
     SIGNING_KEY_FILE_NAME,
     TLS_DIRECTORY_NAME,
     CoordinatorConfig,
@@ -105,6 +106,8 @@ def _list_sources(received: NodeConfig, key_directory: Path) -> dict[Path, Path]
         sources[received.bundle_directory / SIGNING_KEY_FILE_NAME] = key_directory / SIGNING_KEY_FILE_NAME
     if isinstance(received, CoordinatorConfig | OperatorConfig):
         copied_paths.append(received.bundle_directory / DASHBOARD_TOKEN_FILE_NAME)
+    if isinstance(received, CoordinatorConfig) and received.load_signed_job() is not None:
+        copied_paths.append(received.bundle_directory / SIGNED_JOB_FILE_NAME)
     return sources | {path: path for path in copied_paths}
 
 

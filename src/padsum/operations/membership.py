@@ -28,6 +28,8 @@ from padsum.operations.bundles import (
     create_node_keys,
     write_bundle,
 )
+from padsum.operations.enrolment import PENDING_DIRECTORY_NAME, REQUEST_FILE_NAME
+from padsum.operations.renewal import list_member_names
 from padsum.protocol.operators import compute_key_digest, compute_public_key_digest, is_read_only
 from padsum.protocol.roster import Member, Roster
 from padsum.transport.tls import Identity, parse_identity
@@ -86,6 +88,8 @@ def remove_member(authority: Authority, reference: str) -> Identity:
             # Its ID is never valid again, and with a handshake it learns why it is refused.
             changed = replace(changed, revoked_keys=roster.revoked_keys)
         if changed != roster:
+            if identity.role == "operator":
+                _require_other_operator(authority, identity)
             authority.sign_next_roster(transaction, changed)
     return identity
 
@@ -146,6 +150,15 @@ def _check_links(authority: Authority, roster: Roster, hospital_id: int, spec: H
         ) from None
 
 
+def _require_other_operator(authority: Authority, identity: Identity) -> None:
+    names = [name for name in list_member_names(authority) if name.startswith("operator-") and name != str(identity)]
+    if all(is_read_only(authority.read_issued(TLS_DIRECTORY_NAME, name)[0]) for name in names):
+        raise ConfigError(
+            f"{identity} is the last operator that can publish a roster; "
+            "run `padsum member add-operator` first, or use `padsum member replace-key`"
+        )
+
+
 def _revoke_member(authority: Authority, roster: Roster, identity: Identity) -> Roster:
     def drop_member(role: str, members: tuple[Member, ...]) -> tuple[Member, ...]:
         return tuple(member for member in members if (role, str(member.member_id)) != (identity.role, identity.name))
@@ -168,7 +181,10 @@ def _insert_member(members: tuple[Member, ...], member: Member) -> tuple[Member,
 def _create_unrevoked_keys(roster: Roster, request_path: Path | None) -> NodeKeys:
     keys = create_node_keys(request_path)
     if roster.is_revoked(compute_public_key_digest(keys.public.tls_key)):
-        raise ConfigError(f'request = "{request_path}" has a revoked key; run `padsum certificate request` again')
+        raise ConfigError(
+            f'request = "{request_path}" has a revoked key, or the key that is being replaced; expected the file that '
+            f"`padsum certificate request BUNDLE` now names, BUNDLE/{PENDING_DIRECTORY_NAME}/{REQUEST_FILE_NAME}"
+        )
     return keys
 
 

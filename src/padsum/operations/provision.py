@@ -54,15 +54,19 @@ def _require_unused(output_directory: Path) -> None:
         raise ConfigError(f"output directory {output_directory} is not empty; its keys and data are never overwritten")
 
 
-def _write_bundles(transaction: Transaction, authority: Authority) -> None:
-    federation = authority.federation
-    request_paths = {
+def get_request_paths(federation: Federation) -> dict[str, Path | None]:
+    """Return each node's certificate request by node name, or None if the authority generates its keys."""
+    return {
         **{f"hospital-{index}": spec.request for index, spec in enumerate(federation.hospitals)},
         **{f"coordinator-{index}": spec.request for index, spec in enumerate(federation.coordinators)},
         **{f"key-server-{index}": spec.request for index, spec in enumerate(federation.key_servers)},
         **{f"operator-{name}": None for name in (*federation.operators, *federation.read_only_operators)},
     }
-    keys_by_name = {name: create_node_keys(path) for name, path in request_paths.items()}
+
+
+def _write_bundles(transaction: Transaction, authority: Authority) -> None:
+    federation = authority.federation
+    keys_by_name = {name: create_node_keys(path) for name, path in get_request_paths(federation).items()}
     hospitals: tuple[Member, ...] = ()
     for hospital_id, spec in enumerate(federation.hospitals):
         hospitals += (build_hospital_member(hospital_id, spec, keys_by_name[f"hospital-{hospital_id}"], hospitals),)

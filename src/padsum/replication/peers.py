@@ -41,6 +41,7 @@ class Peer:
         self.transfer = transfer
         self.heard_at = get_monotonic_time()
         self.refusal_count = 0
+        self.last_error: str | None = None
         self._timeouts: dict[asyncio.Timeout, None] = {}
 
     @property
@@ -114,7 +115,7 @@ class PeerSet:
             peer.abort_transfers()
         if has_restarted or previous.sequence <= heartbeat.sequence:
             self.heartbeats[peer_id] = heartbeat
-        peer.heard_at, peer.refusal_count = self._get_listening_time(), 0
+        peer.heard_at, peer.refusal_count, peer.last_error = self._get_listening_time(), 0, None
         self._on_change()
 
     def broadcast_heartbeat(self) -> None:
@@ -169,6 +170,7 @@ class PeerSet:
                 reply = await peer.control.call(build_heartbeat(), Heartbeat, timeout_s)
                 self.receive_heartbeat(peer.replica_id, reply)
             except RpcUnavailableError as error:
+                peer.last_error = str(error)
                 if get_monotonic_time() - started_at < MIN_FAILURE_TIMEOUT_S / 2:
                     peer.refusal_count += 1
                     if peer.refusal_count == 1:
@@ -177,6 +179,7 @@ class PeerSet:
                         logger.warning("%s", error)
                         self._on_change()
             except PadsumError as error:
+                peer.last_error = str(error)
                 logger.warning("the heartbeat of coordinator-%d has failed: %s", peer.replica_id, error)
                 await asyncio.sleep(MIN_FAILURE_TIMEOUT_S)
             if broadcast_count == self._broadcast_count:

@@ -112,7 +112,11 @@ class Replica(Driver[EntryT, StateT]):
     def get_status(self) -> ReplicationStatus:
         view, own = self._machine.view, self._build_heartbeat()
         heartbeats = {report.replica_id: self._peers.heartbeats.get(report.replica_id, own) for report in view.reports}
-        statuses = {key: ReplicaStatus(coordinator_id=key, state="unreachable") for key in sorted(view.replica_ids)}
+        errors = {key: peer.last_error for key, peer in self._peers.by_id.items()}
+        statuses = {
+            key: ReplicaStatus(coordinator_id=key, state="unreachable", problem=errors.get(key))
+            for key in sorted(view.replica_ids)
+        }
         statuses |= {key: heartbeat.status for key, heartbeat in heartbeats.items()}
         return ReplicationStatus(
             coordinator_id=view.own.replica_id,

@@ -80,7 +80,9 @@ def _find_coordinator_problems(status: FederationStatus) -> Iterator[Problem]:
         yield Problem("critical", status.waiting_cause, status.waiting_for)
     replicas = {f"coordinator-{replica.coordinator_id}": replica for replica in status.replication.replicas}
     for name, replica in replicas.items():
-        if replica.state not in ("leader", "follower") or replica.problem:
+        if replica.state == "unreachable" and replica.problem:
+            yield Problem("warning", "coordinator", f"{name} is unreachable", replica.problem, name)
+        elif replica.state not in ("leader", "follower") or replica.problem:
             summary = f"{name} has a full disk" if replica.state == "disk full" else f"{name} is {replica.state}"
             summary += f": {replica.problem}" if replica.problem else ""
             detail = "Run `padsum prune`." if replica.state == "disk full" else "Check its machine and its log."

@@ -31,6 +31,10 @@ _HOSPITAL_STATEMENTS: Final = {
     "label": "The norm of each hospital's contribution was limited per label, to obscure its size and prevalences.",
     "vector": "The norm of each hospital's whole contribution was limited to that of one patient.",
 }
+_FORMAT1_STATEMENT: Final = (
+    "However, this job began with padsum 0.1.0. For the rounds before the upgrade, the guarantee holds per image, not "
+    "per patient, and a hospital's size and prevalences were not hidden from the other members."
+)
 
 
 class HospitalParticipation(msgspec.Struct, frozen=True):
@@ -180,5 +184,5 @@ def _describe_privacy(progress: JobProgress) -> str:
         f"adding or removing one patient at one hospital, with epsilon {privacy.epsilon:g} and delta {privacy.delta:g} "
         f"(spent: epsilon {compute_spent_epsilon(progress):.2f}), provided that no more hospitals collude than the "
         "federation's threshold. Other jobs on the same patients add to this. "
-        + _HOSPITAL_STATEMENTS[privacy.hospital_level]
+        + (_FORMAT1_STATEMENT if progress.started_in_format1 else _HOSPITAL_STATEMENTS[privacy.hospital_level])
     )
