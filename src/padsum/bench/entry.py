@@ -19,6 +19,7 @@ from padsum.bench.recorder import Recorder
 from padsum.bench.seeding import Stream, create_generator
 from padsum.config.nodes import CoordinatorConfig, HospitalConfig, KeyServerConfig, NodeConfig, load_node_config
 from padsum.launcher.daemon import run_daemon
+from padsum.launcher.imports import accelerate_imports
 
 if TYPE_CHECKING:
     from padsum.learning.contributor import Contributor
@@ -46,7 +47,8 @@ class BenchNode:
         elif isinstance(self._config, KeyServerConfig):
             await self._run_key_server(self._config)
         elif isinstance(self._config, CoordinatorConfig):
-            from padsum.launcher.coordinator import run_coordinator
+            with accelerate_imports():
+                from padsum.launcher.coordinator import run_coordinator
 
             await run_coordinator(self._config, observer=self._recorder)
 
@@ -60,10 +62,11 @@ class BenchNode:
         send_notice(self._notice_path, Notice(self._config.name))
 
     async def _run_hospital(self, config: HospitalConfig) -> None:
-        from padsum.bench.corruption import Corruptor
-        from padsum.bench.interceptor import Interceptor
-        from padsum.hospital.daemon import run_hospital
-        from padsum.transport.connection import connect
+        with accelerate_imports():
+            from padsum.bench.corruption import Corruptor
+            from padsum.bench.interceptor import Interceptor
+            from padsum.hospital.daemon import run_hospital
+            from padsum.transport.connection import connect
 
         def report_dropout(dropout: RoundDropout) -> None:
             self._recorder.record_dropout(dropout)
@@ -99,7 +102,8 @@ class BenchNode:
         return contributor
 
     async def _run_key_server(self, config: KeyServerConfig) -> None:
-        from padsum.key_server.daemon import create_link_table, run_key_server
+        with accelerate_imports():
+            from padsum.key_server.daemon import create_link_table, run_key_server
 
         links = create_link_table(config)
         usual_rates = synthetic.draw_link_rates(self._scenario)

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from padsum.cli.arguments import BundleArgument
+from padsum.launcher.imports import accelerate_imports
 
 
 class LogLevel(StrEnum):
@@ -31,12 +32,13 @@ def start_coordinator(
     import os
     import sys
 
-    from padsum.config.nodes import load_coordinator_config
-    from padsum.launcher.coordinator import run_coordinator
-    from padsum.launcher.daemon import run_node
-    from padsum.operations.transaction import complete_transaction
-    from padsum.replication.errors import RestartRequestedError
-    from padsum.replication.etcd.installation import find_etcd
+    with accelerate_imports():
+        from padsum.config.nodes import load_coordinator_config
+        from padsum.launcher.coordinator import run_coordinator
+        from padsum.launcher.daemon import run_node
+        from padsum.operations.transaction import complete_transaction
+        from padsum.replication.errors import RestartRequestedError
+        from padsum.replication.etcd.installation import find_etcd
 
     complete_transaction(bundle_directory)
     config = load_coordinator_config(bundle_directory)
@@ -55,12 +57,13 @@ def start_coordinator(
 
 def start_hospital(bundle_directory: BundleArgument, log_level: LogLevelOption = LogLevel.INFO) -> None:
     """Run one hospital: train, mask and upload. It only dials out."""
-    from padsum.config.nodes import load_hospital_config
-    from padsum.datasets.dataset import DataError
-    from padsum.errors import ConfigError
-    from padsum.hospital.daemon import run_hospital
-    from padsum.launcher.daemon import run_node
-    from padsum.operations.transaction import complete_transaction
+    with accelerate_imports():
+        from padsum.config.nodes import load_hospital_config
+        from padsum.datasets.dataset import DataError
+        from padsum.errors import ConfigError
+        from padsum.hospital.daemon import run_hospital
+        from padsum.launcher.daemon import run_node
+        from padsum.operations.transaction import complete_transaction
 
     complete_transaction(bundle_directory)
     config = load_hospital_config(bundle_directory)
@@ -73,10 +76,11 @@ def start_hospital(bundle_directory: BundleArgument, log_level: LogLevelOption =
 
 def start_key_server(bundle_directory: BundleArgument, log_level: LogLevelOption = LogLevel.INFO) -> None:
     """Run one simulated key server (ETSI GS QKD 014)."""
-    from padsum.config.nodes import load_key_server_config
-    from padsum.key_server.daemon import run_key_server
-    from padsum.launcher.daemon import run_node
-    from padsum.operations.transaction import complete_transaction
+    with accelerate_imports():
+        from padsum.config.nodes import load_key_server_config
+        from padsum.key_server.daemon import run_key_server
+        from padsum.launcher.daemon import run_node
+        from padsum.operations.transaction import complete_transaction
 
     complete_transaction(bundle_directory)
     config = load_key_server_config(bundle_directory)
