@@ -85,7 +85,8 @@ def handle_global_options(
     """
 
 
-def create_app() -> typer.Typer:
+def create_app(command_name: str | None = None) -> typer.Typer:
+    """If `command_name` is a command, import and register no other."""
     # Typer 0.20, which Flower requires, escapes "[default: ...]" for Rich even with rich_markup_mode=None.
     typer.core.HAS_RICH = False
     app = typer.Typer(
@@ -98,7 +99,7 @@ def create_app() -> typer.Typer:
         pretty_exceptions_enable=False,
         rich_markup_mode=None,
     )
-    for name, target, _ in COMMANDS:
+    for name, target, _ in [item for item in COMMANDS if item[0] == command_name] or COMMANDS:
         module_name, _, attribute_name = target.partition(":")
         command = getattr(import_module(f"padsum.cli.{module_name}"), attribute_name)
         if isinstance(command, typer.Typer):
@@ -116,7 +117,7 @@ def main() -> None:
         # Names of sites and jobs may not fit the locale's encoding.
         sys.stdout.reconfigure(errors="backslashreplace")
     try:
-        create_app()(prog_name="padsum")
+        create_app(*sys.argv[1:2])(prog_name="padsum")
     except (PadsumError, OSError) as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(2 if isinstance(error, ConfigError) else 1)

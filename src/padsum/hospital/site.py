@@ -7,6 +7,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable
+from functools import lru_cache
 
 import msgspec
 from cryptography import x509
@@ -34,6 +35,11 @@ STORE_INTERVAL_S = 60.0
 LINK_TIMEOUT_S = 0.25
 
 logger = logging.getLogger(__name__)
+
+
+@lru_cache(maxsize=1)
+def _parse_signer_name(certificate: bytes) -> str:
+    return get_common_name(x509.load_der_x509_certificate(certificate))
 
 
 class Site:
@@ -150,7 +156,7 @@ class Site:
             pass
         else:
             assert signed_job is not None and signed_job.signature is not None
-            signer_name = get_common_name(x509.load_der_x509_certificate(signed_job.signature.certificate))
+            signer_name = _parse_signer_name(signed_job.signature.certificate)
         has_started_unsigned = signed_job is None or not signed_job.decode_statement().parameter_digest
         return SiteJob(
             progress.job_id,

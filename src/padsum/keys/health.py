@@ -46,13 +46,13 @@ class HealthTests:
         if not len(data):
             return {}
         rows = data.reshape(-1, row_bytes)
-        pair_offsets = np.flatnonzero(data[1:] == data[:-1])
+        pair_offsets = (data[1:] == data[:-1]).nonzero()[0]
         window_offsets, window_counts = _match_window_starts(rows)
         failures: dict[int, str] = {}
         for row_indexes, reason in (
             (_find_runs(pair_offsets, row_bytes), f"repetition count test: {REPETITION_CUTOFF} equal bytes in a row"),
             (
-                np.flatnonzero(window_counts >= PROPORTION_CUTOFF),
+                (window_counts >= PROPORTION_CUTOFF).nonzero()[0],
                 f"adaptive proportion test: one value {PROPORTION_CUTOFF} times in {PROPORTION_WINDOW_BYTES} bytes",
             ),
             (_find_biased_rows(rows), "bias test: a bit is stuck, or the share of set bits is far from one half"),
@@ -116,7 +116,7 @@ class _FingerprintHistory:
     def add_fingerprints(self, fingerprints: Words) -> Mask:
         """Return which fingerprints were present."""
         buckets = (fingerprints >> np.uint64(64 - HISTORY_BUCKET_BITS)).astype(np.intp)
-        is_present: Mask = np.any(self._table[buckets] == fingerprints[:, None], axis=1)
+        is_present: Mask = (self._table.take(buckets, axis=0) == fingerprints[:, None]).any(axis=1)
         is_pending = ~is_present
         while is_pending.any():
             fingerprints, buckets = fingerprints[is_pending], buckets[is_pending]
@@ -131,7 +131,9 @@ class _FingerprintHistory:
 def _find_runs(pair_offsets: Indexes, row_bytes: int) -> Indexes:
     """Return the rows that contain REPETITION_CUTOFF equal bytes in a row."""
     span = REPETITION_CUTOFF - 2
-    starts = pair_offsets[:-span][pair_offsets[span:] - pair_offsets[:-span] == span]
+    starts: Indexes = pair_offsets[:-span][pair_offsets[span:] - pair_offsets[:-span] == span]
+    if not len(starts):
+        return starts
     return np.flatnonzero(np.bincount(starts[starts % row_bytes <= row_bytes - REPETITION_CUTOFF] // row_bytes))
 
 
@@ -144,7 +146,7 @@ def _match_window_starts(rows: Bytes) -> tuple[Indexes, Indexes]:
     is_match = np.empty(rows.shape, np.bool_)
     np.equal(windows, windows[:, :, :1], out=is_match[:, :full_bytes].reshape(windows.shape))
     np.equal(rows[:, full_bytes:], rows[:, full_bytes : full_bytes + 1], out=is_match[:, full_bytes:])
-    offsets = np.flatnonzero(is_match)
+    offsets = is_match.ravel().nonzero()[0]
     row_indexes, columns = np.divmod(offsets, row_bytes)
     counts = np.bincount(row_indexes * window_count + columns // PROPORTION_WINDOW_BYTES)
     return offsets, counts.reshape(row_count, window_count).max(axis=1)
@@ -155,8 +157,8 @@ def _find_biased_rows(rows: Bytes) -> Indexes:
     words = rows[:, : 8 * word_count].view(np.uint64)
     # Hoeffding's inequality for 64 * word_count fair bits.
     max_deviation = math.sqrt(32 * word_count * (FALSE_ALARM_BITS + 1) * math.log(2))
-    is_biased = np.abs(np.bitwise_count(words).sum(axis=1, dtype=np.int64) - 32 * word_count) > max_deviation
+    is_biased: Mask = np.abs(np.bitwise_count(words).sum(axis=1, dtype=np.int64) - 32 * word_count) > max_deviation
     # One of the 64 bit positions is constant with probability 2^(7 - word_count).
     if word_count >= FALSE_ALARM_BITS + 7:
         is_biased |= (np.bitwise_and.reduce(words, axis=1) | ~np.bitwise_or.reduce(words, axis=1)) != 0
-    return np.flatnonzero(is_biased)
+    return is_biased.nonzero()[0]

@@ -174,17 +174,24 @@ def _read_bit_fields(pads: Sequence[Pad], schedule: _Schedule) -> NDArray[np.uin
     return fields
 
 
+def _split_operands(values: NDArray[np.uint64]) -> Iterable[NDArray[np.uint64]]:
+    """Return each value as a zero-dimensional array. NumPy would convert a scalar to one in every call."""
+    integers = values.tolist()
+    return map({value: np.array(value, np.uint64) for value in set(integers)}.__getitem__, integers)
+
+
 def _sample_remainders(pads: Sequence[Pad], schedule: _Schedule, are_copies: bool) -> NDArray[np.uint32]:
     """Consume the pads, and return by pad, step and lane a uniform integer below the step's divisor."""
     words = _read_bit_fields(pads, schedule).reshape(len(schedule.divisors), -1)
     states = np.empty_like(words)
     try:
         state = np.zeros(words.shape[1], np.uint64)
+        shift, combine, divide = np.left_shift, np.bitwise_or, np.floor_divide
         for word, next_state, bit_count, divisor in zip(
-            words, states, schedule.bit_counts, schedule.divisors, strict=True
+            words, states, _split_operands(schedule.bit_counts), _split_operands(schedule.divisors), strict=True
         ):
-            word |= state << bit_count
-            state = np.floor_divide(word, divisor, out=next_state)
+            combine(word, shift(state, bit_count, next_state), word)
+            state = divide(word, divisor, next_state)
         if not are_copies and np.any(states.max(axis=1) >= schedule.state_ranges):
             raise PadRejectedError(f"rejection sampling has discarded one of pad_count={len(pads)} pads")
         states *= schedule.divisors[:, None]

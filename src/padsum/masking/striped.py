@@ -80,8 +80,12 @@ class StripedScheme:
         self._points = {holder_id: point for point, holder_id in enumerate(self.holder_ids)}
 
     def get_recipient_ids(self, sender_id: int, skipped_ids: Collection[int]) -> tuple[int, ...]:
-        points = self._assign_points(sender_id, skipped_ids)
-        return tuple(map(self.holder_ids.__getitem__, points.implicit + points.uploaded))
+        """The order is that of the points: the implicit recipients come first."""
+        self._check_skips(sender_id, skipped_ids)
+        recipient_ids = list(self.holder_ids)
+        for holder_id in (sender_id, *skipped_ids) if sender_id in self._points else skipped_ids:
+            recipient_ids.remove(holder_id)
+        return tuple(recipient_ids)
 
     def get_sender_ids(self, holder_id: int, skips_by_participant: Skips) -> tuple[int, ...]:
         self._get_point(holder_id)

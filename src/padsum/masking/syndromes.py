@@ -88,6 +88,8 @@ def _solve_key_equation(syndromes: NDArray[np.int64]) -> tuple[NDArray[np.int64]
     previous_discrepancy, degrees = np.ones((block_count, 1), np.int64), np.zeros((block_count, 1), np.int64)
     for index in range(syndrome_count):
         discrepancy = (locator * windows[:, index]).sum(axis=1, keepdims=True) % modulus
+        if not discrepancy.any() and not (np.einsum("bkj,bj->bk", windows[:, index:], locator) % modulus).any():
+            break  # The remaining steps would only scale each locator, which changes neither its roots nor the errors.
         shifted[:, 1:] = previous[:, :-1]
         is_growing = (discrepancy != 0) & (2 * degrees <= index)
         previous = np.where(is_growing, locator, shifted)
