@@ -13,7 +13,8 @@ from padsum.config.nodes import load_hospital_config
 from padsum.hospital.daemon import run_hospital
 from padsum.learning.privacy import ledger
 from padsum.protocol import messages, round_messages
-from padsum.transport.connection import HEADER, PROTOCOL_VERSION, ConnectionClosedError, connect
+from padsum.transport.connection import ConnectionClosedError, connect
+from padsum.transport.framing import HEADER, PROTOCOL_VERSION
 from padsum.transport.tls import Identity, create_client_context
 from tests.support.cluster import start_cluster
 

@@ -12,8 +12,6 @@ from typing import Any, Protocol, cast
 from padsum.errors import PadsumError
 from padsum.tasks import wait_for_event
 from padsum.transport.framing import CHUNK_BYTES, Framing, FramingError
-from padsum.transport.framing import HEADER as HEADER
-from padsum.transport.framing import PROTOCOL_VERSION as PROTOCOL_VERSION
 from padsum.transport.proxy import find_proxy, open_tunnel
 from padsum.transport.tls import Address, Identity, IdentityError, get_peer_identity
 
