@@ -58,7 +58,7 @@ def create_leader(config, hospital_count, hub_count):
 def run_benchmark(directory, hospital_count, hub_count):
     table = {"hospital_count": hospital_count, "key": {"hub_count": hub_count}, "rounds": {"interval_s": 0}}
     with LocalCluster(directory) as cluster:
-        cluster.provision(parse_federation(table, "benchmark"))
+        cluster.provision_federation(parse_federation(table, "benchmark"))
     config = load_coordinator_config(directory / "coordinator-0")
     leader = create_leader(config, hospital_count, hub_count)
     replicas = (ReplicaStatus(coordinator_id=0, state="leader"),)

@@ -1,5 +1,3 @@
-import asyncio
-
 import pytest
 
 from padsum.bench import interceptor as interceptor_module
@@ -13,6 +11,7 @@ from padsum.protocol.log import Entry, RoundClosed
 from padsum.protocol.plan import RoundPlan
 from padsum.transport.connection import ConnectionClosedError
 from padsum.transport.tls import Address, Identity
+from tests.support.waiting import wait_until_async
 
 HOSPITAL_ID = 0
 STEP_NAMES = [
@@ -118,7 +117,7 @@ async def test_hospital_without_pads_drops_out_too(monkeypatch):
     assert Hospital(phase="during_unmask").run_steps(steps) == (["open", "upload"], "close")
     hospital = Hospital(phase="after_upload")
     assert hospital.run_steps(steps[:2]) == (["open", "upload"], None)
-    await asyncio.sleep(0.05)
+    await wait_until_async(lambda: hospital.dropouts)
     assert len(hospital.dropouts) == 1
 
 

@@ -34,7 +34,7 @@ def sites(tmp_path_factory):
     directory = tmp_path_factory.mktemp("lying")
     table = build_federation_table(directory, {"hospital_count": len(ALL_IDS), "policy": {"collusion_threshold": 2}})
     with LocalCluster(directory / "federation") as cluster:
-        cluster.provision(parse_federation(table, "test federation"))
+        cluster.provision_federation(parse_federation(table, "test federation"))
         cluster.start([name for name in list_daemon_names(cluster.directory) if not name.startswith("coordinator")])
         yield cluster
 

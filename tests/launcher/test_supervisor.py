@@ -8,7 +8,7 @@ from tests.support.waiting import wait_until
 
 def create_cluster(directory, script):
     cluster = LocalCluster(directory, build_command=lambda role, bundle_directory: [sys.executable, "-c", script])
-    cluster.provision(parse_federation({"hospital_count": 11}, "test"))
+    cluster.provision_federation(parse_federation({"hospital_count": 11}, "test"))
     return cluster
 
 

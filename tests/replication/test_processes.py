@@ -34,7 +34,7 @@ def processes(tmp_path, pytestconfig):
         return [sys.executable, "-c", script, str(bundle_directory), "2000", "0.1"]
 
     with LocalCluster(tmp_path / "federation", build_command=build_command) as cluster:
-        cluster.provision(Federation(hospital_count=11))
+        cluster.provision_federation(Federation(hospital_count=11))
         cluster.start([f"coordinator-{key}" for key in range(3)])
         yield cluster
     shutil.rmtree(cluster.directory)

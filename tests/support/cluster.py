@@ -118,7 +118,7 @@ def start_cluster(directory, overrides=None):
     """Yield a RunningCluster that has a leader. `overrides` is a federation table; {"job": None} starts no job."""
     federation = parse_federation(build_federation_table(directory, overrides), "test federation")
     with RunningCluster(directory / "federation") as cluster:
-        cluster.provision(federation)
+        cluster.provision_federation(federation)
         cluster.start()
         cluster.wait_for_status(lambda _: True, "a leader is elected")
         yield cluster

@@ -88,7 +88,7 @@ class Stream(asyncio.Protocol):
             self._queue.popleft()
             if data is None:
                 self.transport.close()
-                self.tunnel.discard()
+                self.tunnel.unregister_tunnel()
                 continue
             if self.line is not None and not self._is_head_reserved and not self.transport.is_closing():
                 self._reserve_segment(self.line, data)
@@ -152,7 +152,7 @@ class Tunnel:
         self.client.flush()
         self.server.flush()
 
-    def discard(self) -> None:
+    def unregister_tunnel(self) -> None:
         self._network.tunnels.discard(self)
 
     def abort(self) -> None:
@@ -231,7 +231,7 @@ class Network:
         for tunnel in tunnels:
             # A client that has already left cannot be identified, and it may have been cut off.
             if tunnel.client_inode is None or tunnel.client.transport is None or tunnel.client.transport.is_closing():
-                tunnel.discard()
+                tunnel.unregister_tunnel()
                 tunnel.abort()
         self._update_tunnels(self.tunnels.intersection(tunnels))
 

@@ -70,7 +70,7 @@ def _list_upgrades(report: PlanReport) -> list[str]:
     return lines
 
 
-def _list_advice(report: PlanReport) -> list[str]:
+def _list_recommendations(report: PlanReport) -> list[str]:
     lines = []
     if striped := report.schemes["striped"]:
         lines.append(
@@ -110,4 +110,4 @@ def print_report(report: PlanReport) -> None:
     console.print("\nLimiting links")
     for name, scheme in report.schemes.items():
         console.print(f"  {name}: {_describe_limits(report, scheme)}", soft_wrap=True)
-    console.print(*_list_upgrades(report), "", *_list_advice(report), sep="\n", soft_wrap=True)
+    console.print(*_list_upgrades(report), "", *_list_recommendations(report), sep="\n", soft_wrap=True)

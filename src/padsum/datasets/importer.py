@@ -22,7 +22,7 @@ from padsum.datasets.directory_source import open_directory_source
 from padsum.datasets.embedding import EmbeddingTarget, ReadItem, ReadResult, choose_worker_count, read_items
 from padsum.datasets.label_map import read_label_map
 from padsum.datasets.policy import Selection
-from padsum.datasets.report import PATIENT_ADVICE, ProgressCallback, SourceReport, build_report
+from padsum.datasets.report import PATIENT_ID_HINT, ProgressCallback, SourceReport, build_report
 from padsum.datasets.source import Source, SourceOptions
 from padsum.datasets.splits import is_unknown_patient
 from padsum.datasets.writer import DatasetStream, check_replaceable, iterate_row_batches, write_datasets
@@ -56,7 +56,7 @@ def check_source(
     options = options or SourceOptions()
     source = _open_source(source_path, options)
     if _lacks_all_patients(source, options):
-        source.notes.append(f"To import these images, {PATIENT_ADVICE}.")
+        source.notes.append(f"To import these images, {PATIENT_ID_HINT}.")
         options = replace(options, one_image_per_patient=True)
     worker_count = worker_count or choose_worker_count(len(source.labels))
     with closing(read_items(source.iterate_items(), None, None, worker_count)) as batches:
@@ -83,7 +83,7 @@ def import_dataset(
     options = options or SourceOptions()
     source = _open_source(source_path, options)
     if _lacks_all_patients(source, options):
-        raise DataError(f"{source_path} has no patient IDs, which privacy needs; {PATIENT_ADVICE}")
+        raise DataError(f"{source_path} has no patient IDs, which privacy needs; {PATIENT_ID_HINT}")
     backbone, identity, feature_count = _select_backbone(source, backbone_name)
     kept_size = _choose_kept_size(backbone, keep_images, image_size)
     selection = Selection(read_label_map(options.label_map_path).labels_by_source, options.views, options.modalities)

@@ -16,7 +16,7 @@ from padsum.datasets.splits import DIGEST_SIZE, assign_splits, find_split_confli
 # Arguments: the number of items read so far, and their total.
 ProgressCallback: TypeAlias = Callable[[int, int], None]
 
-PATIENT_ADVICE: Final = (
+PATIENT_ID_HINT: Final = (
     "give IDs with --patient-column, --patient-pattern or patient_ids in an .npz file, "
     "or pass --one-image-per-patient if no patient has two images"
 )
@@ -61,7 +61,7 @@ def build_report(
         elif problem := describe_filter_problem(view, modality, options):
             problems.append(f"{source.get_item_name(index)}: {problem}")
         elif not any(item_patients) and not options.one_image_per_patient:
-            problems.append(f"{source.get_item_name(index)}: no patient ID; {PATIENT_ADVICE}")
+            problems.append(f"{source.get_item_name(index)}: no patient ID; {PATIENT_ID_HINT}")
         else:
             is_usable[index] = True
             digests += result.digest

@@ -28,7 +28,3 @@ def decode_message(body: bytes, decode: Callable[[bytes], Message]) -> Message:
         return decode(body)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise ApiError(400, f"the request body is invalid: {str(error)[:200]}") from None
-
-
-def create_json_response(message: object, status: int = 200) -> web.Response:
-    return web.Response(body=msgspec.json.encode(message), status=status, content_type="application/json")

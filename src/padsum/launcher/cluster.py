@@ -82,7 +82,7 @@ class LocalCluster:
         self._environment = environment
         self._manager = ProcessManager()
 
-    def provision(self, federation: Federation) -> Federation:
+    def provision_federation(self, federation: Federation) -> Federation:
         """Write the bundles, with ports that stay reserved until the cluster is closed."""
         return provision_federation(federation, self.directory, self.port_allocator)
 

@@ -163,7 +163,7 @@ def compute_vote(scores: NDArray[np.floating], best_scores: NDArray[np.floating]
 
 
 def compute_exact_auc(scores: NDArray[np.floating], labels: NDArray[np.int8]) -> list[float | None]:
-    """Return the AUC of each label on data held in one place, or None for a label that lacks a class."""
+    """Return the AUC of each label on centralized data, or None for a label that lacks a class."""
     results: list[float | None] = []
     for label_scores, label_values in zip(scores.T, labels.T, strict=True):
         positives, negatives = label_scores[label_values == 1], np.sort(label_scores[label_values == 0])

@@ -1,4 +1,4 @@
-"""The exact AUC of a model on examples that are held in one place, such as a central test split."""
+"""The exact AUC of a model on centralized examples, such as a test split."""
 
 import statistics
 from collections.abc import Iterable

@@ -74,7 +74,7 @@ async def update_job(
 
 
 def _has_operator_signature(client: OperatorClient, progress: JobProgress) -> bool:
-    """Raise if the leader reports other settings than were signed: an update would sign them in its place."""
+    """Raise if the leader reports other settings than were signed: an update would sign the reported ones."""
     if (signed := progress.signed_job) is None or signed.signature is None:
         return False
     # The job of a revoked operator is signed again by an update.

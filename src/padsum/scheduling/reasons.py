@@ -64,11 +64,11 @@ def explain_missing_key(network: Network, proposal: Proposal, interval_s: float,
         reason += f"; only {network.hub_count} hubs report links (key.hub_count)"
     if names:
         reason += f"; slowest: {format_names(names, len(rows))}"
-    starved_ids = network.get_ids(2 * (network.supply > 0).sum(axis=1) < network.hub_count - 1)
-    if starved_ids:
-        reason += f"; most links are dead at {format_ids('hospital', starved_ids)}"
+    low_supply_ids = network.get_ids(2 * (network.supply > 0).sum(axis=1) < network.hub_count - 1)
+    if low_supply_ids:
+        reason += f"; most links are dead at {format_ids('hospital', low_supply_ids)}"
     cause = WaitCause.KEY_SHORTAGE if is_shortage else WaitCause.KEY
-    return Wait(reason, cause, retry_at, links, starved_ids, is_key_expiring, math.isinf(proposal.period_s))
+    return Wait(reason, cause, retry_at, links, low_supply_ids, is_key_expiring, math.isinf(proposal.period_s))
 
 
 def find_excluded_hospitals(

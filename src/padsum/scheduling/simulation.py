@@ -98,9 +98,9 @@ class Simulation:
             events = np.concatenate([self.live_at, self._ready_at])
             next_at = float(events[events > self.now].min(initial=decision.retry_at))
             idle_s = self.now - (self.rounds[-1].opened_at if self.rounds else 0)
-            self._advance(max(next_at - self.now, self.environment.min_step_s * max(idle_s, 1)))
+            self._advance_time(max(next_at - self.now, self.environment.min_step_s * max(idle_s, 1)))
 
-    def _advance(self, duration_s: float) -> None:
+    def _advance_time(self, duration_s: float) -> None:
         self.now += duration_s
         self.stock_bytes = np.minimum(self.stock_bytes + self.rates * duration_s, self._capacities)
 
@@ -147,7 +147,7 @@ class Simulation:
         self.rounds.append(
             SimulatedRound(self.now, layout, listed_ids if saved else (), pad_bytes, float(pad_sizes.sum()))
         )
-        self._advance(self.environment.round_s)
+        self._advance_time(self.environment.round_s)
         contributors = list(layout.contributor_ids)
         self._ready_at[contributors] = np.maximum(self.live_at, self.now)[contributors] + self._training_s[contributors]
         self._reported_at = -np.inf

@@ -74,7 +74,7 @@ def run_demo(options: DemoOptions) -> DemoReport:
     )
     job = _get_job(federation)
     with LocalCluster(options.output_directory / CLUSTER_DIRECTORY_NAME) as cluster:
-        federation = cluster.provision(replace(federation, job=None))
+        federation = cluster.provision_federation(replace(federation, job=None))
         cluster.start()
         _describe_federation(federation, job, display)
         display.print_line(f"Dashboard: {get_dashboard_url(cluster.load_operator_config())}")

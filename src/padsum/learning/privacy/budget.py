@@ -68,7 +68,7 @@ class HospitalBudget:
         round_count = min(max(round_count, 1), _MAX_RESERVED_ROUNDS)
         cost = progress.max_round_cost * (1 + COST_TOLERANCE)
         rest = max(progress.budget - self._ledger.get_job_cost(progress.split, progress.job_id), 0.0)
-        self._ledger.reserve(progress.split, progress.job_id, min(cost, rest), min(cost * round_count, rest))
+        self._ledger.reserve_cost(progress.split, progress.job_id, min(cost, rest), min(cost * round_count, rest))
 
     def charge_upload(self, progress: JobProgress) -> float:
         """Charge one upload, and return the weight by which its values must be scaled to cost no more."""
@@ -82,7 +82,7 @@ class HospitalBudget:
             cost = max(_MAX_REPEATED_COST_RATIO * progress.max_round_cost - spent_cost, 0.0) / 2
         elif progress.kind != "centering":
             cost *= min(FULL_WEIGHT_ATTEMPT_COUNT / attempt_count, 1) ** 2
-        if not self._ledger.charge(progress.split, progress.job_id, cost):
+        if not self._ledger.charge_cost(progress.split, progress.job_id, cost):
             raise PadsumError(f"round_cost={cost:.3g} is not reserved; the update is computed again")
         self._attempted_version, self._attempt_count = version, attempt_count
         return math.sqrt(cost / progress.max_round_cost)

@@ -21,8 +21,8 @@ class _StoredLedger(msgspec.Struct):
 class PrivacyLedger:
     """Spent cost by split and job ID. The stored value is a reservation that is never below the spent one.
 
-    `reserve` and `flush` write to disk and must not overlap. The other methods do no I/O and may overlap with them.
-    With `path=None` nothing is stored, which suits simulations only.
+    `reserve_cost` and `flush` write to disk and must not overlap. The other methods do no I/O and may overlap with
+    them. With `path=None` nothing is stored, which suits simulations only.
     """
 
     def __init__(self, path: Path | None) -> None:
@@ -43,13 +43,13 @@ class PrivacyLedger:
         with self._lock:
             self._spent[split, job_id] = max(self.get_job_cost(split, job_id), cost)
 
-    def reserve(self, split: Split, job_id: str, required_cost: float, reserved_cost: float) -> None:
+    def reserve_cost(self, split: Split, job_id: str, required_cost: float, reserved_cost: float) -> None:
         """Unless `required_cost` is reserved already, durably reserve `reserved_cost`. A crash forfeits the rest."""
         spent_cost = self.get_job_cost(split, job_id)
         if spent_cost + required_cost > self._reserved.get((split, job_id), 0.0):
             self._write_costs(self._reserved | {(split, job_id): spent_cost + reserved_cost})
 
-    def charge(self, split: Split, job_id: str, cost: float) -> bool:
+    def charge_cost(self, split: Split, job_id: str, cost: float) -> bool:
         """Spend `cost` and return True if it is durably reserved."""
         with self._lock:
             spent_cost = self.get_job_cost(split, job_id) + cost
@@ -59,7 +59,7 @@ class PrivacyLedger:
             return True
 
     def flush(self) -> None:
-        """Release the unused reservations. No `charge` may overlap with this call."""
+        """Release the unused reservations. No `charge_cost` may overlap with this call."""
         if self._spent != self._reserved:
             self._write_costs(dict(self._spent))
 

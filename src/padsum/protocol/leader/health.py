@@ -52,7 +52,7 @@ class Penalty:
     ends_at: float = 0.0
     reported_until: float = 0.0
 
-    def extend(self, first_duration_s: float, max_duration_s: float, now: float) -> None:
+    def extend_duration(self, first_duration_s: float, max_duration_s: float, now: float) -> None:
         self.duration_s = min(max(2 * self.duration_s, first_duration_s), max_duration_s)
         self.ends_at = max(self.ends_at, now + self.duration_s)
 
@@ -119,7 +119,7 @@ class Health:
             penalty.reason, penalty.reported_until = reason, now + FAULT_REPORT_S
             events.append(MessageRefused(f"hospital-{hospital_id}", None, reason))
             if hospital_id in observations.fatal_fault_ids:
-                penalty.extend(FIRST_FAULT_SUSPENSION_S, MAX_FAULT_SUSPENSION_S, now)
+                penalty.extend_duration(FIRST_FAULT_SUSPENSION_S, MAX_FAULT_SUSPENSION_S, now)
                 events.append(HospitalSuspended(hospital_id, penalty.duration_s, reason))
         observations.faults.clear()
         return events
@@ -134,7 +134,7 @@ class Health:
             penalty.failure_count += 1
             if is_corrupt or penalty.failure_count >= LINK_FAILURE_LIMIT:
                 penalty.reason = "corrupt: the two ends hold different key" if is_corrupt else "key is not delivered"
-                penalty.extend(FIRST_QUARANTINE_S, MAX_QUARANTINE_S, now)
+                penalty.extend_duration(FIRST_QUARANTINE_S, MAX_QUARANTINE_S, now)
                 events.append(LinkQuarantined(link, penalty.duration_s))
         return events
 
@@ -144,5 +144,5 @@ class Health:
         penalty.reason = reason
         if penalty.failure_count < HOSPITAL_FAILURE_LIMIT:
             return []
-        penalty.extend(FIRST_SUSPENSION_S, MAX_SUSPENSION_S, now)
+        penalty.extend_duration(FIRST_SUSPENSION_S, MAX_SUSPENSION_S, now)
         return [HospitalSuspended(hospital_id, penalty.duration_s, reason)]

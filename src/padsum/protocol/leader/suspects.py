@@ -7,7 +7,7 @@ MAX_SEARCH_ROUNDS = 16
 
 
 class SuspectSearch:
-    """The suspects were in every wrong sum. An exact sum clears nobody, because faults can be intermittent.
+    """The suspects were in every wrong sum. An exact sum clears none of them, because faults can be intermittent.
 
     From the second wrong sum on, their two halves are left out alternately, so each further one halves them.
     With several such hospitals the last suspect can be healthy, so it is reported as suspected, not as faulty.
