@@ -66,7 +66,7 @@ def test_error_feedback_survives_a_restart_and_an_abandoned_round(tmp_path):
     def send_block(included=True):
         nonlocal model
         value = upload_update(contributor, model)[:10].mean() * model.build_quantizer().step
-        contributor.settle(included)
+        contributor.record_round_outcome(included)
         model = advance_model(model)
         return pytest.approx(value / 0.05, abs=0.25)
 

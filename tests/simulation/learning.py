@@ -75,7 +75,7 @@ class Contributor:
         self._checker.observe_update(self._process, contribution)
         return np.array(contribution)
 
-    def settle(self, included):
+    def record_round_outcome(self, included):
         pass
 
     def close(self):

@@ -117,7 +117,7 @@ class Contributor:
         if contribution.task_id != model.task.task_id:
             raise PadsumError(f"a contribution to task_id={contribution.task_id} does not fit {model.task.task_id}")
         self.check_job(model)
-        self.settle(included=False)
+        self.record_round_outcome(included=False)
         progress = model.progress
         quantizer = model.build_quantizer(round_encoding, honest_count or self._honest_count)
         quantizer.check_step()
@@ -130,7 +130,7 @@ class Contributor:
                 return self._encode_with_feedback(np.multiply(values, weight, dtype=np.float32), model, quantizer)
         return quantizer.quantize(values, NoiseSource(), weight)
 
-    def settle(self, included: bool) -> None:
+    def record_round_outcome(self, included: bool) -> None:
         """Report whether the last encoded vector is part of a saved round."""
         actions, self._pending_actions = self._pending_actions, {}
         if included in actions:

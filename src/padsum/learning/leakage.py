@@ -167,7 +167,7 @@ class LeakageProbe:
             contribution = contributor.compute(model)
             exact_rows.append(np.array(contribution.values, np.float32))
             sent_rows.append(self._decode_values(contributor.encode(contribution, model), model))
-            contributor.settle(included=False)
+            contributor.record_round_outcome(included=False)
         count = len(self._contributors)
         first_rows, second_rows = np.split(np.stack(sent_rows), 2)
         differences = first_rows - second_rows

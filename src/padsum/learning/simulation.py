@@ -95,7 +95,7 @@ def simulate_rounds(
         total = np.zeros(model.task.length, np.int32)
         for hospital_id, contribution in contributions.items():
             total += contributors[hospital_id].encode(contribution, model, encoding, honest_count)
-            contributors[hospital_id].settle(included=True)
+            contributors[hospital_id].record_round_outcome(included=True)
         round_id = model.round_count + 1
         summary = RoundSummary(round_id, len(contributions), round_id, encoding, tuple(contributions))
         next_model = model.apply_aggregate(total, summary)

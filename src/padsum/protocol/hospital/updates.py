@@ -27,7 +27,7 @@ class Encoder(Protocol):
 
     def get_remaining_cost(self) -> float: ...
 
-    def settle(self, included: bool) -> None:
+    def record_round_outcome(self, included: bool) -> None:
         """Learn whether the last encoded update is in a saved round."""
 
 
@@ -59,7 +59,7 @@ class Updates:
         self._lineage = 0
         self._retry_delay_s = FIRST_RETRY_S
         self._is_job_refused = False
-        self._unsettled_round_id: int | None = None
+        self._pending_round_id: int | None = None
 
     def handle_model(self, model: Model, is_descendant: bool, closed_round_count: int) -> None:
         if not is_descendant:
@@ -87,7 +87,7 @@ class Updates:
 
     def start_computation(self, model: Model, round_id: int, now: float) -> Compute | None:
         """Unless `trains_ahead`, training waits for the outcome of the last upload and starts from the next version."""
-        is_busy = self._computing is not None or (self._unsettled_round_id is not None and not self.trains_ahead)
+        is_busy = self._computing is not None or (self._pending_round_id is not None and not self.trains_ahead)
         if is_busy or self._is_job_refused or now < self.retry_at or model.is_finished or self.is_ready(model, now):
             return None
         self._update_count += 1
@@ -117,11 +117,11 @@ class Updates:
         vector = self._encoder.encode(
             update.contribution, model, plan.encoding or b"", plan.policy.min_honest_participants
         )
-        self._unsettled_round_id = plan.round_id
+        self._pending_round_id = plan.round_id
         return update, vector
 
     def record_outcome(self, active_round_ids: Container[int], included_round_id: int) -> None:
         """Tell the encoder whether the last upload was saved, once its round is no longer active."""
-        if self._unsettled_round_id is not None and self._unsettled_round_id not in active_round_ids:
-            self._encoder.settle(self._unsettled_round_id == included_round_id)
-            self._unsettled_round_id = None
+        if self._pending_round_id is not None and self._pending_round_id not in active_round_ids:
+            self._encoder.record_round_outcome(self._pending_round_id == included_round_id)
+            self._pending_round_id = None
