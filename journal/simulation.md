@@ -101,6 +101,15 @@ fault that can expose it. The hardest need 15 to 20 seeds; the others 1 to 4.
 | P7 | local randomness in place of missing key; one skip beyond the limit |
 | progress | fault 1 |
 
+## Slower polling hid a lost forced recovery
+
+The simulation lengthened three intervals (beacon check, dial retry, hospital heartbeat) to save CPU time. That no longer
+saved any: 0.66 CPU-seconds per seed with them and 0.56 without, over 40 seeds. Without them, the scripted forced recovery
+made no progress in 14 of 20 seeds. The election timeout (8 s) had expired during the wait for the operator, and only a poll
+during the installation reset it. The proposer has nothing to copy, so its write could end before such a poll. It then
+replaced its forced generation with an unforced proposal, and all replicas waited again. An installation now resets that
+timeout: 0 of 20 seeds fail, and `test_machine.py` has the sequence.
+
 ## Not covered
 
 Raft itself, fsync, TLS, the key servers' code, training, corruption of files in place, the addition or removal of members,

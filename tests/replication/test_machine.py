@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from padsum.replication.machine.context import Observation
 from padsum.replication.machine.effects import AdvanceHead, CollectEvidence, SendAppend
+from padsum.replication.machine.recovery import Evidence
 from padsum.replication.machine.replica import ReplicaMachine
 from padsum.replication.messages import LocalState, Report
 from tests.replication.exploration.search import Run
@@ -47,3 +48,28 @@ def test_entries_go_to_the_followers_while_etcd_commits_the_previous_one():
     operations = run.nodes[0].machine.context.operations
     assert isinstance(operations["etcd"], AdvanceHead) and len(operations["etcd"].records) == 1
     assert isinstance(operations[1], SendAppend) and len(operations[1].request.records) == 2
+
+
+def test_forced_generation_is_kept_after_a_wait_longer_than_the_election_timeout():
+    machine, now = ReplicaMachine(0, frozenset(range(3)), "0"), 0.0
+    while machine.view.own.installing is None:
+        assert now < 60
+        if now == 30:
+            machine.permit_force()
+        if "disk" in machine.context.operations:
+            machine.handle_success("disk")
+        if CollectEvidence.slot in machine.context.operations:
+            machine.handle_success(CollectEvidence.slot, Evidence(conflict="an unknown entry"))
+        own = machine.view.own
+        local = LocalState(promised_generation=max(own.promised_generation, 1))
+        fields = {"local": local, "promise": own.proposal, "is_fenced": True, "echoes": ((own.incarnation, own.probe),)}
+        peers = tuple(Report(replica_id=key, incarnation=(str(key), 0), **fields) for key in (1, 2))
+        machine.poll(Observation(local, peers), now := now + 1)
+    generation = machine.view.own.installing
+
+    # The proposer has nothing to copy, so its write can end before the next poll.
+    machine.handle_success("disk")
+    machine.poll(Observation(local, peers), now)
+
+    assert generation.basis == "forced"
+    assert machine.view.own.generation == generation

@@ -15,13 +15,6 @@ import padsum.hospital.daemon  # noqa: F401
 from padsum.masking.coder import RoundCoder
 from padsum.masking.pad import consume_pads
 
-# Polling takes most of a seed's CPU time, so it is slower here. All timeouts keep their values.
-POLLING_INTERVALS_S = {
-    "coordinator.hospitals.BEACON_CHECK_INTERVAL_S": 0.5,
-    "hospital.dialer.MIN_RETRY_S": 0.4,
-    "protocol.leader.sessions.MIN_HEARTBEAT_INTERVAL_S": 0.8,
-}
-
 
 class HashKey:
     """Stands in for both halves of an Ed25519 key. It binds a signature to its signer and statement, forgeably."""
@@ -59,7 +52,6 @@ def _build_replacements(simulation):
             return super().compute_response(holder_id, participant_ids, pads, retained)
 
     return {
-        **({} if simulation.is_long else POLLING_INTERVALS_S),
         "clock.time": SimpleNamespace(CLOCK_BOOTTIME=None, clock_gettime=lambda _: timeline.process.time()),
         "protocol.hospital.round.consume_pads": consume_observed_pads,
         "protocol.hospital.round.RoundCoder": ObservedCoder,

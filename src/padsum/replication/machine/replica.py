@@ -279,6 +279,9 @@ class ReplicaMachine:
         self._stop_voting(generation.number, catch_up)
         for name in ("force", "time slice", "resigned"):
             self.context.timers.pop(name, None)
+        # The election timeout starts again. If the wait for the recovery counted, the generation would be replaced
+        # at once, and a forced one would be lost, since its permission has just ended.
+        self.context.conditions.pop("election", None)
 
     def _recover_log(self, view: View) -> str:
         """Propose a generation if this replica has the newest log. Return what the recovery waits for."""
