@@ -48,6 +48,21 @@ The operator's certificate is now parsed once per job instead of once per round:
 Without cached bytecode the imports take 927 ms instead of 652. `make install` and a wheel's installation compile it; a
 plain checkout under `PYTHONDONTWRITEBYTECODE=1` does not, and so understates `crashes`.
 
+## Against the release
+
+`unlimited_key` for 15 s on 32 idle cores, alternately, with no violation in any run. These include all other changes.
+
+| | `8813761` | `8390348` |
+|---|---|---|
+| CPU ms per update | 59.8; 59.9; 57.0 | 65.8; 60.8; 63.4 |
+| Of the second run: hospitals, coordinators, key servers | 45.1, 7.5, 5.9 | 45.9, 10.4, 3.6 |
+| Rounds/h | 15,120; 15,360; 17,040 | 23,760; 27,361; 26,401 |
+| Participants | 35.3; 35.2; 35.0 | 33.0; 32.6; 32.6 |
+
+CPU per update rose by 6% in the median. Rounds/h rose 1.72 times in the median and 1.57 times in the worst run, where the
+target is 1.69 times (28,000 against 16,600). In that worst run the virtual CPUs waited 8.7 s for the host, and at most 3.4 s
+in the others. The effect of the faster start on `crashes` was not measured.
+
 ## Wrong guesses, and what was not built
 
 - **py-spy on a loaded machine** put 29% of the samples in the event loop and 11% in durable writes. It counts a thread that
