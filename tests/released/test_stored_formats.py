@@ -66,7 +66,7 @@ def test_ledger_keeps_every_cost_when_it_is_rewritten(release_directory):
     path = release_directory / "federation/hospital-0/data" / LEDGER_NAME
     expected_costs = json.loads(path.read_text())["costs"]
     assert set(expected_costs) == {"train", "validation"}
-    PrivacyLedger(path).reserve("test", "later-job", 0.1, 0.1)
+    PrivacyLedger(path).reserve_cost("test", "later-job", 0.1, 0.1)
     ledger = PrivacyLedger(path)
     assert ledger.get_lifetime_cost("test") == 0.1
     for split, costs in expected_costs.items():
