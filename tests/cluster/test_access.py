@@ -1,6 +1,8 @@
 """Each certificate has the access of its own role and ID only. Every denial is paired with the permitted call."""
 
 import asyncio
+import contextlib
+import http.client
 import ssl
 
 import aiohttp
@@ -183,12 +185,17 @@ def test_oversized_messages_are_refused_and_harm_no_round(cluster):
     cluster.wait_for_inclusion(3)
 
 
-def test_servers_listen_on_loopback_and_hospitals_nowhere(cluster):
+def test_nodes_listen_on_loopback_and_hospitals_only_for_metrics(cluster):
     for name, node in cluster.nodes.items():
         process = psutil.Process(node.pid)
         connections = [item for member in (process, *process.children()) for item in member.net_connections()]
-        hosts = {item.laddr.ip for item in connections if item.status == psutil.CONN_LISTEN}
-        assert hosts == (set() if name.startswith("hospital-") else {"127.0.0.1"}), name
+        addresses = [item.laddr for item in connections if item.status == psutil.CONN_LISTEN]
+        assert {address.ip for address in addresses} == {"127.0.0.1"}, name
+        if name.startswith("hospital-"):
+            (address,) = addresses
+            with contextlib.closing(http.client.HTTPConnection(*address)) as connection:
+                connection.request("GET", "/metrics")
+                assert b"padsum_site_" in connection.getresponse().read()
 
 
 def test_files_of_running_nodes_are_owner_only(cluster):

@@ -163,7 +163,7 @@ class Interceptor:
     def _is_triggered_by_incoming(self, round_: _Round, header: _Header, frame: bytes) -> bool:
         if round_.dropout is None:
             return False
-        # A hospital that holds no pads owes no message after Close, and may hear nothing until Publish.
+        # A hospital that holds no pads sends no message after Close, and may receive none until Publish.
         if round_.dropout.phase == "before_key_fetch" or header.is_a(messages.Publish):
             return True
         if header.is_a(round_messages.Abandon):

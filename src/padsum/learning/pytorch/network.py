@@ -98,8 +98,10 @@ class Network(nn.Module):  # type: ignore[misc, unused-ignore]
 
     def _measure_gain(self, tensor: Tensor) -> float:
         """Return the typical norm of one logit's gradient by `tensor`, on random features."""
-        logits = self.head(torch.randn(_GAIN_ROW_COUNT, len(self.center)))
-        (gradient,) = torch.autograd.grad(logits, tensor, torch.randn_like(logits).sign(), materialize_grads=True)
+        generator = torch.Generator().manual_seed(0)
+        logits = self.head(torch.randn(_GAIN_ROW_COUNT, len(self.center), generator=generator))
+        signs = torch.randn(logits.shape, generator=generator).sign()
+        (gradient,) = torch.autograd.grad(logits, tensor, signs, materialize_grads=True)
         return float(gradient.norm()) / math.sqrt(logits.numel())
 
 

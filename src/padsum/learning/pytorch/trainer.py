@@ -64,7 +64,7 @@ class ModuleTrainer:
                 layouts = context.tensors  # A measured scale can differ between machines.
             scales = {layout.name: layout.scale for layout in layouts[1:]}
             self._clipper = GradientClipper(network, _sum_over_labels(model.loss), scales, stem_probe)
-        except (RuntimeError, TypeError, ValueError) as error:
+        except (IndexError, RuntimeError, TypeError, ValueError) as error:
             raise TrainerError(
                 f"the model fails under torch.func on random rows of shape={row_shape}: {error}"
             ) from error
