@@ -256,3 +256,10 @@ def test_deployment_without_key_server_logs_fails_only_on_request(history):
     write_audit_logs(history)
     assert run_verify(history.directory).returncode == 0
     assert run_verify(history.directory, "--require-complete").returncode == 1
+
+
+@pytest.mark.parametrize("has_crashed", [True, False])
+def test_only_a_crash_may_separate_the_two_events_of_a_response(history, has_crashed):
+    index, _ = history.find_event("hospital-4", events.ResponseSent, round_id=2)
+    history.events["hospital-4"][index : index + 1 + has_crashed] = [events.NodeStarted("hospital-4")] * has_crashed
+    assert (get_statuses(history.verify())["P1"] == "held") == has_crashed

@@ -114,6 +114,7 @@ def test_separate_machines_survive_a_power_loss_and_merge_into_one_report(tmp_pa
     for machine in selectors:
         result = run_padsum("bench-machines", "pack", tmp_path / machine, "--output", tmp_path / "parts")
         assert result.returncode == 0, result.stderr
+    (layout.get_snapshot_directory("interrupted") / "0-0/coordinator-0/replica").mkdir(parents=True)
     result = run_padsum("bench-machines", "report", layout.directory, tmp_path / "parts")
     assert result.returncode == 0, result.stdout + result.stderr
     report = json.loads(layout.report_path.read_text())

@@ -39,6 +39,7 @@ def resolve_text(tmp_path, content):
         ("[key]\nrate_bytes_per_s = 0", "key.rate_bytes_per_s = 0"),
         ("[key]\nrate_bytes_per_s = inf", "key.rate_bytes_per_s = Infinity"),
         ("[key]\nlifetime_s = 20", "key.lifetime_s = 20"),
+        ("[key]\nlifetime_s = 90\nstandard_only = true", "must exceed 90"),
         ("max_staleness_s = -1", "max_staleness_s = -1"),
         ("coordinator_count = 4", "coordinator_count = 4"),
         ("key_server_count = 40", "key_server_count=40"),

@@ -135,8 +135,13 @@ class _HospitalScanner(_Scanner):
         self._held_pads: dict[int, dict[bytes, _HeldPad]] = {}  # By round ID and key ID.
         self._receipt_plan_counts: dict[int, int] = {}  # Round ID -> plans accepted before its first held pad.
         self._update_rounds: dict[int, int] = {}
+        self._last_event: events.Event | None = None
 
     def restart(self, *, is_process_start: bool) -> None:
+        event, self._last_event = self._last_event, None
+        if isinstance(event, events.PadsUsed) and event.purpose == "response":
+            # The process ended before ResponseSent, which precedes the response itself.
+            del self._facts.rounds[event.round_id].response_peers[self._node_id]
         if self._accepted_round_ids:
             self._facts.complete_ranges[self._node_id].append(
                 range(self._accepted_round_ids[0], self._accepted_round_ids[-1])
@@ -160,6 +165,7 @@ class _HospitalScanner(_Scanner):
                 self._handle_list(event)
             case events.VersionShown() | events.VersionAdopted():
                 self._handle_version(event)
+        self._last_event = event
 
     def _handle_receipt(self, event: events.PadsReceived) -> None:
         _build_peer_mask(event.peer_ids, event.key_ids)

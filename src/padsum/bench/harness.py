@@ -201,7 +201,7 @@ class Harness:
                     return name
                 await asyncio.sleep(POLL_INTERVAL_S)
 
-        snapshot_directory = self._layout.control_directory / f"{self._file_stem}-snapshots"
+        snapshot_directory = self._layout.get_snapshot_directory(self._file_stem)
         return FaultInjector(
             self._scenario,
             self._nodes,

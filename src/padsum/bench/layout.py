@@ -64,6 +64,9 @@ class RunLayout:
     def get_control_path(self, node_name: str) -> Path:
         return self.control_directory / f"{node_name}.json"
 
+    def get_snapshot_directory(self, harness_name: str) -> Path:
+        return self.control_directory / f"{harness_name}-snapshots"
+
     def get_data_directory(self, node_name: str) -> Path:
         return self.cluster_directory / node_name / "data"
 

@@ -86,6 +86,9 @@ def select_nodes(node_names: Sequence[str], selectors: Sequence[str]) -> list[st
 
 
 def write_report(layout: RunLayout) -> Report:
+    # A power loss can leave copies for `restore_old_disk`, which the check would take for further replicas.
+    for directory in layout.control_directory.glob(layout.get_snapshot_directory("*").name):
+        shutil.rmtree(directory)
     report = build_report(layout, verify_history(layout.directory))
     layout.report_path.write_bytes(msgspec.json.format(msgspec.json.encode(report), indent=2) + b"\n")
     return report

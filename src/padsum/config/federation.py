@@ -115,9 +115,10 @@ class Federation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         self.get_policy()
         if self.get_key_server_count():
             compute_shard_boundaries(self.get_hospital_count(), self.get_key_server_count(), self.key.hub_count)
-            if self.key.lifetime_s <= self.rounds.stock_lifetime_s:
+            remaining_fraction = 1 - self.key.standard_only * self.key.max_key_age_s / self.key.lifetime_s
+            if self.key.lifetime_s <= (min_lifetime_s := round(self.rounds.stock_lifetime_s / remaining_fraction, 6)):
                 raise ValueError(
-                    f"key.lifetime_s = {self.key.lifetime_s} must exceed {self.rounds.stock_lifetime_s:g}, "
+                    f"key.lifetime_s = {self.key.lifetime_s} must exceed {min_lifetime_s:g}, "
                     f"or no key outlives a round of rounds.timeout_s = {self.rounds.timeout_s}"
                 )
 

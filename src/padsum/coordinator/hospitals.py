@@ -21,6 +21,7 @@ from padsum.transport.connection import Connection
 LEADER_BEACON_INTERVAL_S = 0.5
 FOLLOWER_BEACON_INTERVAL_S = 2.0
 BEACON_CHECK_INTERVAL_S = 0.25
+LOW_COVERAGE_TIMEOUT_S = 10.0
 # Half-open connections and a second copy of a hospital need more than one.
 MAX_CONNECTIONS_PER_HOSPITAL = 4
 MAX_REFUSAL_COUNT = 16
@@ -54,6 +55,7 @@ class HospitalConnections:
         self._large_frame_lock = asyncio.Lock()
         self._term_changed = asyncio.Event()
         self._upload_limit_bytes = 0
+        self._low_coverage_s = 0.0
 
     def get_frame_limit(self) -> int:
         """The upload's share never falls, because an upload for an earlier round may still be on its way."""
@@ -99,6 +101,7 @@ class HospitalConnections:
         while True:
             self._term_changed.clear()
             self.aggregators.update_configuration()
+            self._update_coverage()
             if self._movable_connections and self.aggregators.is_ready:
                 self._movable_connections.popitem()[0].abort("the hospital reconnects to an aggregator")
             beacon, now = self._create_beacon(), get_monotonic_time()
@@ -113,6 +116,20 @@ class HospitalConnections:
                         else:
                             connection.abort("the hospital has left the roster")
             await wait_for_event(self._term_changed, BEACON_CHECK_INTERVAL_S)
+
+    def _update_coverage(self) -> None:
+        """Hospitals send only to the leader, so only it can detect that its connections are half open."""
+        connected_ids = {hospital_id for hospital_id, connections in self._connections.items() if connections}
+        responsive_ids = connected_ids if self.term is None else self.term.get_responsive_ids()
+        replica, member_count = self._replica, len(self._get_roster().hospitals)
+        replica.client_coverage = replica.compute_coverage(len(connected_ids), member_count)
+        is_low = replica.compute_coverage(len(responsive_ids), member_count) < replica.client_coverage
+        self._low_coverage_s = self._low_coverage_s + BEACON_CHECK_INTERVAL_S if is_low else 0.0
+        if self._low_coverage_s >= LOW_COVERAGE_TIMEOUT_S:
+            self._low_coverage_s = 0.0
+            for hospital_id in sorted(connected_ids - responsive_ids):
+                for connection in self._connections[hospital_id]:
+                    connection.abort("the hospital does not answer the leader")
 
     async def _receive_message(self, connection: HospitalConnection) -> None:
         frame = await connection.receive()

@@ -103,6 +103,12 @@ class RoundReplica(Replica[Entry, LogState]):
         await self._polled.wait_until(lambda: self._leadership is not None and self._leadership.is_ready)
         return self._get_term()
 
+    def compute_coverage(self, hospital_count: int, member_count: int) -> int:
+        """Return 0 if `hospital_count` allows no round, else 2 if it is most of `member_count`, else 1."""
+        if hospital_count < self._config.policy.min_participants:
+            return 0
+        return 2 if 2 * hospital_count > member_count else 1
+
     def observe_witness(self, hospital_id: int, entry: Entry | None) -> None:
         """Note the latest entry on the disk of a hospital of the roster. Its signature is checked later."""
         self._witnesses.observe_entry(hospital_id, entry)

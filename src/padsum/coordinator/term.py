@@ -94,6 +94,10 @@ class LeaderTerm:
             self.leader.handle_disconnect(hospital_id, get_monotonic_time())
             self._has_input.set()
 
+    def get_responsive_ids(self) -> set[int]:
+        """Return the hospitals that have a session and are not silent."""
+        return self._connections.keys() - self.leader.timing.silent_ids
+
     async def run(self) -> None:
         """Lead until the term ends."""
         try:

@@ -42,6 +42,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
         observer: Observer,
         environment: Environment,
     ) -> None:
+        self.client_coverage = 0
         self._config, self._observer, self._environment = config, observer, environment
         replica_ids = frozenset(peer.coordinator_id for peer in config.peers)
         self._machine = ReplicaMachine(config.coordinator_id, replica_ids, environment.create_token())
@@ -89,6 +90,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
             excluded_id_sets=tuple([snapshot.excluded_ids for snapshot in store.snapshots]),
             is_writable=store.write_error is None,
             has_space=store.has_space,
+            client_coverage=self.client_coverage,
             is_etcd_running=self._etcd.is_running,
             etcd_member_id=self._etcd.voter_id,
         )

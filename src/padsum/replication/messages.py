@@ -57,6 +57,8 @@ class LocalState(Struct, frozen=True, kw_only=True):
     excluded_id_sets: tuple[tuple[int, ...], ...] = ((),)
     is_writable: bool = True
     has_space: bool = True
+    # A coarse measure of how many of the application's clients are connected. The highest one should lead.
+    client_coverage: int = 0
     is_etcd_running: bool = False
     # Set while the etcd member votes and answers.
     etcd_member_id: str | None = None

@@ -16,6 +16,7 @@ DOWN_EXCLUSION_DELAY_S = 2.0
 SILENT_EXCLUSION_DELAY_S = 60.0
 # A commit has no timeout, as its blobs may be large. A replica counts as absent after this many failed appends.
 MAX_ATTEMPT_COUNT = 10
+CLIENT_RECONNECT_TIMEOUT_S = 5.0
 
 
 class LeaderRole:
@@ -71,6 +72,10 @@ class LeaderRole:
             return "its disk is full or failing"
         if responsive_count < view.majority and context.has_lasted("no majority", view.failure_timeout_s / 2):
             return "no majority of the coordinators answers"
+        successors = (report.local for report in voters if report.is_candidate and report.local.has_space)
+        has_fewer_clients = any(other.client_coverage > local.client_coverage for other in successors)
+        if has_fewer_clients and context.has_lasted("fewer clients", CLIENT_RECONNECT_TIMEOUT_S):
+            return "another coordinator reaches more hospitals"
         if not self._has_log:
             source_ids = tuple(report.replica_id for report in view.reports if report is not view.own)
             context.start_operation(WriteLog(self._generation.number, source_ids, self.head))

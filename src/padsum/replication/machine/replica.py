@@ -34,6 +34,12 @@ class CatchUp(Struct, frozen=True):
     is_installation: bool
 
 
+def _get_candidate_order(report: Report) -> tuple[bool, int, int, int]:
+    """Indexes are left out: followers differ by the entries in flight, and would not agree on the ranks."""
+    local = report.local
+    return not local.has_space, -local.client_coverage, -local.last_ballot.term, report.replica_id
+
+
 class ReplicaMachine:
     """Call `poll` after each input, and a few times a second. Send `view.own` to the peers as often."""
 
@@ -230,8 +236,7 @@ class ReplicaMachine:
         reports = [report for report in view.reports if report.generation == generation and report.leader_id is None]
         excluded_ids = () if generation.basis == "forced" else view.own.local.excluded_id_sets[0]
         if view.own.is_candidate and sum(item.replica_id not in excluded_ids for item in reports) >= view.majority:
-            # Indexes are left out: followers differ by the entries in flight, and would not agree on the ranks.
-            reports.sort(key=lambda item: (not item.local.has_space, -item.local.last_ballot.term, item.replica_id))
+            reports.sort(key=_get_candidate_order)
             rank = [report.replica_id for report in reports if report.is_candidate].index(self._replica_id)
             if self.context.has_lasted(("leaderless", self._term), rank * CANDIDATE_SPACING_S):
                 self.context.start_operation(AcquireTerm(self._term + 1, self._incarnation, generation.base))
