@@ -3,7 +3,7 @@ from functools import reduce
 
 import numpy as np
 import pytest
-from scipy.stats import norm
+from scipy.stats import chisquare, norm
 
 from padsum.errors import PadsumError
 from padsum.learning.job import MAX_EPSILON
@@ -83,6 +83,19 @@ def test_aliasing_bound_holds_and_is_tight_where_float64_can_show_it(honest_coun
         )
     bound = compute_aliasing_bound(honest_count, steps)
     assert bound / 3 < max(errors) <= (1 + bound) / (1 - bound) - 1
+
+
+@pytest.mark.parametrize("honest_count", [2, 10, 28])
+@pytest.mark.parametrize("offset", [0, 0.5, 40.25])
+def test_sampled_sum_has_the_distribution_of_a_sum_of_zeros(honest_count, offset, source):
+    quantizer, count = Quantizer(1.0, 127, 1e-3, honest_count, counts_clipping=False), 400_000
+    rows = (quantizer.quantize(np.full(count, offset * (-1) ** index), source) for index in range(honest_count))
+    total = sum(row.astype(int) for row in rows)
+    single = np.diff(norm.cdf(np.arange(-20, 22) - 0.5, 0, quantizer.noise_steps))
+    expected = reduce(np.convolve, [single] * honest_count) * count
+    observed = np.bincount(total + 20 * honest_count, minlength=len(expected))
+    bins = (np.append(item[expected > 10], item[expected <= 10].sum()) for item in (observed, expected))
+    assert chisquare(*bins).pvalue > 1e-3
 
 
 def test_saturation_adds_nothing_to_delta_at_the_largest_epsilon():

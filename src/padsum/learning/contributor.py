@@ -66,7 +66,7 @@ class Contributor:
         self._plugin: tuple[TrainerContext, bool, Plugin] | None = None
         self._plugin_stack = ExitStack()
         self._verifier = JobVerifier(None)
-        self._budget = HospitalBudget(settings, data_directory)
+        self._budget = HospitalBudget(settings, data_directory, hospital_id)
         self._feedback_path = data_directory and data_directory / FEEDBACK_NAME
         self._feedback: Feedback | None = None
         self._feedback_lock = threading.Lock()

@@ -18,7 +18,7 @@ from padsum.learning.optimizers import MAX_MAGNITUDE, get_state_names
 from padsum.learning.privacy.accounting import calibrate_budget
 from padsum.learning.progress import FORMAT_VERSION, SPLITS, JobProgress
 from padsum.learning.quantizer import Quantizer
-from padsum.learning.signed_job import JobStatement, SignedJob, Split, sign_statement
+from padsum.learning.signed_job import JobStatement, SignedJob, sign_statement
 from padsum.learning.trainer import FloatArray
 from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 from padsum.masking.task import IntegerVector, Task
@@ -204,8 +204,9 @@ def create_model(
         parameters = np.array(initial_parameters, np.float32).ravel()
         if not _is_bounded(parameters):
             raise ConfigError(f"the initial parameters are not all finite and within +-{MAX_MAGNITUDE:g}")
-    earlier_costs = {} if previous is None else _collect_earlier_costs(previous, job)
-    statement = JobStatement(secrets.token_hex(8), 0, job, compute_parameter_digest(parameters), earlier_costs)
+    statement = JobStatement(secrets.token_hex(8), 0, job, compute_parameter_digest(parameters), {})
+    if previous is not None:
+        statement = _add_earlier_jobs(statement, previous)
     return _build_first_version(sign_statement(statement, signer), parameters)
 
 
@@ -273,12 +274,18 @@ def _check_update(progress: JobProgress, job: JobSpec) -> None:
         raise ConfigError(f"job.privacy.epsilon={job.privacy.epsilon} is already spent")
 
 
-def _collect_earlier_costs(previous: JobProgress, job: JobSpec) -> dict[str, dict[Split, float]]:
-    """The spent costs rest on the leader's word, so none may exceed the signed budget, or else that of `job`."""
-    statement = _get_statement(previous)
-    budget = calibrate_budget((statement.job if previous.signed_job and previous.signed_job.signature else job).privacy)
+def _add_earlier_jobs(statement: JobStatement, previous: JobProgress) -> JobStatement:
+    """The spent costs rest on the leader's word, so none may exceed the signed budget, or else the new job's."""
+    earlier = _get_statement(previous)
+    is_signed = previous.signed_job and previous.signed_job.signature
+    budget = calibrate_budget((earlier if is_signed else statement).job.privacy)
     costs = {split: min(previous.get_spent_cost(split), budget) for split in SPLITS}
-    return statement.earlier_costs | ({statement.job_id: costs} if any(costs.values()) else {})
+    job_ids = [earlier.job_id] if any(costs.values()) else []
+    return replace(
+        statement,
+        earlier_costs=earlier.earlier_costs | dict.fromkeys(job_ids, costs),
+        earlier_participation=earlier.earlier_participation | dict.fromkeys(job_ids, previous.participation),
+    )
 
 
 def _get_statement(progress: JobProgress) -> JobStatement:

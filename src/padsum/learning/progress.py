@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from padsum.learning.evaluation import Evaluation
 from padsum.learning.final.statistic import FinalEvaluation
 from padsum.learning.job import JobSpec
-from padsum.learning.signed_job import Amount, Count, JobId, SignedJob, Split
+from padsum.learning.signed_job import Amount, Count, JobId, ParticipationCosts, SignedJob, Split
 from padsum.protocol.model import RoundSummary
 
 RoundKind = Literal["centering", "training", "evaluation", "calibration", "test"]
@@ -86,6 +86,7 @@ class JobProgress(msgspec.Struct, frozen=True):
     signed_job: SignedJob | None = None
     format_version: int = FORMAT_VERSION
     final_evaluation: FinalEvaluation | None = None
+    participation: dict[Split, ParticipationCosts] = {}
 
     @property
     def is_finished(self) -> bool:
@@ -190,7 +191,11 @@ class JobProgress(msgspec.Struct, frozen=True):
         attempt_count = max(summary.closed_round_count - self.closed_round_count, 1)
         if self.last_round_id is not None:
             attempt_count = max(attempt_count, summary.round_id - self.last_round_id)
-        return self.count_round(summary, self.get_spent_cost(self.split, self.closed_round_count + attempt_count))
+        unlisted_count = min(attempt_count - bool(summary.participant_ids), _MAX_CHARGED_ATTEMPT_COUNT)
+        costs = self.participation.get(self.split) or ParticipationCosts(self.get_spent_cost(self.split))
+        costs = costs.add_rounds(self.max_round_cost, unlisted_count, summary.participant_ids)
+        progress = self.count_round(summary, self.get_spent_cost(self.split, self.closed_round_count + attempt_count))
+        return replace(progress, participation=self.participation | {self.split: costs}) if self.budget else progress
 
     def count_round(self, summary: RoundSummary, spent_cost: float) -> "JobProgress":
         return replace(

@@ -13,10 +13,29 @@ Amount = Annotated[float, msgspec.Meta(ge=0, le=1e30)]
 JobId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{1,32}$")]
 
 
+class ParticipationCosts(msgspec.Struct, frozen=True):
+    """Upper bounds on what each hospital has spent of one split's budget.
+
+    `listed_costs` is the cost of each hospital's saved rounds, by hospital ID. `unlisted_cost` is that of the rounds
+    whose participants are unknown, such as abandoned ones.
+    """
+
+    unlisted_cost: Amount
+    listed_costs: dict[int, Amount] = {}
+
+    def get_hospital_cost(self, hospital_id: int) -> float:
+        return self.unlisted_cost + self.listed_costs.get(hospital_id, 0.0)
+
+    def add_rounds(self, cost: float, unlisted_count: int, participant_ids: tuple[int, ...]) -> "ParticipationCosts":
+        changed_costs = {key: self.listed_costs.get(key, 0.0) + cost for key in sorted(participant_ids)}
+        return ParticipationCosts(self.unlisted_cost + unlisted_count * cost, self.listed_costs | changed_costs)
+
+
 class JobStatement(msgspec.Struct, frozen=True):
     """`parameter_digest` is that of the initial parameters, or empty for a job that started unsigned.
 
-    `earlier_costs` is what the federation's earlier jobs have spent. It replaces a lost or old ledger.
+    `earlier_costs` is what the federation's earlier jobs have spent, and `earlier_participation` bounds each
+    hospital's part of it. They replace a lost or old ledger.
     """
 
     job_id: JobId
@@ -24,6 +43,7 @@ class JobStatement(msgspec.Struct, frozen=True):
     job: JobSpec
     parameter_digest: bytes
     earlier_costs: dict[JobId, dict[Split, Amount]]
+    earlier_participation: dict[JobId, dict[Split, ParticipationCosts]] = {}
 
 
 class SignedJob(msgspec.Struct, frozen=True):

@@ -32,7 +32,7 @@ def test_hospital_limit_agrees_with_the_library(epsilon, delta):
 @pytest.mark.parametrize("closed_counts", [[1], [1, 1, 3]])
 def test_job_ends_within_its_budget_by_an_independent_accountant(closed_counts):
     model = create_model(build_job(rounds=24))
-    budget = HospitalBudget(LearningSettings(), None)
+    budget = HospitalBudget(LearningSettings(), None, 0)
     accountants = {split: dp_accounting.pld.PLDAccountant(value_discretization_interval=2e-3) for split in SPLITS}
     while not model.is_finished:
         closed_count = closed_counts[model.round_count % len(closed_counts)]

@@ -10,6 +10,7 @@ from padsum.learning.privacy.accounting import compute_lifetime_limit, describe_
 from padsum.learning.privacy.ledger import PrivacyLedger
 from padsum.learning.progress import COST_TOLERANCE, FULL_WEIGHT_ATTEMPT_COUNT, SPLITS, JobProgress
 from padsum.learning.settings import LearningSettings
+from padsum.learning.signed_job import ParticipationCosts, Split
 
 LEDGER_NAME: Final = "privacy-ledger.json"
 # One fsync covers up to 32 uploads, and a crash forfeits at most a thousandth of the budget or one round.
@@ -24,8 +25,9 @@ logger = logging.getLogger(__name__)
 class HospitalBudget:
     """Every `progress` must be verified against its signed job. Only `reserve_round` and `flush` write to disk."""
 
-    def __init__(self, settings: LearningSettings, data_directory: Path | None) -> None:
+    def __init__(self, settings: LearningSettings, data_directory: Path | None, hospital_id: int) -> None:
         self._settings = settings
+        self._hospital_id = hospital_id
         self._is_stored = data_directory is not None
         self._ledger = PrivacyLedger(data_directory and data_directory / LEDGER_NAME)
         self._synchronized_jobs: dict[str, bool] = {}  # By job ID, whether the log's count was known.
@@ -33,16 +35,22 @@ class HospitalBudget:
         self._attempt_count = 0
 
     def synchronize_ledger(self, progress: JobProgress, closed_round_count: int | None) -> None:
-        """Assume participation in every round that this process has not seen, since the ledger may be old or lost."""
+        """Charge every earlier round that may have included this hospital, since the ledger may be old or lost."""
         job_id, has_count = progress.job_id, closed_round_count is not None
         if job_id in self._synchronized_jobs and (self._synchronized_jobs[job_id] or not has_count):
             return
-        earlier_costs = {} if progress.signed_job is None else progress.signed_job.decode_statement().earlier_costs
-        costs_by_job = {key: costs for key, costs in earlier_costs.items() if key not in self._synchronized_jobs}
-        costs_by_job[job_id] = {split: progress.get_spent_cost(split, closed_round_count or 0) for split in SPLITS}
+        saved_costs = {split: progress.get_spent_cost(split) for split in SPLITS}
+        costs_by_job = {job_id: self._limit_costs(saved_costs, progress.participation)}
+        unsaved_cost = progress.get_spent_cost(progress.split, closed_round_count or 0) - saved_costs[progress.split]
+        costs_by_job[job_id][progress.split] += unsaved_cost
+        if progress.signed_job is not None:
+            statement = progress.signed_job.decode_statement()
+            for key in statement.earlier_costs.keys() - self._synchronized_jobs.keys():
+                participation = statement.earlier_participation.get(key, {})
+                costs_by_job[key] = self._limit_costs(statement.earlier_costs[key], participation)
         for key, costs in costs_by_job.items():
             if self._is_stored and costs.get("train") and not self._ledger.get_job_cost("train", key):
-                logger.warning("the privacy ledger lacks job_id=%s; all of its rounds so far are charged", key)
+                logger.warning("the privacy ledger lacks job_id=%s; its cost is restored from the model", key)
             for split, cost in costs.items():
                 self._ledger.raise_job_cost(split, key, cost)
         self._synchronized_jobs[job_id] = has_count
@@ -99,3 +107,10 @@ class HospitalBudget:
 
     def flush(self) -> None:
         self._ledger.flush()
+
+    def _limit_costs(self, costs: dict[Split, float], bounds: dict[Split, ParticipationCosts]) -> dict[Split, float]:
+        """Return this hospital's part of the federation's `costs`, which is all of them for a split without a bound."""
+        return {
+            split: min(cost, bounds[split].get_hospital_cost(self._hospital_id)) if split in bounds else cost
+            for split, cost in costs.items()
+        }
