@@ -47,7 +47,9 @@ class PrivacyLedger:
         """Unless `required_cost` is reserved already, durably reserve `reserved_cost`. A crash forfeits the rest."""
         spent_cost = self.get_job_cost(split, job_id)
         if spent_cost + required_cost > self._reserved.get((split, job_id), 0.0):
-            self._write_costs(self._reserved | {(split, job_id): spent_cost + reserved_cost})
+            with self._lock:
+                costs = {key: cost for key, cost in self._spent.items() if cost > self._reserved.get(key, 0.0)}
+            self._write_costs(self._reserved | costs | {(split, job_id): spent_cost + reserved_cost})
 
     def charge_cost(self, split: Split, job_id: str, cost: float) -> bool:
         """Spend `cost` and return True if it is durably reserved."""
