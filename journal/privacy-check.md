@@ -28,9 +28,15 @@ Each cell is the correlation with the surplus of positive cases, and its standar
 | Data | Splits | Bias input | Final model's direction | Isolated test round |
 |---|---|---|---|---|
 | Real X-rays | 10 | 0.12 ± 0.04 | 0.04 ± 0.04 | 0.85 ± 0.01 |
+| The same, 600 rounds | 8 | 0.09 ± 0.04 | -0.03 ± 0.05 | 0.87 ± 0.02 |
 | 10 crops of each | 10 | 0.15 ± 0.04 | 0.07 ± 0.07 | 0.86 ± 0.02 |
 | 50 crops of each | 4 | 0.06 ± 0.03 | -0.09 ± 0.06 | 0.89 ± 0.02 |
 | Synthetic, 14 labels | 4 | 0.08 ± 0.01 | 0.01 ± 0.01 | 0.69 ± 0.02 |
+
+A variant of the script scored the same regression against each hospital's mean update, averaged over the head's units.
+The median cosine exceeds its control by 0.01 on the X-rays (600 rounds, 8 splits), 0.01 with 10 crops (6 splits) and 0.02 with
+14 labels (3 splits). The target is at most 0.1. An observer who is told the true updates' ten leading directions reaches
+0.06, 0.04 and **0.23**. Whether public data could supply those directions was not tried.
 
 `padsum leakage` reads only training sums. Its control is fair: the same best variant, scored against another hospital.
 
@@ -39,11 +45,12 @@ Each cell is the correlation with the surplus of positive cases, and its standar
 - By reading: sensitivity 1 in centering, training with local centering, histograms with the vote, the clip symbols,
   coordinate blocks and modules; the whole noise per hospital at 4 bits; the holders' check of the plan's minimum.
   A forged budget, step or noise deviation is refused or gives more noise.
+- Steps 1 to 6 of the rounding proof were derived again. With more than h honest participants, apply it to h of them
+  that include the patient's hospital. The sampler's tail ends at 9.5 deviations, which the proof ignores.
 - The real sampler's sums of 2, 10 and 28 hospitals pass a chi-square test against the exact distribution, whatever the
   fractional parts (400,000 sums each). No sample can confirm a bound of 2^-60; the existing numerical tests of it pass.
 
-Not checked: own estimates of whole updates, jobs of 600 rounds, differences between two jobs, an upgraded job on a
-running cluster, and a second derivation of the lattice proof.
+Not checked: 600 rounds on the larger data sets, differences between two jobs, and an upgraded job on a running cluster.
 
 ## A job that stops at 42%
 
