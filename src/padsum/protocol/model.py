@@ -1,10 +1,13 @@
 """What the round protocol needs to know about learning."""
 
-from typing import Protocol, Self
+from typing import Final, Protocol, Self
 
 import msgspec
 
 from padsum.masking.task import IntegerVector, Task
+
+# Part of the reason with which a healthy hospital declines a plan. It asks for the encoding of a later attempt.
+UNAFFORDABLE_WEIGHT_REASON: Final = "the privacy budget does not cover the plan's weight"
 
 
 class RoundSummary(msgspec.Struct, frozen=True):
@@ -35,8 +38,11 @@ class Model(Protocol):
 
     def serialize(self) -> bytes: ...
 
-    def plan_encoding(self, honest_count: int) -> bytes:
-        """Return the scale of a round whose list will have at least `honest_count` honest hospitals."""
+    def plan_encoding(self, honest_count: int, attempt_count: int = 0) -> bytes:
+        """Return the scale of a round whose list will have at least `honest_count` honest hospitals.
+
+        `attempt_count` earlier plans for this version have cost privacy budget, or were declined for lack of it.
+        """
 
     def predict_deviation(self, encoding: bytes, participant_count: int, /) -> float:
         """Return the deviation of the noise in each value of the sum, or 0 if that says little of its range."""
