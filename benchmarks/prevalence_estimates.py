@@ -12,18 +12,16 @@ from numpy.typing import NDArray
 from padsum.datasets.dataset import Dataset, load_dataset
 from padsum.datasets.partition import partition_dataset
 from padsum.learning import encoding
-from padsum.learning.contributor import Contributor
 from padsum.learning.final.statistic import PREVALENCE_COUNT, ROW_LENGTH
 from padsum.learning.head import BuiltinHead
 from padsum.learning.model import GlobalModel, create_model
 from padsum.learning.prevalence import build_intercepts
-from padsum.learning.progress import FINAL_KINDS
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
 from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 from padsum.operations.jobs import build_job
 
 HOSPITAL_COUNT = 40
-ATTEMPT_COUNT = 6
+REPEAT_COUNT = 20
 
 
 def estimate_from_training(
@@ -37,35 +35,17 @@ def estimate_from_training(
     return {"bias input": effects[:, -1], "model direction": np.einsum("hil,il->hl", effects, weights)}
 
 
-def sum_attempt(model: GlobalModel, contributors: list[Contributor], attempt_count: int) -> NDArray[np.float64]:
-    """Return each label's positive less negative count, from one attempt at a calibration or test round."""
-    planned = model.plan_encoding(MIN_HONEST_PARTICIPANTS, attempt_count)
-    uploads = [item.encode(item.compute(model), model, planned, MIN_HONEST_PARTICIPANTS) for item in contributors]
-    decoded, layout = encoding.decode_encoding(planned), encoding.build_statistic_layout(model.progress)
-    rows = layout.decode_total(np.sum(uploads, axis=0), decoded.step / decoded.weight)[0].reshape(-1, 2, ROW_LENGTH)
-    return rows[:, 1, PREVALENCE_COUNT] - rows[:, 0, PREVALENCE_COUNT]
-
-
-def estimate_from_groups(model: GlobalModel, datasets: list[Dataset]) -> NDArray[np.float64]:
-    """Run the round once for each of the smallest disjoint groups, and give each hospital its group's sum."""
-    contributors, size = create_contributors(model.job, datasets), MIN_HONEST_PARTICIPANTS
-    sums = [sum_attempt(model, contributors[start : start + size], 0) for start in range(0, HOSPITAL_COUNT, size)]
-    return np.repeat(sums, size, axis=0)
-
-
-def estimate_from_differences(model: GlobalModel, datasets: list[Dataset]) -> NDArray[np.float64]:
-    """Run all attempts with two groups. The target joins one in the first attempt, and the other in the later ones."""
-    size, estimates = MIN_HONEST_PARTICIPANTS, []
-    costs = [encoding.plan_encoding(model.progress, size, count).weight ** 2 for count in range(1, ATTEMPT_COUNT)]
-    for index in range(HOSPITAL_COUNT):
-        others = create_contributors(model.job, datasets)
-        target, first, second = others.pop(index), others[:size], others[size : 2 * size]
-        difference = sum_attempt(model, [target, *first], 0) - sum_attempt(model, second, 0)
-        later_differences = [
-            sum_attempt(model, [target, *second], count) - sum_attempt(model, first, count)
-            for count in range(1, ATTEMPT_COUNT)
-        ]
-        estimates.append(difference + np.average(later_differences, axis=0, weights=costs))
+def estimate_from_isolation(model: GlobalModel, datasets: list[Dataset]) -> NDArray[np.float64]:
+    """Repeat the test round without a hospital until the others have no weight left, then include it once."""
+    others = create_contributors(model.job, datasets)[:MIN_HONEST_PARTICIPANTS]
+    for contributor in others * REPEAT_COUNT:
+        contributor.encode(contributor.compute(model), model)
+    layout, estimates = encoding.build_statistic_layout(model.progress), []
+    for index, target in enumerate(create_contributors(model.job, datasets)):
+        participants = [target, *others[:index], *others[index + 1 :]][:MIN_HONEST_PARTICIPANTS]
+        total = np.sum([item.encode(item.compute(model), model) for item in participants], axis=0)
+        rows = layout.decode_total(total, model.build_quantizer().step)[0].reshape(-1, 2, ROW_LENGTH)
+        estimates.append(rows[:, 1, PREVALENCE_COUNT] - rows[:, 0, PREVALENCE_COUNT])
     return np.array(estimates)
 
 
@@ -83,19 +63,16 @@ def measure_split(directory: Path, round_count: int, seed: int) -> dict[str, flo
     def project_values(values: NDArray[np.number]) -> NDArray[np.float32]:
         return head.project_onto_mean_unit(values[None].astype(np.float32)).reshape(-1, len(job.labels))
 
-    sums, lists, models = [], [], {}
+    sums, lists = [], []
     participation = Participation(join_rounds={int(sizes.argmax()): round_count // 2}, seed=seed)
     for saved in simulate_rounds(create_model(job), create_contributors(job, datasets), participation):
-        models[saved.base_model.progress.kind] = saved.base_model
         if saved.base_model.progress.kind == "training":
             step = saved.base_model.build_quantizer(saved.encoding).step
             sums.append(project_values(saved.total[:trained_count] * step))
             lists.append(np.isin(np.arange(HOSPITAL_COUNT), list(saved.exact_values)))
     weights = project_values(saved.model.parameters[-trained_count:])
     estimates = estimate_from_training(np.array(sums), np.array(lists), weights)
-    for kind in FINAL_KINDS:
-        estimates[f"{kind} round in disjoint groups"] = estimate_from_groups(models[kind], datasets)
-        estimates[f"differences of {kind} attempts"] = estimate_from_differences(models[kind], datasets)
+    estimates["isolated test round"] = estimate_from_isolation(saved.base_model, datasets)
     return {
         f"{name}, {target_name}": statistics.fmean(map(statistics.correlation, estimate.T.tolist(), target.T.tolist()))
         for name, estimate in estimates.items()

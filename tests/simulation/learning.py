@@ -34,7 +34,7 @@ class TinyModel:
     def serialize(self):
         return msgspec.msgpack.encode(self.steps)
 
-    def plan_encoding(self, honest_count, attempt_count=0):
+    def plan_encoding(self, honest_count):
         return bytes([honest_count % 256])
 
     def predict_deviation(self, encoding, participant_count):

@@ -121,7 +121,7 @@ class Contributor:
         progress = model.progress
         quantizer = model.build_quantizer(round_encoding, honest_count or self._honest_count)
         quantizer.check_step()
-        weight = self._budget.charge_upload(progress, encoding.get_public_weight(progress, round_encoding))
+        weight = self._budget.charge_upload(progress)
         if progress.kind != "training":
             values = encoding.build_statistic_layout(progress).spread_values(values)
         else:

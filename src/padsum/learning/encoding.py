@@ -17,7 +17,6 @@ from padsum.learning import evaluation, head
 from padsum.learning.final import statistic
 from padsum.learning.final.weighting import get_max_class_weight
 from padsum.learning.job import JobSpec
-from padsum.learning.privacy.attempts import has_public_weight, plan_weight
 from padsum.learning.privacy.hospital_bound import get_max_norm
 from padsum.learning.progress import FINAL_KINDS, JobProgress
 from padsum.learning.quantizer import CLIP_SYMBOL_COUNT, INT8_BOUND, Quantizer, get_shared_step, iterate_chunks
@@ -40,7 +39,6 @@ class RoundEncoding(msgspec.Struct, frozen=True, array_like=True):
     step: Annotated[float, msgspec.Meta(ge=_MIN_STEP, le=_MAX_STEP)]
     honest_count: Annotated[int, msgspec.Meta(ge=2)]
     noise_deviation: float  # The plan hash covers it, so all participants of one sum size their noise alike.
-    weight: Annotated[float, msgspec.Meta(ge=0, le=1)] = 1.0  # See privacy.attempts.
 
 
 def decode_encoding(data: bytes) -> RoundEncoding:
@@ -48,13 +46,6 @@ def decode_encoding(data: bytes) -> RoundEncoding:
         return msgspec.msgpack.decode(data, type=RoundEncoding)
     except msgspec.DecodeError as error:
         raise PadsumError(f"the round's encoding is malformed: {error}") from error
-
-
-def get_public_weight(progress: JobProgress, round_encoding: bytes) -> float | None:
-    """Return the factor on every participant's values, or None if the next round has no common one."""
-    if not has_public_weight(progress):
-        return None
-    return decode_encoding(round_encoding).weight if round_encoding else 1.0
 
 
 def get_trained_count(job: JobSpec) -> int:
@@ -103,7 +94,7 @@ def get_norm_bound(progress: JobProgress) -> float:
     return get_max_norm(progress.job, progress.kind)
 
 
-def plan_encoding(progress: JobProgress, honest_count: int, attempt_count: int = 0) -> RoundEncoding:
+def plan_encoding(progress: JobProgress, honest_count: int) -> RoundEncoding:
     """Return the encoding of the next round, if every list has at least `honest_count` honest hospitals."""
     job, deviation = progress.job, get_noise_deviation(progress)
     max_norm = get_norm_bound(progress)
@@ -117,7 +108,7 @@ def plan_encoding(progress: JobProgress, honest_count: int, attempt_count: int =
         typical_norm = max(max_norm / 10, 1)
         typical_value = typical_norm * job.block_count / math.sqrt(get_trained_count(job))
         step = progress.adaptive_step or 2 * (deviation + typical_value) / job.bound
-    return RoundEncoding(step, honest_count, deviation, plan_weight(progress, attempt_count))
+    return RoundEncoding(step, honest_count, deviation)
 
 
 def build_quantizer(progress: JobProgress, encoding: RoundEncoding) -> Quantizer:

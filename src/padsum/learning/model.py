@@ -97,8 +97,8 @@ class GlobalModel:
     def serialize(self) -> bytes:
         return b"".join(self._iterate_parts())
 
-    def plan_encoding(self, honest_count: int, attempt_count: int = 0) -> bytes:
-        return msgspec.msgpack.encode(encoding.plan_encoding(self.progress, honest_count, attempt_count))
+    def plan_encoding(self, honest_count: int) -> bytes:
+        return msgspec.msgpack.encode(encoding.plan_encoding(self.progress, honest_count))
 
     def build_quantizer(self, round_encoding: bytes = b"", honest_count: int | None = None) -> Quantizer:
         """Return the next round's quantizer. A hospital passes its own `honest_count`, which replaces the leader's."""

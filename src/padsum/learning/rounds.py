@@ -23,7 +23,6 @@ RoundResult: TypeAlias = tuple[JobProgress, Arrays]  # The next progress, and th
 
 MAX_STORED_EVALUATIONS: Final = 200
 _SIGNIFICANT_DEVIATIONS: Final = 2
-_MIN_DECODED_WEIGHT: Final = 1e-3
 
 
 def apply_round(
@@ -32,13 +31,9 @@ def apply_round(
     progress, participant_count = base.record_round(summary), summary.participant_count
     if (norm_ratio := encoding.compute_norm_ratio(base, quantizer, total, participant_count)) > 1:
         return _reject_sum(progress, summary, norm_ratio), {}
-    weight = encoding.get_public_weight(base, summary.encoding) or 0.0
-    # Below _MIN_DECODED_WEIGHT a sum is noise, which a division could only overflow.
-    weight = weight if weight >= _MIN_DECODED_WEIGHT else 1.0
-    statistic_step = quantizer.step / weight
     match base.kind:
         case "centering":
-            return apply_centering(base, progress, arrays, total, summary, quantizer.step, weight)
+            return apply_centering(base, progress, arrays, total, summary, quantizer.step)
         case "training":
             progress = replace(
                 progress,
@@ -51,19 +46,13 @@ def apply_round(
             values = head.BuiltinHead(job).precondition_total(total) if is_preconditioned else total
             return progress, apply_training(base, arrays, values, quantizer.step, scale)
         case "evaluation":
-            return _choose_best(record_evaluation(base, progress, total, summary, statistic_step), arrays)
+            return _choose_best(record_evaluation(base, progress, total, summary, quantizer.step), arrays)
         case "calibration" | "test":
-            return replace(progress, final_evaluation=_add_final_sum(base, total, summary, statistic_step)), {}
+            return replace(progress, final_evaluation=_add_final_sum(base, total, summary, quantizer.step)), {}
 
 
 def apply_centering(
-    base: JobProgress,
-    progress: JobProgress,
-    arrays: Arrays,
-    total: IntegerVector,
-    summary: RoundSummary,
-    step: float,
-    public_weight: float = 1.0,
+    base: JobProgress, progress: JobProgress, arrays: Arrays, total: IntegerVector, summary: RoundSummary, step: float
 ) -> RoundResult:
     values, deviation = encoding.build_statistic_layout(base).decode_total(total, step)
     # A weight below the noise would amplify it, so tiny data sets get a shrunken center and smaller steps.
@@ -78,9 +67,6 @@ def apply_centering(
     center = parameters[: len(feature_sum)]
     center_sum = center.astype(np.float64) * progress.centering_weight + feature_sum / head.FEATURE_WEIGHT
     center[:] = np.clip(center_sum / total_weight, -1, 1)
-    # The center is a ratio, so only the count depends on `public_weight`. A count below the noise is not scaled.
-    if weight == float(values[-1]) / head.COUNT_WEIGHT:
-        total_weight = progress.centering_weight + weight / public_weight
     update_count = progress.centering_update_count + summary.participant_count
     progress = replace(progress, centering_weight=total_weight, centering_update_count=update_count)
     return progress, {"parameters": parameters}

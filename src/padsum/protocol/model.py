@@ -1,13 +1,10 @@
 """What the round protocol needs to know about learning."""
 
-from typing import Final, Protocol, Self
+from typing import Protocol, Self
 
 import msgspec
 
 from padsum.masking.task import IntegerVector, Task
-
-# Part of the reason with which a healthy hospital declines a plan. It asks for the encoding of a later attempt.
-UNAFFORDABLE_WEIGHT_REASON: Final = "the privacy budget does not cover the plan's weight"
 
 
 class RoundSummary(msgspec.Struct, frozen=True):
@@ -38,11 +35,8 @@ class Model(Protocol):
 
     def serialize(self) -> bytes: ...
 
-    def plan_encoding(self, honest_count: int, attempt_count: int = 0) -> bytes:
-        """Return the scale of a round whose list will have at least `honest_count` honest hospitals.
-
-        `attempt_count` earlier plans for this version have cost privacy budget, or were declined for lack of it.
-        """
+    def plan_encoding(self, honest_count: int) -> bytes:
+        """Return the scale of a round whose list will have at least `honest_count` honest hospitals."""
 
     def predict_deviation(self, encoding: bytes, participant_count: int, /) -> float:
         """Return the deviation of the noise in each value of the sum, or 0 if that says little of its range."""

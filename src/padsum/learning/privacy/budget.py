@@ -7,17 +7,17 @@ from typing import Final
 
 from padsum.errors import PadsumError
 from padsum.learning.privacy.accounting import compute_lifetime_limit, describe_lifetime_shortage
-from padsum.learning.privacy.attempts import can_afford_weight, compute_attempt_cost
 from padsum.learning.privacy.ledger import PrivacyLedger
-from padsum.learning.progress import COST_TOLERANCE, SPLITS, JobProgress
+from padsum.learning.progress import COST_TOLERANCE, FULL_WEIGHT_ATTEMPT_COUNT, SPLITS, JobProgress
 from padsum.learning.settings import LearningSettings
 from padsum.learning.signed_job import ParticipationCosts, Split
-from padsum.protocol.model import UNAFFORDABLE_WEIGHT_REASON
 
 LEDGER_NAME: Final = "privacy-ledger.json"
 # One fsync covers up to 32 uploads, and a crash forfeits at most a thousandth of the budget or one round.
 _MAX_RESERVED_ROUNDS: Final = 32
 _RESERVED_ROUND_SHARE: Final = 0.001
+# One centering or test sum reveals no single hospital, but the difference of two does, so repeats get little weight.
+_MAX_REPEATED_COST_RATIO: Final = 1.25
 
 logger = logging.getLogger(__name__)
 
@@ -78,25 +78,21 @@ class HospitalBudget:
         rest = max(progress.budget - self._ledger.get_job_cost(progress.split, progress.job_id), 0.0)
         self._ledger.reserve_cost(progress.split, progress.job_id, min(cost, rest), min(cost * round_count, rest))
 
-    def charge_upload(self, progress: JobProgress, public_weight: float | None = None) -> float:
-        """Charge one upload and return its weight: `public_weight`, or without one the highest affordable weight.
-
-        Raise PadsumError, and charge nothing, if `public_weight` is not affordable.
-        """
+    def charge_upload(self, progress: JobProgress) -> float:
+        """Charge one upload, and return the weight by which its values must be scaled to cost no more."""
         if not progress.job.privacy.enabled:
             return 1.0
         version = progress.job_id, progress.round_count
-        attempt_count = self._attempt_count if version == self._attempted_version else 0
+        attempt_count = self._attempt_count + 1 if version == self._attempted_version else 1
         spent_cost = self._ledger.get_job_cost(progress.split, progress.job_id)
-        if public_weight is None:
-            cost = compute_attempt_cost(progress, spent_cost, attempt_count)
-        elif can_afford_weight(progress, spent_cost, attempt_count, public_weight):
-            cost = public_weight * public_weight * progress.max_round_cost
-        else:
-            raise PadsumError(f"{UNAFFORDABLE_WEIGHT_REASON}: weight={public_weight:.3g}, kind={progress.kind}")
-        if cost and not self._ledger.charge_cost(progress.split, progress.job_id, cost):
+        cost = progress.compute_round_cost(spent_cost)
+        if progress.kind in ("centering", "test") and spent_cost and progress.job.hospital_level != "off":
+            cost = max(_MAX_REPEATED_COST_RATIO * progress.max_round_cost - spent_cost, 0.0) / 2
+        elif progress.kind != "centering":
+            cost *= min(FULL_WEIGHT_ATTEMPT_COUNT / attempt_count, 1) ** 2
+        if not self._ledger.charge_cost(progress.split, progress.job_id, cost):
             raise PadsumError(f"round_cost={cost:.3g} is not reserved; the update is computed again")
-        self._attempted_version, self._attempt_count = version, attempt_count + 1
+        self._attempted_version, self._attempt_count = version, attempt_count
         return math.sqrt(cost / progress.max_round_cost)
 
     def charge_reload(self, progress: JobProgress, cost: float) -> bool:

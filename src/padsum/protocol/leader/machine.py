@@ -345,7 +345,6 @@ class Leader:
         overdue_ids = round_.get_overdue_ids(now) | round_.get_unanswered_ids()
         self.sessions.record_round_end(round_id, self.history.model.digest, overdue_ids)
         self._effects.append(Send(self.sessions.get_welcomed_ids(), outcome))
-        self.planner.record_attempt(round_)
         self._effects += map(Record, self.health.record_observations(round_.observations, now))
         self._ended_rounds.add_round(round_, now)
 

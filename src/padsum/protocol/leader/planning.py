@@ -11,12 +11,11 @@ from padsum.masking.layout import compute_pad_bytes
 from padsum.masking.policy import Policy
 from padsum.masking.task import Task
 from padsum.protocol.leader.health import Health
-from padsum.protocol.leader.rounds import LeaderRound
 from padsum.protocol.leader.sessions import Sessions, decode_stock_report
 from padsum.protocol.leader.timing import Timing
 from padsum.protocol.leader.widths import WidthController
 from padsum.protocol.messages import StockReport
-from padsum.protocol.model import UNAFFORDABLE_WEIGHT_REASON, Model
+from padsum.protocol.model import Model
 from padsum.protocol.plan import RoundPlan
 from padsum.scheduling.decisions import Link, Wait, WaitCause
 from padsum.scheduling.scheduler import Scheduler
@@ -41,16 +40,6 @@ class RoundPlanner:
         self._scheduler = scheduler
         self._health = health
         self._timing = timing
-        self._attempt_counts: dict[bytes, int] = {}  # By model digest, for the latest version only.
-
-    def record_attempt(self, round_: LeaderRound) -> None:
-        """Count an ended round that has cost privacy budget or was declined for lack of it, which is no failure."""
-        failures, digest = round_.observations.failures, round_.plan.model_digest
-        declined_ids = [hospital_id for hospital_id, reason in failures.items() if UNAFFORDABLE_WEIGHT_REASON in reason]
-        for hospital_id in declined_ids:
-            del failures[hospital_id]
-        if declined_ids or (round_.open_phase is not None and round_.open_phase.summation.uploader_ids):
-            self._attempt_counts = {digest: self._attempt_counts.get(digest, 0) + 1}
 
     def observe_stock(self, hospital_id: int, report: StockReport, now: float) -> None:
         sessions = self._sessions
@@ -90,7 +79,6 @@ class RoundPlanner:
                 self.widths.record_key_shortage(model.task)
             return decision
         self._policy = msgspec.structs.replace(self._policy, min_participants=decision.min_participants)
-        attempt_count = self._attempt_counts.get(model.digest, 0)
         return RoundPlan(
             round_id=round_id,
             term=self._term,
@@ -101,7 +89,7 @@ class RoundPlanner:
             layout=decision.layout,
             boot_nonces=sessions.get_boot_nonces(decision.layout.member_ids),
             timeout_s=timeout_s,
-            encoding=model.plan_encoding(self._policy.min_honest_participants, attempt_count),
+            encoding=model.plan_encoding(self._policy.min_honest_participants),
         )
 
     def _narrow_task(self, model: Model, ready_count: int) -> Task:
