@@ -7,7 +7,7 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 |---|---|---|
 | Start | [key-cost](key-cost.md) | Complete graph, sparse graph or striping: what a round costs in key |
 | | [baseline](baseline.md) | The commit that speed is measured against |
-| | [figures-0.1](figures-0.1.md) | Every figure of the first release |
+| | [figures-0.1](figures-0.1.md), [figures-0.2](figures-0.2.md) | The figures of each release |
 | Masking | [field-and-packing](field-and-packing.md) | The prime, and how key bytes become symbols |
 | | [masking-arithmetic](masking-arithmetic.md) | Exact, fast arithmetic in NumPy |
 | | [participant-selection](participant-selection.md) | Which list a round closes with |
@@ -38,6 +38,7 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [stale-updates](stale-updates.md) | Updates from slow sites |
 | | [backbones](backbones.md), [data-import](data-import.md), [plugin-trainers](plugin-trainers.md) | Own images and models |
 | | [hospital-statistics](hospital-statistics.md), [signed-jobs-and-budget](signed-jobs-and-budget.md) | Hiding a hospital's prevalences; who sets the noise |
+| | [public-weights](public-weights.md) | A rejected defence against coordinators that repeat rounds |
 | | [coarse-step](coarse-step.md) | How finely noise must be resolved |
 | | [dicom-pipeline](dicom-pipeline.md), [label-tables](label-tables.md) | Input that was misread |
 | | [torch-modules](torch-modules.md), [final-evaluation](final-evaluation.md), [onnx-export](onnx-export.md) | From an own model to a result |
