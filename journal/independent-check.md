@@ -247,3 +247,91 @@ saved round, and one round was abandoned. Three soaks of 3,000 s saved 24,604 to
 
 **Open, from reading only.** Replicas count as trusted before `LogRecovered` is committed. If a recovery with witnesses fails in
 that interval, the next one might use the `quorum` basis and omit the jump in round IDs. No run or seed has shown it.
+
+## Repetition after the rewrite of replication and the round
+
+A fifth model, which had written none of the code, wrote a new recorder and checker. The checker imports nothing from padsum,
+and reported each of eight falsified records. The same model then wrote the fixes below, which nobody else has reviewed.
+
+**The record:** each hospital's round and session frames, pads, shown versions and privacy costs, and a 64-bit linear hash of
+each update; every completed `fsync` of a log entry, blob, version or ledger; two operators' requests for status, model and old
+aggregates to every coordinator, about twice a second; and the replicas' files at the end.
+
+It checks P1 to P7, the deposed leader, the holders' `fsync` and confirmed job changes much as the first table does, and also:
+
+| Promise | Source | Check on the record |
+|---|---|---|
+| A round ID is used once, although Open needs no commit | rounds | All hospitals got the same plan under each ID, over all terms and generations |
+| No saved round is lost | replication | Every round that a client saw, and every list with a quorum of signatures, is in the final log; the replicas' logs agree and each has the aggregates |
+| A narrow field restores wraps or loses the round | protocol | The hash of each stored sum equals the sum of its updates' hashes |
+| A wrong upload counts as a dropout | protocol | No corrupted upload is in a saved list |
+| A failed aggregator costs a round, never a wrong sum | rounds | P5, and progress afterwards |
+| The honest participants supply all noise | privacy | The variances of a list's updates, less the T largest, reach the job's (least ratio of deviations: 0.999, from samples) |
+| A ledger never falls, and a lost one is restored | privacy | At each listed upload, the fsynced ledger covers all of that hospital's listed uploads; from 130167d on, also those of earlier jobs |
+| No stall is permanent | working rules | At least five rounds in the last 20 s, 40 s after the last fault |
+
+**The runs.** Three federations shared seven 8-core virtual machines, three of which delayed their packets by 15 to 25 ms.
+Privacy was on, links were uneven, and up to three rounds were active.
+
+| | Hospitals, coordinators | Values | Also |
+|---|---|---|---|
+| A | 40, 5 | 150,000 | the reference load; two aggregators with odd seeds |
+| B | 40, 3 | 20,000 | three aggregators; standard-only key servers with seed 103; job changes with seed 107 |
+| C | 24, 5 | 2,000 | jobs paused, stopped and started, and backups; real X-rays with seeds 102, 104 and 107; from seed 103 on, `padsum recover` after 11 s of waiting |
+
+Each had every timed action of the harness but `partition`, about one every 4 s. From seed 102 on, that included rounds saved
+without a minority, after which one of their replicas was down and the others got an old or empty disk. Processes also killed
+or paused themselves right after an `fsync` or a frame, and aggregators were killed or paused. Every 11 s all updates shared
+three extreme values, which wrap, and every 53 s 600, which overflow. Machines lost power, in the last two runs also all seven at once; were
+partitioned, also one-way and partially; were paused; and lost 8% of their packets on a slow disk. The seed decides the harness's
+faults, not those that processes inject.
+
+| Commit | Seed | Duration | Power losses, partitions | Saved rounds in A, B, C | Key uses | Result |
+|---|---|---|---|---|---|---|
+| d07ebc8 | 101 | 420 s | 12, 5 | 212, 898, 1,011 | 3,243,309 | finding 12; the recorder's faults left the order of `fsync` and the responses' pads unchecked |
+| f99a853 | 102 | 480 s | 1, 2 | 250, 861, 875 | 3,064,635 | finding 10; the machine faults came late and ran to the end |
+| f28f553 | 103 | 480 s | 6, 5 | 270, 653, 1,080 | 2,830,868 | no violation |
+| 130167d | 104 | 670 s | 13, 5 | 350, 1,263, 1,088 | 4,042,282 | finding 14 |
+| **2a95b9e** | 107 | 670 s | 13, 5 | 366, 1,184, 1,187 | 4,086,710 | **no violation** |
+
+Two runs of C on one machine saved 995 and 851 rounds, and gave finding 11. A third gave finding 13. A run with seed 105 was
+stopped after a minute for the fix of finding 14.
+
+The last run followed all fixes, and its record was checked once, with no later change to the checker. It had 78,847 uploads,
+5,106 model exports, 481 timed faults, 64 kills and pauses at a step, 91 faults of aggregators, 355 corrupted messages and one
+forced recovery, which gave up no published round. New leaders finished 20 closed rounds, 1,866 sums had wraps restored, and 29
+overflowed and were abandoned. `padsum verify` agreed, with no gap in the evidence, and every process exit was a SIGKILL. The
+longest gaps were 27, 29 and 38 s, each across several overlapping faults.
+
+10. **A leader that reached its peers but not the hospitals kept leading** (fixed in 130167d). Two federations saved nothing
+    for the whole 45 s of such a partition, and nothing would have moved the leadership for as long as it lasted. Replicas now report whether they have
+    connections to enough hospitals for a round, and to most; a leader yields to a better one, and elections prefer it. Hospitals
+    send nothing to followers, so a follower cannot see that its connections are half open. It finds out as the leader, and closes
+    them after 10 s. Resigning whenever hospitals are missing was the alternative, but would rotate the leadership for ever while
+    they are really down. A leader that reaches most hospitals still leads without the rest.
+11. **`padsum verify` reported a false violation of P1** (fixed in 130167d) for a hospital that was killed between the two events
+    of a response.
+12. **`bench-machines report` refused a run** (fixed in 130167d) in which a power loss had left copies for `restore_old_disk`.
+13. **`padsum init` accepted a federation that could run no round** (fixed in 130167d): standard-only key servers with a
+    lifetime of 60 s, of which only a third counts.
+14. **After a disk loss, the ledger file lacked the earlier jobs** (fixed in 2a95b9e). Their costs were restored in memory and
+    enforced, but stored only at a clean shutdown, and the site's status reads the file.
+
+Seen, and left as they are:
+
+- Overlapping rounds mean that one is nearly always closed and not saved, so the hospitals often cannot vouch for a log. After a
+  power loss of all coordinators, rounds then wait for the last one, as documented: 41 to 79 s in the first run, with other faults.
+- A new leader opens no round while it waits up to a third of the plan's timeout for an inherited round's holders; once 17 s.
+  The likely cause is the harness's dropouts, which reconnect but never answer in that round.
+- A holder with a full disk sends no signature, but responds once others have supplied the quorum.
+- `padsum verify` counts the rounds that `padsum recover` gave up as violations of P3: 41 with seed 103, and 4 with seed 104.
+
+False alarms of the check itself, each traced in the record before the script was changed: one thread's `fsync` credited to
+another; clocks up to 95 ms apart, now measured and corrected; pads that holders convert on receipt, counted as subtracted;
+zeroed corrupt copies, counted as repeated key; a repeated Confirm with the same signature and another `can_respond`; job changes and
+epsilon that a forced recovery gave up; and disk faults that a paused machine applied late. Nobody else has reviewed these changes.
+
+**What this check cannot see.** It does not recompute the masking from the pads, and searches only outgoing round frames for
+key and update bytes. It takes a pad's expiry and a round's noise deviation from the hospital. It has no lying coordinator,
+membership change, restored backup, replaced machine, damaged file, `graph` round, real key device, or job that spends its whole
+budget, and never more than 40 hospitals or 11 minutes. Between machines it cannot order events less than 3 ms apart.
