@@ -16,7 +16,7 @@ demo: install
 	$(BIN)/padsum demo $(ARGS)
 
 test: install-dev
-	OPENBLAS_NUM_THREADS=1 $(BIN)/pytest --numprocesses=$$(nproc) --maxprocesses=12 --dist=loadfile $(ARGS)
+	OPENBLAS_NUM_THREADS=1 OMP_NUM_THREADS=1 $(BIN)/pytest --numprocesses=$$(nproc) --maxprocesses=12 --dist=loadfile $(ARGS)
 
 lint: install-dev
 	$(BIN)/ruff check .
