@@ -1,6 +1,9 @@
 import socket
 from pathlib import Path
 
+from padsum.config.federation import Federation, KeyServerSpec
+from padsum.operations import ports
+from padsum.operations.addresses import resolve_federation
 from padsum.operations.ports import PortAllocator
 
 
@@ -19,3 +22,15 @@ def test_port_with_a_listener_cannot_be_reserved():
         with socket.create_server((address.host, address.port)):
             first.close()
             assert not second.reserve_address(address)
+
+
+def test_configured_port_of_a_stopped_node_is_not_allocated(monkeypatch):
+    with PortAllocator() as allocator:
+        address = allocator.allocate_address()
+    candidates = [*ports._list_candidate_ports(), address.port]
+    monkeypatch.setattr(ports, "_list_candidate_ports", lambda: candidates)
+    with PortAllocator() as allocator:
+        federation = resolve_federation(
+            Federation(hospital_count=11, key_servers=(KeyServerSpec(address=address),)), allocator
+        )
+    assert federation.coordinators[0].address != address

@@ -1,6 +1,8 @@
 """Completes a federation file: lists every node and chooses the omitted addresses."""
 
-from msgspec.structs import replace
+from itertools import chain
+
+from msgspec.structs import astuple, replace
 
 from padsum.config.address import LOOPBACK_HOST, Address, get_listen_address
 from padsum.config.federation import (
@@ -20,6 +22,10 @@ def resolve_federation(federation: Federation, port_allocator: PortAllocator) ->
     coordinators = [*federation.coordinators, *[CoordinatorSpec()] * federation.get_coordinator_count()]
     key_servers = [*federation.key_servers, *[KeyServerSpec()] * federation.get_key_server_count()]
     hospitals = [*federation.hospitals, *[HospitalSpec()] * federation.get_hospital_count()]
+    # A configured port is free while its node is stopped, and must not be allocated to another.
+    for value in chain.from_iterable(map(astuple, (*federation.coordinators, *federation.key_servers))):
+        if isinstance(value, Address) and value.host == LOOPBACK_HOST:
+            port_allocator.reserve_address(value)
     policy = federation.get_policy()
     resolved = replace(
         federation,
