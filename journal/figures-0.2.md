@@ -14,6 +14,15 @@ The measurements behind docs/performance.md, at commit `130167d`, with the compa
 The new commit shared its machine with `wan_unlimited_key` in the first row. Overlap needs about 14 busy cores instead of 9, so it
 suffers more from a contended host. The goal of 40% less CPU per update is missed entirely.
 
+## New seeds, and the first working version
+
+One pair per 8-core machine, against `2a95b9e`, in updates/h:
+
+| Scenario | Earlier commit | Its runs | Now |
+|---|---|---|---|
+| `reference`, seeds 8802 to 8804 | `f2e219b` | 80,180, 79,740, 80,040 | 163,980, 164,020, 164,220 |
+| `standard_devices` | `8813761` | 60,820, 61,620, 49,380 | 139,240, 147,520, 125,920 |
+
 ## Does overlap learn faster?
 
 `real_training` across 80 ms for all 600 rounds, at `432949d`, seeds 100 to 104, one 8-core machine per run:
