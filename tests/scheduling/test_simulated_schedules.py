@@ -219,6 +219,16 @@ def test_hospital_with_too_few_links_is_named_with_the_links_that_it_needs():
     assert count_inclusions(simulation)[3] > 0
 
 
+def test_hospital_that_the_planner_never_includes_is_named():
+    rates = create_rates()
+    rates[3, 13:] = rates[13:, 3] = 0
+    simulation = simulate(Environment(rates, dropouts=FIVE_DROPOUTS), 45)
+
+    assert count_inclusions(simulation)[3] == 0
+    (excluded,) = simulation.scheduler.get_excluded_hospitals(simulation.now)
+    assert (excluded.hospital_id, excluded.usable_link_count) == (3, 12)
+
+
 def test_hubs_are_the_holders_of_a_sparse_network():
     rates = create_rates(200, sigma=0.3)
     rates[48:, 48:] = 0

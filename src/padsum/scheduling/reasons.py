@@ -1,11 +1,12 @@
 """Tells an operator why no round opens, and why a hospital is in none."""
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 import numpy as np
 
 from padsum.formatting import MAX_NAMED_COUNT, format_bytes, format_ids, format_names
+from padsum.masking.layout import Layout
 from padsum.masking.policy import Policy
 from padsum.scheduling.decisions import ExcludedHospital, Link, Wait, WaitCause
 from padsum.scheduling.failures import FailureHistory
@@ -72,9 +73,13 @@ def explain_missing_key(network: Network, proposal: Proposal, interval_s: float,
 
 
 def find_excluded_hospitals(
-    network: Network, policy: Policy, failures: FailureHistory, vector_bytes: int
+    network: Network, policy: Policy, failures: FailureHistory, vector_bytes: int, recent_layouts: Sequence[Layout] = ()
 ) -> list[ExcludedHospital]:
-    """Return the hospitals that, at every stripe count, have too few links that can accumulate a pad."""
+    """Return the hospitals that, at every stripe count, have too few links that can accumulate a pad.
+
+    The planner avoids stripe counts that would slow all others. A hospital that is in none of `recent_layouts` is
+    therefore returned too, with the links that it lacks for the least demanding of them.
+    """
     holder_count, _, max_stripe_count = choose_largest_shape(network, network.hub_count, policy, failures)
     if max_stripe_count < 1:
         return []
@@ -84,7 +89,11 @@ def find_excluded_hospitals(
     can_hold = select_connected_hubs((stock_bytes > 0) & ~np.eye(len(stock_bytes), network.hub_count, dtype=bool))
     np.fill_diagonal(stock_bytes, np.where(can_hold, np.inf, np.nan))  # A holder's own share needs no link.
     usable_counts = np.array([(stock_bytes >= vector_bytes / count).sum(axis=1) for count in stripe_counts])
+    included_ids = {hospital_id for layout in recent_layouts for hospital_id in layout.contributor_ids}
+    share_count = min((len(layout.holder_ids) - layout.skip_limit for layout in recent_layouts), default=0)
     missing_counts = (stripe_counts + holder_count - max_stripe_count)[:, None] - usable_counts
+    is_omitted = (missing_counts.min(axis=0) <= 0) & ~np.isin(network.hospital_ids, list(included_ids))
+    missing_counts = np.where(is_omitted, np.maximum(missing_counts, share_count - usable_counts), missing_counts)
     excluded = []
     for row in np.flatnonzero(missing_counts.min(axis=0) > 0).tolist():
         index = missing_counts[:, row].argmin()

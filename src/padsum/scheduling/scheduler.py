@@ -1,6 +1,7 @@
 """Decides when the next round opens."""
 
 import math
+from collections import deque
 from collections.abc import Collection
 from dataclasses import dataclass, replace
 
@@ -43,6 +44,8 @@ REPORT_GRACE_S = 1.0
 # At a start or after an outage, links appear report by report. A much smaller round waits this long for the others.
 LINK_STARTUP_S = 3.0
 MIN_STARTUP_FRACTION = 0.9
+# A hospital whose links keep it out of this many rounds in a row is reported.
+EXCLUSION_ROUND_COUNT = 20
 
 
 @dataclass(frozen=True)
@@ -78,6 +81,7 @@ class Scheduler:
         )
         self._active_rounds: dict[int, _ReservedRound] = {}
         self._ended_rounds: dict[int, _ReservedRound] = {}
+        self._recent_layouts: deque[Layout] = deque(maxlen=EXCLUSION_ROUND_COUNT)
         self._member_ids: set[int] = set()
         self._ready_ids: set[int] = set()
         self._blocked_links: Collection[Link] = ()
@@ -220,6 +224,7 @@ class Scheduler:
 
     def reserve_round(self, round_id: int, layout: Layout, pad_bytes: int, now: float) -> None:
         key_cycle_s = self._stock.reserve_round(round_id, layout, pad_bytes)
+        self._recent_layouts.append(layout)
         self._planner.record_open(layout, self._ready_ids)
         self._readiness.record_open(round_id, layout.contributor_ids, key_cycle_s, now)
         self._active_rounds[round_id] = _ReservedRound(layout, now, self._failures.is_overlapping)
@@ -251,9 +256,10 @@ class Scheduler:
         return self._stock.build_network(reporting_ids, reporting_ids, (), now)
 
     def get_excluded_hospitals(self, now: float) -> list[ExcludedHospital]:
-        """Return the hospitals whose links suffice for no striped round, even with every other hospital connected."""
+        """Return the hospitals whose links suffice for no striped round, or for none of the recent ones."""
         if self._settings.scheme != "striped" or not self._vector_bytes:
             return []
         member_ids = sorted(self._member_ids)
         network = self._stock.build_network(member_ids, member_ids, self._blocked_links, now)
-        return find_excluded_hospitals(network, self._policy, self._failures, self._vector_bytes)
+        layouts = self._recent_layouts if len(self._recent_layouts) == EXCLUSION_ROUND_COUNT else ()
+        return find_excluded_hospitals(network, self._policy, self._failures, self._vector_bytes, layouts)
