@@ -119,3 +119,9 @@ async def test_source_without_the_target_cannot_replace_entries(tmp_path):
             await copy_log(target, LocalSource(source), 4, bytes(32), None)
 
         assert await target.read_records(1, 9) == records
+
+
+async def test_read_after_close_succeeds_so_that_it_cannot_abort_a_restart(tmp_path):
+    async with RoundStore(tmp_path) as store:
+        await append_entries(store, 3)
+    assert await store.run_in_thread((tmp_path / "log").is_dir)

@@ -74,7 +74,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
         # The uncommitted records and the latest committed ones, by index.
         self._records: dict[int, Record[EntryT]] = {}
         # The thread pool is not shared, so that no computation can delay a commit.
-        self._executor = ThreadPoolExecutor(4, "replica-store")
+        self._executor: ThreadPoolExecutor | None = ThreadPoolExecutor(4, "replica-store")
 
     @property
     def state(self) -> StateT:
@@ -140,7 +140,10 @@ class ReplicaStore(Generic[EntryT, StateT]):
         await self.run_in_thread(lambda: remove_temporary_files(self.directory))
 
     async def close(self) -> None:
-        await asyncio.to_thread(self._executor.shutdown)
+        """Wait for running operations. Readers that are cancelled later use the event loop's default executor."""
+        executor, self._executor = self._executor, None
+        if executor is not None:
+            await asyncio.to_thread(executor.shutdown)
 
     async def run_in_thread(self, function: Callable[[], Result]) -> Result:
         """Run `function` in a thread. Cancellation takes effect after it has returned, so writes never overlap."""
