@@ -26,7 +26,6 @@ async def test_problems_are_merged_by_source_and_cause_until_they_are_withdrawn_
     assert relay.get_problems()[0].description == (
         "key-server-0 is unreachable: no reply (links 0-5, 1-5; reported by hospitals 0, 5)"
     )
-    assert relay.get_unhealthy_links() == {(3, 7)}
     relay.handle_report(7, KeyReport({}, ()))
     assert len(relay.get_problems()) == 1
     clock.now += 11

@@ -104,13 +104,12 @@ async def test_stock_rates_and_expiry(network):
     client = network.create_client(4)
     network.links[0].set_rates({(4, 1): 500})
     await draw(client, [7])
-    stock_bytes, rates = await client.get_stock([7, 1, 99, 5], 30)
+    stock_bytes, rates, *_ = await client.get_stock([7, 1, 99, 5], 30)
     assert stock_bytes.tolist() == [1_000_000 - SIZE, 1_000_000, 0, 1_000_000]
     assert rates.tolist() == [10_000, 500, 0, 10_000]
     network.clock.now += 810
     for _ in range(2):
-        await client.get_stock([7, 5], 30)
-        assert client.expired_bytes == 200_000 - SIZE
+        assert (await client.get_stock([7, 5], 30)).expired_bytes == 200_000 - SIZE
 
 
 async def test_corrupt_link_fails_the_pad_tag(network):

@@ -18,6 +18,7 @@ from padsum.protocol.leader.machine import Leader
 from padsum.protocol.roster import Member, Roster, sign_roster
 from padsum.protocol.signing import Signer
 from padsum.scheduling.settings import RoundSettings
+from padsum.scheduling.stock import LinkStock
 from tests.simulation import learning
 
 HOSPITAL_COUNT = 16
@@ -192,7 +193,7 @@ class Script:
                 case effects.Compute(model):
                     hospital.handle_contribution(self._encoder.compute(model))
                 case effects.ReportStock(peer_ids=peer_ids):
-                    hospital.handle_stock(effect, [1e8] * len(peer_ids), [1e7] * len(peer_ids), 0)
+                    hospital.handle_stock(effect, LinkStock([1e8] * len(peer_ids), [1e7] * len(peer_ids)))
                 case effects.DrawPads(peer_ids=peer_ids, size_bytes=size_bytes):
                     key_ids = {peer_id: self._generator.randbytes(16) for peer_id in peer_ids}
                     self._key_copies |= {key_id: self._generator.randbytes(size_bytes) for key_id in key_ids.values()}

@@ -9,6 +9,7 @@ from padsum.masking.task import Task
 from padsum.scheduling.decisions import RoundResult, Wait, WaitCause
 from padsum.scheduling.scheduler import Scheduler
 from padsum.scheduling.settings import RoundSettings
+from padsum.scheduling.stock import LinkStock
 
 SIZER = partial(compute_pad_bytes, Task("training", 150_000, 127))
 HOSPITAL_IDS = range(40)
@@ -26,8 +27,7 @@ def report_stock(scheduler, stock_bytes, now, rate=10_000.0, drawn_round_id=10**
         scheduler.observe_stock(
             hospital_id,
             peer_ids,
-            np.full(len(peer_ids), stock_bytes),
-            np.full(len(peer_ids), rate),
+            LinkStock(np.full(len(peer_ids), stock_bytes), np.full(len(peer_ids), rate)),
             now,
             drawn_round_id,
         )
@@ -274,7 +274,7 @@ def test_first_round_waits_for_links_that_are_still_starting():
     scheduler = create_scheduler()
     for hospital_id in range(15):
         peer_ids = np.arange(hospital_id + 1, 40)
-        scheduler.observe_stock(hospital_id, peer_ids, 0 * peer_ids, 0 * peer_ids, 0, 0)
+        scheduler.observe_stock(hospital_id, peer_ids, LinkStock(0 * peer_ids, 0 * peer_ids), 0, 0)
 
     assert plan_layout(scheduler, 0).cause is WaitCause.KEY
     assert len(plan_layout(scheduler, 3).contributor_ids) == 25

@@ -4,6 +4,7 @@ import asyncio
 from dataclasses import dataclass
 
 from padsum.masking.pad import Pad
+from padsum.scheduling.stock import LinkStock
 
 SHARD_COUNT = 3
 
@@ -28,6 +29,8 @@ class KeyService:
         self.undelivered_copies = {}
         self.corrupt_links = set()
         self.down_until = [0.0] * SHARD_COUNT
+        # By hospital ID and shard index: the end of a partition between the two.
+        self.cut_until = {}
 
     def is_serving(self, link):
         return self.timeline.now >= self.down_until[link[0] % SHARD_COUNT]
@@ -53,8 +56,6 @@ def get_link(first_id, second_id):
 
 
 class KeyClient:
-    expired_bytes = 0
-
     def __init__(self, service, checker, process):
         self._service, self._checker, self._process = service, checker, process
         self._timeline, self._hospital_id = service.timeline, process.machine.node_id
@@ -75,7 +76,8 @@ class KeyClient:
         for peer_id in peer_ids:
             link = get_link(self._hospital_id, peer_id)
             generated_at = service.get_oldest_time(link, min_lifetime_s)
-            if service.is_serving(link) and (cursor := generated_at + size_bytes / service.rates[link]) <= now:
+            is_serving = service.is_serving(link) and self._can_reach(link)
+            if is_serving and (cursor := generated_at + size_bytes / service.rates[link]) <= now:
                 service.cursors[link] = cursor
                 key_id, material = generator.randbytes(16), generator.randbytes(size_bytes)
                 key = service.keys[key_id] = Key(
@@ -93,7 +95,8 @@ class KeyClient:
         for peer_id, key_id in key_ids_by_peer.items():
             key = service.keys.get(key_id)
             is_own = key and (key.round_id, key.sender_id, key.recipient_id) == (round_id, peer_id, self._hospital_id)
-            copy = service.undelivered_copies.pop(key_id, None) if is_own else None
+            is_reachable = self._can_reach(get_link(self._hospital_id, peer_id))
+            copy = service.undelivered_copies.pop(key_id, None) if is_own and is_reachable else None
             if copy and now < min(copy[2], key.expires_at):
                 pads[peer_id] = self._create_pad(key_id, copy[1], requested_at + key.expires_at - now)
         return await self._deliver_pads(round_id, pads)
@@ -111,7 +114,12 @@ class KeyClient:
             age_s = now - service.get_oldest_time(link, min_lifetime_s)
             rates.append(service.rates[link] if age_s >= 0 else 0)
             stock_bytes.append(int(age_s * rates[-1]))
-        return stock_bytes, rates
+        links = [link for link in service.rates if self._hospital_id in link and not self._can_reach(link)]
+        return LinkStock(stock_bytes, rates, 0, tuple(sum(link) - self._hospital_id for link in links))
+
+    def _can_reach(self, link):
+        cut_until = self._service.cut_until.get((self._hospital_id, link[0] % SHARD_COUNT), 0.0)
+        return self._timeline.now >= cut_until
 
     async def _wait_for_network(self):
         await asyncio.sleep(self._process.machine.network.draw_latency(self._process, self._process))

@@ -62,15 +62,6 @@ class KeyRelay:
             groups[problem.source_name, problem.cause][hospital_id] = problem
         return sorted(map(_merge_problems, groups.values()), key=lambda problem: -problem.link_count)
 
-    def get_unhealthy_links(self) -> set[tuple[int, int]]:
-        """Return the links that fail a health test at either end. Only one end's stock report would show that."""
-        return {
-            _order_link(hospital_id, peer_id)
-            for hospital_id, problem in self._list_reported_problems()
-            if problem.cause is KeyProblemCause.HEALTH_TEST
-            for peer_id in problem.peer_ids
-        }
-
     def _list_reported_problems(self) -> list[tuple[int, KeyProblem]]:
         min_reported_at = get_monotonic_time() - MAX_PROBLEM_AGE_S
         return [

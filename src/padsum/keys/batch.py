@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 import msgspec
 import numpy as np
@@ -10,6 +10,7 @@ import numpy as np
 from padsum.clock import get_monotonic_time
 from padsum.keys.endpoint import Endpoint, Reply, is_task_running
 from padsum.keys.health import QUARANTINE_S, HealthTests
+from padsum.keys.link_failures import LinkFailures
 from padsum.keys.source import Stock
 from padsum.keys.wire import (
     EXTENSION_PREFIX,
@@ -34,6 +35,8 @@ TARGET_BATCH_BYTES = 2 << 20
 # A quarantined link returns once two keys of this size pass the health tests. No round has their round ID.
 RETEST_KEY_BYTES = 4096
 RETEST_ROUND_ID = 0
+# A failed link is tested with a key of MIN_KEY_BYTES at this interval.
+FAILURE_TEST_INTERVAL_S = 0.5
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode_stock = msgspec.msgpack.Decoder(StockReply).decode
@@ -50,6 +53,8 @@ class BatchSource:
         # The quarantined links, with the time of their next test.
         self._retest_times: dict[int, float] = {}
         self._retest_task: asyncio.Task[None] | None = None
+        self._failures = LinkFailures()
+        self._failure_test_task: asyncio.Task[None] | None = None
 
     async def draw_pads(
         self, round_id: int, peer_ids: Sequence[int], size_bytes: int, min_lifetime_s: float, void_after_s: float
@@ -57,7 +62,10 @@ class BatchSource:
         if round_id not in self._drawn_round_ids:
             self._drawn_round_ids.append(round_id)
         healthy_ids = [peer_id for peer_id in peer_ids if peer_id not in self._retest_times]
-        return await self._draw_batches(round_id, healthy_ids, size_bytes, min_lifetime_s, void_after_s)
+        pads = await self._draw_batches(round_id, healthy_ids, size_bytes, min_lifetime_s, void_after_s)
+        failed_ids = [peer_id for peer_id in healthy_ids if peer_id not in pads and peer_id not in self._retest_times]
+        self._record_results("draw", pads, failed_ids)
+        return pads
 
     async def fetch_pads(self, round_id: int, references: Mapping[int, bytes], size_bytes: int) -> dict[int, Pad]:
         # A peer chooses its key ID, so a malformed one must cost only that peer's pad.
@@ -71,7 +79,10 @@ class BatchSource:
                 size_bytes=max(size_bytes, MIN_KEY_BYTES),
                 key_ids=b"".join([references[peer_id] for peer_id in batch]),
             )
-            pads |= await self._request_pads("fetch", request, size_bytes)
+            # A single missing copy may be the sender's fault, so only a failed request counts against the links.
+            fetched_pads = await self._request_pads("fetch", request, size_bytes)
+            self._record_results("fetch", fetched_pads or (), batch if fetched_pads is None else ())
+            pads |= fetched_pads or {}
         return pads
 
     def void_round(self, round_id: int, unfetched_references: Mapping[int, bytes]) -> None:
@@ -100,12 +111,37 @@ class BatchSource:
             stock_bytes, rates = stock_bytes * is_healthy, rates * is_healthy
         return Stock(stock_bytes, rates, message.expired_bytes)
 
+    def list_failed_peers(self, peer_ids: Collection[int]) -> Collection[int]:
+        if not self.endpoint.is_reachable:
+            return peer_ids
+        failed_ids = self._retest_times.keys() | self._failures.peer_ids
+        return failed_ids and failed_ids.intersection(peer_ids)
+
     def start_due_tasks(self) -> None:
         now = get_monotonic_time()
         peer_ids = [peer_id for peer_id, retest_at in self._retest_times.items() if now >= retest_at]
         if peer_ids and not is_task_running(self._retest_task):
             self._retest_times |= dict.fromkeys(peer_ids, now + QUARANTINE_S)
             self._retest_task = self.endpoint.start_task(self._retest_links(peer_ids))
+
+    def _record_results(self, call: str, delivered_ids: Collection[int], failed_ids: Collection[int]) -> None:
+        for peer_id in self._failures.record_successes(call, delivered_ids):
+            self._problems.clear_problem(KeyProblemCause.ERROR_REPLIES, peer_id, call)
+        for peer_id in self._failures.record_failures(call, failed_ids, get_monotonic_time()):
+            if self.endpoint.is_reachable:
+                detail = f"{call} repeatedly returns no key although the link reports stock"
+                self._problems.report_problem(KeyProblemCause.ERROR_REPLIES, detail, peer_id, call)
+        if failed_ids and not is_task_running(self._failure_test_task):
+            self._failure_test_task = self.endpoint.start_task(self._test_failed_links())
+
+    async def _test_failed_links(self) -> None:
+        while self._failures.peer_ids:
+            if self.endpoint.is_reachable and (peer_ids := self._failures.list_due_tests(get_monotonic_time())):
+                pads = await self._draw_batches(RETEST_ROUND_ID, peer_ids, MIN_KEY_BYTES, 0.0, 0.0)
+                for pad in pads.values():
+                    pad.destroy()
+                self._failures.record_passed_tests(pads)
+            await asyncio.sleep(FAILURE_TEST_INTERVAL_S)
 
     async def _retest_links(self, peer_ids: list[int]) -> None:
         for _ in range(2):
@@ -130,7 +166,7 @@ class BatchSource:
                 min_lifetime_s=float(min_lifetime_s),
                 void_after_s=float(void_after_s),
             )
-            pads |= await self._request_pads("draw", request, size_bytes)
+            pads |= await self._request_pads("draw", request, size_bytes) or {}
         return pads
 
     def _take_void_round_ids(self) -> list[int]:
@@ -150,10 +186,13 @@ class BatchSource:
             return None
         return reply
 
-    async def _request_pads(self, call: str, request: DrawRequest | FetchRequest, pad_bytes: int) -> dict[int, Pad]:
+    async def _request_pads(
+        self, call: str, request: DrawRequest | FetchRequest, pad_bytes: int
+    ) -> dict[int, Pad] | None:
+        """Return None without a valid reply."""
         key_bytes = request.size_bytes
         if (reply := await self._send_request(call, request, key_bytes)) is None:
-            return {}
+            return None
         try:
             header = decode_delivery_header(reply.body, key_bytes)
             if not set(request.peer_ids).issuperset(header.peer_ids):
@@ -161,7 +200,7 @@ class BatchSource:
         except (ValueError, msgspec.DecodeError) as error:
             zero_buffer(reply.body)
             self._report_error(call, f"a {call} reply is invalid: {error}")
-            return {}
+            return None
         self._problems.clear_problem(KeyProblemCause.ERROR_REPLIES, call=call)
         material = memoryview(reply.body)[: len(header.peer_ids) * key_bytes]
         failures = {}

@@ -9,7 +9,6 @@ from typing import TypeVar
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from padsum.clock import get_monotonic_time
 from padsum.config.keys import KeyDevice, KeySettings
@@ -28,6 +27,7 @@ from padsum.keys.wire import ROSTER_PATH
 from padsum.masking.pad import Pad
 from padsum.protocol.key_messages import MAX_KEY_PROBLEM_COUNT, KeyForward, KeyProblem, KeyReport
 from padsum.protocol.roster import SignedRoster
+from padsum.scheduling.stock import LinkStock
 from padsum.transport.tls import Credentials
 
 Result = TypeVar("Result")
@@ -72,7 +72,7 @@ class KeyClient:
         self._buffered_links: dict[int, BufferedLink] = {}
         self._roster_tasks: dict[Endpoint, asyncio.Task[object]] = {}
         # Key that expired on the links named in `get_stock` calls. For a standard-only device: in the buffers.
-        self.expired_bytes = 0
+        self._expired_bytes = 0
 
     @property
     def stock_lifetime_s(self) -> float:
@@ -152,24 +152,30 @@ class KeyClient:
         for source in self._peer_ids_by_source:
             source.void_round(round_id, unfetched_references)
 
-    async def get_stock(
-        self, peer_ids: Sequence[int], min_lifetime_s: float
-    ) -> tuple[NDArray[np.int64], NDArray[np.float64]]:
+    async def get_stock(self, peer_ids: Sequence[int], min_lifetime_s: float) -> LinkStock:
         """Return the usable bytes and the rate in bytes/s of each link. Both are 0 for a link that does not answer."""
         self._demand.min_lifetime_s = min_lifetime_s
         groups = self._group_peers(peer_ids)
         results = await _gather_results([source.get_stock(group, min_lifetime_s) for source, group in groups.items()])
         # Indexed by peer ID.
         size = max(peer_ids, default=0) + 1
-        stock_bytes, rates = np.zeros(size, np.int64), np.zeros(size)
+        stock_bytes, rates, outgoing_bytes = np.zeros(size), np.zeros(size), np.full(size, np.nan)
         for group, stock in zip(groups.values(), results, strict=True):
             if stock is not None:
                 indexes = np.array(group)
                 stock_bytes[indexes], rates[indexes] = stock.stock_bytes, stock.rates
-                self.expired_bytes += stock.expired_bytes
+                outgoing_bytes[indexes] = np.nan if stock.outgoing_bytes is None else stock.outgoing_bytes
+                self._expired_bytes += stock.expired_bytes
         self._push_roster()
         indexes = np.asarray(peer_ids, np.intp)
-        return stock_bytes[indexes], rates[indexes]
+        failed_ids = [key for source, ids in self._peer_ids_by_source.items() for key in source.list_failed_peers(ids)]
+        return LinkStock(
+            stock_bytes[indexes],
+            rates[indexes],
+            self._expired_bytes,
+            tuple(sorted(failed_ids)),
+            outgoing_bytes[indexes] if self._buffered_links else None,
+        )
 
     async def close(self) -> None:
         self._set_links({})

@@ -1,6 +1,6 @@
 """The interface that the key client needs of one key server or device."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
@@ -17,6 +17,8 @@ class Stock(NamedTuple):
     stock_bytes: NDArray[np.int64]
     rates: NDArray[np.float64]
     expired_bytes: int
+    # As in LinkStock.
+    outgoing_bytes: NDArray[np.float64] | None = None
 
 
 @dataclass
@@ -45,6 +47,9 @@ class KeySource(Protocol):
     def void_round(self, round_id: int, unfetched_references: Mapping[int, bytes]) -> None: ...
 
     async def get_stock(self, peer_ids: Sequence[int], min_lifetime_s: float) -> Stock | None: ...
+
+    def list_failed_peers(self, peer_ids: Collection[int]) -> Collection[int]:
+        """Return those of `peer_ids`, which are all of its links, on which a round would get no key."""
 
     def start_due_tasks(self) -> None:
         """Start the background work that is due. The key client calls this periodically."""

@@ -7,7 +7,7 @@ into each link's buffers, and rounds use only those (journal/key-buffering.md).
 import asyncio
 import math
 from collections import deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -141,6 +141,11 @@ class StandardSource:
                 stock.stock_bytes[index] = stock_bytes + (pad_bytes if stock_bytes >= pad_bytes else 0)
                 stock.rates[index] = peer.link.get_total_rate()
         return stock
+
+    def list_failed_peers(self, peer_ids: Collection[int]) -> Collection[int]:
+        """Buffered key is usable while the device is unreachable."""
+        now = get_monotonic_time()
+        return [peer.peer_id for peer in self._peers.values() if now < peer.refused_until]
 
     def start_due_tasks(self) -> None:
         now = get_monotonic_time()

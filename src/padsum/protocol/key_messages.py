@@ -5,7 +5,7 @@ from typing import Annotated
 
 import msgspec
 
-from padsum.protocol.round_messages import BaseMessage, Text
+from padsum.protocol.round_messages import BaseMessage, PeerIds, Text
 
 MAX_KEY_PROBLEM_COUNT = 16
 
@@ -24,7 +24,7 @@ class KeyProblem(msgspec.Struct, frozen=True):
 
     cause: KeyProblemCause
     source_name: Text
-    peer_ids: tuple[Annotated[int, msgspec.Meta(ge=0, le=65535)], ...]
+    peer_ids: PeerIds
     detail: Text
 
 

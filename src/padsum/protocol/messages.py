@@ -16,6 +16,7 @@ from padsum.protocol.round_messages import (
     HospitalRoundMessage,
     LeaderRoundMessage,
     Open,
+    PeerIds,
     Text,
 )
 from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT, MAX_ROUND_TIMEOUT_S
@@ -146,7 +147,8 @@ class StockReport(BaseMessage, frozen=True):
     """Links to the higher-numbered hospitals of the roster, in ID order, as little-endian float32 arrays.
 
     The arrays are empty if the hospital has no such link. They were sampled after all rounds up to `drawn_round_id`
-    had drawn their key.
+    had drawn their key. `outgoing_bytes` is the part of each stock that only this end can send, NaN for a pool that
+    both directions share, and empty if all are shared. `failed_peer_ids` names links to lower IDs too.
     """
 
     drawn_round_id: int
@@ -154,6 +156,8 @@ class StockReport(BaseMessage, frozen=True):
     stock_bytes: bytes
     rates_bytes_per_s: bytes
     expired_bytes: int = 0
+    failed_peer_ids: PeerIds = ()
+    outgoing_bytes: bytes = b""
 
 
 class Refusal(BaseMessage, frozen=True):

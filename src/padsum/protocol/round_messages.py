@@ -11,6 +11,7 @@ from padsum.protocol.plan import RoundPlan
 MAX_TEXT_LENGTH = 500
 
 Text = Annotated[str, msgspec.Meta(max_length=MAX_TEXT_LENGTH)]
+PeerIds = Annotated[tuple[Annotated[int, msgspec.Meta(ge=0, le=65535)], ...], msgspec.Meta(max_length=65535)]
 
 
 class BaseMessage(msgspec.Struct, frozen=True, tag=True):
@@ -88,11 +89,15 @@ class Abandon(BaseMessage, frozen=True):
 
 
 class Decline(BaseMessage, frozen=True):
-    """The hospital will not upload in this round. With `is_holding` it still serves as a holder."""
+    """The hospital will not upload in this round. With `is_holding` it still serves as a holder.
+
+    `failed_peer_ids` are the links that gave no pad, if those are the cause.
+    """
 
     round_id: int
     reason: Text
     is_holding: bool
+    failed_peer_ids: PeerIds = ()
 
 
 HospitalRoundMessage = Upload | Acknowledge | Confirm | Response | Decline

@@ -14,6 +14,7 @@ from padsum.scheduling.failures import get_max_spare_count
 from padsum.scheduling.network import Floats, Mask, list_pads
 from padsum.scheduling.scheduler import Scheduler
 from padsum.scheduling.settings import RoundSettings
+from padsum.scheduling.stock import LinkStock
 
 BEFORE_KEY_FETCH, AFTER_KEY_FETCH, AFTER_UPLOAD, DURING_UNMASK = PHASES = range(4)
 # Spanning groups are slightly harder to find in a small field, so the simulation takes one.
@@ -109,8 +110,8 @@ class Simulation:
         for hospital_id in np.flatnonzero(is_live & (is_due | (self.live_at > self._reported_at))).tolist():
             is_hub = hospital_id < (self.environment.hub_count or len(is_live))
             peers = np.arange(hospital_id + 1, len(is_live) * is_hub)
-            stock_bytes, rates = self.stock_bytes[hospital_id, peers], self.rates[hospital_id, peers]
-            self.scheduler.observe_stock(hospital_id, peers, stock_bytes, rates, self.now, len(self.rounds))
+            stock = LinkStock(self.stock_bytes[hospital_id, peers], self.rates[hospital_id, peers])
+            self.scheduler.observe_stock(hospital_id, peers, stock, self.now, len(self.rounds))
         if is_due:
             self._reported_at = self.now
 

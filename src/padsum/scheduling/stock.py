@@ -3,6 +3,7 @@
 import math
 from collections.abc import Collection
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -21,6 +22,20 @@ SATURATION_S = 10.0
 MAX_SATURATION_S = 160.0
 MAX_KEY_BYTES = 1024
 CAPACITY_TOLERANCE = 0.1
+
+
+class LinkStock(NamedTuple):
+    """One hospital's view of its links. The arrays have one element per requested link."""
+
+    stock_bytes: Floats
+    rates: Floats
+    # The total since the hospital's start.
+    expired_bytes: int = 0
+    # All links, requested or not, on which this end gets no key.
+    failed_peer_ids: tuple[int, ...] = ()
+    # The part of `stock_bytes` that only this end can send; only the peer can send the rest. NaN where both directions
+    # share one pool, and None if they do on all links.
+    outgoing_bytes: Floats | None = None
 
 
 @dataclass
@@ -85,11 +100,15 @@ class _ReportedLinks:
 
 
 class StockTable:
-    """Measured stock less reservations. The lower-numbered end reports a link. Size is linear in the links."""
+    """Measured stock less reservations. Size is linear in the links.
+
+    The lower-numbered end reports a link's stock. A link that has failed at either end has no stock and no rate.
+    """
 
     def __init__(self) -> None:
         self._links_by_reporter: dict[int, _ReportedLinks] = {}
         self._reported_at: dict[int, float] = {}
+        self._failed_peer_ids: dict[int, Indexes] = {}
         self._reservations: dict[int, _Reservation] = {}
         self._pruned_round_id = -1
         self._max_report_age_s = 0.0
@@ -98,14 +117,15 @@ class StockTable:
         self,
         hospital_id: int,
         peer_ids: ArrayLike,
-        stock_bytes: ArrayLike,
-        rates: ArrayLike,
+        stock: LinkStock,
         now: float,
         drawn_round_id: int,
         max_age_s: float,
         required_bytes: int,
     ) -> None:
         """Replace the hospital's links. A negative or non-finite value counts as zero."""
+        self._failed_peer_ids.pop(hospital_id, None)
+        self.add_failed_links(hospital_id, stock.failed_peer_ids)
         if drawn_round_id < self._pruned_round_id:
             return
         self._reported_at[hospital_id], self._max_report_age_s = now, max_age_s
@@ -114,7 +134,7 @@ class StockTable:
         if not is_higher.any():
             self._links_by_reporter.pop(hospital_id, None)
             return
-        peers, values = peers[is_higher], np.array([stock_bytes, rates], dtype=np.float64)[:, is_higher]
+        peers, values = peers[is_higher], np.array([stock.stock_bytes, stock.rates], dtype=np.float64)[:, is_higher]
         values[~(np.isfinite(values) & (values > 0))] = 0
         links = self._links_by_reporter.get(hospital_id)
         if links is None or not np.array_equal(links.peer_ids, peers):
@@ -125,6 +145,12 @@ class StockTable:
             if round_id > drawn_round_id
         ]
         links.record_report(values[0], values[1], debits, required_bytes, now)
+
+    def add_failed_links(self, hospital_id: int, peer_ids: Collection[int]) -> None:
+        """Count the links as failed until the hospital's next report."""
+        if peer_ids:
+            known_ids = self._failed_peer_ids.get(hospital_id, np.zeros(0, np.intp))
+            self._failed_peer_ids[hospital_id] = np.union1d(known_ids, np.fromiter(peer_ids, np.intp))
 
     def reserve_round(self, round_id: int, layout: Layout, pad_bytes: int) -> float:
         """Debit every link that `layout` uses. Return the time in which all links together generate that much key."""
@@ -150,6 +176,7 @@ class StockTable:
     def remove_hospitals(self, hospital_ids: Collection[int]) -> None:
         for hospital_id in hospital_ids:
             self._links_by_reporter.pop(hospital_id, None)
+            self._failed_peer_ids.pop(hospital_id, None)
 
     def expire_reports(self) -> None:
         self._reported_at.clear()
@@ -176,15 +203,20 @@ class StockTable:
             columns = positions.take(links.peer_ids, mode="clip")
             values[3, row, columns] = 1
             values[:3, row, columns] = np.maximum(links.stock_bytes - loss, 0), links.rates, links.capacity_bytes
-        for link in blocked_links:
-            row, column = sorted(positions.take(link, mode="clip"))
-            if row < hub_count:
-                values[:3, row, column] = 0
+        ends = np.concatenate([np.array(list(blocked_links), np.intp).reshape(-1, 2), self._list_failed_links()])
+        rows, columns = np.sort(positions.take(ends, mode="clip"), axis=1).T
+        values[:3, rows[rows < hub_count], columns[rows < hub_count]] = 0
         matrices = values[:, :, :count].transpose(0, 2, 1).copy()
         matrices[:, :hub_count] += values[:, :, :hub_count]
         stock_bytes, rates, capacity_bytes, report_counts = matrices
         is_ready = np.isin(hospital_ids, list(ready_ids))
         return Network(np.array(hospital_ids, np.intp), is_ready, stock_bytes, rates, capacity_bytes, report_counts > 0)
+
+    def _list_failed_links(self) -> Indexes:
+        """Return one row of two hospital IDs per link and end that reports it."""
+        peer_ids = list(self._failed_peer_ids.values())
+        reporter_ids = np.repeat(np.fromiter(self._failed_peer_ids, np.intp), list(map(len, peer_ids)))
+        return np.column_stack([reporter_ids, np.concatenate([np.zeros(0, np.intp), *peer_ids])])
 
     def get_links(self, now: float) -> list[LinkStatus]:
         return [

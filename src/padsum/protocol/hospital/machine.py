@@ -10,8 +10,6 @@ from dataclasses import dataclass, field, replace
 from operator import attrgetter
 
 import msgspec
-import numpy as np
-from numpy.typing import ArrayLike
 
 from padsum.errors import PadsumError
 from padsum.events import MessageRefused, PlanAccepted, UpdateMasked
@@ -48,7 +46,6 @@ from padsum.protocol.messages import (
     Snapshot,
     Status,
     StockLifetime,
-    StockReport,
     Welcome,
     Witness,
 )
@@ -68,7 +65,9 @@ from padsum.protocol.round_messages import (
     truncate_text,
 )
 from padsum.protocol.signing import Signer
+from padsum.protocol.stock_reports import build_stock_report
 from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT
+from padsum.scheduling.stock import LinkStock
 
 
 @dataclass(frozen=True)
@@ -168,19 +167,20 @@ class Hospital:
                 self._add_round_effects(round_, round_.content.handle_fetched_pads(request, pads))
                 self._effects += round_.content.compute_response()
         except PadsumError as error:
+            decline = Decline(request.round_id, truncate_text(error), is_holding=False)
             if isinstance(request, DrawPads):
                 self._effects += destroy_pads(request.round_id, list(pads.values()))
-            self._effects.append(Send(Decline(request.round_id, truncate_text(error), isinstance(request, DrawPads))))
+                failed_peer_ids = tuple(peer_id for peer_id in request.peer_ids if peer_id not in pads)
+                decline = Decline(request.round_id, decline.reason, True, failed_peer_ids)
+            self._effects.append(Send(decline))
 
     def handle_contribution(self, result: object) -> None:
         """`result` is the contribution, or the PadsumError that prevented it."""
         self._updates.handle_contribution(result, self._clock())
 
-    def handle_stock(self, request: ReportStock, stock_bytes: ArrayLike, rates: ArrayLike, expired_bytes: int) -> None:
+    def handle_stock(self, request: ReportStock, stock: LinkStock) -> None:
         self._is_reading_stock = False
-        stock_data, rate_data = (np.asarray(values, dtype="<f4").tobytes() for values in (stock_bytes, rates))
-        report = StockReport(request.drawn_round_id, request.roster_version, stock_data, rate_data, expired_bytes)
-        self._effects.append(Send(report))
+        self._effects.append(Send(build_stock_report(request.drawn_round_id, request.roster_version, stock)))
 
     def poll(self) -> list[Effect]:
         """Every returned Send has its `coordinator_id`. Without a leader, messages for it are dropped."""

@@ -11,13 +11,14 @@ from padsum.masking.layout import compute_pad_bytes
 from padsum.masking.policy import Policy
 from padsum.masking.task import Task
 from padsum.protocol.leader.health import Health
-from padsum.protocol.leader.sessions import Sessions, decode_stock_report
+from padsum.protocol.leader.sessions import Sessions
 from padsum.protocol.leader.timing import Timing
 from padsum.protocol.leader.widths import WidthController
 from padsum.protocol.messages import StockReport
 from padsum.protocol.model import Model
 from padsum.protocol.plan import RoundPlan
-from padsum.scheduling.decisions import Link, Wait, WaitCause
+from padsum.protocol.stock_reports import decode_stock_report
+from padsum.scheduling.decisions import Wait, WaitCause
 from padsum.scheduling.scheduler import Scheduler
 
 DECISION_INTERVAL_S_PER_HOSPITAL = 1e-4
@@ -28,8 +29,6 @@ class RoundPlanner:
         self, term: int, policy: Policy, sessions: Sessions, scheduler: Scheduler, health: Health, timing: Timing
     ) -> None:
         self.widths = WidthController()
-        # The links whose key fails a health test at either end.
-        self.unhealthy_links: Set[Link] = frozenset()
         self.next_decision_at = -math.inf
         self.expects_overlap = False
         self._term = term
@@ -46,11 +45,9 @@ class RoundPlanner:
         if report.roster_version != sessions.roster.version:
             return
         peer_ids = sessions.member_ids[bisect_right(sessions.member_ids, hospital_id) :] if report.stock_bytes else []
-        stock_bytes, rates = decode_stock_report(report, len(peer_ids))
+        stock = decode_stock_report(report, len(peer_ids))
         max_age_s = sessions.report_interval_s + sessions.max_silence_s
-        self._scheduler.observe_stock(
-            hospital_id, peer_ids, stock_bytes, rates, now, report.drawn_round_id, max_age_s=max_age_s
-        )
+        self._scheduler.observe_stock(hospital_id, peer_ids, stock, now, report.drawn_round_id, max_age_s=max_age_s)
         sessions.record_expired_key(hospital_id, report.expired_bytes)
 
     def plan_round(
@@ -69,7 +66,7 @@ class RoundPlanner:
             sessions.member_ids,
             usable_ids,
             ready_ids,
-            self._health.get_blocked_links(now) | self.unhealthy_links,
+            self._health.get_blocked_links(now),
             expects_overlap=self.expects_overlap,
         )
         timing.key_period_s = self._scheduler.period_s

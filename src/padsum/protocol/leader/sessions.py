@@ -6,9 +6,6 @@ from collections import deque
 from collections.abc import Collection, Container, Iterable
 from dataclasses import dataclass
 
-import numpy as np
-from numpy.typing import NDArray
-
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.history import ModelHistory
 from padsum.protocol.log import LogState
@@ -19,7 +16,6 @@ from padsum.protocol.messages import (
     Hello,
     LeaderMessage,
     Status,
-    StockReport,
     Welcome,
 )
 from padsum.protocol.plan import RoundPlan
@@ -247,13 +243,3 @@ class Sessions:
             session.status = Status(state.ended_round_id, hello.ready_task_id, is_ready=True)
         session.model_digest, session.roster_version = state.version.digest, self.roster.version
         return [*([] if snapshot is None else [snapshot]), *steps, welcome]
-
-
-def decode_stock_report(report: StockReport, link_count: int) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
-    """Return (stock_bytes, rates_bytes_per_s)."""
-    if not len(report.stock_bytes) == len(report.rates_bytes_per_s) == 4 * link_count:
-        raise ProtocolError(f"the stock report does not have link_count={link_count} values")
-    values = np.frombuffer(report.stock_bytes + report.rates_bytes_per_s, dtype="<f4")
-    if not (np.isfinite(values) & (values >= 0)).all():
-        raise ProtocolError("the stock report has a negative or non-finite value")
-    return values[:link_count], values[link_count:]

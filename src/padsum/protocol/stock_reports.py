@@ -1,0 +1,36 @@
+"""Converts between a hospital's view of its links and the StockReport message."""
+
+import numpy as np
+
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.messages import StockReport
+from padsum.scheduling.network import Floats
+from padsum.scheduling.stock import LinkStock
+
+_VALUE_TYPE = np.dtype("<f4")
+
+
+def build_stock_report(drawn_round_id: int, roster_version: int, stock: LinkStock) -> StockReport:
+    stock_data, rate_data, outgoing_data = (
+        b"" if values is None else np.asarray(values, _VALUE_TYPE).tobytes()
+        for values in (stock.stock_bytes, stock.rates, stock.outgoing_bytes)
+    )
+    return StockReport(
+        drawn_round_id, roster_version, stock_data, rate_data, stock.expired_bytes, stock.failed_peer_ids, outgoing_data
+    )
+
+
+def decode_stock_report(report: StockReport, link_count: int) -> LinkStock:
+    stock_bytes, rates = (_decode_values(data, link_count) for data in (report.stock_bytes, report.rates_bytes_per_s))
+    if not all((np.isfinite(values) & (values >= 0)).all() for values in (stock_bytes, rates)):
+        raise ProtocolError("the stock report has a negative or non-finite value")
+    outgoing_bytes = _decode_values(report.outgoing_bytes, link_count) if report.outgoing_bytes else None
+    return LinkStock(stock_bytes, rates, report.expired_bytes, report.failed_peer_ids, outgoing_bytes)
+
+
+def _decode_values(data: bytes, link_count: int) -> Floats:
+    if len(data) != link_count * _VALUE_TYPE.itemsize:
+        raise ProtocolError(f"the stock report does not have link_count={link_count} values")
+    # Converting a signalling NaN would warn.
+    with np.errstate(invalid="ignore"):
+        return np.frombuffer(data, _VALUE_TYPE).astype(np.float64)
