@@ -105,3 +105,29 @@ async def test_connections_share_the_bandwidth_of_their_line(cluster, rates):
     assert time.monotonic() - started_at >= 0.47
     for _, writer in connections:
         writer.close()
+
+
+async def test_a_slow_server_link_is_shared_by_its_clients_until_the_fault_ends(cluster):
+    await cluster.start(name="key-server-0")
+    connections = [await asyncio.open_connection(*cluster.advertised) for _ in range(2)]
+    with cluster.network.hold_bandwidth("key-server-0", 200_000):
+        data, started_at = os.urandom(50_000), time.monotonic()
+        assert await asyncio.gather(*(exchange(*connection, data) for connection in connections)) == [data, data]
+        assert time.monotonic() - started_at >= 0.47
+    assert [(tunnel.client.lines, tunnel.server.lines) for tunnel in cluster.network.tunnels] == [([], [])] * 2
+    for _, writer in connections:
+        writer.close()
+
+
+@pytest.mark.parametrize(
+    ("target", "peer", "is_cut"),
+    [("client", "server", True), ("server", "client", True), ("client", "other", False), ("other", "server", False)],
+)
+async def test_a_cut_affects_only_the_route_to_the_peer(cluster, target, peer, is_cut):
+    await cluster.start()
+    reader, writer = await asyncio.open_connection(*cluster.advertised)
+    await exchange(reader, writer, b"a")
+    with cluster.network.hold_cut(frozenset({target}), peer):
+        assert [tunnel.is_open for tunnel in cluster.network.tunnels] == [not is_cut]
+    assert await exchange(reader, writer, b"b") == b"b"
+    writer.close()

@@ -47,6 +47,9 @@ def test_empty_file_is_the_reference_network(tmp_path):
         ('[[fault]]\naction = "wipe_disk"\ntarget = "key_server"', "not target='key_server'"),
         ('[[fault]]\naction = "restore_old_disk"', "requires the key age_s"),
         ("[[fault]]\nfactor = 0.5", "factor=0.5 has no meaning"),
+        ('[[fault]]\naction = "slow_disk"', "requires the key fsync_s"),
+        ('[[fault]]\npeer = "leader"', "peer='leader' has no meaning"),
+        ("[network]\nbandwidth_sigma = 1", "needs uplink_bytes_per_s"),
         ("[[fault]]\ncount = 41", "count=41 exceeds"),
         ("[[fault]]\nindexes = [40]", "must be below 40"),
         ("[[fault]]\ncount = 1\nindexes = [3]", "exclude each other"),
@@ -66,3 +69,10 @@ def test_overrides_replace_single_keys(tmp_path):
     path = write_scenario(tmp_path, "[key]\nlifetime_s = 90\nrate_sigma = 0.3")
     scenario = read_scenario(path, {"key": {"rate_sigma": 0.6}, "dropout": [{"count": 2}]})
     assert (scenario.key.lifetime_s, scenario.key.rate_sigma, scenario.dropouts[0].count) == (90, 0.6, 2)
+
+
+def test_an_assigned_table_replaces_the_whole_table(tmp_path):
+    path = write_scenario(tmp_path, "[network]\nround_trip_ms = 80\n[key]\nlifetime_s = 90\nrate_sigma = 0.3")
+    scenario = read_scenario(path, assignments=["network={}", "key={rate_sigma=0.6}", "key.initial_age_s=5"])
+    assert not scenario.network.needs_proxy
+    assert (scenario.key.lifetime_s, scenario.key.rate_sigma, scenario.key.initial_age_s) == (900, 0.6, 5)

@@ -50,3 +50,18 @@ WallClock().offset_s = -120_000
 print(round((time.time() - get_true_wall_time()) / 1000))
 """
     assert run_script(script).strip() == "-120"
+
+
+def test_slow_disk_delays_each_fsync_until_it_is_undone(tmp_path):
+    script = """
+import os, sys, time
+from pathlib import Path
+from padsum.bench.shims import Disk
+time.sleep = print
+disk = Disk(Path(sys.argv[1]))
+with open(Path(sys.argv[1], "file"), "wb") as file:
+    for delay_s in (0.0, 1.5, 0.0):
+        disk.set_fsync_delay(delay_s)
+        os.fsync(file.fileno())
+"""
+    assert run_script(script, str(tmp_path)).split() == ["1.5"]

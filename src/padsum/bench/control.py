@@ -23,6 +23,7 @@ MAX_NOTICE_BYTES = 4096
 class NodeControl(msgspec.Struct, frozen=True):
     is_started: bool = False  # Whether the measured interval has started. Until then the links produce no key.
     is_disk_full: bool = False
+    fsync_delay_s: float = 0.0
     clock_offset_s: float = 0.0
     training_s: float | None = None
     link_factors: tuple[tuple[Link, float], ...] = ()  # Several factors of one link multiply.

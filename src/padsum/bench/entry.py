@@ -56,6 +56,7 @@ class BenchNode:
         previous, self._control = self._control, read_control(self._layout.get_control_path(self._config.name))
         self._clock.offset_s = self._control.clock_offset_s
         self._disk.set_full(self._control.is_disk_full)
+        self._disk.set_fsync_delay(self._control.fsync_delay_s)
         self._on_control(previous)
 
     def _report_ready(self) -> None:

@@ -81,7 +81,7 @@ class FaultInjector:
             for node in self._iterate_local_nodes(self._list_candidates(fault)):
                 await _copy_data_directory(node, snapshot_directory / node.name)
         leader_name = None
-        if self._lookup_ahead_s and fault.target in ("leader", "follower") and fault.indexes is None:
+        if self._lookup_ahead_s and fault.target in ("leader", "follower"):
             await self._sleep_until(at_s - self._lookup_ahead_s)
             try:
                 async with asyncio.timeout(self._started_at + at_s - get_monotonic_time()):
@@ -91,7 +91,8 @@ class FaultInjector:
         await self._sleep_until(at_s)
         due_at = get_monotonic_time()
         links = self._draw_links(fault, stream_indexes) if fault.target == "link" else []
-        names = [] if fault.target == "link" else await self._draw_nodes(fault, stream_indexes, leader_name)
+        peer_name = await self._draw_peer(fault, stream_indexes)
+        names = [] if fault.target == "link" else await self._draw_nodes(fault, stream_indexes, leader_name, peer_name)
         drawing_s = get_monotonic_time() - due_at  # Waiting for a leader must not shorten the fault.
         targets = tuple(names or (f"link-{lower_id}-{higher_id}" for lower_id, higher_id in links))
         if targets:
@@ -101,6 +102,8 @@ class FaultInjector:
         async with contextlib.AsyncExitStack() as undo_stack:
             if fault.action in ("link_rate", "corrupt_key"):
                 self._apply_to_links(fault, links or self._list_hospital_links(names), undo_stack)
+            elif fault.peer is not None:
+                undo_stack.enter_context(self._network.hold_cut(frozenset(names), peer_name or ""))
             else:
                 await self._apply_to_nodes(fault, names, snapshot_directory, undo_stack)
             await asyncio.to_thread(shutil.rmtree, snapshot_directory, ignore_errors=True)
@@ -141,6 +144,10 @@ class FaultInjector:
                     undo_stack.enter_context(node.hold_control(corrupt_response_probability=fault.probability))
                 case "disk_full":
                     undo_stack.enter_context(node.hold_disk_full())
+                case "slow_disk":
+                    undo_stack.enter_context(node.hold_control(fsync_delay_s=fault.fsync_s))
+                case "slow_network" if fault.bytes_per_s is not None:
+                    undo_stack.enter_context(self._network.hold_bandwidth(node.name, fault.bytes_per_s))
         if fault.action == "partition":
             undo_stack.enter_context(self._network.hold_partition(frozenset(names)))
         if fault.action in ("wipe_disk", "restore_old_disk"):
@@ -156,11 +163,24 @@ class FaultInjector:
         node_ids = fault.get_node_ids() or range(self._scenario.count_targets(role))
         return [format_node_name(role, node_id) for node_id in node_ids]
 
-    async def _draw_nodes(self, fault: Fault, stream_indexes: tuple[int, int], leader_name: str | None) -> list[str]:
-        names = self._list_candidates(fault)
+    async def _draw_peer(self, fault: Fault, stream_indexes: tuple[int, int]) -> str | None:
+        if fault.peer is None:
+            return None
+        names = await self._draw_nodes(Fault(target=fault.peer), stream_indexes, None, None, Stream.FAULT_PEERS)
+        return next(iter(names), None)
+
+    async def _draw_nodes(
+        self,
+        fault: Fault,
+        stream_indexes: tuple[int, int],
+        leader_name: str | None,
+        peer_name: str | None,
+        stream: Stream = Stream.FAULT_TARGETS,
+    ) -> list[str]:
+        names = [name for name in self._list_candidates(fault) if name != peer_name]
         if fault.indexes is not None:
             return names
-        generator = create_generator(self._scenario.seed, Stream.FAULT_TARGETS, *stream_indexes)
+        generator = create_generator(self._scenario.seed, stream, *stream_indexes)
         names = [names[index] for index in generator.permutation(len(names))]
         if fault.target in ("leader", "follower"):
             leader_name = leader_name or await self._find_leader()

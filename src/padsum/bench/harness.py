@@ -23,6 +23,7 @@ from padsum.bench.resources import BYTES_PER_MB, ResourceMeter, list_process_gro
 from padsum.bench.scenario import Scenario
 from padsum.bench.shims import get_true_wall_time
 from padsum.bench.sockets import has_socket_diagnostics
+from padsum.bench.synthetic import draw_bandwidths
 from padsum.clock import get_monotonic_time
 from padsum.config.federation import Federation
 from padsum.errors import PadsumError
@@ -64,14 +65,15 @@ class Harness:
     async def add_proxies(self, federation: Federation) -> None:
         """Put a proxy on every advertised address that differs from its listen address."""
         scenario = self._layout.read_scenario()
-        rates = scenario.network.uplink_bytes_per_s, scenario.network.downlink_bytes_per_s
-        if not self._network.can_cut and (any(rates) or any(fault.action == "partition" for fault in scenario.faults)):
+        if not self._network.can_cut and (scenario.network.limits_bandwidth or scenario.get_proxied_targets()):
             raise PadsumError(
                 'action="partition" and bandwidth limits need a kernel with TCP socket diagnostics (CONFIG_INET_DIAG)'
             )
-        if any(rates):
-            for hospital_id in range(scenario.federation.hospitals):
-                self._network.limit_bandwidth(format_node_name("hospital", hospital_id), *rates)
+        for hospital_id in range(scenario.federation.hospitals):
+            self._network.limit_bandwidth(
+                format_node_name("hospital", hospital_id), *draw_bandwidths(scenario, hospital_id)
+            )
+        server_rate = scenario.network.coordinator_bytes_per_s
         round_trip_s = scenario.network.round_trip_ms / 1000
         routes = [
             (format_node_name("key_server", node_id), spec.address, spec.listen_address, 0.0)
@@ -79,6 +81,7 @@ class Harness:
         ]
         for node_id, spec in enumerate(federation.coordinators):
             name = format_node_name("coordinator", node_id)
+            self._network.limit_bandwidth(name, server_rate, server_rate)
             routes.append((name, spec.address, spec.listen_address, round_trip_s))
             routes.append((name, spec.etcd_peer_address, spec.etcd_peer_listen_address, round_trip_s))
         for name, advertised, listen, delay_s in routes:

@@ -44,12 +44,12 @@ def build_federation(scenario: Scenario, job: Table, source: object) -> Federati
 
 def provision_local_run(scenario: Scenario, layout: RunLayout, port_allocator: PortAllocator) -> Federation:
     """Provision on loopback. A server that needs a proxy gets an advertised address besides its listen address."""
-    partition_targets = {fault.target for fault in scenario.faults if fault.action == "partition"}
+    proxied_targets = scenario.get_proxied_targets()
     coordinator, key_server = CoordinatorSpec(), KeyServerSpec()
     coordinators, key_servers = [], []
     allocate = port_allocator.allocate_address
     for _ in range(scenario.federation.coordinators):
-        if scenario.network.needs_proxy or not partition_targets.isdisjoint(("hospital", *COORDINATOR_TARGETS)):
+        if scenario.network.needs_proxy or not proxied_targets.isdisjoint(("hospital", *COORDINATOR_TARGETS)):
             coordinator = CoordinatorSpec(
                 address=allocate(),
                 listen_address=allocate(),
@@ -58,7 +58,7 @@ def provision_local_run(scenario: Scenario, layout: RunLayout, port_allocator: P
             )
         coordinators.append(coordinator)
     for _ in range(scenario.key_server_count):
-        if not partition_targets.isdisjoint(("hospital", "key_server")):
+        if not proxied_targets.isdisjoint(("hospital", "key_server")):
             key_server = KeyServerSpec(address=allocate(), listen_address=allocate())
         key_servers.append(key_server)
     return _provision_run(scenario, layout, coordinators, key_servers, port_allocator)
@@ -72,9 +72,9 @@ def provision_remote_run(
     first_port: int,
 ) -> Federation:
     """Provision for separate machines. The servers of each role take the given hosts in turn."""
-    if scenario.network.needs_proxy or any(fault.action == "partition" for fault in scenario.faults):
+    if scenario.network.needs_proxy or scenario.get_proxied_targets():
         raise ConfigError(
-            'the [network] keys and action="partition" need the proxies of a run on one machine; '
+            'the [network] keys, "partition" and "slow_network" need the proxies of a run on one machine; '
             "on separate machines, delay and cut the real network"
         )
     coordinators = []

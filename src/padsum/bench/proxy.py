@@ -9,7 +9,7 @@ import asyncio
 import contextlib
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from typing import cast
+from typing import NamedTuple, TypeVar, cast
 
 from padsum.bench.layout import parse_role
 from padsum.bench.sockets import SocketAddress, find_socket_inode, list_socket_inodes
@@ -19,20 +19,37 @@ IDENTIFICATION_INTERVAL_S = 0.02
 MAX_QUEUED_BYTES = 8 << 20  # Per direction; stands in for the TCP window.
 SOCKET_BUFFER_BYTES = 1 << 16  # On a limited line, a sender that closes loses the queued data beyond this.
 PACING_INTERVAL_S = 0.02
+MIN_SEGMENT_BYTES = 4096
+
+Rule = TypeVar("Rule")
 
 
 class Line:
-    """One direction of a hospital's access line. Its connections alternate, one segment each."""
+    """One direction of a node's network link. Its connections alternate, one segment each."""
 
     def __init__(self, bytes_per_s: float) -> None:
-        self.segment_bytes = max(1, round(bytes_per_s * PACING_INTERVAL_S))
         self._bytes_per_s = bytes_per_s
-        self._idle_at = 0.0
+        self._end_times: deque[float] = deque([0.0])  # Of the reserved segments, and always of the last one.
+
+    def get_segment_bytes(self, now: float) -> int:
+        """Busy connections share one pacing interval, so that a small message never waits for many intervals."""
+        while len(self._end_times) > 1 and self._end_times[0] <= now:
+            self._end_times.popleft()
+        interval_bytes = max(1, round(self._bytes_per_s * PACING_INTERVAL_S))
+        return max(interval_bytes // len(self._end_times), min(interval_bytes, MIN_SEGMENT_BYTES))
 
     def reserve_time(self, byte_count: int, now: float) -> float:
         """Return when the last byte has passed. A timer that is up to one interval late costs no bandwidth."""
-        self._idle_at = max(self._idle_at, now - PACING_INTERVAL_S) + byte_count / self._bytes_per_s
-        return self._idle_at
+        self._end_times.append(max(self._end_times[-1], now - PACING_INTERVAL_S) + byte_count / self._bytes_per_s)
+        return self._end_times[-1]
+
+
+class Limit(NamedTuple):
+    """A node's bandwidth. None is unlimited."""
+
+    uplink: Line | None
+    downlink: Line | None
+    includes_key_delivery: bool
 
 
 class Stream(asyncio.Protocol):
@@ -42,7 +59,7 @@ class Stream(asyncio.Protocol):
         self.tunnel = tunnel
         self.transport: asyncio.Transport | None = None
         self.peer = self
-        self.line: Line | None = None
+        self.lines: list[Line] = []
         self._is_head_reserved = False
         self._queue: deque[tuple[float, memoryview | None]] = deque()  # None is the end of the stream.
         self._queued_bytes = 0
@@ -70,7 +87,7 @@ class Stream(asyncio.Protocol):
         self.flush()
 
     def enqueue_data(self, data: memoryview | None) -> None:
-        while data is None and self.line and len(self._queue) > 1 and self._queued_bytes > SOCKET_BUFFER_BYTES:
+        while data is None and self.lines and len(self._queue) > 1 and self._queued_bytes > SOCKET_BUFFER_BYTES:
             self._queued_bytes -= len(self._queue.pop()[1] or b"")
         delay_s = self.tunnel.one_way_delay_s
         self._queue.append((self.tunnel.loop.time() + delay_s if delay_s else 0.0, data))
@@ -90,8 +107,8 @@ class Stream(asyncio.Protocol):
                 self.transport.close()
                 self.tunnel.unregister_tunnel()
                 continue
-            if self.line is not None and not self._is_head_reserved and not self.transport.is_closing():
-                self._reserve_segment(self.line, data)
+            if self.lines and not self._is_head_reserved and not self.transport.is_closing():
+                self._reserve_segment(data)
                 continue
             self._is_head_reserved = False
             self._queued_bytes -= len(data)
@@ -108,11 +125,13 @@ class Stream(asyncio.Protocol):
         else:
             self.transport.pause_reading()
 
-    def _reserve_segment(self, line: Line, data: memoryview) -> None:
-        segment, remainder = data[: line.segment_bytes], data[line.segment_bytes :]
+    def _reserve_segment(self, data: memoryview) -> None:
+        now = self.tunnel.loop.time()
+        segment_bytes = min(line.get_segment_bytes(now) for line in self.lines)
+        segment, remainder = data[:segment_bytes], data[segment_bytes:]
         if remainder:
             self._queue.appendleft((0.0, remainder))
-        self._queue.appendleft((line.reserve_time(len(segment), self.tunnel.loop.time()), segment))
+        self._queue.appendleft((max(line.reserve_time(len(segment), now) for line in self.lines), segment))
         self._is_head_reserved = True
 
     def _handle_timer(self) -> None:
@@ -181,7 +200,8 @@ class Network:
         self._list_pids = list_pids
         self._servers: list[asyncio.Server] = []
         self._partitions: list[frozenset[str]] = []
-        self._lines: dict[str, list[Line | None]] = {}
+        self._cuts: list[tuple[frozenset[str], str]] = []
+        self._limits: dict[str, list[Limit]] = {}
         self._new_tunnels: list[Tunnel] = []
         self._timer: asyncio.TimerHandle | None = None
 
@@ -196,27 +216,31 @@ class Network:
     def limit_bandwidth(
         self, node_name: str, uplink_bytes_per_s: float | None, downlink_bytes_per_s: float | None
     ) -> None:
-        """Limit the sum of the node's connections to coordinators. None is unlimited."""
-        self._lines[node_name] = [Line(rate) if rate else None for rate in (uplink_bytes_per_s, downlink_bytes_per_s)]
+        """Limit the sum of the node's connections, except those to key servers. None is unlimited."""
+        uplink, downlink = (Line(rate) if rate else None for rate in (uplink_bytes_per_s, downlink_bytes_per_s))
+        if uplink or downlink:
+            self._limits.setdefault(node_name, []).append(Limit(uplink, downlink, includes_key_delivery=False))
 
     def register_tunnel(self, tunnel: Tunnel) -> None:
         self.tunnels.add(tunnel)
-        if not self._partitions and not self._lines:
+        if not self._partitions and not self._cuts and not any(self._limits.values()):
             tunnel.set_open(True)
             return
         self._new_tunnels.append(tunnel)
         self._timer = self._timer or tunnel.loop.call_later(IDENTIFICATION_INTERVAL_S, self._admit_new_tunnels)
 
-    @contextlib.contextmanager
-    def hold_partition(self, node_names: frozenset[str]) -> Iterator[None]:
+    def hold_partition(self, node_names: frozenset[str]) -> contextlib.AbstractContextManager[None]:
         """Let `node_names` reach each other and no other process."""
-        self._partitions.append(node_names)
-        try:
-            self._update_tunnels(self.tunnels.difference(self._new_tunnels))
-            yield
-        finally:
-            self._partitions.remove(node_names)
-            self._update_tunnels(self.tunnels.difference(self._new_tunnels))
+        return self._hold_rule(self._partitions, node_names)
+
+    def hold_cut(self, node_names: frozenset[str], peer_name: str) -> contextlib.AbstractContextManager[None]:
+        """Cut only the routes between `node_names` and `peer_name`."""
+        return self._hold_rule(self._cuts, (node_names, peer_name))
+
+    def hold_bandwidth(self, node_name: str, bytes_per_s: float) -> contextlib.AbstractContextManager[None]:
+        """Limit the sum of all connections of the node, in each direction."""
+        limit = Limit(Line(bytes_per_s), Line(bytes_per_s), includes_key_delivery=True)
+        return self._hold_rule(self._limits.setdefault(node_name, []), limit)
 
     def close(self) -> None:
         if self._timer is not None:
@@ -225,6 +249,16 @@ class Network:
             server.close()
         for tunnel in list(self.tunnels):
             tunnel.abort()
+
+    @contextlib.contextmanager
+    def _hold_rule(self, rules: list[Rule], rule: Rule) -> Iterator[None]:
+        rules.append(rule)
+        try:
+            self._update_tunnels(self.tunnels.difference(self._new_tunnels))
+            yield
+        finally:
+            rules.remove(rule)
+            self._update_tunnels(self.tunnels.difference(self._new_tunnels))
 
     def _admit_new_tunnels(self) -> None:
         tunnels, self._new_tunnels, self._timer = self._new_tunnels, [], None
@@ -236,16 +270,31 @@ class Network:
         self._update_tunnels(self.tunnels.intersection(tunnels))
 
     def _update_tunnels(self, tunnels: Iterable[Tunnel]) -> None:
+        node_names = frozenset(self._limits).union(*self._partitions, *(side | {peer} for side, peer in self._cuts))
         names_by_inode: dict[int | None, str] = {
             inode: name
-            for name, pids in self._list_pids(frozenset(self._lines).union(*self._partitions)).items()
+            for name, pids in self._list_pids(node_names).items()
             for pid in pids
             for inode in list_socket_inodes(pid)
         }
         for tunnel in tunnels:
             tunnel.client_name = tunnel.client_name or names_by_inode.get(tunnel.client_inode)
-            if tunnel.client_name in self._lines and parse_role(tunnel.node_name) == "coordinator":
-                tunnel.server.line, tunnel.client.line = self._lines[tunnel.client_name]
-            tunnel.set_open(
-                all((tunnel.client_name in side) == (tunnel.node_name in side) for side in self._partitions)
+            client, server = tunnel.client_name, tunnel.node_name
+            is_key_delivery = parse_role(server) == "key_server"
+            tunnel.server.lines = self._list_lines(client, server, is_key_delivery)
+            tunnel.client.lines = self._list_lines(server, client, is_key_delivery)
+            is_partitioned = any((client in side) != (server in side) for side in self._partitions)
+            is_cut = any(
+                (client in side and server == peer) or (server in side and client == peer) for side, peer in self._cuts
             )
+            tunnel.set_open(not is_partitioned and not is_cut)
+
+    def _list_lines(self, sender_name: str | None, receiver_name: str | None, is_key_delivery: bool) -> list[Line]:
+        return [
+            line
+            for name, is_sender in ((sender_name, True), (receiver_name, False))
+            for limit in self._limits.get(name or "", ())
+            if (line := limit.uplink if is_sender else limit.downlink)
+            and sender_name != receiver_name
+            and (limit.includes_key_delivery or not is_key_delivery)
+        ]

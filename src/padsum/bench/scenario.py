@@ -1,12 +1,13 @@
 """Scenario files: a federation, its key supply and its faults. docs/scenarios.md describes every key."""
 
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, field
 
-from padsum.config.federation import choose_key_server_count
-from padsum.config.toml import Table, convert_table, merge_tables, read_table
+from padsum.config.federation import MAX_HOSPITAL_COUNT, choose_key_server_count
+from padsum.config.toml import Table, convert_table, merge_tables, parse_overrides, read_table
 
 MAX_DURATION_S = 365 * 86400
 
@@ -26,6 +27,8 @@ FaultAction = Literal[
     "restore_old_disk",
     "slow_training",
     "disk_full",
+    "slow_disk",
+    "slow_network",
     "clock_skew",
     "link_rate",
     "corrupt_key",
@@ -47,6 +50,8 @@ _ACTION_RULES: dict[FaultAction, tuple[tuple[str, ...], str | None]] = {
     "restore_old_disk": (_DISK_TARGETS, "age_s"),
     "slow_training": (("hospital",), "training_s"),
     "disk_full": (_DISK_TARGETS, None),
+    "slow_disk": (_DISK_TARGETS, "fsync_s"),
+    "slow_network": (_PROCESS_TARGETS, "bytes_per_s"),
     "clock_skew": (_DISK_TARGETS, "offset_s"),
     "link_rate": (("link", "hospital"), "factor"),
     "corrupt_key": (("link",), None),
@@ -60,7 +65,7 @@ class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
 
 class FederationSection(Section, frozen=True, kw_only=True):
-    hospitals: Annotated[int, Meta(ge=2, le=2000)] = 40
+    hospitals: Annotated[int, Meta(ge=2, le=MAX_HOSPITAL_COUNT)] = 40
     coordinators: Literal[3, 5] = 3
     key_servers: Annotated[int, Meta(ge=1, le=64)] | None = None  # The default depends on `hospitals`.
     parameters: Annotated[int, Meta(ge=1)] = 150_000
@@ -71,10 +76,20 @@ class NetworkSection(Section, frozen=True, kw_only=True):
     round_trip_ms: Annotated[float, Meta(ge=0, le=10_000)] = 0.0
     uplink_bytes_per_s: ByteRate | None = None  # Of each hospital, to all coordinators together. None is unlimited.
     downlink_bytes_per_s: ByteRate | None = None
+    bandwidth_sigma: Sigma = 0.0
+    coordinator_bytes_per_s: ByteRate | None = None  # Of each coordinator and aggregator node, in each direction.
+
+    def __post_init__(self) -> None:
+        if self.bandwidth_sigma and not (self.uplink_bytes_per_s or self.downlink_bytes_per_s):
+            raise ValueError(f"bandwidth_sigma={self.bandwidth_sigma} needs uplink_bytes_per_s or downlink_bytes_per_s")
 
     @property
     def needs_proxy(self) -> bool:
         return self != NetworkSection()
+
+    @property
+    def limits_bandwidth(self) -> bool:
+        return self != NetworkSection(round_trip_ms=self.round_trip_ms)
 
 
 class KeySection(Section, frozen=True, kw_only=True):
@@ -107,16 +122,23 @@ class Fault(Section, frozen=True, kw_only=True):
     offset_s: Annotated[float, Meta(ge=-MAX_DURATION_S, le=MAX_DURATION_S)] | None = None
     factor: Annotated[float, Meta(ge=0, le=1e6)] | None = None
     probability: Annotated[float, Meta(ge=0, le=1)] | None = None
+    fsync_s: Seconds | None = None
+    bytes_per_s: ByteRate | None = None
+    peer: Literal["leader", "follower", "key_server"] | None = None
 
     def __post_init__(self) -> None:
         valid_targets, required_key = _ACTION_RULES[self.action]
         if self.target not in valid_targets:
             raise ValueError(f"action={self.action!r} takes a target in {valid_targets}, not target={self.target!r}")
-        for key in ("age_s", "training_s", "offset_s", "factor", "probability"):
+        for key in ("age_s", "training_s", "offset_s", "factor", "probability", "fsync_s", "bytes_per_s"):
             if key == required_key and getattr(self, key) is None:
                 raise ValueError(f"action={self.action!r} requires the key {key}")
             if key != required_key and getattr(self, key) is not None:
                 raise ValueError(f"{key}={getattr(self, key)} has no meaning for action={self.action!r}")
+        if self.peer is not None and self.action != "partition":
+            raise ValueError(f"peer={self.peer!r} has no meaning for action={self.action!r}")
+        if self.peer == self.target == "leader":
+            raise ValueError('peer="leader" cannot be cut off from target="leader"')
         if 0 < self.repeat_every_s < 0.1:
             raise ValueError(f"repeat_every_s={self.repeat_every_s} must be 0 or at least 0.1")
         if self.indexes is not None:
@@ -202,6 +224,11 @@ class Scenario(Section, frozen=True, kw_only=True):
         hospital_count = self.federation.hospitals
         return [(hub_id, peer_id) for hub_id in range(self.hub_count) for peer_id in range(hub_id + 1, hospital_count)]
 
+    def get_proxied_targets(self) -> set[Target]:
+        """Return the targets and peers of the faults that act on the network."""
+        faults = [fault for fault in self.faults if fault.action in ("partition", "slow_network")]
+        return {fault.target for fault in faults} | {fault.peer for fault in faults if fault.peer is not None}
+
     def count_targets(self, target: Target) -> int:
         if target == "link":
             return len(self.list_links())
@@ -214,6 +241,15 @@ class Scenario(Section, frozen=True, kw_only=True):
         }[target]
 
 
-def read_scenario(path: Path, overrides: Table | None = None) -> Scenario:
-    """Read the scenario at `path`, with the keys of `overrides` replaced."""
-    return convert_table(merge_tables(read_table(path), overrides or {}), Scenario, path, path.parent)
+def read_scenario(path: Path, overrides: Table | None = None, assignments: Sequence[str] = ()) -> Scenario:
+    """Read the scenario at `path`. Each KEY=VALUE of `assignments` replaces a value or a whole table, in order.
+
+    The single keys of `overrides` are replaced last.
+    """
+    table = read_table(path)
+    for assignment in assignments:
+        removal: Any = None
+        for name in reversed(assignment.partition("=")[0].strip().split(".")):
+            removal = {name: removal}
+        table = merge_tables(merge_tables(table, removal), parse_overrides([assignment]))
+    return convert_table(merge_tables(table, overrides or {}), Scenario, path, path.parent)

@@ -13,6 +13,8 @@ class Stream(IntEnum):
     DROPOUT_RANKS = 5
     DROPOUTS = 6
     CORRUPTION = 7
+    BANDWIDTHS = 8
+    FAULT_PEERS = 9
 
 
 def create_generator(seed: int, stream: Stream, *indexes: int) -> np.random.Generator:

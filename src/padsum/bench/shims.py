@@ -1,4 +1,4 @@
-"""Process-wide replacements of the wall clock and of file writes, for the actions `clock_skew` and `disk_full`."""
+"""Process-wide replacements of the wall clock and of file writes, for `clock_skew`, `disk_full` and `slow_disk`."""
 
 import errno
 import os
@@ -30,7 +30,14 @@ class Disk:
         self._prefix = os.path.realpath(directory) + os.sep
         self._is_full = False
         self._is_installed = False
+        self._fsync_delay_s = 0.0
         self._fsync = os.fsync
+
+    def set_fsync_delay(self, delay_s: float) -> None:
+        """Make every fsync of this process block its thread for `delay_s` longer."""
+        self._fsync_delay_s = delay_s
+        if delay_s:
+            os.fsync = os.fdatasync = self._run_fsync  # type: ignore[assignment]
 
     def set_full(self, is_full: bool) -> None:
         self._is_full = is_full
@@ -38,7 +45,7 @@ class Disk:
         if is_full and not self._is_installed:
             self._is_installed = True
             sys.addaudithook(self._check_operation)
-            os.fsync = os.fdatasync = self._check_fsync  # type: ignore[assignment]
+            os.fsync = os.fdatasync = self._run_fsync  # type: ignore[assignment]
 
     def _check_operation(self, event: str, arguments: tuple[Any, ...]) -> None:
         if self._is_full and (event == "os.mkdir" or (event == "open" and arguments[2] & (os.O_WRONLY | os.O_RDWR))):
@@ -46,9 +53,11 @@ class Disk:
             if not isinstance(path, int) and not (event == "os.mkdir" and os.path.exists(path)):
                 self._check_path(os.fsdecode(path))
 
-    def _check_fsync(self, descriptor: int) -> None:
+    def _run_fsync(self, descriptor: int) -> None:
         if self._is_full and os.path.isfile(path := f"/proc/self/fd/{descriptor}"):
             self._check_path(path)
+        if delay_s := self._fsync_delay_s:
+            time.sleep(delay_s)
         self._fsync(descriptor)
 
     def _check_path(self, path: str) -> None:

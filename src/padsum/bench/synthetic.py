@@ -1,4 +1,4 @@
-"""The seeded parts of a scenario's workload: link rates, training times and random updates."""
+"""The seeded parts of a scenario's workload: link rates, bandwidths, training times and random updates."""
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,6 +14,14 @@ def draw_link_rates(scenario: Scenario) -> NDArray[np.float64]:
     generator = create_generator(scenario.seed, Stream.LINK_RATES)
     factors = generator.lognormal(0.0, scenario.key.rate_sigma, (hospital_count, hospital_count))
     return scenario.key.rate_bytes_per_s * np.triu(factors, 1)
+
+
+def draw_bandwidths(scenario: Scenario, hospital_id: int) -> tuple[float | None, float | None]:
+    """Return the hospital's uplink and downlink in bytes/s. None is unlimited."""
+    network = scenario.network
+    factor = create_generator(scenario.seed, Stream.BANDWIDTHS, hospital_id).lognormal(0.0, network.bandwidth_sigma)
+    uplink, downlink = network.uplink_bytes_per_s, network.downlink_bytes_per_s
+    return uplink and uplink * factor, downlink and downlink * factor
 
 
 def draw_training_duration(scenario: Scenario, hospital_id: int) -> float:

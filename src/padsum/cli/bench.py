@@ -150,12 +150,12 @@ def _read_scenario(
     assignments: list[str] | None,
 ) -> "Scenario":
     from padsum.bench.scenario import read_scenario
-    from padsum.config.toml import build_table, merge_tables, parse_overrides
+    from padsum.config.toml import build_table
     from padsum.datasets.preparation import PATIENT_ASSUMPTION
 
     rounds = {"scheme": scheme, "graph_degree": graph_degree}
     options = build_table({"seed": seed, "duration_s": duration_s, "rounds": rounds})
-    scenario = read_scenario(path, merge_tables(parse_overrides(assignments or ()), options))
+    scenario = read_scenario(path, options, assignments or ())
     if scenario.training.data is not None:
         _show_progress(PATIENT_ASSUMPTION)
     return scenario
