@@ -1,6 +1,6 @@
-"""Runs a small federation with a released commit until its job is half done, and records what that release reports.
+"""Runs a small federation with a released commit until a job is half done, and records what that release reports.
 
-`python -m tests.released.recording` rewrites ARCHIVE_PATH, which holds such a recording without its private keys.
+`python -m tests.released.recording COMMIT` rewrites that commit's archive, which holds no private key.
 """
 
 import contextlib
@@ -13,41 +13,42 @@ import subprocess
 import sys
 import tarfile
 import tempfile
+from dataclasses import dataclass
 from pathlib import Path
 
 from tests.support.waiting import wait_until
 
-RELEASED_COMMIT = "8813761"
-ARCHIVE_PATH = Path(__file__).with_name(f"{RELEASED_COMMIT}.tar.xz")
+FIRST_COMMIT, SECOND_COMMIT = RELEASED_COMMITS = ("8813761", "857656b")
 ARCHIVED_PATTERNS = (
     "backup",
     "dataset",
     "expected",
     "sample-images",
-    "federation/coordinator-0/audit",
-    "federation/hospital-0/audit",
+    "federation/*-0/audit",
     "federation/coordinator-0/data/replica",
+    "federation/coordinator-0/data/roster.json",
     "federation/hospital-0/data",
-    "federation/*-0/node.toml",
-    "federation/hospital-0/roster.json",
+    "federation/*-0/*.toml",
+    "federation/*-0/*.json",
+    "federation/operator-admin/node.toml",
+    "federation/operator-admin/roster.json",
+    "federation/authority/federation.toml",
+    "federation/authority/roster.json",
+    "federation/hospital-0/tls/authority.pem",
+    "federation/hospital-0/tls/certificate.pem",
 )
 FEDERATION = """
 hospital_count = 12
-rounds.interval_s = 0.3
+rounds.interval_s = 0.1
 key.initial_age_s = 900
 learning.data = "dataset"
-job = {rounds = 150, parameter_count = 1200, evaluation_interval = 5}
+job = {{name = "first", rounds = {round_count}, parameter_count = 1200, evaluation_interval = {evaluation_interval}}}
 """
+UNFINISHED_ROUND_COUNT = 150
 
 
-def extract_release(directory):
-    """Write the release's `src` into `directory`. Return False if this checkout lacks the commit."""
-    result = subprocess.run(
-        ["git", "archive", RELEASED_COMMIT, "src"], capture_output=True, cwd=ARCHIVE_PATH.parents[2]
-    )
-    if result.returncode == 0:
-        extract_archive(result.stdout, directory)
-    return result.returncode == 0
+def get_archive_path(commit):
+    return Path(__file__).with_name(f"{commit}.tar.xz")
 
 
 def extract_archive(content, directory):
@@ -56,68 +57,134 @@ def extract_archive(content, directory):
         archive.extractall(directory)
 
 
-def build_release_options(directory):
-    """Return the `subprocess` options with which Python imports the release from `directory`."""
-    return {"cwd": directory, "env": os.environ | {"PYTHONPATH": str(directory / "src")}}
+@dataclass
+class Release:
+    """Runs the commands of `commit` in `directory`."""
+
+    commit: str
+    directory: Path
+
+    def extract_source(self):
+        """Write the release's `src` into `directory`. Return False if this checkout lacks the commit."""
+        command = ["git", "archive", self.commit, "src"]
+        result = subprocess.run(command, capture_output=True, cwd=Path(__file__).parents[2])
+        if result.returncode == 0:
+            extract_archive(result.stdout, self.directory)
+        return result.returncode == 0
+
+    @property
+    def process_options(self):
+        """The `subprocess` options with which Python imports the release."""
+        return {"cwd": self.directory, "env": os.environ | {"PYTHONPATH": str(self.directory / "src")}}
+
+    def run_command(self, arguments, output_name=None):
+        """Return the command's output, and store it as expected/`output_name`."""
+        command = [sys.executable, "-m", "padsum", *arguments.split()]
+        output = subprocess.check_output(command, text=True, **self.process_options)
+        if output_name is not None:
+            (self.directory / "expected" / output_name).write_text(output)
+        return output
+
+    def get_status(self):
+        """Return {} while no coordinator answers."""
+        with contextlib.suppress(subprocess.CalledProcessError):
+            return json.loads(self.run_command("status federation --json"))
+        return {}
+
+    def wait_for_rounds(self, round_count):
+        expected_count = self.get_status().get("saved_round_count", 0) + round_count
+        wait_until(lambda: self.get_status().get("saved_round_count", 0) >= expected_count, "the release saves rounds")
+
+    def pause_job(self):
+        """Return the status after the last round has ended."""
+
+        def get_idle_status():
+            status = self.get_status()
+            return status if status["waiting_cause"] == "job" and not status.get("active_rounds") else None
+
+        self.run_command("job pause federation")
+        return wait_until(get_idle_status, "the last round has ended")
+
+    @contextlib.contextmanager
+    def start_federation(self):
+        command = [sys.executable, "-m", "padsum", "up", "federation"]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL, **self.process_options) as process:
+            try:
+                yield
+            finally:
+                process.send_signal(signal.SIGINT)
+
+
+def record_finished_job(release):
+    """Record what 0.2.0 has added: a job's final results, a roster with a revocation, and a site's own files."""
+    run_command = release.run_command
+    run_command("job wait federation --timeout 400")
+    run_command("history federation --json", "finished-history.json")
+    run_command("report federation --json", "finished-report.json")
+    run_command("export federation -o expected/finished-model.safetensors")
+    run_command("export federation --best -o expected/finished-best.safetensors")
+    run_command("predict expected/finished-best.safetensors sample-images --workers 1", "finished-predictions.csv")
+    run_command("member add-operator federation former")
+    run_command("member remove federation operator-former")
+    run_command("site set federation/hospital-0 --no-proxy kme.example.org")
+    run_command("site pause federation/hospital-0")
+    run_command("site resume federation/hospital-0")
 
 
 @contextlib.contextmanager
-def record_federation(directory, image_count=40):
-    """Create the paths of ARCHIVED_PATTERNS in `directory`, which holds the release's `src`.
+def record_federation(release, image_count=40, finished_round_count=20, job_options=""):
+    """Create the paths of ARCHIVED_PATTERNS. The unfinished job runs until the block ends.
 
-    Yield a function that runs a command of the release. The job runs until the block ends.
+    With SECOND_COMMIT it follows a job of `finished_round_count` rounds, and is started with `job_options`.
     """
-    command = [sys.executable, "-m", "padsum"]
-    options = build_release_options(directory)
-
-    def run_release(arguments):
-        return subprocess.check_output(command + arguments.split(), text=True, **options)
-
-    def count_saved_rounds():
-        with contextlib.suppress(subprocess.CalledProcessError):
-            return json.loads(run_release("status federation --json"))["saved_round_count"]
-        return 0
-
-    expected_directory = directory / "expected"
-    expected_directory.mkdir()
-    run_release(f"data synthesize images --images {image_count}")
-    run_release("data import images --output dataset --workers 1")
+    directory, run_command, is_first = release.directory, release.run_command, release.commit == FIRST_COMMIT
+    (directory / "expected").mkdir()
+    run_command(f"data synthesize images --images {image_count}")
+    run_command("data import images --output dataset --workers 1" + ("" if is_first else " --one-image-per-patient"))
     (directory / "sample-images").mkdir()
     for path in sorted((directory / "images").rglob("*.png"))[:3]:
         shutil.copy(path, directory / "sample-images")
-    (directory / "federation.toml").write_text(FEDERATION)
-    run_release("init federation.toml --output federation")
-    with subprocess.Popen([*command, "up", "federation"], stdout=subprocess.DEVNULL, **options) as process:
-        try:
-            wait_until(lambda: count_saved_rounds() >= 12, "the release has saved 12 rounds")
-            run_release("job pause federation")
-            (expected_directory / "status.json").write_text(status := run_release("status federation --json"))
-            (expected_directory / "history.json").write_text(run_release("history federation --json"))
-            round_id = json.loads(status)["version_round_id"]
-            run_release("export federation -o expected/model.safetensors")
-            run_release(f"export federation --aggregate {round_id} -o expected/aggregate.safetensors")
-            predictions = run_release("predict expected/model.safetensors sample-images --workers 1")
-            (expected_directory / "predictions.csv").write_text(predictions)
-            run_release("backup federation backup")
-            saved_count = count_saved_rounds()
-            run_release("job resume federation")
-            wait_until(lambda: count_saved_rounds() > saved_count, "a round after the backup is saved")
-            yield run_release
-        finally:
-            process.send_signal(signal.SIGINT)
+    round_count = UNFINISHED_ROUND_COUNT if is_first else finished_round_count
+    evaluation_interval = 5 if is_first else round_count // 3
+    federation_text = FEDERATION.format(round_count=round_count, evaluation_interval=evaluation_interval)
+    (directory / "federation.toml").write_text(federation_text)
+    run_command("init federation.toml --output federation")
+    with release.start_federation():
+        release.wait_for_rounds(12)
+        if not is_first:
+            record_finished_job(release)
+            run_command(
+                f"job start federation --set name=second --set rounds={UNFINISHED_ROUND_COUNT} "
+                f"--set parameter_count=1200 --set evaluation_interval=10 {job_options}"
+            )
+            release.wait_for_rounds(12)
+        round_id = release.pause_job()["version_round_id"]
+        run_command("status federation --json", "status.json")
+        run_command("history federation --json", "history.json")
+        run_command("export federation -o expected/model.safetensors")
+        run_command(f"export federation --aggregate {round_id} -o expected/aggregate.safetensors")
+        run_command("predict expected/model.safetensors sample-images --workers 1", "predictions.csv")
+        if not is_first:
+            run_command("job list federation --json", "jobs.json")
+        run_command("backup federation backup")
+        run_command("job resume federation")
+        release.wait_for_rounds(1)
+        yield
 
 
-def write_archive():
-    with tempfile.TemporaryDirectory() as name, tarfile.open(ARCHIVE_PATH, "w:xz") as archive:
-        directory = Path(name)
-        if not extract_release(directory):
-            raise SystemExit(f"this checkout lacks commit {RELEASED_COMMIT}")
-        with record_federation(directory):
+def write_archive(commit):
+    with tempfile.TemporaryDirectory() as name, tarfile.open(get_archive_path(commit), "w:xz") as archive:
+        release = Release(commit, Path(name))
+        if not release.extract_source():
+            raise SystemExit(f"this checkout lacks commit {commit}")
+        # The 100th round has a checkpoint, and these options make a hospital store its accumulated updates.
+        job_options = "--set coordinate_fraction=0.5 --set optimizer=adam"
+        with record_federation(release, 40 if commit == FIRST_COMMIT else 400, 105, job_options):
             pass
         for pattern in ARCHIVED_PATTERNS:
-            for path in sorted(directory.glob(pattern)):
-                archive.add(path, path.relative_to(directory))
+            for path in sorted(release.directory.glob(pattern)):
+                archive.add(path, path.relative_to(release.directory))
 
 
 if __name__ == "__main__":
-    write_archive()
+    write_archive(sys.argv[1])

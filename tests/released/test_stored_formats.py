@@ -1,26 +1,62 @@
-"""The current code opens everything that the release stored, and gets the release's own results from it."""
+"""The current code opens everything that each release stored, and gets that release's own results from it."""
 
 import csv
 import json
+import shutil
 
 import numpy as np
 import pytest
 import safetensors.numpy
 
 from padsum.audit.checker import verify_history
+from padsum.config.federation import load_federation
+from padsum.config.nodes import NodeConfig, load_node_config, read_latest_roster, read_roster
+from padsum.config.site import read_consent, read_site_settings
 from padsum.datasets.dataset import load_dataset
+from padsum.hospital.model_store import list_model_paths, read_model
+from padsum.hospital.sent_log import iterate_records, read_totals
 from padsum.hospital.state import read_state
+from padsum.learning.model import load_model
 from padsum.learning.privacy.budget import LEDGER_NAME
 from padsum.learning.privacy.ledger import PrivacyLedger
 from padsum.learning.weights import load_weights
-from tests.released.recording import ARCHIVE_PATH, extract_archive
+from padsum.operations.limits import check_limits, read_accepted_limits
+from tests.released.recording import RELEASED_COMMITS, SECOND_COMMIT, extract_archive, get_archive_path
 from tests.support.cluster import run_padsum
 
 
+@pytest.fixture(params=RELEASED_COMMITS)
+def commit(request):
+    return request.param
+
+
 @pytest.fixture
-def release_directory(tmp_path):
-    extract_archive(ARCHIVE_PATH.read_bytes(), tmp_path)
+def release_directory(tmp_path, commit):
+    extract_archive(get_archive_path(commit).read_bytes(), tmp_path)
     return tmp_path
+
+
+only_second_release = pytest.mark.parametrize("commit", [SECOND_COMMIT])
+
+
+def read_expected(release_directory, name):
+    return json.loads((release_directory / "expected" / name).read_text())
+
+
+def read_probabilities(text):
+    return {row[0]: float(row[-1]) for row in list(csv.reader(text.splitlines()))[1:]}
+
+
+def assert_contains(actual, expected):
+    """Compare JSON values. `actual` may have further keys, and its numbers may differ by rounding."""
+    if isinstance(expected, dict):
+        for key, value in expected.items():
+            assert_contains(actual[key], value)
+    elif isinstance(expected, list):
+        for actual_item, expected_item in zip(actual, expected, strict=True):
+            assert_contains(actual_item, expected_item)
+    else:
+        assert actual == (pytest.approx(expected) if isinstance(expected, float) else expected)
 
 
 def test_backup_exports_the_recorded_model_and_aggregate(release_directory):
@@ -37,24 +73,22 @@ def test_backup_exports_the_recorded_model_and_aggregate(release_directory):
 
 def test_archive_holds_no_private_key(release_directory):
     paths = [path for path in release_directory.rglob("*") if path.is_file()]
-    assert not [path for path in paths if "key" in path.name or b"PRIVATE KEY" in path.read_bytes()]
+    assert not [path for path in paths if path.suffix == ".key" or b"PRIVATE KEY" in path.read_bytes()]
 
 
 def test_model_gives_the_same_predictions(release_directory, monkeypatch):
-    def read_probabilities(text):
-        return {row[0]: float(row[-1]) for row in list(csv.reader(text.splitlines()))[1:]}
-
     monkeypatch.chdir(release_directory)
     result = run_padsum("predict", "expected/model.safetensors", "sample-images", "--workers", 1)
     expected_probabilities = read_probabilities((release_directory / "expected/predictions.csv").read_text())
     assert read_probabilities(result.stdout) == pytest.approx(expected_probabilities, abs=1e-3)
 
 
-def test_dataset_keeps_every_image(release_directory):
+def test_dataset_keeps_every_image(release_directory, commit):
     dataset = load_dataset(release_directory / "dataset")
     features = np.concatenate([split.features for split in (dataset.train, dataset.validation, dataset.test)])
-    assert features.shape == (40, 576)
-    assert len(np.unique(features, axis=0)) == 40
+    image_count = 400 if commit == SECOND_COMMIT else 40
+    assert features.shape == (image_count, 576)
+    assert len(np.unique(features, axis=0)) == image_count
 
 
 def test_hospital_keeps_its_version(release_directory):
@@ -65,13 +99,14 @@ def test_hospital_keeps_its_version(release_directory):
 def test_ledger_keeps_every_cost_when_it_is_rewritten(release_directory):
     path = release_directory / "federation/hospital-0/data" / LEDGER_NAME
     expected_costs = json.loads(path.read_text())["costs"]
-    assert set(expected_costs) == {"train", "validation"}
+    assert set(expected_costs) >= {"train", "validation"}
+    expected_costs["test"] = expected_costs.get("test", {}) | {"later-job": 0.1}
     PrivacyLedger(path).reserve_cost("test", "later-job", 0.1, 0.1)
     ledger = PrivacyLedger(path)
-    assert ledger.get_lifetime_cost("test") == 0.1
     for split, costs in expected_costs.items():
-        [(job_id, cost)] = costs.items()
-        assert ledger.get_job_cost(split, job_id) == ledger.get_lifetime_cost(split) == cost > 0
+        assert ledger.get_lifetime_cost(split) == pytest.approx(sum(costs.values()), rel=1e-12) != 0
+        for job_id, cost in costs.items():
+            assert ledger.get_job_cost(split, job_id) == cost
 
 
 def test_audit_log_and_round_log_verify(release_directory):
@@ -79,3 +114,72 @@ def test_audit_log_and_round_log_verify(release_directory):
     assert verification.violations == []
     assert not [gap for gap in verification.gaps if "unreadable" in gap or "malformed" in gap]
     assert min(verification.promises[promise].checked_count for promise in ("P3", "P7")) >= 12
+
+
+def test_bundles_open(release_directory):
+    for name in ("hospital-0", "coordinator-0", "key-server-0"):
+        directory = release_directory / "federation" / name
+        if not (directory / "roster.json").exists():
+            shutil.copy(directory.with_name("hospital-0") / "roster.json", directory)
+        config = load_node_config(directory, NodeConfig)
+        assert (config.name, len(config.roster.hospitals)) == (name, 12)
+
+
+@only_second_release
+def test_roster_keeps_its_signature_and_revocation(release_directory):
+    directory = release_directory / "federation"
+    for name in ("hospital-0", "coordinator-0", "operator-admin"):
+        config = load_node_config(directory / name, NodeConfig)
+        signed_roster = read_latest_roster(config)
+        assert signed_roster == read_roster(directory / "authority/roster.json", config.authority_public_key)
+        assert (signed_roster.roster.version, len(signed_roster.roster.revoked_keys)) == (2, 1)
+    assert load_federation(directory / "authority/federation.toml").job.name == "first"
+
+
+@only_second_release
+def test_initial_job_keeps_its_signature(release_directory):
+    assert load_node_config(release_directory / "federation/coordinator-0", NodeConfig).load_signed_job() is not None
+
+
+@only_second_release
+def test_site_keeps_its_files(release_directory):
+    config = load_node_config(release_directory / "federation/hospital-0", NodeConfig)
+    assert read_site_settings(config.bundle_directory).no_proxy == "kme.example.org"
+    assert read_consent(config.bundle_directory).state == "active"
+    assert read_accepted_limits(config.bundle_directory) is not None
+    assert check_limits(config) is None
+    records = list(iterate_records(config.data_directory))
+    assert None not in records
+    assert read_totals(config.data_directory).update_count == sum(record.kind == "update" for record in records) > 100
+    models = [load_model(read_model(path)) for path in list_model_paths(config.data_directory).values()]
+    assert [model.job.name for model in models] == ["first", "second"]
+
+
+@only_second_release
+@pytest.mark.parametrize("source_name", ["backup", "federation/hospital-0"])
+def test_finished_job_keeps_its_models_and_history(release_directory, source_name):
+    source_directory, output_path = release_directory / source_name, release_directory / "output.safetensors"
+    for expected_name, options in (("finished-model", []), ("finished-best", ["--best"])):
+        run_padsum("export", source_directory, "--job", "first", *options, "-o", output_path, "--overwrite")
+        expected_weights = load_weights(release_directory / f"expected/{expected_name}.safetensors")
+        np.testing.assert_array_equal(load_weights(output_path).parameters, expected_weights.parameters)
+    history = json.loads(run_padsum("history", source_directory, "--job", "first", "--json").stdout)
+    assert_contains(history, read_expected(release_directory, "finished-history.json"))
+
+
+@only_second_release
+def test_backup_lists_the_jobs_and_reports_the_finished_one(release_directory):
+    jobs = json.loads(run_padsum("job", "list", release_directory / "backup", "--json").stdout)
+    assert_contains(jobs, read_expected(release_directory, "jobs.json"))
+    report = json.loads(run_padsum("report", release_directory / "backup", "--job", 1, "--json").stdout)
+    expected_report = read_expected(release_directory, "finished-report.json")
+    assert expected_report["test_metrics"]
+    assert_contains(report, expected_report)
+
+
+@only_second_release
+def test_calibrated_model_gives_the_same_predictions(release_directory, monkeypatch):
+    monkeypatch.chdir(release_directory)
+    result = run_padsum("predict", "expected/finished-best.safetensors", "sample-images", "--workers", 1)
+    expected_probabilities = read_probabilities((release_directory / "expected/finished-predictions.csv").read_text())
+    assert read_probabilities(result.stdout) == pytest.approx(expected_probabilities, abs=1e-3)

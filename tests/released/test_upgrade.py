@@ -13,7 +13,7 @@ import safetensors.numpy
 
 from padsum.learning.privacy.budget import LEDGER_NAME
 from padsum.learning.weights import load_weights
-from tests.released.recording import RELEASED_COMMIT, build_release_options, extract_release, record_federation
+from tests.released.recording import FIRST_COMMIT, Release, record_federation
 from tests.support.cluster import run_padsum
 from tests.support.waiting import wait_until
 
@@ -79,18 +79,13 @@ def start_padsum(*arguments, log_path, **options):
 def stopped_release(tmp_path_factory):
     """The directory after the changelog's first step, with the release's last status and its exports."""
     directory = tmp_path_factory.mktemp("release")
-    if not extract_release(directory):
-        pytest.skip(f"this checkout lacks commit {RELEASED_COMMIT}")
-    with record_federation(directory, image_count=1000) as run_release:
-
-        def get_paused_status():
-            status = json.loads(run_release("status federation --json"))
-            return status if status["waiting_cause"] == "job" else None
-
-        run_release("job pause federation")
-        status = wait_until(get_paused_status, "the last round has ended")
-        run_release("backup federation backup")
-        options = build_release_options(directory)
+    release = Release(FIRST_COMMIT, directory)
+    if not release.extract_source():
+        pytest.skip(f"this checkout lacks commit {release.commit}")
+    with record_federation(release, image_count=1000):
+        status = release.pause_job()
+        release.run_command("backup federation backup")
+        options = release.process_options
         exports = export_rounds("federation", directory / "exports", status["version_round_id"], **options)
     assert sum(name.startswith("aggregate") for name in exports) == status["saved_round_count"]
     assert sum(name.startswith("round") for name in exports) >= status["saved_round_count"]
@@ -104,7 +99,7 @@ def test_nodes_of_different_releases_name_the_cause(stopped_release, tmp_path):
     old_names, new_names = ["coordinator-2", "hospital-0"], ["coordinator-0", "coordinator-1", "hospital-1"]
     with ExitStack() as stack:
         for name in old_names + new_names:
-            options = build_release_options(directory) if name in old_names else {}
+            options = Release(FIRST_COMMIT, directory).process_options if name in old_names else {}
             role = name.rpartition("-")[0]
             stack.enter_context(start_padsum(role, federation_directory / name, log_path=tmp_path / name, **options))
         wait_until(
