@@ -94,6 +94,8 @@ def test_coordinator_is_replaced_at_new_address(cluster):
     wait_until(lambda: not cluster.get_status().replication.replicas[0].is_voter, "the absence is noticed")
 
     run_padsum("move-coordinator", cluster.directory, 0, address)
+    roster_version = cluster.wait_for_rounds(2).roster_version
+    assert roster_version == cluster.load_operator_config().roster.version
     for name, node in cluster.nodes.items():
         if name.startswith(("hospital", "coordinator")):
             node.kill()

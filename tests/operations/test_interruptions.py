@@ -5,7 +5,8 @@ import contextlib
 import pytest
 
 from padsum.config.address import Address
-from padsum.config.federation import Federation, HospitalSpec, OperatorSpec
+from padsum.config.endpoints import get_coordinator_addresses
+from padsum.config.federation import AggregatorSpec, Federation, HospitalSpec, OperatorSpec
 from padsum.config.nodes import HospitalConfig, NodeConfig, load_node_config
 from padsum.errors import ConfigError
 from padsum.operations import membership, renewal
@@ -45,7 +46,7 @@ def summarize_federation(directory):
     for config in configs:
         assert config.is_revoked(roster) == (config.name not in renewal.list_member_names(authority))
         if isinstance(config, HospitalConfig):
-            assert config.coordinator_addresses[0] == address
+            assert get_coordinator_addresses(config, roster)[0] == address
     return roster.version, address, *authority.list_issued_names(), *(config.name for config in configs)
 
 
@@ -55,6 +56,7 @@ def renew_coordinator(authority):
 
 COMMANDS = {
     "add": lambda authority: membership.add_hospital(authority, HospitalSpec()),
+    "add-aggregator": lambda authority: membership.add_aggregator(authority, AggregatorSpec()),
     "add-operator": lambda authority: membership.add_operator(authority, OperatorSpec(name="ada")),
     "remove": lambda authority: membership.remove_member(authority, "7"),
     "revoke": lambda authority: membership.remove_member(authority, "key-server-0"),

@@ -28,7 +28,8 @@ def provision_bundles(
     policy = federation.get_policy()
     print(
         f"Wrote {output_directory}: hospitals {len(federation.hospitals)}, "
-        f"coordinators {len(federation.coordinators)}, key servers {len(federation.key_servers)}, "
+        f"coordinators {len(federation.coordinators)}, aggregators {len(federation.aggregators)}, "
+        f"key servers {len(federation.key_servers)}, "
         f"operators {len(federation.operators) + len(federation.read_only_operators)}."
     )
     print(f"Policy: collusion_threshold {policy.collusion_threshold}, min_participants {policy.min_participants}.")

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from padsum.cli.arguments import FederationArgument, OperatorArgument
+from padsum.cli.member import OfflineOption, publish_members
 
 YesOption = Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")]
 
@@ -84,24 +85,29 @@ def move_coordinator(
     directory: FederationArgument,
     coordinator_id: Annotated[int, typer.Argument(metavar="ID", help="The coordinator's number.")],
     address: Annotated[str, typer.Argument(metavar="HOST:PORT", help="The address of its new machine.")],
+    offline: OfflineOption = False,
 ) -> None:
     """At the authority: give a coordinator's replacement a new address. With the old address this is not needed."""
     import padsum.operations.replacement as replacement
     from padsum.config.address import parse_address
     from padsum.errors import ConfigError
-    from padsum.operations.authority import load_authority
+    from padsum.operations.rosters import open_authority
 
     try:
         new_address = parse_address(address)
     except ValueError as error:
         raise ConfigError(f"address={address!r}: {error}") from None
-    spec = replacement.move_coordinator(load_authority(directory), coordinator_id, new_address)
+    spec = replacement.move_coordinator(open_authority(directory, is_offline=offline), coordinator_id, new_address)
     print(f"coordinator-{coordinator_id} is now at {spec.address}, with etcd at {spec.etcd_peer_address}.")
-    print(f'1. In each hospital\'s node.toml, set {coordinator_id} = "{spec.address}" in [coordinator_addresses].')
-    print(f"2. Give the other coordinators and the operators their node.toml from {directory}.")
-    print("3. Restart the hospitals, and then the other coordinators, one at a time.")
+    if offline:
+        print(f"First run: padsum member publish {directory}")
+    else:
+        publish_members(directory)
+    print("Hospitals and aggregators take the address from the roster, without a restart.")
+    print(f"1. Give the other coordinators their node.toml, and the operators their bundles, from {directory}.")
+    print("2. Restart the other coordinators, one at a time.")
     print(
-        f"4. Stop the old machine permanently, and start {directory / f'coordinator-{coordinator_id}'} on the new one."
+        f"3. Stop the old machine permanently, and start {directory / f'coordinator-{coordinator_id}'} on the new one."
     )
 
 

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from padsum.cli.arguments import FederationArgument
+from padsum.errors import ConfigError
 
 if TYPE_CHECKING:
     from padsum.config.nodes import NodeConfig
@@ -16,7 +17,7 @@ RequestOption = Annotated[
     Path | None, typer.Option("--request", help="From `padsum certificate request`. Default: generate the keys here.")
 ]
 MemberArgument = Annotated[
-    str, typer.Argument(help="A hospital's ID or name, or hospital-N, coordinator-N, key-server-N or operator-NAME.")
+    str, typer.Argument(help="A hospital's ID or name, or a bundle's name, such as aggregator-0 or operator-ada.")
 ]
 OfflineOption = Annotated[
     bool, typer.Option("--offline", help="Only sign the roster; send it later with `padsum member publish`.")
@@ -31,22 +32,35 @@ def add_member(
     data_path: Annotated[Path | None, typer.Option("--data", help="learning.data, as the site sees it.")] = None,
     assignments: Annotated[
         list[str] | None,
-        typer.Option("--set", metavar="KEY=VALUE", help="Another key of a [[hospital]] table, such as key_device."),
+        typer.Option("--set", metavar="KEY=VALUE", help="Another key of the node's table, such as key_device."),
+    ] = None,
+    is_aggregator: Annotated[bool, typer.Option("--aggregator", help="Add an aggregator node instead.")] = False,
+    address: Annotated[
+        str | None, typer.Option(metavar="HOST:PORT", help="The aggregator's address. Default: a free loopback port.")
     ] = None,
     offline: OfflineOption = False,
 ) -> None:
-    """Sign a roster with one more hospital, write its bundle, and send the roster to the cluster."""
-    from padsum.config.federation import HospitalSpec
+    """Sign a roster with one more hospital or aggregator, write its bundle, and send the roster to the cluster."""
+    from padsum.config.federation import AggregatorSpec, HospitalSpec
     from padsum.config.toml import build_table, convert_table, merge_tables, parse_overrides
-    from padsum.operations.membership import add_hospital
+    from padsum.operations.membership import add_aggregator, add_hospital
     from padsum.operations.rosters import open_authority
 
-    authority = open_authority(directory, is_offline=offline)
-    # `convert_table` makes only strings absolute. A relative path in node.toml would start at the bundle.
-    learning = build_table(authority.federation.learning) | ({"data": str(data_path)} if data_path else {})
-    table = {"name": name, "request": request_path, "learning": learning}
-    spec = convert_table(merge_tables(table, parse_overrides(assignments or ())), HospitalSpec, "member add")
-    config = add_hospital(authority, spec)
+    if is_aggregator and (name or data_path):
+        raise ConfigError("--name and --data apply to a hospital, not to --aggregator")
+    if address and not is_aggregator:
+        raise ConfigError(f"--address={address} needs --aggregator, because a hospital only dials out")
+    authority, overrides = open_authority(directory, is_offline=offline), parse_overrides(assignments or ())
+    spec: AggregatorSpec | HospitalSpec
+    if is_aggregator:
+        spec = convert_table({"address": address, "request": request_path} | overrides, AggregatorSpec, "member add")
+        config = add_aggregator(authority, spec)
+    else:
+        # `convert_table` makes only strings absolute. A relative path in node.toml would start at the bundle.
+        learning = build_table(authority.federation.learning) | ({"data": str(data_path)} if data_path else {})
+        table = {"name": name, "request": request_path, "learning": learning}
+        spec = convert_table(merge_tables(table, overrides), HospitalSpec, "member add")
+        config = add_hospital(authority, spec)
     print(f"Added {config.name} in roster version {config.roster.version}. Its bundle is {directory / config.name}.")
     _print_fingerprints(config, spec.request)
     if not offline:
@@ -74,7 +88,7 @@ def add_operator(
 
 @app.command("remove")
 def remove_member(directory: FederationArgument, member: MemberArgument, offline: OfflineOption = False) -> None:
-    """Remove a hospital, or revoke a coordinator, key server or operator, and send the roster to the cluster."""
+    """Remove a hospital, or revoke a server or operator, and send the roster to the cluster."""
     from padsum.operations import membership
     from padsum.operations.rosters import fetch_cluster_status, open_authority
 
@@ -124,13 +138,15 @@ def publish_members(directory: FederationArgument) -> None:
 
 @app.command("list")
 def list_members(directory: FederationArgument) -> None:
-    """Show the hospitals in the latest signed roster."""
+    """Show the hospitals and the servers' addresses in the latest signed roster."""
     from padsum.operations.authority import load_authority
 
     roster = load_authority(directory).read_roster().roster
     print(f"Roster version {roster.version} of {roster.federation_name}: {len(roster.hospitals)} hospitals")
     for member in roster.hospitals:
         print(f"{member.member_id:>5}  {member.name}")
+    for endpoint in roster.endpoints or ():
+        print(f"{endpoint.role}-{endpoint.node_id} at {endpoint.address}")
 
 
 def _print_fingerprints(config: "NodeConfig", request_path: Path | None) -> None:

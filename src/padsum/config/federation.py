@@ -1,7 +1,7 @@
 """The federation file, from which `padsum init` derives the configuration of every node."""
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -20,6 +20,7 @@ from padsum.scheduling.settings import RoundSettings
 
 FEDERATION_VERSION = 1
 MAX_HOSPITAL_COUNT = 4096
+MAX_AGGREGATOR_COUNT = 256
 COORDINATOR_COUNTS = (3, 5)
 HOSPITALS_PER_KEY_SERVER = 10
 MAX_DEFAULT_KEY_SERVER_COUNT = 8
@@ -53,6 +54,13 @@ class CoordinatorSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     request: Path | None = None
 
 
+class AggregatorSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    address: Address | None = None
+    listen_address: Address | None = None
+    metrics_address: Address | None = None
+    request: Path | None = None
+
+
 class KeyServerSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     address: Address | None = None
     listen_address: Address | None = None
@@ -81,6 +89,7 @@ class Federation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     name: Label = "padsum"
     hospital_count: Annotated[int, Meta(ge=1, le=MAX_HOSPITAL_COUNT)] | None = None
     coordinator_count: int | None = None
+    aggregator_count: Annotated[int, Meta(ge=0, le=MAX_AGGREGATOR_COUNT)] | None = None
     key_server_count: Annotated[int, Meta(ge=0, le=MAX_HOSPITAL_COUNT)] | None = None
     operators: Annotated[tuple[Label, ...], Meta(min_length=1)] = ("admin",)
     read_only_operators: tuple[Label, ...] = ()
@@ -93,6 +102,7 @@ class Federation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     job: JobSpec | None = None
     learning: LearningSettings = field(default_factory=LearningSettings)
     coordinators: tuple[CoordinatorSpec, ...] = field(default=(), name="coordinator")
+    aggregators: tuple[AggregatorSpec, ...] = field(default=(), name="aggregator")
     key_servers: tuple[KeyServerSpec, ...] = field(default=(), name="key_server")
     hospitals: tuple[HospitalSpec, ...] = field(default=(), name="hospital")
 
@@ -102,6 +112,7 @@ class Federation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         for table_name, count, specs in (
             ("hospital", self.hospital_count, self.hospitals),
             ("coordinator", self.coordinator_count, self.coordinators),
+            ("aggregator", self.aggregator_count, self.aggregators),
             ("key_server", self.key_server_count, self.key_servers),
         ):
             if count is not None and count < len(specs):
@@ -129,6 +140,9 @@ class Federation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         if self.coordinator_count is not None:
             return self.coordinator_count
         return len(self.coordinators) or COORDINATOR_COUNTS[0]
+
+    def get_aggregator_count(self) -> int:
+        return self.aggregator_count or len(self.aggregators)
 
     def get_key_server_count(self) -> int:
         if self.key_server_count is not None:
@@ -193,14 +207,15 @@ def load_federation(path: Path) -> Federation:
     return parse_federation(read_table(path), path, path.parent)
 
 
-def check_resolved_federation(federation: Federation) -> None:
-    _check_addresses(federation)
+def check_resolved_federation(federation: Federation, aggregator_ids: Collection[int]) -> None:
+    """`aggregator_ids` omits removed aggregators, whose addresses are free again."""
+    _check_addresses(federation, aggregator_ids)
     devices_by_hospital = dict(enumerate(spec.key_devices for spec in federation.hospitals))
     for hospital_id in filter(devices_by_hospital.get, devices_by_hospital):
         check_key_devices(hospital_id, devices_by_hospital, federation.key.hub_count)
 
 
-def _check_addresses(federation: Federation) -> None:
+def _check_addresses(federation: Federation, aggregator_ids: Collection[int]) -> None:
     """Refuse two servers on one port of one host, and a mix of loopback and remote addresses."""
     endpoints = [require_address(spec.address) for spec in federation.key_servers]
     host_local_endpoints = []
@@ -208,12 +223,16 @@ def _check_addresses(federation: Federation) -> None:
         endpoints += [require_address(spec.address), require_address(spec.etcd_peer_address)]
         for address in (spec.etcd_client_address, spec.dashboard_address):
             host_local_endpoints.append(Address(require_address(spec.address).host, require_address(address).port))
+    for aggregator in (federation.aggregators[aggregator_id] for aggregator_id in aggregator_ids):
+        endpoints.append(address := require_address(aggregator.address))
+        host_local_endpoints.append(Address(address.host, require_address(aggregator.metrics_address).port))
     _reject_duplicates("address", [str(address) for address in endpoints + host_local_endpoints])
     remote_addresses = [address for address in endpoints if not is_loopback(address)]
     if remote_addresses and len(remote_addresses) < len(endpoints):
         raise ConfigError(
             f'address = "{remote_addresses[0]}" is remote, but other servers have a loopback address or none; '
-            "set address in every [[coordinator]] and [[key_server]] table, or key_server_count = 0 with key devices"
+            "set address in every [[coordinator]], [[aggregator]] and [[key_server]] table, "
+            "or key_server_count = 0 with key devices"
         )
 
 

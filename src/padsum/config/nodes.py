@@ -176,6 +176,21 @@ class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
         return _read_dashboard_token(self.bundle_directory)
 
 
+class AggregatorConfig(NodeConfig, frozen=True, kw_only=True):
+    """An aggregator node adds masked uploads. It signs nothing, and needs nothing from its disk after a restart."""
+
+    role = "aggregator"
+
+    aggregator_id: NodeId
+    listen_address: Address
+    metrics_address: Address
+    coordinator_addresses: Annotated[dict[NodeId, Address], Meta(min_length=1)]
+
+    @property
+    def identity(self) -> Identity:
+        return Identity(self.role, str(self.aggregator_id))
+
+
 class KeyServerConfig(NodeConfig, frozen=True, kw_only=True):
     """Serves the links whose lower hospital ID is in [first_hospital_id, end_hospital_id); None has no upper end."""
 
@@ -224,7 +239,7 @@ class OperatorConfig(NodeConfig, frozen=True, kw_only=True):
 Config = TypeVar("Config", bound=NodeConfig)
 CONFIG_TYPES: dict[str, type[NodeConfig]] = {
     config_type.role: config_type
-    for config_type in (HospitalConfig, CoordinatorConfig, KeyServerConfig, OperatorConfig)
+    for config_type in (HospitalConfig, CoordinatorConfig, AggregatorConfig, KeyServerConfig, OperatorConfig)
 }
 
 
@@ -232,6 +247,8 @@ def list_listen_addresses(config: NodeConfig) -> dict[str, Address]:
     """Return the addresses that the node binds, by their key in node.toml."""
     if isinstance(config, KeyServerConfig):
         return {"listen_address": config.listen_address}
+    if isinstance(config, AggregatorConfig):
+        return {"listen_address": config.listen_address, "metrics_address": config.metrics_address}
     if isinstance(config, CoordinatorConfig):
         return {
             "listen_address": config.listen_address,
@@ -355,6 +372,10 @@ def load_hospital_config(bundle_directory: Path) -> HospitalConfig:
 
 def load_coordinator_config(bundle_directory: Path) -> CoordinatorConfig:
     return load_node_config(bundle_directory, CoordinatorConfig)
+
+
+def load_aggregator_config(bundle_directory: Path) -> AggregatorConfig:
+    return load_node_config(bundle_directory, AggregatorConfig)
 
 
 def load_key_server_config(bundle_directory: Path) -> KeyServerConfig:

@@ -26,7 +26,7 @@ from padsum.operations.provision import provision_federation
 from padsum.replication.etcd.installation import find_etcd
 
 LOG_DIRECTORY_NAME = "logs"
-DAEMON_ROLES = ("key-server", "coordinator", "hospital")
+DAEMON_ROLES = ("key-server", "coordinator", "aggregator", "hospital")
 _DAEMON_NAME_PATTERN = re.compile(rf"({'|'.join(DAEMON_ROLES)})-(\d+)")
 
 # Takes the role and the bundle directory, and returns the command line.

@@ -1,11 +1,13 @@
 """Completes a federation file: lists every node and chooses the omitted addresses."""
 
+from collections.abc import Callable, Collection, Iterable
 from itertools import chain
 
 from msgspec.structs import astuple, replace
 
 from padsum.config.address import LOOPBACK_HOST, Address, get_listen_address
 from padsum.config.federation import (
+    AggregatorSpec,
     CoordinatorSpec,
     Federation,
     HospitalSpec,
@@ -15,15 +17,23 @@ from padsum.config.federation import (
 )
 from padsum.errors import ConfigError
 from padsum.operations.ports import PortAllocator
+from padsum.protocol.roster import Endpoint, Roster
 
 
-def resolve_federation(federation: Federation, port_allocator: PortAllocator) -> Federation:
-    """Return `federation` with every node listed, and with every address and policy value set."""
+def resolve_federation(
+    federation: Federation, port_allocator: PortAllocator, aggregator_ids: Collection[int] | None = None
+) -> Federation:
+    """Return `federation` with every node listed, and with every address and policy value set.
+
+    `aggregator_ids` are the aggregators that are members, by default all.
+    """
     coordinators = [*federation.coordinators, *[CoordinatorSpec()] * federation.get_coordinator_count()]
+    aggregators = [*federation.aggregators, *[AggregatorSpec()] * federation.get_aggregator_count()]
     key_servers = [*federation.key_servers, *[KeyServerSpec()] * federation.get_key_server_count()]
     hospitals = [*federation.hospitals, *[HospitalSpec()] * federation.get_hospital_count()]
     # A configured port is free while its node is stopped, and must not be allocated to another.
-    for value in chain.from_iterable(map(astuple, (*federation.coordinators, *federation.key_servers))):
+    servers = (*federation.coordinators, *federation.aggregators, *federation.key_servers)
+    for value in chain.from_iterable(map(astuple, servers)):
         if isinstance(value, Address) and value.host == LOOPBACK_HOST:
             port_allocator.reserve_address(value)
     policy = federation.get_policy()
@@ -34,16 +44,22 @@ def resolve_federation(federation: Federation, port_allocator: PortAllocator) ->
         coordinators=tuple(
             _resolve_coordinator(spec, port_allocator) for spec in coordinators[: federation.get_coordinator_count()]
         ),
+        aggregators=tuple(
+            _resolve_aggregator(spec, port_allocator) for spec in aggregators[: federation.get_aggregator_count()]
+        ),
         key_servers=tuple(
             _resolve_key_server(spec, port_allocator) for spec in key_servers[: federation.get_key_server_count()]
         ),
         hospitals=tuple(hospitals[: federation.get_hospital_count()]),
     )
-    check_resolved_federation(resolved)
+    check_resolved_federation(resolved, range(len(resolved.aggregators)) if aggregator_ids is None else aggregator_ids)
     return resolved
 
 
-def _resolve_coordinator(spec: CoordinatorSpec, port_allocator: PortAllocator) -> CoordinatorSpec:
+def _choose_addresses(
+    spec: CoordinatorSpec | AggregatorSpec, port_allocator: PortAllocator
+) -> tuple[Address, Callable[[str, int], Address]]:
+    """Return the server's address, and a function from a host and a port offset to another address for it."""
     address = spec.address or port_allocator.allocate_address()
     # A listen address on loopback marks a local cluster behind proxies, whose neighbouring ports are not reserved.
     is_local = spec.address is None or (spec.listen_address or address).host == address.host == LOOPBACK_HOST
@@ -52,9 +68,24 @@ def _resolve_coordinator(spec: CoordinatorSpec, port_allocator: PortAllocator) -
         if is_local:
             return port_allocator.allocate_address()
         if address.port + port_offset > 65535:
-            raise ConfigError(f'coordinator.address = "{address}": the three ports after it are needed too')
+            raise ConfigError(f'address = "{address}": the server also needs port {address.port + port_offset}')
         return Address(host, address.port + port_offset)
 
+    return address, derive_address
+
+
+def _resolve_aggregator(spec: AggregatorSpec, port_allocator: PortAllocator) -> AggregatorSpec:
+    address, derive_address = _choose_addresses(spec, port_allocator)
+    return replace(
+        spec,
+        address=address,
+        listen_address=spec.listen_address or get_listen_address(address),
+        metrics_address=spec.metrics_address or derive_address(LOOPBACK_HOST, 1),
+    )
+
+
+def _resolve_coordinator(spec: CoordinatorSpec, port_allocator: PortAllocator) -> CoordinatorSpec:
+    address, derive_address = _choose_addresses(spec, port_allocator)
     etcd_peer_address = spec.etcd_peer_address or derive_address(address.host, 1)
     return replace(
         spec,
@@ -70,3 +101,19 @@ def _resolve_coordinator(spec: CoordinatorSpec, port_allocator: PortAllocator) -
 def _resolve_key_server(spec: KeyServerSpec, port_allocator: PortAllocator) -> KeyServerSpec:
     address = spec.address or port_allocator.allocate_address()
     return replace(spec, address=address, listen_address=spec.listen_address or get_listen_address(address))
+
+
+def update_endpoints(roster: Roster, federation: Federation, added_aggregator_ids: Iterable[int] = ()) -> Roster:
+    """Return `roster` with the addresses of `federation` for its coordinators and aggregators."""
+    previous = {(endpoint.role, endpoint.node_id): endpoint for endpoint in roster.endpoints or ()}
+    endpoints = [
+        Endpoint("coordinator", node_id, str(spec.address)) for node_id, spec in enumerate(federation.coordinators)
+    ] + [
+        Endpoint("aggregator", node_id, str(federation.aggregators[node_id].address))
+        for node_id in sorted(roster.aggregator_ids.union(added_aggregator_ids))
+    ]
+    for index, endpoint in enumerate(endpoints):
+        earlier = previous.get((endpoint.role, endpoint.node_id), endpoint)
+        former_addresses = {*earlier.former_addresses, earlier.address} - {endpoint.address}
+        endpoints[index] = replace(endpoint, former_addresses=tuple(sorted(former_addresses)))
+    return replace(roster, endpoints=tuple(endpoints))

@@ -31,7 +31,7 @@ from padsum.operations.certificates import (
 )
 from padsum.operations.transaction import Transaction, complete_transaction, open_transaction
 from padsum.protocol.operators import is_read_only
-from padsum.protocol.roster import Roster, SignedRoster, sign_roster
+from padsum.protocol.roster import ROSTER_FORMAT_VERSION, Roster, SignedRoster, sign_roster
 from padsum.protocol.signing import Signer, generate_signing_key
 from padsum.transport.pem import read_certificate, read_certificates, read_private_key
 
@@ -42,7 +42,7 @@ FEDERATION_FILE_NAME = "federation.toml"
 
 @dataclass(frozen=True)
 class Authority:
-    """`federation` is the resolved file at provisioning; later membership changes are in the roster alone."""
+    """`federation` is the resolved file with the servers' current addresses; the roster says who is still a member."""
 
     directory: Path
     federation: Federation
@@ -105,7 +105,10 @@ class Authority:
         return signed_roster
 
     def sign_next_roster(self, transaction: Transaction, roster: Roster) -> SignedRoster:
-        return self.sign_roster(transaction, msgspec.structs.replace(roster, version=roster.version + 1))
+        return self.sign_roster(
+            transaction,
+            msgspec.structs.replace(roster, version=roster.version + 1, format_version=ROSTER_FORMAT_VERSION),
+        )
 
     def read_hospital_spec(self, hospital_id: int) -> HospitalSpec:
         """Return a hospital's table: from the federation file, or as `padsum member add` has recorded it."""
@@ -119,6 +122,10 @@ class Authority:
         transaction.write_file(
             self.directory / ADDED_DIRECTORY_NAME / f"{hospital_id}.toml", encode_table(build_table(spec))
         )
+
+    def read_federation(self) -> Federation:
+        """Call inside a transaction that changes the file, because another command may have changed it meanwhile."""
+        return load_federation(self.directory / FEDERATION_FILE_NAME)
 
     def write_federation(self, transaction: Transaction, federation: Federation) -> None:
         transaction.write_file(self.directory / FEDERATION_FILE_NAME, encode_table(build_table(federation)))

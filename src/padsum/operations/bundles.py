@@ -16,6 +16,7 @@ from padsum.config.nodes import (
     ROSTER_FILE_NAME,
     SIGNING_KEY_FILE_NAME,
     TLS_DIRECTORY_NAME,
+    AggregatorConfig,
     CoordinatorConfig,
     CoordinatorPeer,
     EtcdSettings,
@@ -80,6 +81,8 @@ def build_node_config(authority: Authority, signed_roster: SignedRoster, identit
             return build_hospital_config(authority, signed_roster, identity.node_id, spec)
         case "coordinator":
             return _build_coordinator_config(authority, signed_roster, identity.node_id)
+        case "aggregator":
+            return _build_aggregator_config(authority, signed_roster, identity.node_id)
         case "key-server":
             return _build_key_server_config(authority, signed_roster, identity.node_id)
         case "operator":
@@ -130,6 +133,17 @@ def _build_coordinator_config(
     )
 
 
+def _build_aggregator_config(authority: Authority, signed_roster: SignedRoster, aggregator_id: int) -> AggregatorConfig:
+    spec = authority.federation.aggregators[aggregator_id]
+    return AggregatorConfig(
+        **_build_common_fields(authority, signed_roster, f"aggregator-{aggregator_id}"),
+        aggregator_id=aggregator_id,
+        listen_address=require_address(spec.listen_address),
+        metrics_address=require_address(spec.metrics_address),
+        coordinator_addresses=_get_coordinator_addresses(authority.federation),
+    )
+
+
 def _build_key_server_config(authority: Authority, signed_roster: SignedRoster, key_server_id: int) -> KeyServerConfig:
     federation = authority.federation
     spec = federation.key_servers[key_server_id]
@@ -170,6 +184,8 @@ def list_hosts(federation: Federation, identity: Identity) -> dict[str, list[str
             TLS_DIRECTORY_NAME: _list_address_hosts(spec.address, spec.dashboard_address),
             ETCD_TLS_DIRECTORY_NAME: _list_address_hosts(spec.etcd_peer_address, spec.etcd_client_address),
         }
+    if identity.role == "aggregator":
+        return {TLS_DIRECTORY_NAME: _list_address_hosts(federation.aggregators[identity.node_id].address)}
     if identity.role == "key-server":
         return {TLS_DIRECTORY_NAME: _list_address_hosts(federation.key_servers[identity.node_id].address)}
     return {TLS_DIRECTORY_NAME: []}

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import Self, TypeVar
 
 from padsum.clock import get_monotonic_time
+from padsum.config.endpoints import get_coordinator_addresses
 from padsum.config.nodes import OperatorConfig
 from padsum.coordinator import requests
 from padsum.coordinator.maintenance_requests import GetReplicationStatus
@@ -55,7 +56,7 @@ class OperatorClient:
         context = create_client_context(config.credentials)
         self.coordinators = {
             coordinator_id: RpcClient(address, context, Identity("coordinator", str(coordinator_id)))
-            for coordinator_id, address in config.coordinator_addresses.items()
+            for coordinator_id, address in get_coordinator_addresses(config, config.roster).items()
         }
 
     async def __aenter__(self) -> Self:

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from padsum.config.address import Address
 from padsum.config.nodes import (
+    AggregatorConfig,
     CoordinatorConfig,
     HospitalConfig,
     NodeConfig,
@@ -21,6 +22,7 @@ from padsum.config.nodes import (
     check_secret_permissions,
     list_listen_addresses,
     load_node_config,
+    read_latest_roster,
 )
 from padsum.config.site import read_consent, read_site_settings
 from padsum.datasets.dataset import check_patients, load_dataset
@@ -30,7 +32,7 @@ from padsum.learning.job import BUILTIN_TRAINER
 from padsum.operations.client import OperatorClient
 from padsum.operations.limits import check_limits
 from padsum.operations.ports import can_listen
-from padsum.operations.probes import probe_coordinators
+from padsum.operations.probes import DialingConfig, probe_aggregators, probe_coordinators
 from padsum.operations.renewal import check_credentials
 from padsum.replication.etcd.installation import find_etcd
 from padsum.replication.etcd.versions import describe_version_problems, parse_version, read_etcd_version
@@ -82,7 +84,7 @@ def check_bundle(
 
     can_connect = run_check("certificates", lambda: _check_certificates(config)) and not is_offline
     run_check("secrets", lambda: _check_secrets(config))
-    if not isinstance(config, OperatorConfig):
+    if not isinstance(config, OperatorConfig | AggregatorConfig):
         run_check("disk", lambda: _check_disk(config))
     if list_listen_addresses(config):
         run_check("ports", lambda: _check_ports(config))
@@ -91,8 +93,10 @@ def check_bundle(
     if isinstance(config, HospitalConfig):
         run_check("privacy", lambda: _check_privacy(config))
         run_check("data", lambda: _check_data(config))
-    if can_connect and isinstance(config, HospitalConfig | CoordinatorConfig | OperatorConfig):
+    if can_connect and isinstance(config, DialingConfig):
         run_check("coordinators", lambda: asyncio.run(_check_coordinators(config)))
+    if can_connect and isinstance(config, HospitalConfig) and read_latest_roster(config).roster.aggregator_ids:
+        run_check("aggregators", lambda: asyncio.run(_check_aggregators(config)))
     if can_connect and isinstance(config, OperatorConfig):
         run_check("etcd", lambda: asyncio.run(_check_etcd_versions(config)))
     if can_connect and isinstance(config, HospitalConfig):
@@ -194,12 +198,18 @@ def _check_data(config: HospitalConfig) -> Outcome:
     return "ok" if len(dataset.train) else "failure", detail
 
 
-async def _check_coordinators(config: HospitalConfig | CoordinatorConfig | OperatorConfig) -> Outcome:
+async def _check_coordinators(config: DialingConfig) -> Outcome:
     results = await probe_coordinators(config)
+    # One coordinator has to be the first to start.
+    return _summarize_probes(results, isinstance(config, CoordinatorConfig) or results.count(None) > len(results) / 2)
+
+
+async def _check_aggregators(config: NodeConfig) -> Outcome:
+    # Every coordinator is an aggregator too.
+    return _summarize_probes(await probe_aggregators(config), can_run=True)
+
+
+def _summarize_probes(results: list[str | None], can_run: bool) -> Outcome:
     problems = [problem for problem in results if problem is not None]
     detail = "; ".join([f"{len(results) - len(problems)} of {len(results)} reachable", *problems])
-    if not problems:
-        return "ok", detail
-    # One coordinator has to be the first to start.
-    can_run = isinstance(config, CoordinatorConfig) or len(problems) < len(results) / 2
-    return "warning" if can_run else "failure", detail
+    return "ok" if not problems else "warning" if can_run else "failure", detail

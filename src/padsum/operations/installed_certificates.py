@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from datetime import datetime
 
-from padsum.config.nodes import TLS_DIRECTORY_NAME, HospitalConfig, NodeConfig, OperatorConfig
+from padsum.config.nodes import TLS_DIRECTORY_NAME, AggregatorConfig, HospitalConfig, NodeConfig, OperatorConfig
 from padsum.coordinator.requests import GetPeerExpiryTimes
 from padsum.errors import PadsumError
 from padsum.operations.authority import Authority
@@ -18,7 +18,11 @@ from padsum.transport.tls import Identity, create_client_context
 
 async def present_certificates(configs: list[NodeConfig]) -> None:
     """Show newly installed certificates to the coordinators, because a daemon's next handshake may be weeks away."""
-    probes = [probe_coordinators(config) for config in configs if isinstance(config, HospitalConfig | OperatorConfig)]
+    probes = [
+        probe_coordinators(config)
+        for config in configs
+        if isinstance(config, HospitalConfig | AggregatorConfig | OperatorConfig)
+    ]
     with contextlib.suppress(TimeoutError):
         await asyncio.wait_for(asyncio.gather(*probes), STATUS_TIMEOUT_S)
 

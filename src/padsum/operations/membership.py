@@ -1,12 +1,19 @@
 """Changes of the members and of their keys, made where the authority's keys are. Each is one transaction."""
 
+import dataclasses
 import re
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
-from padsum.config.federation import MAX_HOSPITAL_COUNT, HospitalSpec, OperatorSpec
+from padsum.config.federation import (
+    MAX_AGGREGATOR_COUNT,
+    MAX_HOSPITAL_COUNT,
+    AggregatorSpec,
+    HospitalSpec,
+    OperatorSpec,
+)
 from padsum.config.key_devices import check_key_devices
 from padsum.config.nodes import (
     CONFIG_FILE_NAME,
@@ -18,6 +25,7 @@ from padsum.config.nodes import (
     load_node_config,
 )
 from padsum.errors import ConfigError
+from padsum.operations.addresses import resolve_federation, update_endpoints
 from padsum.operations.authority import ADDED_DIRECTORY_NAME, FEDERATION_FILE_NAME, Authority
 from padsum.operations.bundles import (
     NodeKeys,
@@ -29,6 +37,7 @@ from padsum.operations.bundles import (
     write_bundle,
 )
 from padsum.operations.enrolment import PENDING_DIRECTORY_NAME, REQUEST_FILE_NAME
+from padsum.operations.ports import PortAllocator
 from padsum.operations.renewal import list_member_names
 from padsum.protocol.operators import compute_key_digest, compute_public_key_digest, is_read_only
 from padsum.protocol.roster import Member, Roster
@@ -57,6 +66,24 @@ def add_hospital(authority: Authority, spec: HospitalSpec) -> HospitalConfig:
     return config
 
 
+def add_aggregator(authority: Authority, spec: AggregatorSpec) -> NodeConfig:
+    """Sign a roster with one more aggregator node, and write its bundle. A removed one keeps its ID and its table."""
+    with authority.open_transaction() as transaction, PortAllocator() as port_allocator:
+        roster, federation = authority.read_roster().roster, authority.read_federation()
+        if (aggregator_id := len(federation.aggregators)) >= MAX_AGGREGATOR_COUNT:
+            raise ConfigError(f"aggregator_id={aggregator_id} is above the limit of {MAX_AGGREGATOR_COUNT - 1}")
+        keys = _create_unrevoked_keys(roster, spec.request)
+        federation = replace(federation, aggregator_count=None, aggregators=(*federation.aggregators, spec))
+        federation = resolve_federation(federation, port_allocator, roster.aggregator_ids | {aggregator_id})
+        authority = dataclasses.replace(authority, federation=federation)
+        authority.write_federation(transaction, federation)
+        signed_roster = authority.sign_next_roster(transaction, update_endpoints(roster, federation, [aggregator_id]))
+        config = build_node_config(authority, signed_roster, Identity("aggregator", str(aggregator_id)))
+        _require_no_bundle(config)
+        write_bundle(transaction, authority, config, keys)
+    return config
+
+
 def add_operator(authority: Authority, spec: OperatorSpec) -> OperatorConfig:
     """Write the bundle of a new operator. Its certificate alone admits it, so the roster does not change."""
     with authority.open_transaction() as transaction:
@@ -72,7 +99,7 @@ def add_operator(authority: Authority, spec: OperatorSpec) -> OperatorConfig:
 
 
 def remove_member(authority: Authority, reference: str) -> Identity:
-    """Sign a roster that drops a hospital, or that revokes the keys of a coordinator, key server or operator."""
+    """Sign a roster that drops a hospital, or that revokes the keys of a server or operator."""
     with authority.open_transaction() as transaction:
         roster = authority.read_roster().roster
         number = re.fullmatch(r"(?:hospital-)?([0-9]{1,6})", reference.casefold())
@@ -87,6 +114,9 @@ def remove_member(authority: Authority, reference: str) -> Identity:
         if identity.role == "hospital":
             # Its ID is never valid again, and with a handshake it learns why it is refused.
             changed = replace(changed, revoked_keys=roster.revoked_keys)
+        if identity.role == "aggregator" and identity.node_id in roster.aggregator_ids:
+            endpoints = (item for item in roster.endpoints or () if f"{item.role}-{item.node_id}" != str(identity))
+            changed = replace(changed, endpoints=tuple(endpoints))
         if changed != roster:
             if identity.role == "operator":
                 _require_other_operator(authority, identity)
@@ -108,6 +138,8 @@ def replace_key(authority: Authority, reference: str, request_path: Path | None 
         elif identity.role == "coordinator":
             member = Member(identity.node_id, str(identity), keys.public.signing_key)
             roster = replace(roster, coordinators=_insert_member(roster.coordinators, member))
+        elif identity.role == "aggregator":
+            roster = update_endpoints(roster, authority.federation, [identity.node_id])
         config = build_node_config(authority, authority.sign_next_roster(transaction, roster), identity)
         if (config.bundle_directory / CONFIG_FILE_NAME).exists():
             config = replace(load_node_config(config.bundle_directory, NodeConfig), signed_roster=config.signed_roster)

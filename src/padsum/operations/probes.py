@@ -1,31 +1,49 @@
-"""Tests whether the coordinators accept a node's certificate."""
+"""Tests whether the coordinators and aggregators accept a node's certificate."""
 
 import asyncio
 from collections.abc import Mapping
 
 from padsum.config.address import Address
-from padsum.config.nodes import CoordinatorConfig, HospitalConfig, OperatorConfig
+from padsum.config.endpoints import get_aggregator_addresses, get_coordinator_addresses
+from padsum.config.nodes import (
+    AggregatorConfig,
+    CoordinatorConfig,
+    HospitalConfig,
+    NodeConfig,
+    OperatorConfig,
+    read_latest_roster,
+)
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.messages import Refusal, decode_coordinator_message
 from padsum.transport.connection import ConnectionClosedError, connect
-from padsum.transport.tls import Identity, create_client_context
+from padsum.transport.tls import Identity, Role, create_client_context
 
 GREETING_TIMEOUT_S = 2.0
 
+DialingConfig = HospitalConfig | CoordinatorConfig | AggregatorConfig | OperatorConfig
 
-async def probe_coordinators(config: HospitalConfig | CoordinatorConfig | OperatorConfig) -> list[str | None]:
+
+async def probe_coordinators(config: DialingConfig) -> list[str | None]:
     """Return, for each other coordinator, why it cannot be used, or None."""
-    addresses: Mapping[int, Address]
     if isinstance(config, CoordinatorConfig):
         addresses = {peer.coordinator_id: peer.address for peer in config.peers}
-        addresses = {peer_id: address for peer_id, address in addresses.items() if peer_id != config.coordinator_id}
+        del addresses[config.coordinator_id]
     else:
-        addresses = config.coordinator_addresses
+        addresses = get_coordinator_addresses(config, read_latest_roster(config).roster)
+    return await _probe_servers(config, "coordinator", addresses)
+
+
+async def probe_aggregators(config: NodeConfig) -> list[str | None]:
+    """Return, for each aggregator node, why it cannot be used, or None."""
+    return await _probe_servers(config, "aggregator", get_aggregator_addresses(read_latest_roster(config).roster))
+
+
+async def _probe_servers(config: NodeConfig, role: Role, addresses: Mapping[int, Address]) -> list[str | None]:
     context = create_client_context(config.credentials)
 
-    async def probe_coordinator(coordinator_id: int, address: Address) -> str | None:
+    async def probe_server(node_id: int, address: Address) -> str | None:
         try:
-            connection = await connect(address, context, Identity("coordinator", str(coordinator_id)))
+            connection = await connect(address, context, Identity(role, str(node_id)))
         except ConnectionClosedError as error:
             return str(error)
         try:
@@ -34,11 +52,11 @@ async def probe_coordinators(config: HospitalConfig | CoordinatorConfig | Operat
             if isinstance(greeting, Refusal):
                 raise ProtocolError(greeting.reason)
         except (ConnectionClosedError, ProtocolError) as error:
-            return f"coordinator-{coordinator_id} at {address} refused {config.name}: {error}"
+            return f"{role}-{node_id} at {address} refused {config.name}: {error}"
         except TimeoutError:
             pass
         finally:
             connection.abort()
         return None
 
-    return await asyncio.gather(*(probe_coordinator(*item) for item in addresses.items()))
+    return await asyncio.gather(*(probe_server(*item) for item in addresses.items()))

@@ -10,7 +10,7 @@ from padsum.config.federation import Federation
 from padsum.config.nodes import SIGNED_JOB_FILE_NAME
 from padsum.errors import ConfigError
 from padsum.learning.model import create_model
-from padsum.operations.addresses import resolve_federation
+from padsum.operations.addresses import resolve_federation, update_endpoints
 from padsum.operations.authority import Authority, create_authority
 from padsum.operations.bundles import build_hospital_member, build_node_config, create_node_keys, write_bundle
 from padsum.operations.ports import PortAllocator
@@ -24,7 +24,7 @@ from padsum.transport.tls import parse_identity
 def provision_federation(
     federation: Federation, output_directory: Path, port_allocator: PortAllocator | None = None
 ) -> Federation:
-    """Write `authority`, `coordinator-N`, `key-server-N`, `hospital-N` and `operator-NAME` into `output_directory`.
+    """Write `authority` and each node's bundle, such as `hospital-0` or `operator-admin`, into `output_directory`.
 
     An error leaves no bundle behind. Free ports stay reserved while `port_allocator` is open.
     Return the federation with every address set.
@@ -59,6 +59,7 @@ def get_request_paths(federation: Federation) -> dict[str, Path | None]:
     return {
         **{f"hospital-{index}": spec.request for index, spec in enumerate(federation.hospitals)},
         **{f"coordinator-{index}": spec.request for index, spec in enumerate(federation.coordinators)},
+        **{f"aggregator-{index}": spec.request for index, spec in enumerate(federation.aggregators)},
         **{f"key-server-{index}": spec.request for index, spec in enumerate(federation.key_servers)},
         **{f"operator-{name}": None for name in (*federation.operators, *federation.read_only_operators)},
     }
@@ -74,9 +75,9 @@ def _write_bundles(transaction: Transaction, authority: Authority) -> None:
         Member(index, f"coordinator-{index}", keys_by_name[f"coordinator-{index}"].public.signing_key)
         for index in range(len(federation.coordinators))
     )
-    signed_roster = authority.sign_roster(
-        transaction, Roster(federation.name, 1, hospitals, coordinators, len(hospitals))
-    )
+    roster = Roster(federation.name, 1, hospitals, coordinators, len(hospitals))
+    roster = update_endpoints(roster, federation, range(len(federation.aggregators)))
+    signed_roster = authority.sign_roster(transaction, roster)
     for name, keys in keys_by_name.items():
         config = build_node_config(authority, signed_roster, parse_identity(name))
         is_read_only = config.role == "operator" and config.identity.name in federation.read_only_operators

@@ -1,14 +1,15 @@
 """Moves a coordinator to another address. Its ID and its keys stay the same."""
 
+import msgspec
 from msgspec.structs import replace
 
 from padsum.config.address import Address
 from padsum.config.federation import CoordinatorSpec, require_address
 from padsum.config.nodes import (
     CONFIG_FILE_NAME,
+    ROSTER_FILE_NAME,
     CoordinatorConfig,
     CoordinatorPeer,
-    HospitalConfig,
     NodeConfig,
     OperatorConfig,
     encode_node_config,
@@ -17,20 +18,21 @@ from padsum.config.nodes import (
     load_node_config,
 )
 from padsum.errors import ConfigError
-from padsum.operations.addresses import resolve_federation
+from padsum.operations.addresses import resolve_federation, update_endpoints
 from padsum.operations.authority import Authority
 from padsum.operations.bundles import list_hosts
 from padsum.operations.ports import PortAllocator
 
 
 def move_coordinator(authority: Authority, coordinator_id: int, address: Address) -> CoordinatorSpec:
-    """Update the federation file and every bundle beside the authority, in one transaction."""
+    """Sign a roster with the new address, and update the coordinators' and operators' bundles beside the authority."""
     directory, specs = authority.directory.parent, list(authority.federation.coordinators)
     if not 0 <= coordinator_id < len(specs):
         raise ConfigError(f"coordinator_id={coordinator_id} is outside 0..{len(specs) - 1}")
     specs[coordinator_id] = CoordinatorSpec(address=address, etcd_binary=specs[coordinator_id].etcd_binary)
     with PortAllocator() as port_allocator:
-        federation = resolve_federation(replace(authority.federation, coordinators=tuple(specs)), port_allocator)
+        federation = replace(authority.federation, coordinators=tuple(specs))
+        federation = resolve_federation(federation, port_allocator, authority.read_roster().roster.aggregator_ids)
     spec = federation.coordinators[coordinator_id]
     with authority.open_transaction() as transaction:
         moved = load_coordinator_config(directory / f"coordinator-{coordinator_id}")
@@ -41,14 +43,17 @@ def move_coordinator(authority: Authority, coordinator_id: int, address: Address
             if updated := _update_addresses(load_node_config(path.parent, NodeConfig), coordinator_id, spec):
                 transaction.write_file(path, encode_node_config(updated))
         authority.write_federation(transaction, federation)
+        # A roster of format 1 lacks the address that the coordinator leaves.
+        roster = update_endpoints(authority.read_roster().roster, authority.federation)
+        signed_roster = authority.sign_next_roster(transaction, update_endpoints(roster, federation))
+        for path in directory.glob(f"coordinator-*/{ROSTER_FILE_NAME}"):
+            transaction.write_file(path, msgspec.json.encode(signed_roster))
     return spec
 
 
 def _update_addresses(config: NodeConfig, coordinator_id: int, spec: CoordinatorSpec) -> NodeConfig | None:
     address, dashboard_address = require_address(spec.address), require_address(spec.dashboard_address)
     match config:
-        case HospitalConfig():
-            return replace(config, coordinator_addresses=config.coordinator_addresses | {coordinator_id: address})
         case OperatorConfig():
             return replace(
                 config,

@@ -1,6 +1,7 @@
 """The signed, versioned list of a federation's members."""
 
 from functools import cached_property
+from typing import Literal
 
 import msgspec
 
@@ -8,13 +9,22 @@ from padsum.errors import check_format_version
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.signing import Purpose, Signer, verify_signature
 
-ROSTER_FORMAT_VERSION = 1
+ROSTER_FORMAT_VERSION = 2  # Version 1 has no endpoints.
 
 
 class Member(msgspec.Struct, frozen=True):
     member_id: int
     name: str
     public_key: bytes
+
+
+class Endpoint(msgspec.Struct, frozen=True):
+    """Where other nodes dial a server, as "host:port". `former_addresses` are those from which it has moved."""
+
+    role: Literal["coordinator", "aggregator"]
+    node_id: int
+    address: str
+    former_addresses: tuple[str, ...] = ()
 
 
 class Roster(msgspec.Struct, frozen=True, dict=True):
@@ -32,6 +42,15 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
     revoked_keys: tuple[bytes, ...] | msgspec.UnsetType = msgspec.UNSET
     # Hexadecimal. etcd refuses certificates by serial number only.
     revoked_etcd_serials: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    # An aggregator is a member only while it is listed here.
+    endpoints: tuple[Endpoint, ...] | msgspec.UnsetType = msgspec.UNSET
+
+    def list_endpoints(self, role: str) -> list[Endpoint]:
+        return [endpoint for endpoint in self.endpoints or () if endpoint.role == role]
+
+    @cached_property
+    def aggregator_ids(self) -> frozenset[int]:
+        return frozenset(endpoint.node_id for endpoint in self.list_endpoints("aggregator"))
 
     def is_revoked(self, key_digest: bytes) -> bool:
         return self.revoked_keys is not msgspec.UNSET and key_digest in self.revoked_keys
@@ -65,6 +84,7 @@ def sign_roster(roster: Roster, authority: Signer) -> SignedRoster:
 
 
 def verify_roster(signed: SignedRoster, authority_public_key: bytes) -> Roster:
-    check_format_version("roster", signed.roster.format_version, ROSTER_FORMAT_VERSION, ProtocolError)
+    if signed.roster.format_version != 1:
+        check_format_version("roster", signed.roster.format_version, ROSTER_FORMAT_VERSION, ProtocolError)
     verify_signature(authority_public_key, "roster", signed.roster, signed.signature, "the roster authority")
     return signed.roster

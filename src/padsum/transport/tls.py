@@ -4,16 +4,18 @@ import logging
 import re
 import ssl
 from pathlib import Path
-from typing import Any, Literal, cast
+from typing import Any, Literal, cast, get_args
 
 import msgspec
 
 from padsum.errors import ConfigError, PadsumError
 from padsum.transport.sessions import Session
 
-Role = Literal["hospital", "coordinator", "key-server", "operator"]
+Role = Literal["hospital", "coordinator", "aggregator", "key-server", "operator"]
 
-IDENTITY_PATTERN = re.compile(r"(hospital|coordinator|key-server)-(0|[1-9][0-9]{0,5})|(operator)-([\w.-]{1,50})")
+IDENTITY_PATTERN = re.compile(
+    r"(hospital|coordinator|aggregator|key-server)-(0|[1-9][0-9]{0,5})|(operator)-([\w.-]{1,50})"
+)
 
 logger = logging.getLogger(__name__)
 
@@ -31,7 +33,7 @@ class Identity(msgspec.Struct, frozen=True):
 
     @property
     def node_id(self) -> int:
-        """The ID of a hospital, coordinator or key server."""
+        """The ID of any node but an operator."""
         return int(self.name)
 
 
@@ -54,7 +56,7 @@ class Credentials(msgspec.Struct, frozen=True):
 def parse_identity(common_name: str) -> Identity:
     match = IDENTITY_PATTERN.fullmatch(common_name)
     if match is None:
-        raise IdentityError(f"common_name={common_name!r} names no hospital, coordinator, key server or operator")
+        raise IdentityError(f"common_name={common_name!r} is not ROLE-NAME with a role of {get_args(Role)}")
     return Identity(cast(Role, match[1] or match[3]), match[2] or match[4])
 
 
