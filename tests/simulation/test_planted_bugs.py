@@ -60,8 +60,8 @@ def subtract_a_pad_twice(initialize, self, *arguments):
     self._coder.compute_response = lambda key, ids, pads, share: compute_response(key, ids, pads + pads[:1], share)
 
 
-def offer_the_checkpoint(build_welcome, self, hospital_id, state, *arguments):
-    messages = build_welcome(self, hospital_id, state, *arguments)
+def offer_the_checkpoint(build_welcome, sessions, hospital_id, state, *arguments):
+    messages = build_welcome(sessions, hospital_id, state, *arguments)
     return [replace(item, version=state.checkpoint) if isinstance(item, Welcome) else item for item in messages]
 
 
@@ -115,7 +115,7 @@ BUGS = {
         "P3", ("interrupted_recovery",), REPLICA_BUGS["trust_before_the_recovery_is_recorded"]
     ),
     "welcome_without_the_rounds_of_this_term": Bug(
-        "P3", ("hospital_crash",), {"protocol.leader.sessions.Sessions.build_welcome": offer_the_checkpoint}
+        "P3", ("hospital_crash",), {"protocol.leader.machine.build_welcome": offer_the_checkpoint}
     ),
     "version_shown_after_a_restart": Bug(
         "P4", ("hospital_crash",), {"protocol.hospital.versions.Versions.handle_welcome": skip_confirmation}

@@ -3,20 +3,17 @@
 import math
 import statistics
 from collections import deque
-from collections.abc import Collection, Container, Iterable
+from collections.abc import Container, Iterable
 from dataclasses import dataclass
 
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.history import ModelHistory
 from padsum.protocol.log import LogState
 from padsum.protocol.messages import (
     MIN_HEARTBEAT_INTERVAL_S,
     Abstention,
     Heartbeat,
     Hello,
-    LeaderMessage,
     Status,
-    Welcome,
 )
 from padsum.protocol.plan import RoundPlan
 from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT, RoundSettings
@@ -27,8 +24,6 @@ MAX_SILENT_INTERVALS = 8
 # Paced rounds need few stock reports, each of which costs requests to the key devices.
 STOCK_REPORTS_PER_ROUND = 30
 MAX_STOCK_REPORT_INTERVAL_S = 5.0
-# A returning hospital that lacks no more than this is planned for without waiting for its first Status.
-MAX_QUICK_CATCH_UP_BYTES = 2**19
 DUPLICATE_NOTICE_S = 30.0
 
 
@@ -86,10 +81,10 @@ class Sessions:
         self.member_ids = sorted(self.roster.hospital_ids)
         for hospital_id in self._sessions.keys() - self.roster.hospital_ids:
             self.remove_session(hospital_id)
-        self._heartbeat_interval_s = max(MIN_HEARTBEAT_INTERVAL_S, len(self.member_ids) / MAX_HEARTBEATS_PER_S)
-        self.max_silence_s = MAX_SILENT_INTERVALS * self._heartbeat_interval_s
+        self.heartbeat_interval_s = max(MIN_HEARTBEAT_INTERVAL_S, len(self.member_ids) / MAX_HEARTBEATS_PER_S)
+        self.max_silence_s = MAX_SILENT_INTERVALS * self.heartbeat_interval_s
         paced_interval_s = min(self._settings.interval_s / STOCK_REPORTS_PER_ROUND, MAX_STOCK_REPORT_INTERVAL_S)
-        self.report_interval_s = max(self._heartbeat_interval_s, paced_interval_s)
+        self.report_interval_s = max(self.heartbeat_interval_s, paced_interval_s)
 
     def get_session(self, hospital_id: int) -> Session | None:
         return self._sessions.get(hospital_id)
@@ -108,7 +103,7 @@ class Sessions:
         self._unwelcomed_hellos[hospital_id] = hello
 
     def record_heartbeat(self, hospital_id: int, heartbeat: Heartbeat, now: float) -> None:
-        self._sessions[hospital_id].receiving_until = now + 2 * self._heartbeat_interval_s * heartbeat.is_receiving
+        self._sessions[hospital_id].receiving_until = now + 2 * self.heartbeat_interval_s * heartbeat.is_receiving
 
     def record_expired_key(self, hospital_id: int, expired_bytes: int) -> None:
         """`expired_bytes` counts from the start of the hospital's process. The total never decreases."""
@@ -214,32 +209,8 @@ class Sessions:
             if hospital_id in overdue_ids:
                 session.overdue_round_id = round_id
 
-    def build_welcome(
-        self, hospital_id: int, state: LogState, history: ModelHistory | None, active_round_ids: Collection[int]
-    ) -> list[LeaderMessage]:
-        """Return the Welcome, preceded by the snapshot and the steps that it refers to."""
+    def record_welcome(self, hospital_id: int) -> Hello | None:
+        """Return the Hello that the Welcome answers, or None if it follows a job or roster change."""
         session = self._sessions[hospital_id]
-        snapshot, steps = (None, ()) if history is None else history.get_catch_up(session.model_digest)
-        welcome = Welcome(
-            version=state.version,
-            version_entry=state.version_entry,
-            signed_roster=state.signed_roster if session.roster_version < self.roster.version else None,
-            is_job_running=state.job_status == "running",
-            ended_round_id=state.ended_round_id,
-            closed_round_count=state.job_closed_round_count,
-            included_round_id=state.last_included_round_ids.get(hospital_id, 0),
-            report_interval_s=self.report_interval_s,
-            stock_lifetime_s=self.stock_lifetime_s,
-            witness_entry=state.witness_entry,
-            step_count=len(steps),
-            roster_version=self.roster.version,
-            active_round_ids=tuple(active_round_ids),
-            heartbeat_interval_s=self._heartbeat_interval_s,
-        )
         session.is_welcomed, session.status = True, None
-        hello = self._unwelcomed_hellos.pop(hospital_id, None)
-        is_nearly_current = snapshot is None and sum(len(step.aggregate) for step in steps) <= MAX_QUICK_CATCH_UP_BYTES
-        if hello is not None and hello.ready_task_id and is_nearly_current:
-            session.status = Status(state.ended_round_id, hello.ready_task_id, is_ready=True)
-        session.model_digest, session.roster_version = state.version.digest, self.roster.version
-        return [*([] if snapshot is None else [snapshot]), *steps, welcome]
+        return self._unwelcomed_hellos.pop(hospital_id, None)

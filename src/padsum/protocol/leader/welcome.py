@@ -1,0 +1,46 @@
+"""The messages that bring a hospital up to date at the start of a session."""
+
+from collections.abc import Collection
+
+from padsum.protocol.history import ModelHistory
+from padsum.protocol.leader.sessions import Sessions
+from padsum.protocol.log import LogState
+from padsum.protocol.messages import LeaderMessage, Status, Welcome
+
+# A returning hospital that lacks no more than this is planned for without waiting for its first Status.
+MAX_QUICK_CATCH_UP_BYTES = 2**19
+
+
+def build_welcome(
+    sessions: Sessions,
+    hospital_id: int,
+    state: LogState,
+    history: ModelHistory | None,
+    active_round_ids: Collection[int],
+) -> list[LeaderMessage]:
+    """Return the Welcome, preceded by the snapshot and the steps that it refers to."""
+    session = sessions.get_session(hospital_id)
+    assert session is not None
+    snapshot, steps = (None, ()) if history is None else history.get_catch_up(session.model_digest)
+    welcome = Welcome(
+        version=state.version,
+        version_entry=state.version_entry,
+        signed_roster=state.signed_roster if session.roster_version < sessions.roster.version else None,
+        is_job_running=state.job_status == "running",
+        ended_round_id=state.ended_round_id,
+        closed_round_count=state.job_closed_round_count,
+        included_round_id=state.last_included_round_ids.get(hospital_id, 0),
+        report_interval_s=sessions.report_interval_s,
+        stock_lifetime_s=sessions.stock_lifetime_s,
+        witness_entry=state.witness_entry,
+        step_count=len(steps),
+        roster_version=sessions.roster.version,
+        active_round_ids=tuple(active_round_ids),
+        heartbeat_interval_s=sessions.heartbeat_interval_s,
+    )
+    hello = sessions.record_welcome(hospital_id)
+    is_nearly_current = snapshot is None and sum(len(step.aggregate) for step in steps) <= MAX_QUICK_CATCH_UP_BYTES
+    if hello is not None and hello.ready_task_id and is_nearly_current:
+        session.status = Status(state.ended_round_id, hello.ready_task_id, is_ready=True)
+    session.model_digest, session.roster_version = state.version.digest, sessions.roster.version
+    return [*([] if snapshot is None else [snapshot]), *steps, welcome]
