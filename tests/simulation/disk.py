@@ -113,6 +113,7 @@ REPLICA_DISK = ReplicaDisk(
     append_durably=STORAGE_FUNCTIONS["append_durably"],
     create_directory=STORAGE_FUNCTIONS["create_directory"],
     sync_directory=STORAGE_FUNCTIONS["sync_directory"],
+    map_writes=map,
     read_uncached=DiskPath.read_bytes,
     get_free_bytes=lambda path: path.disk.free_bytes,
     segment_entry_count=8,

@@ -1,7 +1,7 @@
 """Files that are named by the SHA-256 of their content. All functions block."""
 
 import hashlib
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -25,10 +25,12 @@ class BlobFiles:
         name = digest.hex()
         return self._transient_directory / name if is_transient else self._kept_directory / name[:2] / name
 
-    def write_blob(self, entry: object, digest: bytes, data: bytes) -> None:
-        path = self.get_path(digest, is_transient=self._is_transient(entry))
-        self._disk.create_directory(path.parent)
-        self._disk.write_durably(path, data)
+    def write_blobs(self, items: Sequence[tuple[object, bytes, bytes]]) -> None:
+        """Durably store each (entry, digest, content)."""
+        files = {self.get_path(digest, is_transient=self._is_transient(entry)): data for entry, digest, data in items}
+        for directory in dict.fromkeys(path.parent for path in files):
+            self._disk.create_directory(directory)
+        list(self._disk.map_writes(lambda file: self._disk.write_durably(*file), list(files.items())))
 
     def read_blob(self, digest: bytes) -> bytes | None:
         """Return None if the blob is missing or corrupt."""

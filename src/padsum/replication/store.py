@@ -290,10 +290,10 @@ class ReplicaStore(Generic[EntryT, StateT]):
     async def _write_blobs(self, items: Sequence[tuple[EntryT, bytes, bytes]], verify: Callable[[], None]) -> None:
         def write_verified() -> None:
             verify()
-            for entry, digest, data in items:
+            for _, digest, data in items:
                 if not has_digest(data, digest):
                     raise ReplicationError(f"the content of blob {digest.hex()} has another digest")
-                self.blobs.write_blob(entry, digest, data)
+            self.blobs.write_blobs(items)
 
         await self.run_write(write_verified, sum(len(data) for _, _, data in items))
         for _, digest, data in items:

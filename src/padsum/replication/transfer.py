@@ -1,7 +1,9 @@
 """Copies records and blobs from one store to another: for catching up, and for backups."""
 
+import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Iterable
+from collections import deque
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable
 from typing import Any, Protocol, TypeVar
 
 from msgspec import Raw
@@ -19,6 +21,9 @@ from padsum.replication.messages import (
 )
 from padsum.replication.records import LogPosition, Record, bind_entry_type
 from padsum.replication.store import AnyStore
+
+# Together they hold about 16 MiB, which fills a link of 1 Gbit/s up to a round trip of 130 ms.
+PREFETCHED_BATCH_COUNT = 8
 
 Reply = TypeVar("Reply")
 
@@ -43,18 +48,32 @@ async def serve_fetch(store: AnyStore, request: FetchRequest) -> object:
 async def read_batch(store: AnyStore, request: FetchRecords) -> RecordBatch[Any]:
     if not await store.has_entry(request.target.index, request.target.entry_hash):
         raise ReplicationError(f"the source lacks the requested entry with index={request.target.index}")
-    batch, size_bytes = RecordBatch[Any]([], {}, []), 0
-    for record in await store.read_records(request.first_index, request.count):
+    records = await store.read_records(request.first_index, request.count)
+    if not request.with_blobs:
+        return RecordBatch(records, {}, [])
+    needed_digests = [store.get_needed_digests(record.entry) for record in records]
+
+    def read_blobs() -> list[dict[bytes, bytes | None]]:
+        """Return the blobs of each record, up to the one that takes their size past BATCH_BLOB_BYTES."""
+        record_blobs: list[dict[bytes, bytes | None]] = []
+        size_bytes = 0
+        for digests in needed_digests:
+            record_blobs.append({digest: store.blobs.read_blob(digest) for digest in digests})
+            size_bytes += sum(len(data or b"") for data in record_blobs[-1].values())
+            if size_bytes >= BATCH_BLOB_BYTES:
+                break
+        return record_blobs
+
+    batch = RecordBatch[Any]([], {}, [])
+    for record, blobs in zip(records, await store.run_in_thread(read_blobs), strict=False):
         batch.records.append(record)
-        for digest in store.get_needed_digests(record.entry) if request.with_blobs else ():
-            if (data := await store.read_blob(digest)) is not None:
+        for digest, data in blobs.items():
+            if data is not None:
                 batch.blobs[digest] = data
-                size_bytes += len(data)
+                store.recent_blob_sizes.append(len(data))
             elif store.get_needed_digests(record.entry):
                 store.damaged_blobs[digest] = record.entry
                 batch.missing_digests.append(digest)
-        if size_bytes >= BATCH_BLOB_BYTES:
-            break
     return batch
 
 
@@ -89,22 +108,66 @@ async def copy_log(
     """
     copied_index, backoff_count, target = min(store.head_state.index, index - 1), 1, LogPosition(index, entry_hash)
     while not await store.has_entry(index, entry_hash):
-        # Without space only entries without blobs can be stored, so a whole batch would be discarded.
-        count = min(index - copied_index, MAX_FETCHED_RECORD_COUNT if store.has_space else 1)
-        request = FetchRecords(copied_index + 1, count, target=target)
-        batch = await _fetch_batch(source, store.log_format.entry_type, request)
-        if not await store.has_entry(copied_index, batch.records[0].entry.previous_hash):
-            copied_index, backoff_count = max(copied_index - backoff_count, 0), 2 * backoff_count
-            continue
-        for digest in batch.missing_digests:
-            if (data := await find_blob(digest)) is not None:
-                batch.blobs[digest] = data
-        await store.append_records(batch.records, batch.blobs)
-        for record in batch.records:
-            for digest in store.get_needed_digests(record.entry):
-                if digest in batch.missing_digests and digest not in batch.blobs:
-                    store.damaged_blobs[digest] = record.entry
-        copied_index = batch.records[-1].entry.index
+        async with contextlib.aclosing(_prefetch_batches(store, source, copied_index + 1, target)) as batches:
+            async for batch in batches:
+                if not await store.has_entry(copied_index, batch.records[0].entry.previous_hash):
+                    copied_index, backoff_count = max(copied_index - backoff_count, 0), 2 * backoff_count
+                    break
+                await _append_batch(store, batch, find_blob)
+                copied_index = batch.records[-1].entry.index
+            else:
+                if not await store.has_entry(index, entry_hash):
+                    raise ReplicationError(f"the source has sent another entry with index={index}")
+
+
+async def _append_batch(
+    store: AnyStore, batch: RecordBatch[Any], find_blob: Callable[[bytes], Awaitable[bytes | None]]
+) -> None:
+    for digest in batch.missing_digests:
+        if (data := await find_blob(digest)) is not None:
+            batch.blobs[digest] = data
+    await store.append_records(batch.records, batch.blobs)
+    for record in batch.records if batch.missing_digests else ():
+        for digest in store.get_needed_digests(record.entry):
+            if digest in batch.missing_digests and digest not in batch.blobs:
+                store.damaged_blobs[digest] = record.entry
+
+
+async def _prefetch_batches(
+    store: AnyStore, source: Source, next_index: int, target: LogPosition
+) -> AsyncGenerator[RecordBatch[Any], None]:
+    """Yield the records from `next_index` to `target`, in order. The next batches travel while the caller writes."""
+    pending: deque[tuple[range, asyncio.Task[RecordBatch[Any]]]] = deque()
+
+    def request_batch(indexes: range) -> tuple[range, asyncio.Task[RecordBatch[Any]]]:
+        request = FetchRecords(indexes.start, len(indexes), target=target)
+        return indexes, asyncio.create_task(_fetch_batch(source, store.log_format.entry_type, request))
+
+    # The first batch travels alone. It shows the size of the records, and whether the two logs meet there.
+    record_count, batch_count = MAX_FETCHED_RECORD_COUNT, 1
+    try:
+        while True:
+            while len(pending) < batch_count and next_index <= target.index:
+                # Without space only entries without blobs can be stored, so a whole batch would be discarded.
+                end_index = min(next_index + (record_count if store.has_space else 1), target.index + 1)
+                pending.append(request_batch(range(next_index, end_index)))
+                next_index = end_index
+            if not pending:
+                return
+            batch = await pending[0][1]
+            remaining_indexes = pending.popleft()[0][len(batch.records) :]
+            if remaining_indexes and pending:
+                pending.appendleft(request_batch(remaining_indexes))
+            elif remaining_indexes:
+                next_index = remaining_indexes.start
+            # Requests aim at half of the source's limit, so that it seldom shortens a reply.
+            fitting_count = len(batch.records) * BATCH_BLOB_BYTES // (2 * sum(map(len, batch.blobs.values())) + 1)
+            record_count, batch_count = min(max(fitting_count, 1), MAX_FETCHED_RECORD_COUNT), PREFETCHED_BATCH_COUNT
+            yield batch
+    finally:
+        for _, task in pending:
+            task.cancel()
+        await asyncio.gather(*(task for _, task in pending), return_exceptions=True)
 
 
 async def _fetch_batch(source: Source, entry_type: type, request: FetchRecords) -> RecordBatch[Any]:
