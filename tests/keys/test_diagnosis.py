@@ -34,7 +34,7 @@ def test_tightest_limit_is_named(status_changes, rates, requests_per_s, expected
         (30_000_000, 0, "failure", "before its key expires"),
     ],
 )
-async def test_devices_are_judged_against_the_job_without_drawing_key(
+async def test_devices_are_judged_against_the_job_with_one_key_per_link(
     network, monkeypatch, parameter_count, interval_s, expected_severity, expected_text
 ):
     monkeypatch.setattr(diagnosis, "MEASUREMENT_S", 0.1)
@@ -45,9 +45,28 @@ async def test_devices_are_judged_against_the_job_without_drawing_key(
             config.keys, devices=(device.settings,), parameter_count=parameter_count, round_interval_s=interval_s
         )
         severity, detail = await diagnosis.check_key_links(replace(config, keys=keys))
-    assert (severity, list(device.call_counts)) == (expected_severity, ["status"])
+    assert (severity, len(device.copies), device.call_counts["dec_keys"]) == (expected_severity, 11, 0)
     assert expected_text in detail
     assert "status 429" in detail
+
+
+@pytest.mark.parametrize(
+    ("delivered_size", "expected_severity", "expected_text"),
+    [
+        (256, "ok", "max_key_size=1024 but delivers only key_size=256"),
+        (None, "failure", "enc_keys returned status=400"),
+    ],
+)
+async def test_refused_key_size_is_named(network, monkeypatch, delivered_size, expected_severity, expected_text):
+    monkeypatch.setattr(diagnosis, "MEASUREMENT_S", 0.1)
+    config = network.load_config("hospital-0")
+    async with start_mock_device(network.load_config("key-server-0").credentials) as device:
+        device.status |= {"max_key_size": 1024, "stored_key_count": 5000, "max_key_count": 5000}
+        device.accepts_request = lambda number, size: size == delivered_size
+        keys = replace(config.keys, devices=(device.settings,))
+        severity, detail = await diagnosis.check_key_links(replace(config, keys=keys))
+    assert severity == expected_severity
+    assert expected_text in detail
 
 
 async def test_dead_key_server_is_named(network):

@@ -180,6 +180,16 @@ async def test_key_ids_return_as_spelled_and_limits_may_be_absent(device, relay,
     await relay.run_round()
 
 
+@pytest.mark.parametrize("max_number", [8, 1])
+async def test_device_that_refuses_its_advertised_limits_gets_smaller_requests(device, relay, max_number):
+    device.status |= {"max_key_size": 1024, "stored_key_count": 1000, "max_key_count": 1000}
+    device.accepts_request = lambda number, size: size == 256 and number <= max_number
+    relay.pad_bytes = 10_000
+    await device.start_clients()
+    await relay.run_round()
+    await wait_until_async(lambda: not relay.find_problem("error_replies"))
+
+
 async def test_full_buffer_needs_no_calls(device, relay, caplog):
     await device.start_clients()
     await relay.wait_for_stock()

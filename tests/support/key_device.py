@@ -26,6 +26,7 @@ class MockDevice:
         self.generate_id = lambda: str(uuid.uuid4())
         self.generate_key = lambda: os.urandom(32)
         self.intercept = lambda call, request: None
+        self.accepts_request = lambda number, size: True
         self.keeps_fetched_keys = False
         self.copies = {}
         self.call_counts = Counter()
@@ -41,6 +42,8 @@ class MockDevice:
         if call == "status":
             return web.json_response(self.status)
         if call == "enc_keys":
+            if not self.accepts_request(message["number"], message["size"]):
+                return web.json_response({"message": "not supported"}, status=400)
             keys = {self.generate_id(): self.generate_key() for _ in range(message["number"])}
             self.copies |= keys
         else:

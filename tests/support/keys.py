@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import AsyncExitStack, asynccontextmanager
+from unittest.mock import patch
 
 import aiohttp
 import pytest
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from padsum.config.federation import Federation
 from padsum.config.keys import KeySupply
 from padsum.config.nodes import NodeConfig, load_node_config
+from padsum.key_server import draining
 from padsum.key_server.daemon import run_key_server
 from padsum.key_server.links import LinkTable
 from padsum.keys.client import KeyClient
@@ -50,14 +52,16 @@ class KeyNetwork:
     def load_config(self, name):
         return load_node_config(self.directory / name, NodeConfig)
 
-    async def start_server(self, server_id, age_s=100):
+    async def start_server(self, server_id, age_s=100, observer=None):
         config = self.load_config(f"key-server-{server_id}")
         links = LinkTable(config.supply, config.first_hospital_id, config.end_hospital_id, clock=self.clock)
         links.set_hospitals(config.roster.hospital_ids)
         links.reset_pools(age_s)
         self.links[server_id] = links
         event_count = len(self.events)
-        task = self._tasks[server_id] = asyncio.create_task(run_key_server(config, observer=self.events, links=links))
+        task = self._tasks[server_id] = asyncio.create_task(
+            run_key_server(config, observer=observer or self.events, links=links)
+        )
 
         async def is_listening():
             if task.done():
@@ -67,13 +71,16 @@ class KeyNetwork:
             except OSError:
                 return False
             writer.close()
-            return len(self.events) > event_count
+            return observer is not None or len(self.events) > event_count
 
         await wait_until_async(is_listening)
 
-    async def stop_server(self, server_id):
+    async def stop_server(self, server_id, drains=False):
         task = self._tasks.pop(server_id)
         task.cancel()
+        if not drains:
+            with patch.object(draining, "DRAIN_TIMEOUT_S", 0):
+                await asyncio.wait([task])
         await asyncio.wait([task])
         if not task.cancelled():
             task.result()

@@ -34,19 +34,19 @@ class AuditLog:
         self._encoder = msgspec.json.Encoder()
         self._descriptor: int | None = None
         self._file_bytes = 0
-        self._lost_count = 0
+        self.lost_count = 0
 
     def record(self, event: Event) -> None:
         """Append `event`. A full disk costs the event, and never the daemon."""
         try:
-            if self._lost_count:
-                self._append_event(EventsLost(self._lost_count))
-                self._lost_count = 0
+            if self.lost_count:
+                self._append_event(EventsLost(self.lost_count))
+                self.lost_count = 0
             self._append_event(event)
         except OSError as error:
-            if not self._lost_count:
+            if not self.lost_count:
                 logger.error("audit events are being lost: directory=%s: %s", self.directory, error)
-            self._lost_count += 1
+            self.lost_count += 1
 
     def record_update(self, round_id: int, vector: Any) -> None:
         """Discard `vector`: an audit log holds no updates."""

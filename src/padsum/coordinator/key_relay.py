@@ -23,6 +23,8 @@ _DESCRIPTIONS = {
     KeyProblemCause.REPEATED_DELIVERY: "delivers key more than once",
     KeyProblemCause.HEALTH_TEST: "delivers key that fails the health tests",
     KeyProblemCause.STORAGE: "delivers key whose IDs the hospital cannot record",
+    KeyProblemCause.CERTIFICATE_EXPIRY: "needs a new certificate",
+    KeyProblemCause.AUDIT_LOG: "cannot write its audit log",
 }
 
 

@@ -1,6 +1,7 @@
 """The HTTP application: access control, error replies, and the routes of each mode."""
 
 import contextlib
+from collections.abc import Callable
 
 import msgspec
 from aiohttp import WSMsgType, web
@@ -19,6 +20,7 @@ from padsum.keys.wire import (
     SOCKET_CALL_PATHS,
     SOCKET_PATH,
     SOCKET_TRAILER,
+    Health,
 )
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.roster import SignedRoster
@@ -30,7 +32,9 @@ from padsum.transport.tls import Identity, IdentityError, get_peer_identity
 _UNRESTRICTED_PATHS = (HEALTH_PATH, ROSTER_PATH, SOCKET_PATH)
 
 
-def create_application(service: KeyService, membership: Membership, server_name: str) -> web.Application:
+def create_application(
+    service: KeyService, membership: Membership, server_name: str, list_warnings: Callable[[], dict[str, str]]
+) -> web.Application:
     batch_calls = BatchApi(service).calls
 
     def authorize_hospital(identity: Identity) -> int:
@@ -64,7 +68,7 @@ def create_application(service: KeyService, membership: Membership, server_name:
         return response
 
     async def get_health(request: web.Request) -> web.Response:
-        return create_json_response({"name": server_name, "roster_version": membership.roster.version})
+        return create_json_response(Health(server_name, membership.roster.version, list_warnings()))
 
     async def update_roster(request: web.Request) -> web.Response:
         signed = await read_message(request, lambda body: msgspec.json.decode(body, type=SignedRoster))
@@ -92,7 +96,10 @@ def create_application(service: KeyService, membership: Membership, server_name:
         identity = get_peer_identity(request.get_extra_info("peercert"))
         socket = web.WebSocketResponse(compress=False, max_msg_size=MAX_REQUEST_BYTES)
         await socket.prepare(request)
-        with contextlib.suppress(ConnectionError):
+        tracking = (
+            service.drain.track_socket(identity.node_id) if identity.role == "hospital" else contextlib.nullcontext()
+        )
+        with tracking, contextlib.suppress(ConnectionError):
             while (message := await socket.receive()).type is WSMsgType.BINARY:
                 await socket.send_bytes(await handle_socket_call(identity, message.data))
         return socket

@@ -73,7 +73,9 @@ class BatchApi:
         now = links.clock()
         pools = links.find_pools(hospital_id, message.peer_ids)
         stock_bytes, rates = np.zeros(len(pools), "<i8"), np.zeros(len(pools), "<f8")
-        is_link = pools != NO_POOL
+        if len(pools):
+            self._service.drain.record_stock_call(hospital_id)
+        is_link = (pools != NO_POOL) & (not self._service.drain.is_active)
         pools = pools[is_link]
         stock_bytes[is_link] = links.get_stock(pools, message.min_lifetime_s, now)
         rates[is_link] = links.get_rates(pools)

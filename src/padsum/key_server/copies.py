@@ -43,6 +43,9 @@ class CopyStore:
     def __len__(self) -> int:
         return len(self._copies)
 
+    def has_copies(self, sender_id: int) -> bool:
+        return bool(self._draws_by_sender[sender_id])
+
     def has_capacity(self, sender_id: int, key_count: int, size_bytes: int) -> bool:
         added_bytes = key_count * (size_bytes + KEY_OVERHEAD_BYTES)
         return self._held_bytes_by_sender[sender_id] + added_bytes <= MAX_HELD_BYTES_PER_SENDER

@@ -2,16 +2,20 @@
 
 import asyncio
 from contextlib import ExitStack
+from functools import partial
 
 from padsum.audit.log import AuditLog
 from padsum.config.nodes import ROSTER_FILE_NAME, KeyServerConfig, read_latest_roster
+from padsum.errors import ConfigError
 from padsum.events import KeyTotals, NodeStarted, Observer
 from padsum.key_server.application import create_application
 from padsum.key_server.links import LinkTable
 from padsum.key_server.membership import Membership
 from padsum.key_server.service import KeyService
+from padsum.protocol.key_messages import KeyProblemCause
 from padsum.storage import lock_directory
 from padsum.transport.http import serve_application
+from padsum.transport.pem import describe_expiry, read_certificate
 from padsum.transport.tls import create_server_context
 
 MAINTENANCE_INTERVAL_S = 1.0
@@ -26,10 +30,26 @@ def create_link_table(config: KeyServerConfig) -> LinkTable:
     return links
 
 
+def _list_warnings(config: KeyServerConfig, observer: Observer) -> dict[str, str]:
+    warnings: dict[str, str] = {}
+    try:
+        expiry = describe_expiry(read_certificate(config.credentials.certificate_path).not_valid_after_utc)
+    except ConfigError as error:
+        expiry = str(error)
+    if expiry:
+        warnings[KeyProblemCause.CERTIFICATE_EXPIRY] = expiry
+    if isinstance(observer, AuditLog) and observer.lost_count:
+        warnings[KeyProblemCause.AUDIT_LOG] = f"deliveries are not recorded in directory={observer.directory}"
+    return warnings
+
+
 async def run_key_server(
     config: KeyServerConfig, *, observer: Observer | None = None, links: LinkTable | None = None
 ) -> None:
-    """Serve until cancelled. The caller may change `links` at any time from this event loop."""
+    """Serve until cancelled and drained; a second cancellation stops at once.
+
+    The caller may change `links` at any time from this event loop.
+    """
     with ExitStack() as stack:
         stack.enter_context(lock_directory(config.data_directory))
         if observer is None:
@@ -37,7 +57,8 @@ async def run_key_server(
             stack.callback(audit_log.close)
         observer.record(NodeStarted(config.name))
         service = KeyService(links or create_link_table(config), observer)
-        application = create_application(service, Membership(config, service), config.name)
+        list_warnings = partial(_list_warnings, config, observer)
+        application = create_application(service, Membership(config, service), config.name, list_warnings)
         context = create_server_context(config.credentials)
         async with serve_application(application, config.listen_address, context, "listen_address"):
             try:
@@ -45,5 +66,8 @@ async def run_key_server(
                     observer.record(KeyTotals(*service.links.get_totals()))
                     await asyncio.sleep(MAINTENANCE_INTERVAL_S)
                     service.copies.void_overdue(service.links.clock())
+            except asyncio.CancelledError:
+                await service.drain.wait_until_unused()
+                raise
             finally:
                 observer.record(KeyTotals(*service.links.get_totals()))

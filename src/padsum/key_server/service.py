@@ -9,6 +9,7 @@ import numpy as np
 
 from padsum.events import KeysDelivered, Observer
 from padsum.key_server.copies import Copy, CopyStore, Draw
+from padsum.key_server.draining import Drain
 from padsum.key_server.links import NO_POOL, LinkTable
 from padsum.keys.wire import KEY_ID_SIZE, MAX_VOID_AFTER_S, DeliveryHeader, split_key_ids
 
@@ -46,6 +47,7 @@ class KeyService:
     def __init__(self, links: LinkTable, observer: Observer) -> None:
         self.links = links
         self.copies = CopyStore()
+        self.drain = Drain(self.copies)
         self._observer = observer
 
     async def draw_keys(
@@ -57,6 +59,7 @@ class KeyService:
         """
         if not self.copies.has_capacity(sender_id, len(peer_ids) * keys_per_link, size_bytes):
             return _NO_DELIVERY
+        self.drain.record_draw()
         now = self.links.clock()
         pools = self.links.find_pools(sender_id, peer_ids)
         indexes = np.flatnonzero(pools != NO_POOL)

@@ -37,6 +37,10 @@ RETEST_KEY_BYTES = 4096
 RETEST_ROUND_ID = 0
 # A failed link is tested with a key of MIN_KEY_BYTES at this interval.
 FAILURE_TEST_INTERVAL_S = 0.5
+# An empty request follows this long after the last one. It keeps the socket open, and finds a lost route before a paced
+# round does. The shorter time applies while ended rounds are still to be voided.
+MAX_IDLE_S = 20.0
+MAX_VOID_DELAY_S = 3.0
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode_stock = msgspec.msgpack.Decoder(StockReply).decode
@@ -53,6 +57,7 @@ class BatchSource:
         # The quarantined links, with the time of their next test.
         self._retest_times: dict[int, float] = {}
         self._retest_task: asyncio.Task[None] | None = None
+        self._requested_at = get_monotonic_time()
         self._failures = LinkFailures()
         self._failure_test_task: asyncio.Task[None] | None = None
 
@@ -119,6 +124,9 @@ class BatchSource:
 
     def start_due_tasks(self) -> None:
         now = get_monotonic_time()
+        if now >= self._requested_at + (MAX_VOID_DELAY_S if self._void_round_ids else MAX_IDLE_S):
+            self._requested_at = now
+            self.endpoint.start_task(self.get_stock((), 0.0))
         peer_ids = [peer_id for peer_id, retest_at in self._retest_times.items() if now >= retest_at]
         if peer_ids and not is_task_running(self._retest_task):
             self._retest_times |= dict.fromkeys(peer_ids, now + QUARANTINE_S)
@@ -178,6 +186,7 @@ class BatchSource:
         self._problems.report_problem(KeyProblemCause.ERROR_REPLIES, detail, call=call)
 
     async def _send_request(self, call: str, request: BatchRequest, key_bytes: int) -> Reply | None:
+        self._requested_at = get_monotonic_time()
         max_reply_bytes = get_max_reply_bytes(len(request.peer_ids), key_bytes)
         reply = await self.endpoint.send_request(f"{EXTENSION_PREFIX}/{call}", _encode(request), max_reply_bytes)
         if reply is not None and reply.status != 200:

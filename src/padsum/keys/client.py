@@ -23,9 +23,9 @@ from padsum.keys.socket_endpoint import SocketEndpoint
 from padsum.keys.source import Demand, KeySource
 from padsum.keys.standard import StandardSource
 from padsum.keys.tls import DeviceContexts
-from padsum.keys.wire import ROSTER_PATH
+from padsum.keys.wire import HEALTH_PATH, ROSTER_PATH, Health
 from padsum.masking.pad import Pad
-from padsum.protocol.key_messages import MAX_KEY_PROBLEM_COUNT, KeyForward, KeyProblem, KeyReport
+from padsum.protocol.key_messages import MAX_KEY_PROBLEM_COUNT, SERVER_WARNING_CAUSES, KeyForward, KeyProblem, KeyReport
 from padsum.protocol.roster import SignedRoster
 from padsum.scheduling.stock import LinkStock
 from padsum.transport.tls import Credentials
@@ -36,6 +36,8 @@ SEEN_IDS_DIRECTORY_NAME = "seen-key-ids"
 # The period of the background work with buffered links, and of reports that carry no payload.
 POLL_INTERVAL_S = 0.2
 REPORT_INTERVAL_S = 1.0
+# How often the lower-numbered ends of a key server's links read its warnings.
+WARNING_INTERVAL_S = 30.0
 # A report ends with the payload that takes it past this size.
 TARGET_REPORT_BYTES = 64 << 10
 # The drawn key of all buffered links, whatever pad size the leader announces.
@@ -93,8 +95,12 @@ class KeyClient:
     async def run(self, send: Callable[[KeyReport], object], is_connected: Callable[[], bool]) -> None:
         """Fill the buffers, and pass reports for the leader to `send` while `is_connected()`, until cancelled."""
         report_at, had_problems, was_connected = -math.inf, False, False
+        read_warnings_at = -math.inf
         while True:
             now = get_monotonic_time()
+            if now >= read_warnings_at:
+                read_warnings_at = now + WARNING_INTERVAL_S
+                self._start_warning_requests()
             is_report_due = now >= report_at or not was_connected
             for source in self._peer_ids_by_source:
                 source.start_due_tasks()
@@ -241,6 +247,12 @@ class KeyClient:
             self._seen_ids = SeenKeyIds(self._data_directory / SEEN_IDS_DIRECTORY_NAME, max(lifetimes_s))
         return self._seen_ids
 
+    def _start_warning_requests(self) -> None:
+        for device, source in self._sources:
+            has_higher_peer = max(self._peer_ids_by_source.get(source, ()), default=0) > self._hospital_id
+            if has_higher_peer and device not in self._settings.devices:
+                source.endpoint.start_task(_read_warnings(source.endpoint))
+
     def _push_roster(self) -> None:
         """Send the roster to each key server whose last reply named an older version, such as one with an old disk."""
         if self._roster is None:
@@ -251,6 +263,20 @@ class KeyClient:
             if is_outdated and not is_task_running(self._roster_tasks.get(endpoint)):
                 request = endpoint.send_request(ROSTER_PATH, msgspec.json.encode(self._roster), 0)
                 self._roster_tasks[endpoint] = endpoint.start_task(request)
+
+
+async def _read_warnings(endpoint: Endpoint) -> None:
+    if (reply := await endpoint.send_request(HEALTH_PATH, None, 0)) is None:
+        return
+    try:
+        warnings = msgspec.json.decode(reply.body, type=Health).warnings
+    except msgspec.DecodeError:
+        return
+    for cause in SERVER_WARNING_CAUSES:
+        if cause in warnings:
+            endpoint.problems.report_problem(cause, warnings[cause])
+        else:
+            endpoint.problems.clear_problem(cause)
 
 
 async def _gather_results(requests: Sequence[Awaitable[Result]]) -> list[Result]:

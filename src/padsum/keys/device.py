@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 from collections.abc import Callable, Sequence
 from typing import NamedTuple, TypeVar
 from urllib.parse import quote
@@ -22,6 +23,7 @@ from padsum.keys.etsi import (
     KeyRequest,
     parse_key_ids,
 )
+from padsum.keys.request_limits import RequestLimits
 from padsum.keys.wire import MIN_KEY_BYTES, zero_buffer, zero_buffers
 from padsum.protocol.key_messages import KeyProblemCause
 
@@ -77,6 +79,9 @@ class DeviceApi:
         self._endpoint = endpoint
         self._problems = endpoint.problems
         self._device = device
+        self._limits = RequestLimits()
+        # By peer ID: the number and the size in bits of the last `enc_keys` request, if the device has refused it.
+        self._refused_requests: dict[int, tuple[int, int]] = {}
 
     async def read_status(self, peer_id: int) -> DeviceStatus | None:
         """Return None, and report the cause, if there is no status or its limits are unusable."""
@@ -84,12 +89,25 @@ class DeviceApi:
         if (status := self._decode_reply(peer_id, "status", reply, _decode_status)) is None:
             return None
         self._problems.clear_problem(KeyProblemCause.ERROR_REPLIES, peer_id, "status")
+        self._limits.apply_reduction(peer_id, status, get_monotonic_time())
         if status.max_key_size < 8 * MIN_KEY_BYTES:
             detail = f"max_key_size={status.max_key_size} is below the minimum of {8 * MIN_KEY_BYTES} bits"
             self._problems.report_problem(KeyProblemCause.DEVICE_LIMITS, detail, peer_id, "status")
             return None
         self._problems.clear_problem(KeyProblemCause.DEVICE_LIMITS, peer_id, "status")
         return status
+
+    async def reduce_requests(self, peer_id: int) -> bool:
+        """After a draw without keys, return whether to try again, with the smaller limits of the next status.
+
+        The standard has no status code for an empty pool, so a refusal counts only if the stock covers the request.
+        """
+        if (request := self._refused_requests.pop(peer_id, None)) is None:
+            return False
+        status = await self.read_status(peer_id)
+        if status is None or 8 * status.stock_bytes < math.prod(request):
+            return False
+        return self._limits.record_refusal(peer_id, *request, status, get_monotonic_time())
 
     async def draw_keys(self, peer_id: int, key_count: int, key_bytes: int, limits: DeviceStatus) -> DrawnKeys | None:
         """Return up to `key_count` keys as a block from index 0, or None if the device delivers none."""
@@ -162,6 +180,9 @@ class DeviceApi:
         request = KeyRequest(number=number, size=8 * key_bytes)
         max_reply_bytes = _get_max_reply_bytes(number, limits)
         reply = await self._send_request(peer_id, "enc_keys", request, max_reply_bytes, ATTEMPT_COUNT)
+        self._refused_requests.pop(peer_id, None)
+        if reply is not None and reply.status not in (200, 401, 429):
+            self._refused_requests[peer_id] = number, 8 * key_bytes
         return self._decode_keys(peer_id, "enc_keys", reply, 1, number)
 
     async def _fetch_once(

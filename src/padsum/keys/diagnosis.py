@@ -1,6 +1,6 @@
 """The key check of `padsum doctor`: whether a hospital's links work, and whether its devices can sustain the job.
 
-It draws no key. Status calls stand in for the delivering calls when it measures a device's request rate.
+It draws one key per device link. Status calls stand in for the delivering calls in measuring a request rate.
 """
 
 import asyncio
@@ -15,6 +15,7 @@ from padsum.config.keys import KeyDevice
 from padsum.config.nodes import HospitalConfig, read_latest_roster
 from padsum.formatting import format_bytes, format_ids
 from padsum.keys.batch import BatchSource
+from padsum.keys.buffer import destroy_blocks
 from padsum.keys.client import create_endpoint
 from padsum.keys.device import DeviceApi, choose_key_bytes
 from padsum.keys.endpoint import MAX_CONNECTIONS, Endpoint
@@ -164,10 +165,21 @@ async def _check_device(
     statuses, rates = {}, []
     for peer_id, (status, read_at) in (await _read_statuses(api, list(first_statuses))).items():
         first_status, first_read_at = first_statuses[peer_id]
-        if stock_bytes := max(status.stock_bytes, first_status.stock_bytes):
-            statuses[peer_id], report.stocks[peer_id] = status, stock_bytes
+        if status.stock_bytes or first_status.stock_bytes:
+            statuses[peer_id] = status
         if status.stock_bytes > first_status.stock_bytes and not status.is_full:
             rates.append((status.stock_bytes - first_status.stock_bytes) / (read_at - first_read_at))
+    accepted_limits = await asyncio.gather(*(_test_draw(api, *item, pad_bytes) for item in statuses.items()))
+    for peer_id, limits in zip(list(statuses), accepted_limits, strict=True):
+        advertised = statuses.pop(peer_id)
+        if limits is not None:
+            statuses[peer_id] = limits
+            report.stocks[peer_id] = max(advertised.stock_bytes, first_statuses[peer_id][0].stock_bytes)
+            if limits.max_key_size < advertised.max_key_size and not report.notes:
+                report.notes.append(
+                    f"{endpoint.problems.source_name} advertises max_key_size={advertised.max_key_size} but delivers "
+                    f"only key_size={limits.key_size}"
+                )
     if statuses:
         # Most pools show no growth if they are full or a running hospital drains them; the rest are then no evidence.
         rates = rates if len(rates) >= 0.9 * len(statuses) else []
@@ -175,6 +187,17 @@ async def _check_device(
         rate_limit = ", which replies with status 429" * endpoint.is_rate_limited
         report.limit = Limit(interval_s, f"{description} on {endpoint.problems.source_name}{rate_limit}")
     return report
+
+
+async def _test_draw(api: DeviceApi, peer_id: int, status: DeviceStatus, pad_bytes: int) -> DeviceStatus | None:
+    """Draw and destroy one key as a hospital would. Return the limits that the device accepts, or None."""
+    limits: DeviceStatus | None = status
+    while limits is not None and limits.stock_bytes >= (key_bytes := choose_key_bytes(limits, pad_bytes)):
+        if (drawn := await api.draw_keys(peer_id, 1, key_bytes, limits)) is not None:
+            destroy_blocks([drawn.block])
+            break
+        limits = await api.read_status(peer_id) if await api.reduce_requests(peer_id) else None
+    return limits
 
 
 async def _read_statuses(api: DeviceApi, peer_ids: list[int]) -> dict[int, tuple[DeviceStatus, float]]:

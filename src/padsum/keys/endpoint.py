@@ -33,8 +33,8 @@ MIN_RETRY_AFTER_S = 0.25
 MAX_RETRY_AFTER_S = 30.0
 MAX_ERROR_BYTES = 4096
 ERROR_LOG_INTERVAL_S = 60.0
-# Above the default round interval, and below the time after which firewalls commonly drop an idle connection silently.
-KEEPALIVE_TIMEOUT_S = 240.0
+# An idle connection is closed after this long. Firewalls and load balancers commonly drop one silently after 60 s.
+KEEPALIVE_TIMEOUT_S = 45.0
 
 
 class Reply(NamedTuple):

@@ -220,7 +220,10 @@ class StandardSource:
             # A full store discards what the link generates, so a pause would lose key.
             has_backlog = key_count < missing_count and (key_count == MAX_OFFER_KEY_COUNT or status.is_full)
             self._track_backlog(peer, status, has_backlog, started_at)
-            if not key_count or not await self._draw_block(peer, key_count, key_bytes, status) or not has_backlog:
+            if not key_count:
+                return
+            is_drawn = await self._draw_block(peer, key_count, key_bytes, status)
+            if not (has_backlog if is_drawn else await self._api.reduce_requests(peer.peer_id)):
                 return
 
     async def _read_status(self, peer: _Peer) -> DeviceStatus | None:

@@ -43,5 +43,8 @@ class DeviceContexts:
             context = create_client_context(credentials, check_hostname=not is_federation_authority)
             if is_federation_authority:
                 context.sslobject_class = _KeyServerSession
+            else:
+                # `ca_path` may hold an issuing authority without its root, as curl and browsers allow.
+                context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
             self._contexts[credentials] = context
         return self._contexts[credentials]

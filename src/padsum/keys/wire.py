@@ -33,6 +33,14 @@ Seconds = Annotated[float, Meta(ge=0, le=365 * 86400)]
 KeySize = Annotated[int, Meta(ge=1, le=MAX_KEY_BYTES)]
 
 
+class Health(Struct, frozen=True, omit_defaults=True):
+    """The JSON reply at HEALTH_PATH. `warnings` has a description for each KeyProblemCause value that applies."""
+
+    name: str
+    roster_version: int
+    warnings: dict[str, str] = {}
+
+
 # Batch calls. Bodies are msgpack.
 
 

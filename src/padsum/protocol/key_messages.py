@@ -17,6 +17,12 @@ class KeyProblemCause(StrEnum):
     REPEATED_DELIVERY = "repeated_delivery"  # It delivered one key ID twice.
     HEALTH_TEST = "health_test"  # Its key material is stuck, biased or repeating.
     STORAGE = "storage"  # The hospital cannot record key IDs on its disk.
+    CERTIFICATE_EXPIRY = "certificate_expiry"  # The key server's certificate expires within 30 days.
+    AUDIT_LOG = "audit_log"  # The key server cannot write its audit log.
+
+
+# A key server reports these about itself, and still delivers key.
+SERVER_WARNING_CAUSES = (KeyProblemCause.CERTIFICATE_EXPIRY, KeyProblemCause.AUDIT_LOG)
 
 
 class KeyProblem(msgspec.Struct, frozen=True):

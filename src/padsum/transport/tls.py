@@ -67,9 +67,16 @@ def get_peer_identity(peer_certificate: dict[str, Any] | None) -> Identity:
 
 
 def load_credentials(context: ssl.SSLContext, credentials: Credentials) -> None:
+    def refuse_password() -> str:
+        """Without this callback, OpenSSL would prompt on the terminal."""
+        raise ConfigError(
+            f"private_key={credentials.private_key_path} is encrypted, and a service cannot ask for its pass phrase: "
+            "decrypt it with `openssl pkey -in ENCRYPTED -out DECRYPTED` into a file that only its owner can read"
+        )
+
     try:
         context.load_verify_locations(credentials.authority_path)
-        context.load_cert_chain(credentials.certificate_path, credentials.private_key_path)
+        context.load_cert_chain(credentials.certificate_path, credentials.private_key_path, refuse_password)
     except OSError as error:
         raise ConfigError(
             f"cannot load certificate={credentials.certificate_path}, private_key={credentials.private_key_path} "

@@ -13,7 +13,7 @@ from padsum.coordinator.status import SITE_STATES
 from padsum.learning.job import JobSpec
 from padsum.learning.privacy.accounting import compute_epsilon
 from padsum.learning.progress import JobProgress, RejectedSums
-from padsum.protocol.key_messages import KeyProblemCause
+from padsum.protocol.key_messages import SERVER_WARNING_CAUSES, KeyProblemCause
 from padsum.scheduling.decisions import ExcludedHospital, Wait, WaitCause
 from tests.support.statuses import create_network, create_status
 
@@ -49,13 +49,21 @@ def test_hospitals_with_the_same_problem_share_a_line():
     assert [problem.summary for problem in status.health.problems] == expected_summaries
 
 
-@pytest.mark.parametrize("cause", KeyProblemCause)
+@pytest.mark.parametrize("cause", [cause for cause in KeyProblemCause if cause not in SERVER_WARNING_CAUSES])
 def test_key_source_replaces_its_effects(cause):
     links = summarize_links(create_network(range(20), 20, combinations(range(20), 2)), 1)
     assert list_causes(create_status(), links=links) == ["critical", "dead_links"]
     sources = [KeySourceProblem(cause, "key-server-0", (1,), (), 190, "it fails")]
     causes = list_causes(create_status(), links=links, key_shortage=SHORTAGE, key_source_problems=sources)
     assert causes == ["critical", f"key_source_{cause}"]
+
+
+@pytest.mark.parametrize("cause", SERVER_WARNING_CAUSES)
+def test_key_server_warning_explains_no_dead_link(cause):
+    links = summarize_links(create_network(range(20), 20, combinations(range(20), 2)), 1)
+    sources = [KeySourceProblem(cause, "key-server-0", (1,), (), 190, "it warns")]
+    causes = list_causes(create_status(), links=links, key_source_problems=sources)
+    assert causes == ["critical", "dead_links", f"key_source_{cause}"]
 
 
 def test_only_a_link_without_a_pad_and_a_rate_is_dead():

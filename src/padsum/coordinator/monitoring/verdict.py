@@ -25,6 +25,7 @@ from padsum.coordinator.status import (
     Verdict,
 )
 from padsum.formatting import MAX_NAMED_COUNT, format_ids, format_names
+from padsum.protocol.key_messages import SERVER_WARNING_CAUSES
 from padsum.replication.etcd.versions import describe_version_problems
 from padsum.scheduling.decisions import Link, Wait
 from padsum.transport.pem import describe_expiry
@@ -107,9 +108,10 @@ def _find_key_problems(status: FederationStatus, findings: LeaderFindings) -> It
     is_blocking = lacks_links or (shortage is not None and shortage.is_endless)
     for source in sources:
         summary, _, detail = source.description.partition(": ")
-        severity, cause = _get_severity(status, is_blocking), f"key_source_{source.cause}"
+        is_failure = source.cause not in SERVER_WARNING_CAUSES
+        severity, cause = _get_severity(status, is_blocking and is_failure), f"key_source_{source.cause}"
         yield Problem(severity, cause, summary, detail, source.source_name, source.hospital_ids)
-    failed_link_count = sum(source.link_count for source in sources)
+    failed_link_count = sum(source.link_count for source in sources if source.cause not in SERVER_WARNING_CAUSES)
     if shortage is not None and 2 * failed_link_count <= links.link_count:
         cause = "key_expiry" if shortage.is_key_expiring else "key_shortage"
         summary, _, detail = shortage.reason.partition("; ")
