@@ -84,6 +84,10 @@ class Harness:
             self._network.limit_bandwidth(name, server_rate, server_rate)
             routes.append((name, spec.address, spec.listen_address, round_trip_s))
             routes.append((name, spec.etcd_peer_address, spec.etcd_peer_listen_address, round_trip_s))
+        for node_id, aggregator in enumerate(federation.aggregators):
+            name = format_node_name("aggregator", node_id)
+            self._network.limit_bandwidth(name, server_rate, server_rate)
+            routes.append((name, aggregator.address, aggregator.listen_address, round_trip_s))
         for name, advertised, listen, delay_s in routes:
             if advertised is not None and listen is not None and advertised != listen:
                 await self._network.add_proxy(

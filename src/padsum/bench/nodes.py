@@ -25,7 +25,7 @@ class Node:
         self.name = process.name
         self.process = process
         self.data_directory = data_directory
-        self.is_ready = role == "coordinator"  # The others send a Notice; the leader reports on the replicas.
+        self.is_ready = role in ("coordinator", "aggregator")  # The others send a Notice.
         self.is_retired = False  # Set when the run ends, so that undoing a fault starts no process.
         self._control_path = control_path
         self._control_changes: list[dict[str, Any]] = []

@@ -1,14 +1,22 @@
 """Turns a scenario into a run directory with a bundle for every node."""
 
+import itertools
 from collections.abc import Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from padsum.bench.layout import RunLayout, format_node_name
-from padsum.bench.scenario import COORDINATOR_TARGETS, Scenario
+from padsum.bench.scenario import Scenario
 from padsum.config.address import Address, parse_address
-from padsum.config.federation import CoordinatorSpec, Federation, HospitalSpec, KeyServerSpec, parse_federation
+from padsum.config.federation import (
+    AggregatorSpec,
+    CoordinatorSpec,
+    Federation,
+    HospitalSpec,
+    KeyServerSpec,
+    parse_federation,
+)
 from padsum.config.toml import Table, build_table, merge_tables
 from padsum.datasets.dataset import Dataset, get_job_fields, is_dataset
 from padsum.datasets.partition import partition_dataset
@@ -29,6 +37,7 @@ def build_federation(scenario: Scenario, job: Table, source: object) -> Federati
         "name": "bench",
         "hospital_count": scenario.federation.hospitals,
         "coordinator_count": scenario.federation.coordinators,
+        "aggregator_count": scenario.federation.aggregators,
         "key_server_count": scenario.key_server_count,
         "policy": scenario.policy,
         "rounds": {"interval_s": scenario.federation.round_interval_s} | scenario.rounds,
@@ -45,23 +54,23 @@ def build_federation(scenario: Scenario, job: Table, source: object) -> Federati
 def provision_local_run(scenario: Scenario, layout: RunLayout, port_allocator: PortAllocator) -> Federation:
     """Provision on loopback. A server that needs a proxy gets an advertised address besides its listen address."""
     proxied_targets = scenario.get_proxied_targets()
-    coordinator, key_server = CoordinatorSpec(), KeyServerSpec()
-    coordinators, key_servers = [], []
-    allocate = port_allocator.allocate_address
-    for _ in range(scenario.federation.coordinators):
-        if scenario.network.needs_proxy or not proxied_targets.isdisjoint(("hospital", *COORDINATOR_TARGETS)):
-            coordinator = CoordinatorSpec(
+    allocate, counts = port_allocator.allocate_address, scenario.federation
+    coordinators, aggregators = [CoordinatorSpec()] * counts.coordinators, [AggregatorSpec()] * counts.aggregators
+    key_servers = [KeyServerSpec()] * scenario.key_server_count
+    if scenario.network.needs_proxy or proxied_targets - {"key_server"}:
+        coordinators = [
+            CoordinatorSpec(
                 address=allocate(),
                 listen_address=allocate(),
                 etcd_peer_address=allocate(),
                 etcd_peer_listen_address=allocate(),
             )
-        coordinators.append(coordinator)
-    for _ in range(scenario.key_server_count):
-        if not proxied_targets.isdisjoint(("hospital", "key_server")):
-            key_server = KeyServerSpec(address=allocate(), listen_address=allocate())
-        key_servers.append(key_server)
-    return _provision_run(scenario, layout, coordinators, key_servers, port_allocator)
+            for _ in coordinators
+        ]
+        aggregators = [AggregatorSpec(address=allocate(), listen_address=allocate()) for _ in aggregators]
+    if not proxied_targets.isdisjoint(("hospital", "key_server")):
+        key_servers = [KeyServerSpec(address=allocate(), listen_address=allocate()) for _ in key_servers]
+    return _provision_run(scenario, layout, coordinators, aggregators, key_servers, port_allocator)
 
 
 def provision_remote_run(
@@ -70,6 +79,7 @@ def provision_remote_run(
     coordinator_hosts: Sequence[str],
     key_server_hosts: Sequence[str],
     first_port: int,
+    aggregator_hosts: Sequence[str] = (),
 ) -> Federation:
     """Provision for separate machines. The servers of each role take the given hosts in turn."""
     if scenario.network.needs_proxy or scenario.get_proxied_targets():
@@ -77,16 +87,27 @@ def provision_remote_run(
             'the [network] keys, "partition" and "slow_network" need the proxies of a run on one machine; '
             "on separate machines, delay and cut the real network"
         )
-    coordinators = []
-    for index in range(scenario.federation.coordinators):
-        host = coordinator_hosts[index % len(coordinator_hosts)]
-        coordinators.append(CoordinatorSpec(address=_create_address(host, first_port + PORTS_PER_COORDINATOR * index)))
-    first_port += PORTS_PER_COORDINATOR * len(coordinators)
-    key_servers = [
-        KeyServerSpec(address=_create_address(key_server_hosts[index % len(key_server_hosts)], first_port + index))
-        for index in range(scenario.key_server_count)
-    ]
-    return _provision_run(scenario, layout, coordinators, key_servers, None)
+    ports = itertools.count(first_port)
+
+    def create_addresses(hosts: Sequence[str], count: int, port_count: int = 1) -> list[Address]:
+        return [
+            _create_address(host, min(itertools.islice(ports, port_count)))
+            for host in itertools.islice(itertools.cycle(hosts), count)
+        ]
+
+    counts = scenario.federation
+    if counts.aggregators and not aggregator_hosts:
+        raise ConfigError(f"federation.aggregators={counts.aggregators} needs --aggregator-hosts")
+    coordinator_addresses = create_addresses(coordinator_hosts, counts.coordinators, PORTS_PER_COORDINATOR)
+    key_server_addresses = create_addresses(key_server_hosts, scenario.key_server_count)
+    return _provision_run(
+        scenario,
+        layout,
+        [CoordinatorSpec(address=address) for address in coordinator_addresses],
+        [AggregatorSpec(address=address) for address in create_addresses(aggregator_hosts, counts.aggregators)],
+        [KeyServerSpec(address=address) for address in key_server_addresses],
+        None,
+    )
 
 
 def _create_address(host: str, port: int) -> Address:
@@ -100,6 +121,7 @@ def _provision_run(
     scenario: Scenario,
     layout: RunLayout,
     coordinators: Sequence[CoordinatorSpec],
+    aggregators: Sequence[AggregatorSpec],
     key_servers: Sequence[KeyServerSpec],
     port_allocator: PortAllocator | None,
 ) -> Federation:
@@ -119,7 +141,11 @@ def _provision_run(
     ]
     hospitals = [HospitalSpec(learning=replace(federation.learning, data=path)) for path in part_directories]
     federation = replace(
-        federation, coordinators=tuple(coordinators), key_servers=tuple(key_servers), hospitals=tuple(hospitals)
+        federation,
+        coordinators=tuple(coordinators),
+        aggregators=tuple(aggregators),
+        key_servers=tuple(key_servers),
+        hospitals=tuple(hospitals),
     )
     federation = provision_federation(federation, layout.cluster_directory, port_allocator)
     for directory, part in zip(part_directories, parts, strict=True):

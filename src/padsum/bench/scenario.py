@@ -18,7 +18,7 @@ Sigma = Annotated[float, Meta(ge=0, le=10)]
 Index = Annotated[int, Meta(ge=0)]
 Link = tuple[int, int]  # The lower hospital ID comes first.
 
-Target = Literal["hospital", "coordinator", "leader", "follower", "key_server", "link"]
+Target = Literal["hospital", "coordinator", "leader", "follower", "aggregator", "key_server", "link"]
 FaultAction = Literal[
     "kill",
     "pause",
@@ -40,7 +40,7 @@ DropoutAction = Literal["disconnect", "pause", "kill"]
 
 COORDINATOR_TARGETS = ("coordinator", "leader", "follower")
 _DISK_TARGETS = ("hospital", *COORDINATOR_TARGETS)
-_PROCESS_TARGETS = (*_DISK_TARGETS, "key_server")
+_PROCESS_TARGETS = (*_DISK_TARGETS, "aggregator", "key_server")
 # For each action: its valid targets, and the extra key that it requires.
 _ACTION_RULES: dict[FaultAction, tuple[tuple[str, ...], str | None]] = {
     "kill": (_PROCESS_TARGETS, None),
@@ -67,6 +67,7 @@ class Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 class FederationSection(Section, frozen=True, kw_only=True):
     hospitals: Annotated[int, Meta(ge=2, le=MAX_HOSPITAL_COUNT)] = 40
     coordinators: Literal[3, 5] = 3
+    aggregators: Annotated[int, Meta(ge=0, le=64)] = 0
     key_servers: Annotated[int, Meta(ge=1, le=64)] | None = None  # The default depends on `hospitals`.
     parameters: Annotated[int, Meta(ge=1)] = 150_000
     round_interval_s: Seconds = 0.0
@@ -235,6 +236,7 @@ class Scenario(Section, frozen=True, kw_only=True):
         return {
             "hospital": self.federation.hospitals,
             "coordinator": self.federation.coordinators,
+            "aggregator": self.federation.aggregators,
             "leader": 1,
             "follower": self.federation.coordinators - 1,
             "key_server": self.key_server_count,

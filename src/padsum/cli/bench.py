@@ -64,7 +64,8 @@ def prepare_run(
     output: OutputOption,
     coordinator_hosts: Annotated[str, typer.Option(metavar="HOST,...", help="Coordinators take these hosts in turn.")],
     key_server_hosts: Annotated[str, typer.Option(metavar="HOST,...", help="Key servers take these hosts in turn.")],
-    first_port: Annotated[int, typer.Option(min=1, max=65000, help="Servers use up to 84 ports from here.")] = 7400,
+    aggregator_hosts: Annotated[str, typer.Option(metavar="HOST,...", help="Aggregators take these in turn.")] = "",
+    first_port: Annotated[int, typer.Option(min=1, max=65000, help="Servers use up to 148 ports from here.")] = 7400,
     scheme: SchemeOption = None,
     graph_degree: GraphDegreeOption = None,
     seed: SeedOption = None,
@@ -77,10 +78,17 @@ def prepare_run(
 
     scenario = _read_scenario(scenario_path, scheme, graph_degree, seed, duration, assignments)
     federation = provision_remote_run(
-        scenario, RunLayout(output.absolute()), coordinator_hosts.split(","), key_server_hosts.split(","), first_port
+        scenario,
+        RunLayout(output.absolute()),
+        coordinator_hosts.split(","),
+        key_server_hosts.split(","),
+        first_port,
+        aggregator_hosts.split(",") if aggregator_hosts else (),
     )
     for node_id, coordinator in enumerate(federation.coordinators):
         typer.echo(f"coordinator-{node_id}  {coordinator.address}")
+    for node_id, aggregator in enumerate(federation.aggregators):
+        typer.echo(f"aggregator-{node_id}  {aggregator.address}")
     for node_id, key_server in enumerate(federation.key_servers):
         typer.echo(f"key-server-{node_id}  {key_server.address}")
     typer.echo(f"hospital-0..{scenario.federation.hospitals - 1}  any machine")
