@@ -10,28 +10,29 @@ from collections import Counter
 from functools import partial
 
 from tests.simulation.federation import Simulation
+from tests.simulation.recovery import RecoverySimulation
 
 PROGRESS_INTERVAL = 1000
 
 
-def run_seed(seed, is_long):
+def run_seed(seed, create_simulation):
     """Return (seed, Result or the text of the failure, CPU seconds)."""
     started_at = time.process_time()
     try:
-        outcome = Simulation(seed, is_long=is_long).run()
+        outcome = create_simulation(seed).run()
     except Exception as error:
         outcome = f"{type(error).__name__}: {error}"
     gc.collect()
     return seed, outcome, time.process_time() - started_at
 
 
-def run_seeds(seeds, job_count, is_long):
+def run_seeds(seeds, job_count, create_simulation):
     counts, recovery_times, failure_count, cpu_s = Counter(), [], 0, 0.0
     # One collection per seed is much cheaper than automatic ones.
     gc.disable()
     gc.freeze()
     with multiprocessing.get_context("fork").Pool(job_count) as pool:
-        outcomes = pool.imap_unordered(partial(run_seed, is_long=is_long), seeds, 4)
+        outcomes = pool.imap_unordered(partial(run_seed, create_simulation=create_simulation), seeds)
         for done_count, (seed, outcome, seed_cpu_s) in enumerate(outcomes, 1):
             cpu_s += seed_cpu_s
             if isinstance(outcome, str):
@@ -57,14 +58,16 @@ def main():
     parser.add_argument("end_seed", type=int, nargs="?", help="the first seed that is not run")
     parser.add_argument("--jobs", type=int, default=2)
     parser.add_argument("--long", action="store_true", help="40 s of faults, and the product's polling intervals")
+    parser.add_argument("--recovery", action="store_true", help="24 to 32 hospitals, and the recovery property")
     arguments = parser.parse_args()
+    create_simulation = partial(RecoverySimulation if arguments.recovery else Simulation, is_long=arguments.long)
     if arguments.end_seed is None:
         logging.basicConfig(level=logging.INFO, stream=sys.stdout, format="         %(module)s: %(message)s")
-        print(Simulation(arguments.first_seed, is_long=arguments.long, is_verbose=True).run())
+        print(create_simulation(arguments.first_seed, is_verbose=True).run())
     elif arguments.end_seed <= arguments.first_seed:
         parser.error(f"end_seed={arguments.end_seed} must exceed first_seed={arguments.first_seed}")
     else:
-        sys.exit(run_seeds(range(arguments.first_seed, arguments.end_seed), arguments.jobs, arguments.long) > 0)
+        sys.exit(run_seeds(range(arguments.first_seed, arguments.end_seed), arguments.jobs, create_simulation) > 0)
 
 
 if __name__ == "__main__":

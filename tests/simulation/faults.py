@@ -68,7 +68,7 @@ class Faults:
         kinds = self._kinds or generator.choices(list(WEIGHTS), list(WEIGHTS.values()), k=generator.randint(1, 5))
         for _ in range(generator.randint(2, end_time + 3)):
             self._timeline.schedule(
-                generator.uniform(start_time, end_time), None, self._arm_fault, generator.choice(kinds)
+                generator.uniform(start_time, end_time), None, self.arm_fault, generator.choice(kinds)
             )
 
     def add_trigger(self, trigger, callback):
@@ -91,7 +91,7 @@ class Faults:
             self._simulation.log(f"FAULT {kind} duration_s={duration_s:.2f}")
             getattr(self, f"inject_{kind}")(duration_s)
 
-    def _arm_fault(self, kind):
+    def arm_fault(self, kind):
         generator, timeline = self._generator, self._timeline
         duration_s, delay_s = (
             generator.choice(DURATIONS_S) * generator.uniform(0.7, 1.3),

@@ -38,13 +38,13 @@ class Result:
 class Simulation:
     """With `is_long`, faults last LONG_FAULT_PERIOD_S and the daemons poll as often as in a deployment."""
 
-    def __init__(self, seed, *, fault_kinds=(), is_long=False, is_verbose=False):
+    def __init__(self, seed, *, fault_kinds=(), is_long=False, is_verbose=False, hospital_count=None):
         generator = self.generator = random.Random(seed)
         self.is_long, self.is_verbose = is_long, is_verbose
         self.timeline = Timeline(generator)
         self.network = Network(self.timeline, self._observe_frame)
         self.processes, self.etcd_clusters, self.etcd_loss_probability = [], [], 0.0
-        hospital_count = generator.choice((10, 11, 11, 12, 12, 12, 13, 14))
+        hospital_count = hospital_count or generator.choice((10, 11, 11, 12, 12, 12, 13, 14))
         threshold = generator.choice((1, 1, 2))
         self.policy = Policy(threshold, generator.choice((10, 10, min(10 + threshold, hospital_count))))
         self.settings = RoundSettings(
@@ -89,7 +89,7 @@ class Simulation:
         with patch_product(self):
             try:
                 self._start_machines()
-                (run_faults or Simulation._run_random_faults)(self)
+                (run_faults or type(self)._run_random_faults)(self)
                 self.faults.repair_all()
                 return self._wait_for_progress()
             finally:
@@ -113,13 +113,16 @@ class Simulation:
         # One seed in twenty is long, so that faults also hit the recovery from earlier ones.
         end_time = LONG_FAULT_PERIOD_S if self.is_long else self.generator.choice((5,) * 12 + (8,) * 7 + (20,))
         self.faults.schedule_faults(self.generator.choice((0.0, 1.5, 1.5, 1.5)), end_time - 1)
+        self.run_until_faults_end(end_time)
+
+    def run_until_faults_end(self, end_time):
         while self.timeline.now < max(end_time, self.faults.min_end_time):
             self.timeline.run_until(self.timeline.now + SNAPSHOT_INTERVAL_S)
             for machine in self.coordinators + self.hospitals:
                 machine.snapshots.append(dict(machine.disk.files))
 
     def _wait_for_progress(self):
-        timeline, checker, repaired_at = self.timeline, self.checker, self.timeline.now
+        timeline, repaired_at = self.timeline, self.timeline.now
         self.log("FAULTS END")
         deadline = max(repaired_at, self.quarantine_end_time) + PROGRESS_TIMEOUT_S
         while problem := self._find_missing_progress(repaired_at):
@@ -127,6 +130,10 @@ class Simulation:
                 timeline.report_violation("progress", problem)
                 raise timeline.violation
             timeline.run_until(timeline.now + CHECK_INTERVAL_S)
+        return self.build_result(timeline.now - repaired_at)
+
+    def build_result(self, recovery_time_s):
+        timeline, checker = self.timeline, self.checker
         [leader] = [machine.term.leader for machine in self.coordinators if machine.term]
         checker.check_final_model(leader.history.model.steps)
         if timeline.violation is not None:
@@ -139,7 +146,7 @@ class Simulation:
             generations=len(self.etcd_clusters),
             witness_recoveries=leader.state.recovery_term > 0,
         )
-        return Result(self._trace.hexdigest(), timeline.now - repaired_at, counts + self.faults.counts)
+        return Result(self._trace.hexdigest(), recovery_time_s, counts + self.faults.counts)
 
     def _find_missing_progress(self, repaired_at):
         """Every hospital must show a round opened after the repairs and, unless faulty, be listed in one."""
