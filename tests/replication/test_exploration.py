@@ -11,7 +11,9 @@ from tests.support.planting import plant_wrappers
 
 LOSS = "a committed entry is lost"
 SEARCHES_BY_BUG = {
-    "trust_before_the_recovery_is_recorded": ("with_stale_majority", Bound(1, ("etcd",), 0), LOSS),
+    "witnesses_approve_a_log": ("with_stale_majority", Bound(0), LOSS),
+    "forced_recovery_skips_only_known_ids": ("forced", Bound(0), "a version does not rise"),
+    "trust_before_the_recovery_is_recorded": ("forced", Bound(1, ("etcd",), 0), LOSS),
     "restarted_replica_trusts_its_disk": ("with_stale_majority", Bound(0), LOSS),
     "commit_without_a_majority": ("healthy", Bound(0), "without a majority"),
     "excluded_replica_counts_for_commits": ("with_returned_replica", Bound(1, ("old_disk",), 0), LOSS),
@@ -34,7 +36,9 @@ def empty_caches():
         ("healthy", Bound(0, unordered="all")),
         ("restarted", Bound(0, entry_count=0, unordered="operations")),
         ("restarted", Bound(1, entry_count=0)),
-        ("with_stale_majority", Bound(1, ("crash", "etcd"), 0)),
+        ("with_stale_majority", Bound(1, ("crash", "etcd", "force"), 0)),
+        ("forced", Bound(1, ("crash", "etcd"), 0)),
+        ("with_forgotten_recovery", Bound(1, ("crash",), 0)),
     ],
 )
 def test_no_state_within_the_bound_violates_an_invariant(start, bound):

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from padsum.coordinator.maintenance_requests import ForceRecovery
 from padsum.replication.errors import ReplicationError, StorageUnavailableError
 from padsum.replication.machine import leader
+from padsum.replication.machine.proposer import WITNESS_DELAY_S
 from padsum.replication.machine.recovery import RECOVERY_JUMP
 from tests.support.replicas import HOSPITAL_IDS, close_round
 from tests.support.waiting import wait_until_async
@@ -33,6 +34,15 @@ async def set_witnesses(cluster):
 async def force_recovery(cluster):
     for replica in cluster.replicas.values():
         await replica.handle_operator_request(ForceRecovery())
+
+
+async def assert_replica_is_awaited(cluster, absent_id):
+    await cluster.wait_for_reason(f"waiting for coordinator {absent_id}, because a restarted coordinator may have")
+    await asyncio.sleep(2 * WITNESS_DELAY_S)
+    assert not any(replica.is_caught_up or replica.get_status().generation for replica in cluster.replicas.values())
+    cluster.start(absent_id)
+    await cluster.assert_no_loss()
+    assert cluster.saved_entries[-1].body.round_id < RECOVERY_JUMP
 
 
 async def lose_rounds_except_at_leader(cluster):
@@ -78,16 +88,12 @@ async def test_restart_of_all_replicas_with_a_minority_of_empty_disks(cluster):
     assert cluster.saved_entries[-1].body.round_id < RECOVERY_JUMP
 
 
-async def test_round_on_stopped_replica_is_awaited(cluster, no_exclusion, set_witnesses):
+@pytest.mark.parametrize("witness_index", [1, -1], ids=["old hospital disks", "current hospital disks"])
+async def test_round_on_stopped_replica_is_awaited(cluster, no_exclusion, set_witnesses, witness_index):
     stopped_id = await lose_rounds_except_at_leader(cluster)
-    await cluster.wait_for_reason(f"waiting for coordinator {stopped_id}")
-    set_witnesses(cluster.saved_entries[-1])
-    await cluster.wait_for_reason("a hospital holds the signed log entry")
-    assert not any(replica.is_caught_up for replica in cluster.replicas.values())
+    set_witnesses(cluster.saved_entries[witness_index])
 
-    cluster.start(stopped_id)
-
-    await cluster.assert_no_loss()
+    await assert_replica_is_awaited(cluster, stopped_id)
 
 
 async def test_forced_recovery_reuses_no_round_id_and_keeps_replaced_entries(cluster, set_witnesses, no_exclusion):
@@ -131,34 +137,29 @@ async def test_restart_recovers_without_replica_that_is_gone(cluster):
     await cluster.assert_no_loss()
 
 
-async def test_witnesses_stand_in_for_absent_replica(cluster, no_exclusion, set_witnesses):
+@pytest.mark.parametrize("has_closed_round", [False, True])
+async def test_witnesses_never_stand_in_for_absent_replica(cluster, no_exclusion, set_witnesses, has_closed_round):
     await cluster.save_rounds(3)
     await cluster.wait_until_healthy()
-    await cluster.stop()
-    cluster.start(0, 1)
-    forged_entry = replace(cluster.saved_entries[-1], index=1000)
-    set_witnesses(cluster.saved_entries[-1], HOSPITAL_IDS[3:])
-    set_witnesses(None, [0])
-    set_witnesses(forged_entry, [1])
-    await cluster.wait_for_reason("2 of hospitals 0, 1, 2 as witnesses")
-
-    set_witnesses(cluster.saved_entries[0], [1, 2])
-
-    await cluster.assert_no_loss()
-    assert cluster.saved_entries[-1].body.round_id > RECOVERY_JUMP
-
-
-async def test_witnesses_cannot_resolve_closed_round(cluster, no_exclusion, set_witnesses):
-    await cluster.wait_until_healthy()
     leader_id, leadership = await cluster.find_leader()
-    closed_entry = await close_round(cluster.replicas[leader_id], leadership)
+    entry = (
+        await close_round(cluster.replicas[leader_id], leadership) if has_closed_round else cluster.saved_entries[-1]
+    )
     await cluster.stop()
     cluster.start(leader_id, (leader_id + 1) % 3)
-    set_witnesses(closed_entry)
+    set_witnesses(entry)
 
-    await cluster.wait_for_reason(f"round {closed_entry.body.round_id} may have been saved")
+    await assert_replica_is_awaited(cluster, (leader_id + 2) % 3)
 
-    assert all(replica.leader_id is None for replica in cluster.replicas.values())
+
+async def test_forged_entry_and_empty_hospital_disk_are_no_veto(cluster, set_witnesses):
+    await cluster.save_rounds(3)
+    await cluster.stop()
+    set_witnesses(None, [0])
+    set_witnesses(replace(cluster.saved_entries[-1], index=1000), [1])
+    cluster.start()
+
+    await cluster.assert_no_loss()
 
 
 async def test_majority_of_empty_disks_stops_rounds(cluster):

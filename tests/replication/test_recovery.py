@@ -45,19 +45,20 @@ def test_recovery_never_loses_majority_write_and_proceeds_when_all_voters_are_pr
 
 
 @pytest.mark.parametrize(
-    ("evidence", "expected_basis"),
-    [
-        (None, None),
-        (Evidence(), "witnesses"),
-        (Evidence(uncertainty=" and round 9 may have been saved"), None),
-        (Evidence(conflict="a hospital holds another entry"), None),
-    ],
+    "evidence", [None, Evidence(), Evidence(has_all_witnesses=True), Evidence(conflict="a hospital holds an entry")]
 )
-def test_witnesses_and_force_replace_absent_replica(evidence, expected_basis):
+def test_only_force_replaces_absent_replica(evidence):
     reports = [build_report(0), build_report(1, "running")]
 
-    assert isinstance(decide_recovery(THREE_IDS, reports, evidence), RecoveryWait) == (expected_basis is None)
-    assert decide_recovery(THREE_IDS, reports, evidence, is_forced=True) == (expected_basis or "forced")
+    assert isinstance(decide_recovery(THREE_IDS, reports, evidence), RecoveryWait)
+    assert decide_recovery(THREE_IDS, reports, evidence, is_forced=True) == "forced"
+
+
+def test_witness_vetoes_log_of_all_replicas():
+    reports = [build_report(key) for key in THREE_IDS]
+
+    assert decide_recovery(THREE_IDS, reports, Evidence()) == "quorum"
+    assert decide_recovery(THREE_IDS, reports, Evidence(conflict="a veto")) == RecoveryWait("a veto")
 
 
 def test_force_needs_writable_majority():
@@ -68,4 +69,4 @@ def test_force_needs_writable_majority():
 
 def test_uncommitted_exclusion_does_not_count():
     proposer = build_report(0, has_write=True, excluded_id_sets=((), (2,)))
-    assert decide_recovery(THREE_IDS, [proposer, build_report(1, "running")]).needs_witnesses
+    assert "may have an old disk" in decide_recovery(THREE_IDS, [proposer, build_report(1, "running")]).reason

@@ -27,7 +27,8 @@ WEIGHTS = {
     "total_power_loss": 1,
     "majority_crash": 2,
     "stale_majority": 1,
-    "interrupted_recovery": 0.7,
+    "forgotten_rounds": 0.5,
+    "forced_recovery": 0.7,
     "overlap_failover": 1,
     "faulty_hospital": 1.5,
     "large_updates": 1.5,
@@ -178,7 +179,7 @@ class Faults:
             self._crash_machine(machine, duration_s, is_power_loss=True)
 
     def inject_majority_crash(self, duration_s):
-        """One coordinator stays away while others restart, so the recovery needs the hospitals as witnesses."""
+        """One coordinator stays away while others restart, so the recovery must wait for it."""
         coordinators = self._simulation.coordinators
         absent, *restarted = self._sample_machines(
             coordinators, self._generator.randint(len(coordinators) // 2 + 1, len(coordinators))

@@ -76,9 +76,22 @@ class Simulation:
         self.quarantine_end_time = 0.0
         self._trace = hashlib.blake2s()
         self._last_frame = None
+        self._forced_generations, self.has_correct_clocks = set(), False
 
     def load_model(self, data):
         return self.model_type(load_model(data).steps)
+
+    def observe_generation(self, generation):
+        """Only an operator's recovery releases rounds from P3. It leaves the absent replicas with old disks."""
+        if generation.basis == "forced" and self.faults.is_loss_accepted and generation not in self._forced_generations:
+            self._forced_generations.add(generation)
+            self.checker.forget_saved_rounds()
+            for machine in self.coordinators:
+                if not (machine.is_serving and machine.replica_machine.view.own.incarnation in generation.members):
+                    machine.has_lost_writes = True
+
+    def get_wall_time(self):
+        return self.timeline.now if self.has_correct_clocks else self.generator.uniform(0, 4e9)
 
     def log(self, text):
         if self.is_verbose:
@@ -144,7 +157,7 @@ class Simulation:
             saved_rounds=len(checker.saved_rounds),
             narrow_rounds=sum("width" in round_.plan["task"] for round_ in checker.rounds.values()),
             generations=len(self.etcd_clusters),
-            witness_recoveries=leader.state.recovery_term > 0,
+            forced_recoveries=leader.state.recovery_term > 0,
         )
         return Result(self._trace.hexdigest(), recovery_time_s, counts + self.faults.counts)
 

@@ -166,7 +166,7 @@ class CoordinatorMachine(Machine):
             create_etcd=lambda _: EtcdServer(simulation, process),
             create_client_context=lambda _: None,
             create_token=lambda: generator.randbytes(8).hex(),
-            get_wall_time=lambda: generator.uniform(0, 4e9),
+            get_wall_time=simulation.get_wall_time,
             get_busy_time=lambda: 0.0,
             # Polling takes most of a seed's CPU time. All timeouts keep their values.
             **({} if simulation.is_long else {"tick_s": 0.4, "report_interval_s": 0.6}),
@@ -184,4 +184,6 @@ class CoordinatorMachine(Machine):
             self.simulation.faults.counts["overflows"] += 1
         elif isinstance(event, events.ReplicaStateChanged):
             self.replica_state = event.state
+            if generation := self.replica_machine.view.own.generation:
+                self.simulation.observe_generation(generation)
             self.has_lost_writes = self.has_lost_writes and event.state not in ("leader", "follower")

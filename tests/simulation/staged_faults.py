@@ -1,54 +1,77 @@
 """Faults whose steps wait for a certain state of the coordinators."""
 
+from padsum.coordinator.maintenance_requests import ForceRecovery
 from tests.simulation.faults import Faults
 
 POLL_INTERVAL_S = 0.01
 
 
 class StagedFaults(Faults):
-    def inject_interrupted_recovery(self, duration_s):
-        """Only absent and old disks hold a reservation of round IDs. The witness recovery fails before its entry."""
-        coordinators = self._simulation.coordinators
+    is_loss_accepted = False
 
-        def find_idle_leader():
+    def inject_forgotten_rounds(self, duration_s, on_crash=lambda: None):
+        """Rounds are saved without a minority. All machines crash, and only the absent coordinators remember them."""
+        simulation = self._simulation
+        coordinators, saved_rounds = simulation.coordinators, simulation.checker.saved_rounds
+
+        def find_leader():
             is_healthy = all(machine.replica_state in ("leader", "follower") for machine in coordinators)
-            leaders = [machine for machine in coordinators if machine.term and not machine.term.leader.state.plan]
-            return is_healthy and leaders and leaders[0]
+            return is_healthy and saved_rounds and next((machine for machine in coordinators if machine.term), None)
 
-        def end_term(leader):
-            restarted, *others = self._sample_machines(coordinators, len(coordinators))
-            stale, absent = others[: len(others) // 2], others[len(others) // 2 :]
-            files, round_count = dict(restarted.disk.files), len(self._simulation.checker.rounds)
+        def cut_minority(leader):
+            followers = [machine for machine in coordinators if machine is not leader]
+            restarted, *others = self._sample_machines(followers, len(followers))
+            stale, absent = others[: len(followers) // 2], [leader, *others[len(followers) // 2 :]]
+            old_disks = {machine: dict(machine.disk.files) for machine in (restarted, *simulation.hospitals)}
             end_partition = self._partition_machines(stale, [restarted, *absent], 8.0)
+            saved_count = len(saved_rounds)
 
-            def crash_majority(_):
-                self._crash_machine(restarted, 0.1, is_power_loss=False, files=files)
+            def crash_all(_):
+                for machine, files in old_disks.items():
+                    self._crash_machine(machine, 0.1, is_power_loss=False, files=files)
                 for machine in absent:
                     self._stop_machine(machine, 25.0)
                 for machine in stale:
                     # This discards the frames that the partition holds.
                     self._stop_machine(machine, 0.1)
                 self._run_repair(end_partition)
-                self._run_when(has_witness_generation, interrupt_recovery, 8.0)
+                self._continue_after(1.0, on_crash, 5)
 
-            self._run_when(lambda: len(self._simulation.checker.rounds) > round_count, crash_majority, 8.0)
-            leader.process.call_later(0, leader.replica_machine.resign, "a fault")
+            self._run_when(lambda: len(saved_rounds) >= saved_count + 2, crash_all, 8.0)
 
-        def has_witness_generation():
+        self._run_when(find_leader, cut_minority, 3.0)
+
+    def inject_forced_recovery(self, duration_s):
+        """An operator gives up forgotten rounds, once: the wall clocks are random. The recovery may be interrupted."""
+        coordinators = self._simulation.coordinators
+
+        def force_recovery():
+            if self._is_active and not self.is_loss_accepted:
+                self.request_recovery()
+                self._run_when(has_forced_generation, interrupt_recovery, 8.0)
+
+        def has_forced_generation():
             reports = [machine.replica_machine.view.own for machine in coordinators if machine.is_serving]
-            voter_count = sum(bool(item.generation) and item.generation.basis == "witnesses" for item in reports)
+            voter_count = sum(bool(item.generation) and item.generation.basis == "forced" for item in reports)
             return 2 * voter_count > len(coordinators)
 
         def interrupt_recovery(_):
-            self.counts["interrupted_witness_recoveries"] += 1
-            if self._generator.random() < 0.7:
+            self.counts["forced_generations"] += 1
+            if (draw := self._generator.random()) < 0.4:
                 for machine in coordinators:
                     machine.etcd.kill()
-            else:
+            elif draw < 0.6:
                 self.inject_fault(self._generator.choice(("coordinator_crash", "full_disk", "partition")), duration_s)
             self.min_end_time = max(self.min_end_time, self._timeline.now + 6)
 
-        self._run_when(find_idle_leader, end_term, 3.0)
+        self.inject_forgotten_rounds(duration_s, force_recovery)
+
+    def request_recovery(self):
+        """Do what `padsum recover` does."""
+        self.is_loss_accepted = True
+        for machine in self._simulation.coordinators:
+            if machine.is_serving:
+                machine.process.start(machine.handle_operator_request(ForceRecovery()), may_return=True)
 
     def inject_overlap_failover(self, duration_s):
         """The leader fails with several unfinished rounds."""

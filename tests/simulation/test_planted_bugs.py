@@ -111,8 +111,12 @@ BUGS = {
         REPLICA_BUGS["restarted_replica_trusts_its_disk"]
         | {"coordinator.witnesses.Witnesses.observe_entry": return_constant(None)},
     ),
+    "witnesses_approve_a_log": Bug("P3", ("forgotten_rounds",), REPLICA_BUGS["witnesses_approve_a_log"]),
     "trust_before_the_recovery_is_recorded": Bug(
-        "P3", ("interrupted_recovery",), REPLICA_BUGS["trust_before_the_recovery_is_recorded"]
+        "P4", ("forced_recovery",), REPLICA_BUGS["trust_before_the_recovery_is_recorded"]
+    ),
+    "forced_recovery_skips_only_known_ids": Bug(
+        "P4", ("forced_recovery",), REPLICA_BUGS["forced_recovery_skips_only_known_ids"]
     ),
     "welcome_without_the_rounds_of_this_term": Bug(
         "P3", ("hospital_crash",), {"protocol.leader.machine.build_welcome": offer_the_checkpoint}

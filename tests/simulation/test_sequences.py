@@ -4,7 +4,6 @@ import itertools
 
 import pytest
 
-from padsum.coordinator.maintenance_requests import ForceRecovery
 from padsum.replication.machine.recovery import RECOVERY_JUMP
 from tests.simulation.federation import Simulation
 
@@ -118,8 +117,7 @@ def test_forced_recovery_after_the_loss_of_saved_rounds_resumes_with_higher_vers
         opened_count = len(checker.rounds)
         simulation.timeline.run_until(simulation.timeline.now + 10)
         assert len(checker.rounds) == opened_count
-        for machine in machines:
-            machine.process.start(machine.handle_operator_request(ForceRecovery()), may_return=True)
+        simulation.faults.request_recovery()
 
     for simulation in create_simulations("striped", 1):
         simulation.run(run_faults)
@@ -127,24 +125,26 @@ def test_forced_recovery_after_the_loss_of_saved_rounds_resumes_with_higher_vers
 
 def test_second_recovery_from_the_same_old_log_repeats_no_round_id():
     def run_faults(simulation):
-        rounds = simulation.checker.rounds
+        rounds, timeline = simulation.checker.saved_rounds, simulation.timeline
         stale, first, second = run_until_healthy(simulation)
         run_until_sent(simulation, "Open")
-        for machine in simulation.coordinators:
-            machine.stop()
-        old_files = dict(second.disk.files)
-        first.start()
-        second.start()
-        run_until(simulation, lambda: max(rounds) > RECOVERY_JUMP)
-        first.stop()
-        second.stop()
-        second.disk.restore(old_files)
-        second.start()
-        stale.start()
-        simulation.timeline.run_until(simulation.timeline.now + 15)
+        old_disks = {machine: dict(machine.disk.files) for machine in (stale, second, *simulation.hospitals)}
+        for present in (first, stale):
+            min_round_id = max(RECOVERY_JUMP, *rounds)
+            for machine in simulation.coordinators + simulation.hospitals:
+                machine.stop()
+            for machine, files in old_disks.items():
+                machine.disk.restore(files)
+            for machine in (present, second, *simulation.hospitals):
+                machine.start()
+            timeline.run_until(timeline.now + 15)
+            assert not any(machine.term for machine in simulation.coordinators)
+            simulation.faults.request_recovery()
+            run_until(simulation, lambda: max(rounds, default=0) > min_round_id)  # noqa: B023
         first.start()
 
     for simulation in create_simulations("striped"):
+        simulation.has_correct_clocks = True
         simulation.run(run_faults)
 
 

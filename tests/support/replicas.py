@@ -191,9 +191,9 @@ class ReplicaCluster:
                 assert compute_digest(self.get_blob_path(key, digest).read_bytes()) == digest
 
     async def present_witnesses(self, entries_by_hospital):
-        """Answer every request for witnesses, until cancelled."""
+        """Present the entries to every replica, also unasked, until cancelled."""
         while True:
             for replica in self.replicas.values():
-                for hospital_id, entry in entries_by_hospital.items() if replica.needs_witnesses else ():
+                for hospital_id, entry in entries_by_hospital.items():
                     replica.observe_witness(hospital_id, entry)
             await asyncio.sleep(0.05)

@@ -1,4 +1,4 @@
-"""This coordinator's replica of the round log: signed entries, the hospitals as witnesses, and maintenance."""
+"""This coordinator's replica of the round log: signed entries, the hospitals' veto, and maintenance."""
 
 import asyncio
 import contextlib
@@ -142,11 +142,11 @@ class RoundReplica(Replica[Entry, LogState]):
         if isinstance(request, ProposeVoters):
             body = log.VotersChanged(request.excluded_ids)
         elif request.recovery is not None:
-            body = log.LogRecovered(request.recovery.id_floor, request.recovery.basis == "forced")
+            body = log.LogRecovered(request.recovery.id_floor, is_forced=True)
         return self._create_entry(body, term, state)
 
     async def _collect_evidence(self, since: float) -> Evidence:
-        return await self._witnesses.collect_evidence(since)
+        return await self._witnesses.collect_evidence(since, self._environment.get_wall_time())
 
     def _get_conflict(self) -> str | None:
         return None if self._term is None or self._term.is_lost else self._term.conflict

@@ -1,27 +1,29 @@
-"""Compares the signed entries that hospitals hold with this replica's log."""
+"""Compares the signed entries that hospitals hold with this replica's log. An entry that the log lacks is a veto."""
 
 import contextlib
 from collections.abc import Iterable
 
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
-from padsum.formatting import format_ids
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.log import Entry, LogRecovered, LogState, RoundClosed, RoundSaved, verify_entry
 from padsum.protocol.roster import Roster
 from padsum.replication.errors import DamagedLogError
-from padsum.replication.machine.recovery import Evidence
+from padsum.replication.machine.recovery import RECOVERY_JUMP, Evidence
 from padsum.replication.store import ReplicaStore
+
+# More round IDs than a federation uses per second. A forced recovery skips this many per second of its log's age.
+MAX_ROUND_IDS_PER_S = 100
 
 
 class Witnesses:
-    """Holds at most three entries per hospital. A claim without a valid signature counts as silence."""
+    """Holds at most two entries per hospital. A claim without a valid signature counts as silence."""
 
     def __init__(self, config: CoordinatorConfig, store: ReplicaStore[Entry, LogState]) -> None:
         self._config = config
         self._store = store
         self._unchecked: dict[int, tuple[float, Entry | None]] = {}
-        self._checked: dict[int, tuple[float, Entry | None]] = {}
+        self._answered_at: dict[int, float] = {}
         self._unknown: dict[int, Entry] = {}
 
     def observe_entry(self, hospital_id: int, entry: Entry | None) -> None:
@@ -45,37 +47,25 @@ class Witnesses:
                     continue
                 if entry.index >= self._unknown.get(hospital_id, entry).index:
                     self._unknown[hospital_id] = entry
-            self._checked[hospital_id] = statement
+            self._answered_at[hospital_id] = statement[0]
         for hospital_id, entry in list(self._unknown.items()):
             with contextlib.suppress(DamagedLogError):
                 if is_loss_accepted(self._store.head_state, entry) or await self._has_entry(entry):
                     self._unknown.pop(hospital_id, None)
         return tuple(self._unknown.values())
 
-    async def collect_evidence(self, since: float) -> Evidence:
-        unknown_entries = await self.find_unknown_entries()
-        state = self._store.head_state
-        fresh = {
-            hospital_id: entry for hospital_id, (observed_at, entry) in self._checked.items() if observed_at >= since
-        }
-        # Before the first version, a hospital without an entry has lost nothing.
-        witness_ids = {
-            hospital_id for hospital_id, entry in fresh.items() if entry is not None or state.version_entry is None
-        }
-        # More than `collusion_threshold` hospitals fsync a round's RoundClosed entry before it can be saved.
-        silent_ids = sorted(self._get_roster().hospital_ids - witness_ids)
-        needed_count, uncertainty = len(silent_ids) - self._config.policy.collusion_threshold, None
-        max_index = max((entry.index for entry in fresh.values() if entry is not None), default=0)
-        if state.closed_entries and max_index >= state.closed_entries[0].index:
-            uncertainty = f" and round {state.active_round_ids[0]} may have been saved"
-        elif needed_count > 0:
-            uncertainty = f", or for {needed_count} of {format_ids('hospital', silent_ids, max_count=10)} as witnesses"
+    async def collect_evidence(self, since: float, wall_time: float) -> Evidence:
+        """The log's age covers what every disk has forgotten: the rounds since a backup, or an earlier recovery."""
+        unknown_entries, state = await self.find_unknown_entries(), self._store.head_state
+        records = await self._store.read_records(state.index, 1)
+        age_s = max(wall_time - records[0].entry.wall_time, 0.0) if records else 0.0
+        answered_ids = {key for key, answered_at in self._answered_at.items() if answered_at >= since}
         return Evidence(
             conflict=describe_conflict(unknown_entries),
-            uncertainty=uncertainty,
             max_term=max((entry.term for entry in unknown_entries), default=0),
             max_id=max([state.last_round_id, *map(_get_round_id, unknown_entries)]),
-            has_all_witnesses=not silent_ids,
+            has_all_witnesses=answered_ids >= self._get_roster().hospital_ids,
+            jump=RECOVERY_JUMP + int(MAX_ROUND_IDS_PER_S * age_s),
         )
 
     async def _has_entry(self, entry: Entry) -> bool:
@@ -89,12 +79,11 @@ def is_loss_accepted(state: LogState, entry: Entry) -> bool:
     """Return whether a recovery has already accounted for `entry`, which is validly signed and not in the log."""
     if _get_round_id(entry) > state.last_round_id:
         return False
-    if isinstance(entry.body, LogRecovered) and not entry.body.is_forced:
-        # It reached a hospital after its witness statement, and the later recovery has skipped its round IDs too.
+    # Logs of release 0.2 can hold unforced recoveries, which accounted for lists and for each other.
+    body = entry.body
+    if isinstance(body, LogRecovered) and not body.is_forced:
         return entry.term <= state.recovery_term
-    # A list can reach a hospital after its witness statement. The fence kept that round from being saved.
-    is_list = isinstance(entry.body, RoundClosed)
-    return entry.term < (state.recovery_term if is_list else state.forced_recovery_term)
+    return entry.term < (state.recovery_term if isinstance(body, RoundClosed) else state.forced_recovery_term)
 
 
 def _get_round_id(entry: Entry) -> int:

@@ -11,7 +11,7 @@ MAX_FETCHED_RECORD_COUNT = 256
 BATCH_BLOB_BYTES = 4 * 2**20
 
 Index = Annotated[int, Meta(ge=1, le=10**12 - 1)]
-RecoveryBasis = Literal["quorum", "witnesses", "forced"]
+RecoveryBasis = Literal["quorum", "forced"]
 # The random ID of a process, and the number of promises that it has withdrawn.
 Incarnation = tuple[str, int]
 
@@ -36,7 +36,7 @@ class Generation(Struct, frozen=True):
     basis: RecoveryBasis
     base: LogPosition
     base_term: int
-    # Unless `basis` is "quorum", the first entry makes the application skip its IDs up to this one.
+    # If `basis` is "forced", the first entry makes the application skip its IDs up to this one.
     id_floor: int
     members: tuple[Incarnation, ...]
     bootstrap_replica_id: int

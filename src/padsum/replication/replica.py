@@ -49,7 +49,7 @@ class Replica(Driver[EntryT, StateT]):
 
     @property
     def needs_witnesses(self) -> bool:
-        return self._machine.proposer is not None and self._machine.proposer.wait.needs_witnesses
+        return self._machine.proposer is not None
 
     async def run(self) -> None:
         """Replicate until cancelled."""

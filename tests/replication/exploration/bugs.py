@@ -2,12 +2,24 @@
 
 from msgspec.structs import replace
 
+from padsum.replication.machine.recovery import RecoveryWait
+
 REPLICA = "replication.machine.replica.ReplicaMachine"
 LEADER = "replication.machine.leader.LeaderRole"
 
 
 def _trust_every_disk(has_complete_log, replica_ids, writer_ids, reports):
     return has_complete_log(replica_ids, writer_ids, [replace(report, is_trusted=True) for report in reports])
+
+
+def _let_witnesses_approve(decide_recovery, replica_ids, reports, evidence=None, *, is_forced=False):
+    """If no witness contradicts the log, skip the IDs that may be in use and continue without the absent replica."""
+    decision = decide_recovery(replica_ids, reports, evidence, is_forced=is_forced)
+    return "forced" if isinstance(decision, RecoveryWait) and "may have an old disk" in decision.reason else decision
+
+
+def _reuse_ids(build_generation, proposal, basis, fenced, evidence):
+    return replace(build_generation(proposal, basis, fenced, evidence), id_floor=evidence.max_id + 1)
 
 
 def _ignore_exclusions(get_voters, self, view):
@@ -32,6 +44,10 @@ def _accept_any_term(store_append, self, view):
 
 
 REPLICA_BUGS = {
+    "witnesses_approve_a_log": {
+        f"replication.machine.{module}.decide_recovery": _let_witnesses_approve for module in ("replica", "proposer")
+    },
+    "forced_recovery_skips_only_known_ids": {"replication.machine.proposer._build_generation": _reuse_ids},
     "trust_before_the_recovery_is_recorded": {
         f"{REPLICA}._has_proven_log": lambda _, self, view: view.own.generation is not None
     },

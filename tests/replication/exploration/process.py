@@ -18,12 +18,13 @@ _machines_by_state = {}
 
 
 class Entry(Struct, frozen=True):
-    """The hash lists all entries so far. Each ends in its kind: Witnessed, Recovery, Term start or Voters."""
+    """The hash lists all entries so far. Each has a kind (Witnessed, Recovery, Term start, Voters) and a version."""
 
     index: int
     previous_hash: str
     entry_hash: str
     excluded_ids: tuple
+    version: int
 
 
 def clear_caches():
@@ -45,7 +46,7 @@ def run_machine(machine, observation, log, event):
     for effect in list(output):
         if isinstance(effect, effects.ControlEntry) and machine.leader is not None:
             kind = "V" if isinstance(effect, effects.ProposeVoters) else "R" if effect.recovery else "T"
-            propose_entry(machine, log, kind, getattr(effect, "excluded_ids", None))
+            propose_entry(machine, log, kind, getattr(effect, "excluded_ids", () if kind == "R" else None))
             output += machine.poll(observation, 0.0)
     return _intern_machine(machine), output
 
@@ -53,10 +54,11 @@ def run_machine(machine, observation, log, event):
 def propose_entry(machine, log, kind, excluded_ids=None):
     leader, own = machine.leader, machine.view.own
     records = [*log[: leader.head.index], *(record for record, _ in leader._pending)]
-    parent = records[-1].entry if records else Entry(0, "", "", ())
-    label = f"{own.generation_number}.{leader.term}.{leader._sequence + 1}@{own.replica_id}{kind}/"
+    parent = records[-1].entry if records else Entry(0, "", "", (), 0)
+    version = own.generation.id_floor if kind == "R" else parent.version + (kind == "W")
+    label = f"{own.generation_number}.{leader.term}.{leader._sequence + 1}@{own.replica_id}{kind}={version}/"
     excluded_ids = parent.excluded_ids if excluded_ids is None else excluded_ids
-    entry = Entry(parent.index + 1, parent.entry_hash, parent.entry_hash + label, excluded_ids)
+    entry = Entry(parent.index + 1, parent.entry_hash, parent.entry_hash + label, excluded_ids, version)
     leader.propose_entry(entry, (), own.local.committed.index)
 
 

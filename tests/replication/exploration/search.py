@@ -18,7 +18,7 @@ TIMER_DURATIONS_S = (0.1, 1.0, 2.0, 10.0, 60.0)
 # Elections can repeat for as long as a delay lasts, so it ends after this many timer steps. Without one, they must end.
 MAX_DELAYED_TICK_COUNT = 12
 MAX_TICK_COUNT = 100
-FAULT_KINDS = ("crash", "old_disk", "etcd", "delay", "partition", "full_disk", "timeout")
+FAULT_KINDS = ("crash", "old_disk", "etcd", "delay", "partition", "full_disk", "timeout", "force")
 
 
 class Bound(Struct, frozen=True):
@@ -49,6 +49,8 @@ class Run(World):
     def list_faults(self, kinds, steps):
         if "delay" in kinds:
             yield from ((Run.delay_action, step) for step in steps if step[0] is not World.fail_operation)
+        if "force" in kinds:
+            yield (World.force_recovery,)
         if "partition" in kinds:
             yield from ((Run.cut_links, *pair) for pair in itertools.combinations(REPLICA_IDS, 2))
             yield from ((Run.cut_links, key, *REPLICA_IDS) for key in REPLICA_IDS)
@@ -138,7 +140,7 @@ class Run(World):
     def _list_old_disks(self, key, kinds):
         """At most one replica at a time has lost writes. It has any prefix of its log, or an empty disk."""
         others = self.nodes[:key] + self.nodes[key + 1 :]
-        if "old_disk" in kinds and not any(node.has_lost_writes for node in others):
+        if "old_disk" in kinds and not any(node.has_lost_writes or node.missed_generation for node in others):
             yield from ((Run.start_process, key, count) for count in range(len(self.nodes[key].stored_log) + 1))
 
 

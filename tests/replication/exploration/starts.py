@@ -44,14 +44,33 @@ def start_with_exclusion():
 
 
 def start_with_stale_majority():
-    """An entry that no witness knows is committed on replica 0, which is down, and on 1, which has lost it."""
+    """A version is committed on replica 0, which is down, and on 1, which has lost it."""
     run = start_healthy()
     run.cut_links(2, *REPLICA_IDS)
-    run.propose_entry(0, "T")
+    run.propose_entry(0)
     run = run.run_until(lambda run: run.nodes[0].commit_index == 2)
     run.crash_process(0)
     run.start_process(1, kept_count=1)
     run.cut_links(None)
+    return run
+
+
+def start_forced():
+    """An operator has given up the version that only replica 0 holds."""
+    run = start_with_stale_majority().run_until_idle()
+    run.force_recovery()
+    return run
+
+
+def start_with_forgotten_recovery():
+    """Replica 1 alone holds a forced recovery and a later version. It is down, and an operator gives them up too."""
+    run = start_forced().run_until(lambda run: run.nodes[1].commit_index == 2)
+    run.propose_entry(next(key for key in (1, 2) if run.nodes[key].machine.leader))
+    run = run.run_until_idle()
+    run.crash_process(1)
+    run.start_process(2, kept_count=1)
+    run.start_process(0, kept_count=1)
+    run.force_recovery()
     return run
 
 

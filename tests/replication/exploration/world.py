@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from padsum.replication.machine import effects
 from padsum.replication.machine.context import Observation
-from padsum.replication.machine.recovery import Evidence
+from padsum.replication.machine.recovery import RECOVERY_JUMP, Evidence
 from padsum.replication.machine.replica import ReplicaMachine
 from padsum.replication.messages import LocalState
 from padsum.replication.records import Ballot, LogPosition
@@ -31,6 +31,7 @@ class Node(Struct, frozen=True, cache_hash=True):
     log: tuple = ()
     commit_index: int = 0
     has_lost_writes: bool = False
+    missed_generation: int = 0
     is_writable: bool = True
     # By replica ID: the last report received, DOWN or None.
     reports: tuple = (None,) * len(REPLICA_IDS)
@@ -62,7 +63,9 @@ class World(Struct):
     # For the checks: (replica ID, hash) of the stored uncommitted entries, and hashes of entries.
     writes: frozenset = frozenset()
     committed_hashes: frozenset = frozenset()
-    witnessed_hashes: frozenset = frozenset()
+    # An operator has accepted a loss. The wall clock advances with each version and each forced generation.
+    is_forced: bool = False
+    wall_time: int = 0
 
     def list_actions(self):
         """Yield each step that can happen without a fault or a timer."""
@@ -153,11 +156,15 @@ class World(Struct):
             self._end_operation(key, ReplicaMachine.handle_success, slot, None)
 
     def collect_evidence(self, key, slot, operation):
-        """The witnesses know of each witnessed entry from its proposal on, as hospitals confirm a round's list."""
-        is_uncertain = self.witnessed_hashes - {record.entry.entry_hash for record in self.nodes[key].log}
-        self._end_operation(
-            key, ReplicaMachine.handle_success, slot, Evidence(uncertainty="?" if is_uncertain else None)
-        )
+        """No witness vetoes or names a version, because all have old disks."""
+        log = self.nodes[key].log
+        evidence = Evidence(max_id=log[-1].entry.version if log else 0, jump=RECOVERY_JUMP + self.wall_time)
+        self._end_operation(key, ReplicaMachine.handle_success, slot, evidence)
+
+    def force_recovery(self):
+        self.is_forced = True
+        for key in REPLICA_IDS:
+            self._poll(key, ReplicaMachine.permit_force)
 
     def join_etcd(self, key, leader_id, generation):
         cluster = dict(self.clusters).get(generation, Cluster(frozenset()))
@@ -178,8 +185,7 @@ class World(Struct):
 
     def propose_entry(self, key, kind="W"):
         self._poll(key, propose_entry, self.nodes[key].log, kind)
-        if kind == "W" and (leader := self.nodes[key].machine.leader) and leader._pending:
-            self.witnessed_hashes |= {leader._pending[-1][0].entry.entry_hash}
+        self.wall_time += kind == "W"
 
     def expire_timers(self, key, names):
         self._poll(key, expire_timers, names)
@@ -250,13 +256,22 @@ class World(Struct):
                 self.committed_hashes, self.writes = self.committed_hashes | {entry_hash}, self.writes - writes
                 if record.entry.index == index:
                     for other_hash in _list_heads(self.committed_hashes):
-                        _require_no_loss(entry_hash, other_hash)
+                        _require_no_loss(entry_hash, other_hash, self.is_forced)
+
+    def _note_possible_loss(self, generation):
+        """A replica that a forced generation starts without has an old disk from then on."""
+        if generation.basis == "forced":
+            self.wall_time += 1
+            for key in set(REPLICA_IDS) - {int(process_id[0]) for process_id, _ in generation.members}:
+                self._update(key, missed_generation=generation.number)
 
     def _poll(self, key, *event):
         if (node := self.nodes[key]).machine is None:
             return
         machine, output = run_machine(node.machine, _observe_node(node), node.log, event)
         self._update(key, machine=machine, has_lost_writes=node.has_lost_writes and not machine.view.own.is_trusted)
+        if 0 < node.missed_generation <= machine.view.own.local.last_ballot.generation:
+            self._update(key, missed_generation=0)
         for effect in output:
             if isinstance(effect, effects.MarkCommitted) and _contains(node.log, effect.position):
                 self._mark_committed(key, effect.position.index)
@@ -266,6 +281,7 @@ class World(Struct):
                     if effect.generation in dict(self.clusters):
                         raise InvariantError(f"generation={effect.generation.number} has two etcd clusters")
                     self._set_cluster(effect.generation, Cluster(frozenset({key})))
+                    self._note_possible_loss(effect.generation)
         if (self.nodes[key].commit_index, self.nodes[key].etcd) != (node.commit_index, node.etcd):
             self._poll(key)
 
@@ -293,11 +309,13 @@ def _list_heads(hashes):
     return [item for item in hashes if not any(other != item and other.startswith(item) for other in hashes)]
 
 
-def _require_no_loss(first_hash, second_hash):
-    """Committed logs may diverge only if the later one records a recovery, and the earlier loses nothing witnessed."""
+def _require_no_loss(first_hash, second_hash, is_forced):
+    """Committed logs may diverge only at a recovery that an operator has forced, and the versions must still rise."""
     first, second = first_hash.split("/"), second_hash.split("/")
     branches = [[label for label in first if label not in second], [label for label in second if label not in first]]
     if all(branches):
-        earlier, later = map("".join, sorted(branches, key=lambda labels: int(labels[-1].partition(".")[0])))
-        if "W" in earlier or "R" not in later:
+        earlier, later = sorted(branches, key=lambda labels: int(labels[-1].partition(".")[0]))
+        if not is_forced or "R" not in "".join(later):
             raise InvariantError(f"a committed entry is lost: {first_hash} and {second_hash} are both committed")
+        if int(later[-1].partition("=")[2]) <= int(earlier[-1].partition("=")[2]):
+            raise InvariantError(f"a version does not rise: {first_hash} and {second_hash} are both committed")

@@ -77,7 +77,7 @@ class RunEtcd(Struct, frozen=True):
 
 
 class ProposeFirstEntry(Struct, frozen=True):
-    """Propose an entry that records the possible loss in `recovery`, or else one without effect."""
+    """Propose an entry that records the possible loss in the forced `recovery`, or else one without effect."""
 
     recovery: Generation | None
 

@@ -188,7 +188,7 @@ class LeaderRole:
     def _plan_entry(self, view: View, members: Sequence[Report]) -> effects.ControlEntry | None:
         """An exclusion records that commits no longer reach a replica, so that the others can recover without it."""
         if not self.is_ready:
-            is_unrecorded = self._generation.basis != "quorum" and self.head == self._generation.base
+            is_unrecorded = self._generation.basis == "forced" and self.head == self._generation.base
             return effects.ProposeFirstEntry(self._generation if is_unrecorded else None)
         absent_ids = {
             replica_id

@@ -8,7 +8,6 @@ from collections.abc import Sequence
 from padsum.replication.machine.context import Context, View
 from padsum.replication.machine.effects import CollectEvidence
 from padsum.replication.machine.recovery import (
-    RECOVERY_JUMP,
     Evidence,
     RecoveryWait,
     decide_recovery,
@@ -17,7 +16,7 @@ from padsum.replication.machine.recovery import (
 )
 from padsum.replication.messages import Generation, Incarnation, Proposal, RecoveryBasis, Report
 
-# A recovery that relies on excluded voters, witnesses or force first gives the witnesses this long to contradict it.
+# A recovery that relies on excluded voters or on force first gives the witnesses this long to veto it.
 WITNESS_DELAY_S = 2.0
 # Without this delay before a higher number, two proposers could preempt each other at the speed of the network.
 PREEMPTION_DELAY_S = 0.25
@@ -30,7 +29,7 @@ class Proposer:
         self.proposal: Proposal | None = None
         self.wait = RecoveryWait("the coordinators are recovering the log")
         self.evidence: Evidence | None = None
-        self._needs_jump = False
+        self._jump = 0
         self._fenced_incarnations: tuple[Incarnation, ...] = ()
         self._fenced_at = 0.0
         self._probe = 0
@@ -44,7 +43,7 @@ class Proposer:
             or proposal.is_forced != is_forced
             or (len(awaited) < len(reports) and context.has_lasted(("preempted", proposal), PREEMPTION_DELAY_S))
         ):
-            number = max(report.promised_generation for report in reports) + (RECOVERY_JUMP if self._needs_jump else 1)
+            number = max(report.promised_generation for report in reports) + max(self._jump, 1)
             self.proposal = Proposal(number, view.own.replica_id, view.own.incarnation, is_forced)
             self._fenced_incarnations = ()
             return None
@@ -70,13 +69,13 @@ class Proposer:
         decision = decide_recovery(view.replica_ids, fenced, evidence, is_forced=is_forced)
         if isinstance(decision, RecoveryWait):
             self.wait = decision
-        elif decision != "quorum" and not self._needs_jump:
+        elif decision == "forced" and not self._jump:
             # An absent replica may know of a higher generation, which the others have forgotten.
-            self.proposal, self._needs_jump = None, True
+            self.proposal, self._jump = None, evidence.jump
         elif has_waited or (decision == "quorum" and evidence.has_all_witnesses and not is_forced):
             return _build_generation(proposal, decision, fenced, evidence)
         else:
-            self.wait = RecoveryWait("the coordinators are comparing their log with the hospitals", True)
+            self.wait = RecoveryWait("the coordinators are comparing their log with the hospitals")
         context.delay_retry(CollectEvidence.slot)
         return None
 
@@ -93,8 +92,8 @@ def _build_generation(
     proposal: Proposal, basis: RecoveryBasis, fenced: Sequence[Report], evidence: Evidence
 ) -> Generation:
     base_term, id_floor = max(max(report.term, report.local.last_ballot.term) for report in fenced), 0
-    if basis != "quorum":
-        base_term, id_floor = max(base_term, evidence.max_term) + RECOVERY_JUMP, evidence.max_id + RECOVERY_JUMP
+    if basis == "forced":
+        base_term, id_floor = max(base_term, evidence.max_term) + evidence.jump, evidence.max_id + evidence.jump
     members = [report for report in fenced if report.local.is_writable]
     # The bootstrap replica has little to copy. It rotates, in case the etcd of one replica cannot start.
     min_index = max(report.local.last.index for report in members) - MAX_BOOTSTRAP_LAG

@@ -11,27 +11,29 @@ from msgspec import Struct
 from padsum.formatting import format_ids
 from padsum.replication.messages import RecoveryBasis, Report
 
-# The application's IDs, terms and generation numbers advance by this much when the highest one in use may be unknown.
+# A forced recovery advances the application's IDs, the terms and the generation numbers by at least this much.
 RECOVERY_JUMP = 100_000
 FORCE_HINT = "`padsum recover` continues without that, and may lose the latest saved rounds"
 
 
 class Evidence(Struct, frozen=True):
-    """How the entries that witnesses outside the replicas hold compare with the newest log."""
+    """How the entries that witnesses outside the replicas hold compare with the newest log.
+
+    Any number of witnesses may have old disks, so they can veto a log and never approve one.
+    """
 
     # Describes an entry that the log lacks.
     conflict: str | None = None
-    # Why the witnesses do not rule out a loss, as the continuation of a sentence.
-    uncertainty: str | None = None
     # The highest term and application ID that the log or a witness shows.
     max_term: int = 0
     max_id: int = 0
     has_all_witnesses: bool = False
+    # Bounds how far the entries that neither of them shows have advanced the IDs, terms and generation numbers.
+    jump: int = RECOVERY_JUMP
 
 
 class RecoveryWait(Struct, frozen=True):
     reason: str
-    needs_witnesses: bool = False
 
 
 def get_majority(replica_count: int) -> int:
@@ -82,7 +84,7 @@ def decide_recovery(
         excluded = format_ids("coordinator", replica_ids - voter_ids)
         return RecoveryWait(f"waiting for {needed}, because rounds were saved without {excluded}; {FORCE_HINT}")
     if evidence is not None and evidence.conflict:
-        return RecoveryWait(evidence.conflict, needs_witnesses=True)
+        return RecoveryWait(evidence.conflict)
     if has_complete_log(replica_ids, frozenset.union(*voter_id_sets), reports):
         return "quorum"
 
@@ -92,11 +94,4 @@ def decide_recovery(
     if len(empty_ids) >= majority:
         empty = format_ids("coordinator", empty_ids)
         return RecoveryWait(f"waiting for a restore of the empty disks of {empty}; {FORCE_HINT}")
-    waiting = f"waiting for {absent}, because a restarted coordinator may have an old disk"
-    if evidence is None:
-        return RecoveryWait(f"{waiting}; asking the hospitals", needs_witnesses=True)
-    return (
-        RecoveryWait(f"{waiting}{evidence.uncertainty}; {FORCE_HINT}", needs_witnesses=True)
-        if evidence.uncertainty
-        else "witnesses"
-    )
+    return RecoveryWait(f"waiting for {absent}, because a restarted coordinator may have an old disk; {FORCE_HINT}")

@@ -187,7 +187,7 @@ class ReplicaMachine:
             self.context.start_operation(SavePromise(self._min_generation))
 
     def _has_proven_log(self, view: View) -> bool:
-        """A generation that may lack entries proves nothing until its first entry, which accounts for them."""
+        """A forced generation proves nothing until its first entry, which accounts for the entries that it lacks."""
         generation, ballot = self._generation, view.own.local.last_ballot
         return generation is not None and (generation.basis == "quorum" or ballot.generation == generation.number)
 
@@ -293,7 +293,7 @@ class ReplicaMachine:
         is_forced = "force" in self.context.timers
         reports = [report for report in view.reports if is_forced or report.leader_id is None]
         decision = decide_recovery(view.replica_ids, reports, is_forced=is_forced)
-        if isinstance(decision, RecoveryWait) and not decision.needs_witnesses:
+        if isinstance(decision, RecoveryWait):
             self._stop_proposing()
             return decision.reason
         if (source := select_source(reports)) is not view.own:
