@@ -117,6 +117,24 @@ def test_keyboard_selection_and_theme_survive_updates(cluster):
         expect(page.locator("body")).to_have_css("background-color", "rgb(16, 21, 28)")
 
 
+def test_each_tap_selects_its_cell_and_no_table_is_cut_on_a_phone(cluster):
+    phone = {"has_touch": True, "is_mobile": True, "viewport": {"width": 360, "height": 740}}
+    with open_page(get_dashboard_url(cluster.load_operator_config()), **phone) as page:
+        expect(page.locator("#jobs")).to_contain_text(JOB_NAME)
+        expect(page.locator("#figures")).to_contain_text(re.compile(r"Updates per hour[1-9]"))
+        page.tap("summary")
+        expect(page.locator("#slowest-links tbody tr")).to_have_count(12)
+        box = page.locator("#links").bounding_box()
+        for row, column in ((2, 1), (7, 9), (11, 0)):
+            x, y = 40 + (box["width"] - 52) * (column + 0.5) / 12, 8 + (box["height"] - 30) * (row + 0.5) / 12
+            page.tap("#links", position={"x": x, "y": y})
+            expect(page.locator("#tooltip")).to_be_visible()
+            expect(page.locator("#tooltip")).to_contain_text(f"hospital-{row} ↔ hospital-{column}")
+        assert page.locator("td").evaluate_all(
+            "cells => cells.every(cell => cell.getBoundingClientRect().right <= 360)"
+        )
+
+
 def test_frozen_hospitals_are_critical_everywhere(cluster):
     frozen_nodes = [cluster.nodes[f"hospital-{index}"] for index in (3, 4, 5)]
     with open_page(get_dashboard_url(cluster.load_operator_config())) as page:
@@ -125,6 +143,7 @@ def test_frozen_hospitals_are_critical_everywhere(cluster):
                 node.pause()
             expect(page.locator("#headline")).to_contain_text("only 9 of 12 hospitals can contribute")
             expect(page.locator("#hospitals td").nth(1)).to_have_text("hospital-3")
+            expect(page.locator("#waiting")).to_contain_text("hospitals")
             assert "CRITICAL" in run_padsum("status", cluster.directory).stdout.splitlines()[0]
             with pytest.raises(urllib.error.HTTPError, match="503"):
                 get_path(cluster, 1, "/health")

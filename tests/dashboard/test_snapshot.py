@@ -25,6 +25,7 @@ def test_grid_keeps_the_rows_of_absent_hospitals_and_drops_removed_ones():
     assert grid.stock_bytes == [[0, 0, 500, 500], [0, 0, 0, 0], [500, 0, 0, 0], [500, 0, 0, 0]]
     assert np.argwhere(grid.dead_counts).tolist() == [[2, 3], [3, 2]]
     assert grid.quarantined_cells == [(0, 3)]
+    assert [(item.link, item.stock_bytes) for item in grid.slowest_links] == [((5, 7), 0), ((0, 5), 500), ((0, 7), 500)]
 
 
 @pytest.mark.parametrize(("connected_count", "hub_count"), [(1000, 64), (1000, 1000), (0, 0)])

@@ -11,6 +11,13 @@ from padsum.coordinator.status import LinkProblem
 from padsum.scheduling.network import Floats, Mask, Network
 
 MAX_GROUP_COUNT = 64
+SLOWEST_LINK_COUNT = 12
+
+
+class SlowLink(msgspec.Struct, frozen=True):
+    link: tuple[int, int]
+    stock_bytes: int
+    rate_bytes_per_s: int
 
 
 class LinkGrid(msgspec.Struct, frozen=True):
@@ -25,6 +32,7 @@ class LinkGrid(msgspec.Struct, frozen=True):
     stock_bytes: list[list[int]]
     rates_bytes_per_s: list[list[int]]
     quarantined_cells: list[tuple[int, int]]
+    slowest_links: list[SlowLink]
 
 
 def build_link_grid(
@@ -55,4 +63,16 @@ def build_link_grid(
         for problem in problems
         if set(problem.link) <= group_indexes.keys()
     }
-    return LinkGrid([(ids[0], ids[-1]) for ids in groups], counts, dead_counts, stock_bytes, rates, sorted(cells))
+    id_ranges, slowest_links = [(ids[0], ids[-1]) for ids in groups], _list_slowest_links(network, is_link)
+    return LinkGrid(id_ranges, counts, dead_counts, stock_bytes, rates, sorted(cells), slowest_links)
+
+
+def _list_slowest_links(network: Network, is_link: Mask) -> list[SlowLink]:
+    """A device that reports no rate is ordered by its stock."""
+    values = np.stack([network.stock_bytes[is_link], network.rates[is_link]]).clip(max=2**53).astype(int)
+    indexes = np.lexsort(values)[:SLOWEST_LINK_COUNT]
+    links = network.hospital_ids[np.argwhere(is_link)[indexes]].tolist()
+    return [
+        SlowLink((hub_id, peer_id), stock_bytes, rate)
+        for (peer_id, hub_id), (stock_bytes, rate) in zip(links, values.T[indexes].tolist(), strict=True)
+    ]

@@ -40,11 +40,15 @@ export class Chart {
   constructor(id) {
     const canvas = (this.#canvas = getElement(id));
     Object.assign(canvas, { tabIndex: 0, role: "application", ariaDescription: "The arrow keys show the details." });
-    canvas.addEventListener("pointermove", (event) => {
-      this.#selectCell(this.#layout?.findCell(event.offsetX - MARGIN.left, event.offsetY - MARGIN.top));
-    });
+    for (const type of ["pointermove", "pointerdown"]) {
+      canvas.addEventListener(type, (event) => {
+        this.#selectCell(this.#layout?.findCell(event.offsetX - MARGIN.left, event.offsetY - MARGIN.top));
+      });
+    }
     canvas.addEventListener("focus", () => selection?.chart === this || this.#selectCell([0, Infinity]));
-    for (const type of ["pointerleave", "blur"]) canvas.addEventListener(type, () => this.#clearSelection());
+    // A finger leaves at the end of every tap. Its selection lasts until the focus moves or the page scrolls.
+    canvas.addEventListener("pointerleave", (event) => event.pointerType === "mouse" && this.#clearSelection());
+    for (const type of ["pointercancel", "blur"]) canvas.addEventListener(type, () => this.#clearSelection());
     canvas.addEventListener("keydown", (event) => {
       if (event.key === "Escape") this.#clearSelection();
       const step = KEY_STEPS[event.key];

@@ -42,7 +42,9 @@ export const renderInto = (id, ...children) => patchChildren(getElement(id), ...
 /** `headings` are strings or `th` elements. */
 export function renderTable(id, headings, rows) {
   const headingCells = headings.map((heading) => (heading instanceof Node ? heading : createElement("th", {}, heading)));
-  const createRow = (cells) => createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
+  // A narrow screen shows each cell beside its heading.
+  const createCell = (cell, index) => createElement("td", { "data-heading": headingCells[index].textContent }, cell);
+  const createRow = (cells) => createElement("tr", {}, ...cells.map(createCell));
   const head = createElement("thead", {}, createElement("tr", {}, ...headingCells));
   renderInto(id, head, createElement("tbody", {}, ...rows.map(createRow)));
 }

@@ -1,7 +1,7 @@
-// The heat map of the key links.
+// The heat map of the key links, and the list of the slowest ones.
 
 import { Chart, getShade, renderLegend } from "./charts.js";
-import { getElement } from "./dom.js";
+import { getElement, renderTable } from "./dom.js";
 import { formatBytes, formatRange } from "./format.js";
 
 // A few links with much more key than the rest do not set the scale.
@@ -9,6 +9,10 @@ const SCALE_QUANTILE = 0.95;
 const chart = new Chart("links");
 
 export function renderLinks({ links, status }) {
+  const names = new Map(status.hospitals.map((item) => [item.hospital_id, item.name]));
+  renderTable("slowest-links", ["Link", "Rate", "Stock"], (links?.slowest_links ?? []).map((item) => [
+    item.link.map((id) => names.get(id)).join(" ↔ "), `${formatBytes(item.rate_bytes_per_s)}/s`, formatBytes(item.stock_bytes),
+  ]));
   if (!links) {
     chart.drawNotice("unknown without a leader");
     return renderLegend("links-legend", []);

@@ -2,9 +2,10 @@
 
 import { createBadge, createElement, renderInto, renderTable } from "./dom.js";
 import { UNKNOWN, formatBytes, formatCount, formatDuration } from "./format.js";
-import { createJobBadge } from "./job.js";
+import { createJobBadge, sumValues } from "./job.js";
 import { getToken } from "./session.js";
 
+const RATE_COLUMN_COUNT = 20;
 const TITLES = {
   healthy: "✓ Healthy", degraded: "▲ Degraded", critical: "✕ Critical", stale: "? Out of date",
   paused: "‖ Paused", stopped: "■ Stopped", finished: "✓ Finished", idle: "No job", unknown: "padsum",
@@ -38,8 +39,10 @@ export function renderHealth(snapshot, staleAgeS) {
     renderBanner(job_state === "running" ? "healthy" : (job_state ?? "idle"), status.waiting_for);
   } else {
     const rest = problems.length > 1 ? ` (+${problems.length - 1} more)` : "";
-    renderBanner(status.health.level, problems[0].summary + rest, status.is_leader ? [] : alternatives);
+    const jobState = job_state && job_state !== "running" ? `The job is ${job_state}. ` : "";
+    renderBanner(status.health.level, jobState + problems[0].summary + rest, status.is_leader ? [] : alternatives);
   }
+  renderInto("waiting", staleAgeS === null ? status.waiting_for : UNKNOWN);
   renderInto("problems-title", problems.length ? `Problems (${problems.length})` : "Problems");
   const items = problems.map(({ severity, summary, detail = "" }) => [
     createBadge(severity, severity),
@@ -68,17 +71,34 @@ function listJobFigures({ status, job_state, evaluations }) {
   if (!job) return ["Job", "Validation AUC", "Privacy spent (ε)"].map((name) => [name, UNKNOWN, reason]);
   const { name, rounds, privacy } = job.job;
   const [auc, labelCount] = latest?.text.replace("+-", "±").split(" over ") ?? [UNKNOWN];
+  const aucDetail = latest?.mean_auc === null
+    ? `too noisy or too few patients at round ${formatCount(latest.round_count)}`
+    : latest && `at round ${formatCount(latest.round_count)}${labelCount ? `, over ${labelCount}` : ""}`;
   const unit = job.format_version === 1 ? "record" : "patient";
   return [
     ["Job", [`${formatCount(job.round_count)} of ${formatCount(rounds)}`, createJobBadge(job_state)], name],
-    ["Validation AUC", auc, latest ? `at round ${formatCount(latest.round_count)}${labelCount ? `, over ${labelCount}` : ""}` : "no evaluation yet"],
+    ["Validation AUC", auc, aucDetail ?? "no evaluation yet"],
     privacy.enabled
       ? ["Privacy spent (ε)", `${status.epsilon.toFixed(2)} of ${privacy.epsilon}`, `per ${unit}, at δ = ${privacy.delta.toExponential()}`]
       : ["Privacy spent (ε)", "unlimited", "differential privacy is off"],
   ];
 }
 
-export function renderFigures(snapshot) {
+/** The rates cover the latest columns of the history, and the time since the last saved round. */
+function listRateFigures({ status, job_state }, jobHistory) {
+  const [first, ...columns] = (jobHistory?.columns ?? []).slice(-RATE_COLUMN_COUNT - 1);
+  const durationS = columns.length && columns.at(-1).bucket.end_wall_time - first.bucket.end_wall_time;
+  const isKnown = job_state === "running" && durationS > 0;
+  const elapsedS = Math.max(durationS, (durationS * (columns.length - 1)) / columns.length + (status.version_age_s ?? 0));
+  const formatRate = (counts) => (isKnown ? formatCount(Math.round((3600 * sumValues(counts)) / elapsedS)) : UNKNOWN);
+  const detail = isKnown ? `over the last ${formatDuration(elapsedS)}` : "";
+  return [
+    ["Updates per hour", formatRate(columns.flatMap((column) => column.inclusion_counts)), detail],
+    ["Rounds per hour", formatRate(columns.map(({ bucket }) => bucket.saved_count)), detail],
+  ];
+}
+
+export function renderFigures(snapshot, jobHistory) {
   const { status, available_ids } = snapshot;
   const { policy, active_rounds, drawn_key_bytes, used_key_bytes, update_count } = status;
   renderInto("federation", status.federation_name);
@@ -89,6 +109,7 @@ export function renderFigures(snapshot) {
     ...listJobFigures(snapshot),
     ["Hospitals available", status.is_leader ? `${available_ids.length} of ${status.hospitals.length}` : UNKNOWN, `a round needs ${policy.min_participants}`],
     ["Saved rounds, all jobs", formatCount(status.saved_round_count), `${formatCount(status.abandoned_round_count)} abandoned${age}`],
+    ...listRateFigures(snapshot, jobHistory),
     ["Rounds in flight", status.is_leader ? active_rounds.length : UNKNOWN, active_rounds.map((round) => `${round.round_id} ${round.phase.split(" ")[0]}`).join(", ")],
     ["Key per update", update_count ? formatBytes(drawn_key_bytes / update_count) : UNKNOWN, status.field_bits ? `field width now ${status.field_bits.toFixed(1)} bits` : ""],
     ["Key used", formatBytes(used_key_bytes), `${formatBytes(drawn_key_bytes - used_key_bytes)} destroyed${expired}`],
