@@ -11,6 +11,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from padsum.learning.exact_product import ExactProduct
 from padsum.learning.job import JobSpec
 from padsum.learning.trainer import MISSING_LABEL, Examples, FloatArray
 from padsum.masking.task import IntegerVector
@@ -53,8 +54,9 @@ class BuiltinHead:
 
     def compute_logits(self, parameters: FloatArray, features: FloatArray) -> FloatArray:
         logits = np.empty((len(features), self._label_count), np.float32)
+        product = self._build_product(parameters, np.float64)
         for rows in _iterate_batches(len(features)):
-            logits[rows] = self._run_forward(parameters, features[rows])[2]
+            logits[rows] = self._run_forward(parameters, product, features[rows])[2]
         return logits
 
     def predict(self, parameters: FloatArray, features: FloatArray) -> NDArray[np.float64]:
@@ -78,8 +80,9 @@ class BuiltinHead:
         """
         total = np.zeros(self._matrix_shape, np.float32)
         input_sum = np.zeros(self.center_count + 1, np.float32)
+        product = self._build_product(parameters, np.float32)
         for rows in _iterate_batches(len(examples)):
-            inputs, unit_errors, logits = self._run_forward(parameters, examples.features[rows])
+            inputs, unit_errors, logits = self._run_forward(parameters, product, examples.features[rows])
             labels = examples.labels[rows]
             errors = np.where(labels == MISSING_LABEL, np.float32(0), labels - _apply_sigmoid(logits))
             unit_errors *= errors[:, :, None]
@@ -124,15 +127,27 @@ class BuiltinHead:
         """Return each row's coordinates in the subspace where a label's units change alike, as they mostly do."""
         return (updates.reshape(-1, self._units_per_label) @ self.output_weights).reshape(len(updates), -1)
 
-    def _run_forward(self, parameters: FloatArray, features: FloatArray) -> tuple[FloatArray, FloatArray, FloatArray]:
-        """Return the inputs, each logit's derivative by its units' pre-activations, and the logits."""
+    def _build_product(self, parameters: FloatArray, dtype: type[np.floating]) -> ExactProduct:
+        """Gradients need only float32's 12 bits. A logit is a float64 sum of halves, which must be exact too."""
+        spare_bits = self._units_per_label.bit_length() + 1 if dtype is np.float64 else 0
+        return ExactProduct(parameters[self.center_count :].reshape(self._matrix_shape), dtype, spare_bits)
+
+    def _run_forward(
+        self, parameters: FloatArray, product: ExactProduct, features: FloatArray
+    ) -> tuple[FloatArray, FloatArray, FloatArray]:
+        """Return the inputs, each logit's derivative by its units' pre-activations, and the logits.
+
+        Each row of the results depends on its own features alone, bit for bit.
+        """
         inputs = np.full((len(features), self.center_count + 1), BIAS_INPUT, np.float32)
         inputs[:, :-1] = _normalize_rows(_normalize_rows(features) - parameters[: self.center_count])
-        activations = inputs @ parameters[self.center_count :].reshape(self._matrix_shape)
-        activations = activations.reshape(len(inputs), self._label_count, self._units_per_label)
+        activations = product.multiply_rows(inputs).reshape(len(inputs), self._label_count, self._units_per_label)
         slopes = (activations > 0) * np.float32(1 - NEGATIVE_SLOPE) + np.float32(NEGATIVE_SLOPE)
-        slopes *= self.output_weights
-        return inputs, slopes, np.einsum("nlu,nlu->nl", slopes, activations)
+        slopes *= self._signs.astype(np.float32)
+        activations *= slopes
+        logits = activations.sum(axis=2, dtype=np.float64) * (product.unit * float(self.output_weights[0]))
+        slopes *= self.output_weights[0]
+        return inputs, slopes, logits.astype(np.float32)
 
 
 def get_parameter_count(job: JobSpec) -> int:
@@ -166,12 +181,17 @@ def _iterate_batches(row_count: int) -> Iterator[slice]:
 
 
 def _compute_row_norms(rows: FloatArray) -> FloatArray:
-    norms: FloatArray = np.sqrt(np.einsum("ij,ij->i", rows, rows))
+    """NumPy adds each contiguous row by itself, in one fixed order."""
+    with np.errstate(over="ignore"):
+        norms: FloatArray = np.sqrt(np.square(rows, order="C").sum(axis=1))
     return norms
 
 
 def _normalize_rows(rows: FloatArray) -> FloatArray:
+    """A row without a finite norm becomes 0, since an error would cost the other patients' vectors too."""
     norms: FloatArray = np.maximum(_compute_row_norms(rows), np.float32(1e-12))
+    if not (is_finite := np.isfinite(norms)).all():
+        rows, norms = np.where(is_finite[:, None], rows, np.float32(0)), np.where(is_finite, norms, np.float32(1))
     return rows / norms[:, None]
 
 

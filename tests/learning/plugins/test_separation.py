@@ -1,11 +1,13 @@
-from contextlib import closing
+import time
+from contextlib import closing, nullcontext, suppress
 
 import numpy as np
 import pytest
 
 from padsum.learning.model import create_model
+from padsum.learning.patient_scores import predict_scores
 from padsum.learning.plugins import separation
-from padsum.learning.trainer import TrainerContext, TrainerError
+from padsum.learning.trainer import Examples, TrainerContext, TrainerError
 from tests.support.learning import advance_to, build_contributor, build_examples, build_job
 
 PLUGIN_SOURCE = """
@@ -34,16 +36,18 @@ def import_path(tmp_path):
     return f"{tmp_path / 'plugin.py'}:NormalizingTrainer"
 
 
-def test_training_records_do_not_reach_scores_and_a_failure_is_no_faster(import_path, monkeypatch):
-    examples, parameters, delays = build_examples(5), np.ones(1, np.float32), []
-    monkeypatch.setattr(separation, "get_monotonic_time", iter([0, 7, 10, 11]).__next__)
+def train_until_success(trainer, parameters, examples):
+    for _ in range(600):
+        with suppress(TrainerError):
+            return trainer.train(parameters, examples, 0)
+    pytest.fail("train has not succeeded")
+
+
+def test_training_records_do_not_reach_scores(import_path):
+    parameters = np.ones(1, np.float32)
     with closing(separation.SeparatedTrainer(import_path, TrainerContext(24, ("mass",)), 60)) as trainer:
-        trainer.train(parameters, examples, 0)
+        train_until_success(trainer, parameters, build_examples(5))
         assert trainer.predict(parameters, np.zeros((1, 24), np.float32)) == 0.5
-        monkeypatch.setattr(separation.time, "sleep", delays.append)
-        with pytest.raises(TrainerError):
-            trainer.train(examples.features[0, :1], examples, 0)
-    assert delays == [6]
 
 
 def test_failure_that_one_record_causes_is_charged_and_looks_like_any_upload(import_path, caplog):
@@ -73,14 +77,78 @@ def test_failure_to_load_is_reported():
         contributor.compute(model)
 
 
-@pytest.mark.parametrize("expression", ["np.sqrt(features[:, :1])", "[[math.sqrt(row[0])] for row in features]"])
-def test_row_that_predict_fails_on_changes_no_other_score(tmp_path, expression):
-    source = f"import math\n{PLUGIN_SOURCE}".replace("0.5 + 0.5 * np.tanh(features[:, :1] - mean)", expression)
-    (tmp_path / "plugin.py").write_text(
-        source.replace("mean = features[:, 0].mean() if", "features = features / 100 + 0.04 #")
+FAULTY_SOURCE = """
+import os, time
+import numpy as np
+
+class FaultyTrainer:
+    def __init__(self, context):
+        self.fault, self.sign = context.options["fault"], 1
+
+    def get_initial_parameters(self):
+        return np.zeros(1)
+
+    def train(self, parameters, examples, seed):
+        self.predict(parameters, examples.features)
+        return parameters + 1
+
+    def predict(self, parameters, features):
+        if 99 in features:
+            exec(self.fault)
+        return 0.5 + self.sign * np.tanh(features) / 2
+"""
+
+
+@pytest.fixture
+def open_faulty_trainer(tmp_path):
+    (tmp_path / "faulty.py").write_text(FAULTY_SOURCE)
+    return lambda fault: closing(
+        separation.SeparatedTrainer(
+            f"{tmp_path}/faulty.py:FaultyTrainer", TrainerContext(1, ("mass",), {"fault": fault}), 60
+        )
     )
-    with closing(
-        separation.SeparatedTrainer(f"{tmp_path}/plugin.py:NormalizingTrainer", TrainerContext(1, ("mass",)), 60)
-    ) as trainer:
-        scores = trainer.predict(np.ones(1, np.float32), np.float32([[0], [-50], [5], [500]]))
-    assert scores[:, 0] == pytest.approx([0.2, 0.5, 0.3, 0.5])
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected_scores"),
+    [
+        ("1 / 0", [0.5, 0.5]),
+        ("os.kill(os.getpid(), 11)", [0.5, 0.5]),
+        ("time.sleep(600)", [0.5, 0.5]),
+        ("features[0] = np.nan", [0.5, 1]),
+        ("self.sign = -1", [0, 0]),
+    ],
+)
+def test_record_that_breaks_predict_changes_no_other_patient(open_faulty_trainer, fault, expected_scores):
+    features = np.float32([[1], [50], [-1], [99], [2]])
+    examples = Examples(features, np.zeros((5, 1), np.int8), np.int32([0, 1, 2, 1, 3]))
+    with open_faulty_trainer(fault) as trainer:
+        scores = predict_scores(build_job(), np.ones(1, np.float32), examples, trainer)
+        # The time that the hanging patient takes is what the other hospitals add before they report readiness.
+        assert (trainer.pop_padding() == 0) == ("sleep" in fault)
+    assert scores[[1, 3], 0].tolist() == expected_scores
+    assert np.array_equal(scores[::2], 0.5 + np.tanh(features[::2]) / 2)
+
+
+@pytest.mark.parametrize("value", [1, 99])
+def test_training_with_its_padding_lasts_the_time_limit_with_and_without_a_hang(open_faulty_trainer, value):
+    examples = Examples(np.float32([[value]]), np.zeros((1, 1), np.int8))
+    with open_faulty_trainer("time.sleep(600)") as trainer:
+        trainer.load_plugin()
+        trainer._time_limit_s, started_at = 2.0, time.monotonic()
+        with pytest.raises(TrainerError, match="time_limit_s=2") if value == 99 else nullcontext():
+            trainer.train(np.zeros(1, np.float32), examples, 0)
+        padding_s = trainer.pop_padding()
+        assert time.monotonic() - started_at + padding_s >= 2
+        assert (padding_s == 0) == (value == 99)
+        assert trainer._time_limit_s == 2
+
+
+def test_slow_training_delivers_its_update_late_and_raises_the_time_limit(open_faulty_trainer):
+    examples = Examples(np.float32([[99]]), np.zeros((1, 1), np.int8))
+    with open_faulty_trainer("time.sleep(1)") as trainer:
+        trainer._time_limit_s = 0.1
+        with pytest.raises(TrainerError, match="still running"):
+            trainer.train(np.zeros(1, np.float32), examples, 0)
+        assert train_until_success(trainer, np.float32([5]), examples) == 6
+        assert trainer._time_limit_s >= 1.5

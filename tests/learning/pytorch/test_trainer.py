@@ -9,6 +9,7 @@ torch = pytest.importorskip("torch")
 from torch import nn  # noqa: E402
 
 from padsum.learning.pytorch import TorchModel  # noqa: E402
+from padsum.learning.pytorch.batches import PADDING, compute_batches  # noqa: E402
 from padsum.learning.pytorch.trainer import ModuleTrainer  # noqa: E402
 from tests.support.torch_models import IMAGE_SIZE, create_pixel_model  # noqa: E402
 
@@ -116,13 +117,67 @@ def test_dropout_applies_to_training_only():
     assert not np.array_equal(*sums)
 
 
-def test_frozen_layers_run_once_per_image():
-    model, calls = create_pixel_model(CONTEXT), []
-    trainer = ModuleTrainer(lambda _: model, CONTEXT)
-    model.encoder[0].register_forward_hook(lambda *_: calls.append(1))
+def test_frozen_layers_run_once_per_image(monkeypatch):
+    trainer, calls = ModuleTrainer(create_pixel_model, CONTEXT), []
+    run_stem = trainer._run_stem_batch
+    monkeypatch.setattr(trainer, "_run_stem_batch", lambda batch: calls.append(1) or run_stem(batch))
     images = np.random.default_rng(0).integers(0, 256, (6, IMAGE_SIZE, IMAGE_SIZE), np.uint8)
-    sums = [
-        sum_gradients(trainer, item, np.ones((6, 3), np.int8), ClipSettings(1)) for item in [images] * 3 + [~images]
-    ]
-    assert len(calls) == 2
+    images.flags.writeable = False
+    sums, call_counts = [], []
+    for item in [images] * 3 + [~images]:
+        sums.append(sum_gradients(trainer, item, np.ones((6, 3), np.int8), ClipSettings(1)))
+        call_counts.append(len(calls))
+    assert 0 < call_counts[0] == call_counts[2] < call_counts[3]
     assert [np.array_equal(sums[0], item) for item in sums[1:]] == [True, True, False]
+
+
+def forge_cancelling_head(_):
+    """Pairs of large, almost equal units cancel, so that the rounding of a kernel decides each logit."""
+    head = nn.Sequential(nn.Linear(FEATURE_COUNT, 70), nn.GELU(), nn.Linear(70, 3))
+    head[0].weight.data = 1e7 * torch.randn(35, FEATURE_COUNT).repeat_interleave(2, 0) + torch.randn(70, FEATURE_COUNT)
+    head[2].weight.data = torch.tensor([1.0, -1.0]).repeat(3, 35)
+    return head
+
+
+def test_forged_module_gives_a_row_the_same_result_whatever_the_other_rows():
+    trainer, examples, clip = ModuleTrainer(forge_cancelling_head, CONTEXT), build_examples(150, 3), ClipSettings(0.01)
+    parameters = trainer.get_initial_parameters()
+    scores = trainer.predict(parameters, examples.features)
+    total = sum_gradients(trainer, examples.features, examples.labels, clip)
+    assert ((scores > 0.01) & (scores < 0.99)).any()
+    for start in (1, 2, 77, 149):
+        assert np.array_equal(trainer.predict(parameters, examples.features[start:]), scores[start:])
+        parts = (examples.select_rows(rows) for rows in (slice(start), slice(start, None)))
+        sums = [sum_gradients(trainer, part.features, part.labels, clip) for part in parts]
+        assert np.linalg.norm(sum(sums) - total) < 1e-3
+
+
+def test_no_code_of_the_module_runs_on_a_record():
+    calls = []
+    layer = FunctionLayer(lambda rows: calls.append(1) or rows)
+    trainer, examples = ModuleTrainer(lambda _: build_perceptron(layer), CONTEXT), build_examples(9, 3)
+    calls.clear()
+    assert sum_gradients(trainer, examples.features, examples.labels, ClipSettings(1)).any()
+    assert np.isfinite(trainer.predict(trainer.get_initial_parameters(), examples.features)).all()
+    assert trainer.sum_features(trainer.get_initial_parameters(), examples.features, np.ones(9, np.float32)).any()
+    assert not calls
+
+
+def test_custom_operator_is_refused_because_a_record_could_crash_or_hang_it():
+    @torch.library.custom_op("padsum_test::copy_rows", mutates_args=())
+    def copy_rows(rows: torch.Tensor) -> torch.Tensor:
+        return rows.clone()
+
+    with pytest.raises(TrainerError, match=r"custom operator padsum_test\.copy_rows"):
+        ModuleTrainer(lambda _: nn.Sequential(FunctionLayer(copy_rows), build_perceptron()), CONTEXT)
+
+
+def test_failure_of_the_padding_costs_all_rows_even_in_full_batches():
+    def compute_batch(rows):
+        if PADDING in rows:
+            raise IndexError
+        return rows
+
+    for batches in ([[0, 1]], [[0, 1], [2, PADDING]]):
+        with pytest.raises(IndexError):
+            list(compute_batches(compute_batch, np.array(batches)))

@@ -18,10 +18,12 @@ from padsum.learning.plugins.messages import (
     DescriptionRequest,
     Failure,
     FeatureSumRequest,
+    ForkedPredictRequest,
     GradientSumRequest,
     InitialParametersRequest,
     LoadRequest,
     OnnxRequest,
+    PatientTimeoutRequest,
     PredictRequest,
     Reply,
     Request,
@@ -110,13 +112,24 @@ class IsolatedTrainer:
             "train", TrainRequest(copy_array(parameters), features, labels, seed), parameters.shape
         )
 
-    def predict(
-        self, parameters: FloatArray, features: Inputs, replaces_failures: bool = False
-    ) -> NDArray[np.floating]:
-        request = PredictRequest(copy_array(parameters), reference_array(features), replaces_failures)
-        return self._call_method(
-            "predict", request, (len(features), len(self._load_request.context.label_names)), _count_images(features)
-        )
+    def predict(self, parameters: FloatArray, features: Inputs, allows_failures: bool = False) -> NDArray[np.floating]:
+        """With `allows_failures`, the scores are not checked."""
+        request = PredictRequest(copy_array(parameters), reference_array(features))
+        shape = len(features), len(self._load_request.context.label_names)
+        timeout_s = self._get_pass_timeout(features)
+        return self._call_method("predict", request, shape, timeout_s, checks_values=not allows_failures)
+
+    def predict_forked(self, parameters: FloatArray, examples: Examples) -> tuple[NDArray[np.floating], float]:
+        """Return unchecked scores from one process per patient, and how much longer one more hang would have taken."""
+        values, row_count = copy_array(parameters), len(examples)
+        timeout_s = float(self._call_method("predict", PatientTimeoutRequest(values), (1,))[0])
+        indices = np.arange(row_count) if examples.patient_indices is None else examples.patient_indices
+        features, label_count = reference_array(examples.features), len(self._load_request.context.label_names)
+        request = ForkedPredictRequest(values, features, copy_array(indices, "int32"), timeout_s)
+        # A timeout of the whole call would let the patients that hang decide on all scores.
+        total_timeout_s = self._timeout_s + 2 * row_count * timeout_s
+        result = self._call_method("predict", request, (row_count * label_count + 1,), total_timeout_s, False)
+        return result[:-1].reshape(row_count, label_count), 0.0 if result[-1] else timeout_s
 
     def describe_model(self) -> ModelDescription:
         content = self._call_method("describe_model", DescriptionRequest(), None).tobytes()
@@ -124,13 +137,15 @@ class IsolatedTrainer:
 
     def sum_features(self, parameters: FloatArray, inputs: Inputs, weights: FloatArray) -> FloatArray:
         request = FeatureSumRequest(copy_array(parameters), reference_array(inputs), copy_array(weights))
-        return self._call_method("sum_features", request, None, _count_images(inputs))
+        return self._call_method("sum_features", request, None, self._get_pass_timeout(inputs))
 
     def sum_gradients(
         self, parameters: FloatArray, inputs: Inputs, labels: NDArray[np.int8], weights: FloatArray, clip: ClipSettings
     ) -> FloatArray:
         arrays = copy_array(parameters), reference_array(inputs), copy_array(weights), reference_array(labels, "int8")
-        return self._call_method("sum_gradients", GradientSumRequest(*arrays, clip), None, _count_images(inputs))
+        return self._call_method(
+            "sum_gradients", GradientSumRequest(*arrays, clip), None, self._get_pass_timeout(inputs)
+        )
 
     def serialize_onnx(self, parameters: FloatArray) -> bytes:
         return self._call_method("serialize_onnx", OnnxRequest(copy_array(parameters)), None).tobytes()
@@ -144,7 +159,12 @@ class IsolatedTrainer:
             self._kill_process()
 
     def _call_method(
-        self, method_name: str, request: Request | None, expected_shape: tuple[int, ...] | None, image_count: int = 0
+        self,
+        method_name: str,
+        request: Request | None,
+        expected_shape: tuple[int, ...] | None,
+        call_timeout_s: float | None = None,
+        checks_values: bool = True,
     ) -> NDArray[Any]:
         with self._call_lock:
             stage, timeout_s = "loading", max(self._timeout_s, MIN_LOAD_TIMEOUT_S)
@@ -152,9 +172,11 @@ class IsolatedTrainer:
                 process = self._process or self._start_process(timeout_s)
                 if request is None:
                     return np.empty(0, np.float32)
-                stage, timeout_s = method_name, self._timeout_s * max(image_count / _IMAGES_PER_TIMEOUT, 1)
+                stage, timeout_s = method_name, call_timeout_s or self._timeout_s
                 result = _exchange_messages(process, request, timeout_s)
-                _check_result(result, expected_shape, is_probability=isinstance(request, PredictRequest))
+                _check_shape(result, expected_shape)
+                if checks_values:
+                    _check_values(result, is_probability=isinstance(request, PredictRequest))
                 return result
             except PredictionUnsupportedError:
                 raise
@@ -167,6 +189,10 @@ class IsolatedTrainer:
                 else:
                     cause = str(error)
                 raise TrainerError(f"trainer {self._load_request.import_path!r} failed in {stage}: {cause}") from error
+
+    def _get_pass_timeout(self, inputs: Inputs) -> float:
+        image_count = len(inputs) if np.ndim(inputs) == 3 else 0
+        return self._timeout_s * max(image_count / _IMAGES_PER_TIMEOUT, 1)
 
     def _start_process(self, timeout_s: float) -> _TrainerProcess:
         with self._state_lock:
@@ -182,10 +208,6 @@ class IsolatedTrainer:
         return process.kill() if process else None
 
 
-def _count_images(inputs: Inputs) -> int:
-    return len(inputs) if np.ndim(inputs) == 3 else 0
-
-
 def _exchange_messages(process: _TrainerProcess, request: Request, timeout_s: float) -> NDArray[Any]:
     deadline = get_monotonic_time() + timeout_s
     send_message(process.connection, request, deadline)
@@ -195,9 +217,12 @@ def _exchange_messages(process: _TrainerProcess, request: Request, timeout_s: fl
     return reply.decode()
 
 
-def _check_result(result: FloatArray, expected_shape: tuple[int, ...] | None, is_probability: bool) -> None:
+def _check_shape(result: FloatArray, expected_shape: tuple[int, ...] | None) -> None:
     if result.shape != (expected_shape or (max(result.size, 1),)):
         raise TrainerError(f"the result has shape {result.shape}; expected {expected_shape or '(parameter_count,)'}")
+
+
+def _check_values(result: FloatArray, is_probability: bool) -> None:
     if not np.isfinite(result).all():
         raise TrainerError("the result contains NaN or infinity")
     if is_probability and ((result < 0) | (result > 1)).any():

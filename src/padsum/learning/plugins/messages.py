@@ -16,7 +16,7 @@ from padsum.learning.trainer import ClipSettings, TrainerContext
 _LENGTH: Final = struct.Struct("<I")
 MAX_MESSAGE_BYTES: Final = 2**30
 
-DataType: TypeAlias = Literal["float32", "float64", "int8", "uint8"]
+DataType: TypeAlias = Literal["float32", "float64", "int8", "int32", "uint8"]
 
 
 class InlineArray(msgspec.Struct, frozen=True, tag=True):
@@ -63,11 +63,21 @@ class TrainRequest(msgspec.Struct, frozen=True, tag=True):
 
 
 class PredictRequest(msgspec.Struct, frozen=True, tag=True):
-    """With `replaces_failures`, a row without a valid score gets 0.5."""
-
     parameters: InlineArray
     features: Array
-    replaces_failures: bool = False
+
+
+class PatientTimeoutRequest(msgspec.Struct, frozen=True, tag=True):
+    """The reply is the timeout for a ForkedPredictRequest."""
+
+    parameters: InlineArray
+
+
+class ForkedPredictRequest(PredictRequest, frozen=True):
+    """The reply is the flat scores, and then the number of patients that timed out."""
+
+    patient_indices: InlineArray
+    timeout_s: float
 
 
 class DescriptionRequest(msgspec.Struct, frozen=True, tag=True):
@@ -94,6 +104,8 @@ Request: TypeAlias = (
     | InitialParametersRequest
     | TrainRequest
     | PredictRequest
+    | PatientTimeoutRequest
+    | ForkedPredictRequest
     | DescriptionRequest
     | FeatureSumRequest
     | GradientSumRequest
@@ -131,12 +143,12 @@ def send_message(connection: socket.socket, message: Request | Reply, deadline: 
 
 def receive_payload(connection: socket.socket, deadline: float | None = None) -> bytearray:
     """Raise TimeoutError at `deadline`, and EOFError if the peer has closed the connection."""
-    (length,) = _LENGTH.unpack(_receive_exactly(connection, _LENGTH.size, deadline))
+    (length,) = _LENGTH.unpack(receive_exactly(connection, _LENGTH.size, deadline))
     _check_length(length)
-    return _receive_exactly(connection, length, deadline)
+    return receive_exactly(connection, length, deadline)
 
 
-def _receive_exactly(connection: socket.socket, length: int, deadline: float | None) -> bytearray:
+def receive_exactly(connection: socket.socket, length: int, deadline: float | None) -> bytearray:
     buffer = bytearray(length)
     remaining = memoryview(buffer)
     while remaining:

@@ -1,7 +1,11 @@
 """A plug-in under privacy: what it has seen of one record must not reach another record's score, or its timing."""
 
-import time
-from contextlib import suppress
+import logging
+import tempfile
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextlib import closing, suppress
+from functools import partial
+from pathlib import Path
 from typing import Final
 
 import numpy as np
@@ -11,24 +15,35 @@ from padsum.clock import get_monotonic_time
 from padsum.learning.plugins.isolation import IsolatedTrainer
 from padsum.learning.trainer import Examples, FloatArray, Inputs, TrainerContext, TrainerError
 
-_PROBE_ROW_COUNT: Final = 8
-_SCORE_TOLERANCE: Final = 1e-4
+_MIN_TIME_LIMIT_S: Final = 0.1
+_TIME_LIMIT_FACTOR: Final = 1.5
+_RANDOM_ROW_COUNT: Final = 1024
+
+logger = logging.getLogger(__name__)
 
 
 class PrivateModuleTrainer(IsolatedTrainer):
-    """One process suffices for a module, which sees one record at a time."""
+    """One process suffices for a module, which runs as a graph on batches of a fixed shape."""
 
-    def predict(self, parameters: FloatArray, features: Inputs, replaces_failures: bool = True) -> NDArray[np.floating]:
-        return super().predict(parameters, features, replaces_failures)
+    def predict(self, parameters: FloatArray, features: Inputs, allows_failures: bool = True) -> NDArray[np.floating]:
+        return super().predict(parameters, features, allows_failures)
 
 
 class SeparatedTrainer:
-    """Trains in one process and predicts in another, which never sees a training record."""
+    """Trains in one process, and predicts in forks of another, which never sees a record.
+
+    No call waits for a hanging record for longer than its limit. `pop_padding` returns the part of the limits that
+    the calls did not use, so that the hospital can report readiness at the same time with and without such a record.
+    """
 
     def __init__(self, import_path: str, context: TrainerContext, timeout_s: float) -> None:
-        self._training_process = IsolatedTrainer(import_path, context, timeout_s)
-        self._prediction_process = IsolatedTrainer(import_path, context, timeout_s)
-        self._training_duration_s = 0.0
+        self._create_process = partial(IsolatedTrainer, import_path, context, timeout_s)
+        self._training_process = self._create_process()
+        self._prediction_process = self._create_process()
+        self._executor = ThreadPoolExecutor(1, "plugin-training")
+        self._running_call: Future[FloatArray] | None = None
+        self._time_limit_s: float | None = None
+        self._padding_s = 0.0
 
     def load_plugin(self) -> None:
         self._training_process.load_plugin()
@@ -37,31 +52,69 @@ class SeparatedTrainer:
         return self._prediction_process.get_initial_parameters()
 
     def train(self, parameters: FloatArray, examples: Examples, seed: int) -> FloatArray:
-        """A failure takes at least as long as the last success, and the restart happens within that time."""
-        started_at = get_monotonic_time()
-        try:
-            result = self._training_process.train(parameters, examples, seed)
-        except TrainerError:
-            with suppress(TrainerError):
-                self.load_plugin()
-                time.sleep(max(started_at + self._training_duration_s - get_monotonic_time(), 0))
-            raise
-        self._training_duration_s = get_monotonic_time() - started_at
-        return result
+        """Raise TrainerError at the time limit. The call then goes on, and a later one returns its update.
+
+        The first limit comes from random records. Only a call that succeeds late raises it, so a hang never does.
+        """
+        if self._time_limit_s is None:
+            self._time_limit_s = self._measure_time_limit(examples)
+        limit_s, started_at = self._time_limit_s, get_monotonic_time()
+        call = self._running_call or self._executor.submit(self._compute_update, parameters, examples, seed)
+        is_done = bool(wait([call], limit_s or None).done)
+        self._running_call = None if is_done else call
+        self._padding_s += max(started_at + limit_s - get_monotonic_time(), 0.0)
+        if not is_done:
+            raise TrainerError(f"train is still running after time_limit_s={limit_s:g}")
+        return parameters + call.result()
 
     def predict(self, parameters: FloatArray, features: FloatArray) -> NDArray[np.floating]:
-        """Raise TrainerError if the scores of random rows depend on their batch or on earlier calls."""
-        rows = np.random.default_rng(0).standard_normal((2 * _PROBE_ROW_COUNT, features.shape[1]), np.float32)
-        expected_scores = self._prediction_process.predict(parameters, rows[:_PROBE_ROW_COUNT])
-        batch_scores = self._prediction_process.predict(parameters, rows)[:_PROBE_ROW_COUNT]
-        later_scores = self._prediction_process.predict(parameters, rows[:_PROBE_ROW_COUNT])
-        if not np.allclose([batch_scores, later_scores], expected_scores, rtol=0, atol=_SCORE_TOLERANCE):
-            raise TrainerError(
-                "predict gives a row a score that depends on other rows or calls; "
-                "put batch normalization and dropout into evaluation mode"
-            )
-        return self._prediction_process.predict(parameters, features, replaces_failures=True)
+        return self.predict_patients(parameters, Examples(features, np.empty((len(features), 0), np.int8)))
+
+    def predict_patients(self, parameters: FloatArray, examples: Examples) -> NDArray[np.floating]:
+        scores, padding_s = self._prediction_process.predict_forked(parameters, examples)
+        self._padding_s += padding_s
+        return scores
+
+    def pop_padding(self) -> float:
+        padding_s, self._padding_s = self._padding_s, 0.0
+        return padding_s
 
     def close(self) -> None:
         self._training_process.close()
         self._prediction_process.close()
+        self._executor.shutdown()
+
+    def _compute_update(self, parameters: FloatArray, examples: Examples, seed: int) -> FloatArray:
+        self.load_plugin()  # A restart after a crash is no training time.
+        started_at = get_monotonic_time()
+        update = self._training_process.train(parameters, examples, seed) - parameters
+        duration_s = get_monotonic_time() - started_at
+        if duration_s > (self._time_limit_s or 0.0):
+            self._time_limit_s = max(_TIME_LIMIT_FACTOR * duration_s, _MIN_TIME_LIMIT_S)
+        return update
+
+    def _measure_time_limit(self, examples: Examples) -> float:
+        """Time a process of its own on random records. Return 0, which is no limit, if the plug-in refuses them."""
+        with (
+            tempfile.TemporaryDirectory() as directory,
+            closing(self._create_process()) as process,
+            suppress(TrainerError),
+        ):
+            parameters, random_examples = process.get_initial_parameters(), _draw_examples(examples, directory)
+            started_at = get_monotonic_time()
+            process.train(parameters, random_examples, 0)
+            return max(_TIME_LIMIT_FACTOR * (get_monotonic_time() - started_at), _MIN_TIME_LIMIT_S)
+        logger.warning("train fails on random records, so its first success sets the time limit")
+        return 0.0
+
+
+def _draw_examples(examples: Examples, directory: str) -> Examples:
+    """Return random records in the shape of `examples`, whose count is rounded up to a power of 2."""
+    if not len(examples):
+        return examples
+    row_count, generator = 1 << (len(examples) - 1).bit_length(), np.random.default_rng(0)
+    feature_count, label_count = examples.features.shape[1], examples.labels.shape[1]
+    features = np.lib.format.open_memmap(Path(directory, "features.npy"), "w+", np.float32, (row_count, feature_count))
+    block = generator.standard_normal((min(row_count, _RANDOM_ROW_COUNT), feature_count), np.float32)
+    features.reshape(-1, *block.shape)[:] = block
+    return Examples(features, generator.integers(0, 2, (row_count, label_count), np.int8))

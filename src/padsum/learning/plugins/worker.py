@@ -8,21 +8,25 @@ import signal
 import socket
 import sys
 import traceback
+from functools import partial
 from typing import Any, cast
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from padsum.learning.plugins.forking import measure_patient_timeout, predict_patient
 from padsum.learning.plugins.loading import load_trainer
 from padsum.learning.plugins.messages import (
     DescriptionRequest,
     Failure,
     FeatureSumRequest,
+    ForkedPredictRequest,
     GradientSumRequest,
     InitialParametersRequest,
     LoadRequest,
     OnnxRequest,
+    PatientTimeoutRequest,
     PredictRequest,
     Reply,
     Request,
@@ -31,15 +35,13 @@ from padsum.learning.plugins.messages import (
     receive_payload,
     send_message,
 )
-from padsum.learning.plugins.row_failures import isolate_row_failures
 from padsum.learning.trainer import (
     Examples,
-    FloatArray,
     GradientTrainer,
-    Inputs,
     Plugin,
     PredictionUnsupportedError,
     Trainer,
+    TrainerContext,
     TrainerError,
     describe_plugin,
 )
@@ -60,7 +62,7 @@ def terminate_with_parent(parent_pipe: int) -> None:
 
 class RequestHandler:
     _trainer: Plugin
-    _label_count: int
+    _context: TrainerContext
 
     def handle_request(self, request: Request) -> Reply:
         try:
@@ -80,16 +82,20 @@ class RequestHandler:
     def _call_trainer(self, request: Request) -> Any:
         match request:
             case LoadRequest(import_path, context):
-                self._trainer, self._label_count = load_trainer(import_path, context), len(context.label_names)
+                self._trainer, self._context = load_trainer(import_path, context), context
                 return []
             case InitialParametersRequest():
                 return self._trainer.get_initial_parameters()
             case TrainRequest(parameters, features, labels, seed):
                 examples = Examples(features.decode(), labels.decode())
                 return cast(Trainer, self._trainer).train(parameters.decode(), examples, seed)
-            case PredictRequest(parameters, features, replaces_failures):
-                predict = self._predict_every_row if replaces_failures else self._trainer.predict
-                return predict(parameters.decode(), features.decode())
+            case PatientTimeoutRequest(parameters):
+                predict = partial(self._trainer.predict, parameters.decode())
+                return [measure_patient_timeout(predict, self._context.feature_count, len(self._context.label_names))]
+            case ForkedPredictRequest():
+                return self._predict_forked(request)
+            case PredictRequest(parameters, features):
+                return self._trainer.predict(parameters.decode(), features.decode())
             case DescriptionRequest():
                 return msgspec.msgpack.encode(describe_plugin(self._trainer))
             case GradientSumRequest(parameters, inputs, weights, labels, clip):
@@ -101,18 +107,15 @@ class RequestHandler:
             case OnnxRequest(parameters):
                 return cast(GradientTrainer, self._trainer).serialize_onnx(parameters.decode())
 
-    def _predict_every_row(self, parameters: FloatArray, inputs: Inputs) -> NDArray[np.floating]:
-        def predict_rows(rows: slice) -> NDArray[np.floating]:
-            batch = inputs if rows == all_rows else inputs[rows]
-            return np.reshape(self._trainer.predict(parameters, batch), (len(batch), self._label_count))
-
-        scores, all_rows = np.full((len(inputs), self._label_count), np.nan), slice(0, len(inputs))
-        for rows, row_scores in isolate_row_failures(predict_rows, all_rows):
-            scores[rows] = row_scores
-        is_valid = (scores >= 0) & (scores <= 1)
-        if not is_valid.all():
-            print(f"{np.count_nonzero(~is_valid)} scores are no probabilities, and count as 0.5", file=sys.stderr)
-        return np.where(is_valid, scores, 0.5)
+    def _predict_forked(self, request: ForkedPredictRequest) -> NDArray[np.float64]:
+        predict = partial(self._trainer.predict, request.parameters.decode())
+        features, patient_indices = request.features.decode(), request.patient_indices.decode()
+        label_count, timeout_count = len(self._context.label_names), 0
+        scores, order = np.empty((len(features), label_count)), np.argsort(patient_indices, kind="stable")
+        for rows in np.split(order, np.flatnonzero(np.diff(patient_indices[order])) + 1):
+            scores[rows], has_timed_out = predict_patient(predict, features[rows], label_count, request.timeout_s)
+            timeout_count += has_timed_out
+        return np.append(scores, timeout_count)
 
 
 def main() -> None:

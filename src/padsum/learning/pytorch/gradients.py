@@ -33,17 +33,20 @@ class GradientClipper:
 
     @property
     def values_per_image(self) -> int:
+        """The length of an image's rows in the result of `compute_gradients`."""
         names = self._scales.keys() - self._factored_layers.keys()
-        return sum(self._network.get_parameter(name).numel() for name in names)
+        factor_count = sum(layer.in_features + layer.out_features for layer in self._factored_layers.values())
+        return factor_count + sum(self._network.get_parameter(name).numel() for name in names)
 
-    def sum_batch(self, tensors: Tensors, inputs: Tensor, labels: Tensor, weights: Tensor, clip_norm: float) -> Tensors:
+    def sum_rows(self, gradients: Tensors, layer_inputs: Tensors, weights: Tensor, clip_norm: float) -> Tensors:
         """Return the weighted sum of the negative gradients, each clipped to `clip_norm` and divided by it.
 
         An image whose gradient is not finite adds nothing. Factored layers have two more entries, for `center_sums`.
         """
-        gradients, layer_inputs = self._compute_gradients(tensors, inputs, labels)
         input_norms = {name: rows.norm(dim=1) for name, rows in layer_inputs.items()}
-        scales = {name: scale * input_norms.get(name, 1.0) for name, scale in self._scales.items()}
+        # The norm of a tiny gradient would underflow before a huge input multiplies it.
+        gradients = gradients | {name: gradients[name] * norms[:, None] for name, norms in input_norms.items()}
+        scales = self._scales
         norms = torch.stack([gradients[name].norm(dim=1) * scale for name, scale in scales.items()]).norm(dim=0)
         is_finite = norms.isfinite()
         rows = slice(None) if is_finite.all() else is_finite
@@ -69,7 +72,7 @@ class GradientClipper:
         for name in self._scales:
             sums[name] /= get_centered_sensitivity(label_count)
 
-    def _compute_gradients(self, tensors: Tensors, inputs: Tensor, labels: Tensor) -> tuple[Tensors, Tensors]:
+    def compute_gradients(self, tensors: Tensors, inputs: Tensor, labels: Tensor) -> tuple[Tensors, Tensors]:
         """Return a row per image: each tensor's gradient, or for a factored layer that of its output; and its input."""
 
         def compute_loss(variables: Tensors, row: Tensor, row_labels: Tensor) -> tuple[Tensor, Tensors]:
@@ -114,12 +117,12 @@ class GradientClipper:
             tensors = {name: self._network.get_parameter(name).detach() for name in self._scales}
             tensors = {name: value + torch.randn_like(value) * self._scales[name] for name, value in tensors.items()}
             torch.manual_seed(0)
-            expected, _ = self._compute_gradients(tensors, probe[:1], labels)
+            expected, _ = self.compute_gradients(tensors, probe[:1], labels)
             self._factored_layers = {
                 key: item for key, item in layers.items() if value_counts[item] == item.in_features
             }
             torch.manual_seed(0)
-            gradients, layer_inputs = self._compute_gradients(tensors, probe[:1], labels)
+            gradients, layer_inputs = self.compute_gradients(tensors, probe[:1], labels)
         for name, inputs in layer_inputs.items():
             if not ((gradients[name].T @ inputs).flatten() - expected[name]).norm() <= 1e-4 * expected[name].norm():
                 del self._factored_layers[name]

@@ -8,6 +8,8 @@ import secrets
 import warnings
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from dataclasses import dataclass, field
+from itertools import islice
 from typing import Any, Final, TypeVar
 
 import numpy as np
@@ -17,16 +19,20 @@ from torch import Tensor, nn
 from torch.func import vmap
 
 from padsum.learning.head import COUNT_WEIGHT, FEATURE_WEIGHT
-from padsum.learning.plugins.row_failures import isolate_row_failures
+from padsum.learning.pytorch.batches import PADDING, RowIndices, assign_batches, compute_batches
 from padsum.learning.pytorch.checks import check_normalization_layers, check_row_independence
 from padsum.learning.pytorch.gradients import GradientClipper, Tensors
 from padsum.learning.pytorch.network import Network, TorchModel
+from padsum.learning.pytorch.tracing import trace_function
 from padsum.learning.trainer import ClipSettings, FloatArray, Inputs, ModelDescription, TrainerContext, TrainerError
 
 MAX_CACHE_BYTES: Final = 4 * 2**30
-_MAX_BATCH_SIZE: Final = 2048
-_BATCH_INPUT_COUNT: Final = 2**20
+# Larger batches need more padding, and smaller ones more calls (journal/patient-independence.md).
+_MAX_BATCH_SIZE: Final = 128
+_BATCH_INPUT_COUNT: Final = 2**17
+_CACHED_INPUTS_COUNT: Final = 3  # One per split.
 _BATCH_GRADIENT_COUNT: Final = 2**24
+_SUMMED_GRADIENT_COUNT: Final = 2**19
 _PROBE_ROW_COUNT: Final = 5
 _ONNX_OPSET_VERSION: Final = 18
 _BOUNDED_VECTOR_SCALE: Final = (
@@ -34,6 +40,15 @@ _BOUNDED_VECTOR_SCALE: Final = (
 )
 
 Result = TypeVar("Result")
+
+
+@dataclass
+class _BatchedInputs:
+    """`inputs` is kept alive, because its ID is the key of this entry."""
+
+    inputs: Inputs
+    batches: NDArray[np.intp]
+    stem_outputs: dict[bytes, Tensor] = field(default_factory=dict)
 
 
 class ModuleTrainer:
@@ -49,7 +64,7 @@ class ModuleTrainer:
         check_normalization_layers(network)
         network.shrink_linear_head()
         row_shape = (1, model.image_size, model.image_size) if model.image_size else (context.feature_count,)
-        self._probe = torch.rand(_PROBE_ROW_COUNT, *row_shape)
+        self._probe = torch.rand(_PROBE_ROW_COUNT, *row_shape, generator=torch.Generator().manual_seed(0))
         try:
             with torch.no_grad():
                 stem_probe = vmap(self._run_stem)(self._probe)
@@ -70,39 +85,54 @@ class ModuleTrainer:
             ) from error
         self._description = ModelDescription(layouts, len(network.center), model.image_size)
         self._parameter_count = sum(layout.size for layout in layouts)
-        self._batch_size = min(max(_BATCH_INPUT_COUNT // math.prod(row_shape), 1), _MAX_BATCH_SIZE)
-        # By the ID of the images, which the entry keeps alive, and the range of rows.
-        self._stem_outputs: dict[tuple[int, int, int], tuple[Inputs, Tensor]] = {}
+        state = network.state_dict()
+        self._initial_parameters = np.concatenate([state[item.name].numpy().ravel() / item.scale for item in layouts])
+        gradient_row_count = _BATCH_GRADIENT_COUNT // max(self._clipper.values_per_image, 1)
+        self._batch_size = max(min(_BATCH_INPUT_COUNT // math.prod(row_shape), gradient_row_count, _MAX_BATCH_SIZE), 1)
+        self._stem_shape = stem_probe.shape[1:]
+        self._padding_row = self._probe[0].numpy().squeeze(0) * 255 if model.image_size else self._probe[0].numpy()
+        self._batched_inputs: dict[int, _BatchedInputs] = {}
         self._free_cache_bytes = MAX_CACHE_BYTES if network.has_stem and context.hospital_id is not None else 0
+        # Tracing refuses a model whose own code would run on records, so it belongs to loading.
+        self._compute_gradients = self._trace_gradients()
+        self._compute_features = self._trace_inference(network.compute_unit_features)
+        self._compute_logits = self._trace_inference(network)
+        with torch.no_grad():
+            self._run_stem_batch = trace_function(
+                vmap(self._run_stem), lambda: (torch.rand(self._batch_size, *row_shape),)
+            )
 
     def describe_model(self) -> ModelDescription:
         return self._description
 
     def get_initial_parameters(self) -> FloatArray:
-        state = self._network.state_dict()
-        return np.concatenate([state[item.name].numpy().ravel() / item.scale for item in self._description.tensors])
+        return self._initial_parameters.copy()
 
     def sum_features(self, parameters: FloatArray, inputs: Inputs, weights: FloatArray) -> FloatArray:
         total = torch.zeros(self._description.feature_count)
         with self._load_for_inference(parameters):
-            compute_rows = vmap(lambda row: self._network.compute_unit_features(row[None])[0], randomness="different")
-            for rows, features in self._map_batches(inputs, lambda batch, _: compute_rows(batch)):
-                total += torch.tensor(weights[rows]) @ features.where(features.isfinite().all(1, keepdim=True), 0)
+            for rows, features in self._map_batches(inputs, lambda batch, _: self._compute_features(batch)):
+                total += _gather_rows(weights, rows) @ features.where(features.isfinite().all(1, keepdim=True), 0)
         return np.append(total.numpy() * FEATURE_WEIGHT, weights.sum() * np.float32(COUNT_WEIGHT))
 
     def sum_gradients(
         self, parameters: FloatArray, inputs: Inputs, labels: NDArray[np.int8], weights: FloatArray, clip: ClipSettings
     ) -> FloatArray:
         tensors = self._restore_tensors(parameters)
-        chunk_size = max(_BATCH_GRADIENT_COUNT // max(self._clipper.values_per_image, 1), 1)
+        group_length = max(_SUMMED_GRADIENT_COUNT // (self._clipper.values_per_image * self._batch_size), 1)
+        results = self._map_batches(
+            inputs, lambda batch, rows: self._compute_gradients(tensors, batch, _gather_rows(labels, rows))
+        )
 
-        def sum_batch(batch: Tensor, rows: slice) -> Tensors:
-            columns = batch, torch.tensor(labels[rows], dtype=torch.float32), torch.tensor(weights[rows])
-            chunks = zip(*(torch.split(column, chunk_size) for column in columns), strict=True)
-            return _add_tensors(self._clipper.sum_batch(tensors, x, y, w, clip.clip_norm) for x, y, w in chunks)
+        def sum_group(group: list[tuple[RowIndices, tuple[Tensors, Tensors]]]) -> Tensors:
+            row_indices = np.concatenate([rows[rows != PADDING] for rows, _ in group])
+            indices = [torch.from_numpy(np.flatnonzero(rows != PADDING)) for rows, _ in group]
+            gradients, layer_inputs = (_join_rows([item[side] for _, item in group], indices) for side in (0, 1))
+            row_weights = torch.tensor(weights[row_indices])
+            return self._clipper.sum_rows(gradients, layer_inputs, row_weights, clip.clip_norm)
 
         with torch.no_grad():
-            sums = _add_tensors(result for _, result in self._map_batches(inputs, sum_batch))
+            sums = _add_tensors(map(sum_group, iter(lambda: list(islice(results, group_length)), [])))
         if not sums:
             raise TrainerError("the gradient of every image has failed")
         layouts = self._description.tensors[1:]
@@ -123,9 +153,8 @@ class ModuleTrainer:
         """Return NaN for a row on which the model fails."""
         scores = np.full((len(features), self._label_count), np.nan)
         with self._load_for_inference(parameters):
-            compute_rows = vmap(lambda row: self._network(row[None])[0], randomness="different")
-            for rows, logits in self._map_batches(features, lambda batch, _: compute_rows(batch)):
-                scores[rows] = logits.double().sigmoid().numpy()
+            for rows, logits in self._map_batches(features, lambda batch, _: self._compute_logits(batch)):
+                scores[rows[rows != PADDING]] = logits.double().sigmoid().numpy()[rows != PADDING]
         return scores
 
     def serialize_onnx(self, parameters: FloatArray) -> bytes:
@@ -160,26 +189,51 @@ class ModuleTrainer:
             for layer, is_training in modes.items():
                 layer.training = is_training
 
-    def _map_batches(
-        self, inputs: Inputs, compute_batch: Callable[[Tensor, slice], Result]
-    ) -> Iterator[tuple[slice, Result]]:
-        for start in range(0, len(inputs), self._batch_size):
-            yield from isolate_row_failures(
-                lambda rows: compute_batch(self._read_batch(inputs, rows), rows),
-                slice(start, min(start + self._batch_size, len(inputs))),
-            )
+    def _trace_inference(self, function: Callable[[Tensor], Tensor]) -> Callable[[Tensor], Tensor]:
+        """The graph refers to the network's tensors, so it follows `_load_for_inference`."""
+        compute_rows: Callable[[Tensor], Tensor] = vmap(lambda row: function(row[None])[0], randomness="different")
+        with self._load_for_inference(self._initial_parameters):
+            return trace_function(compute_rows, lambda: (torch.rand(self._batch_size, *self._stem_shape),))
 
-    def _read_batch(self, inputs: Inputs, rows: slice) -> Tensor:
+    def _trace_gradients(self) -> Callable[[Tensors, Tensor, Tensor], tuple[Tensors, Tensors]]:
+        def create_arguments() -> tuple[Any, ...]:
+            parameters = self._initial_parameters + 0.01 * torch.randn(self._parameter_count).numpy()
+            labels = torch.randint(-1, 2, (self._batch_size, self._label_count)).float()
+            return self._restore_tensors(parameters), torch.rand(self._batch_size, *self._stem_shape), labels
+
+        with torch.no_grad():
+            return trace_function(self._clipper.compute_gradients, create_arguments)
+
+    def _map_batches(
+        self, inputs: Inputs, compute_batch: Callable[[Tensor, RowIndices], Result]
+    ) -> Iterator[tuple[RowIndices, Result]]:
+        batched = self._get_batched_inputs(inputs)
+
+        def compute_rows(rows: RowIndices) -> Result:
+            return compute_batch(self._read_batch(batched, rows), rows)
+
+        return compute_batches(compute_rows, batched.batches)
+
+    def _get_batched_inputs(self, inputs: Inputs) -> _BatchedInputs:
+        """Only a read-only array is cached, since another one may change."""
+        batched = self._batched_inputs.get(id(inputs)) or _BatchedInputs(
+            inputs, assign_batches(inputs, self._batch_size)
+        )
+        if not inputs.flags.writeable and len(self._batched_inputs) < _CACHED_INPUTS_COUNT:
+            self._batched_inputs[id(inputs)] = batched
+        return batched
+
+    def _read_batch(self, batched: _BatchedInputs, rows: RowIndices) -> Tensor:
         """Return the features of `rows`, or the stem's output for their images."""
         if self._description.image_size is None:
-            return torch.tensor(inputs[rows])
-        if entry := self._stem_outputs.get(key := (id(inputs), rows.start, rows.stop)):
-            return entry[1].clone()  # The next layer may work in place.
-        outputs: Tensor = vmap(self._run_stem)(torch.tensor(inputs[rows])[:, None] / 255)
-        if outputs.nbytes <= self._free_cache_bytes:
+            return _gather_rows(batched.inputs, rows, self._padding_row)
+        if (outputs := batched.stem_outputs.get(rows.tobytes())) is None:
+            outputs = self._run_stem_batch(_gather_rows(batched.inputs, rows, self._padding_row)[:, None] / 255)
+            if outputs.nbytes > self._free_cache_bytes or id(batched.inputs) not in self._batched_inputs:
+                return outputs
             self._free_cache_bytes -= outputs.nbytes
-            self._stem_outputs[key] = inputs, outputs.clone()
-        return outputs
+            batched.stem_outputs[rows.tobytes()] = outputs
+        return outputs.clone()  # The next layer may work in place.
 
     def _run_stem(self, row: Tensor) -> Tensor:
         return self._network.run_stem(row[None])[0]
@@ -200,6 +254,28 @@ def _sum_over_labels(loss: Any) -> Any:
         loss = copy.copy(loss)
         loss.reduction = "sum"
     return loss
+
+
+def _gather_rows(array: NDArray[Any], rows: RowIndices, padding: FloatArray | float = 0.0) -> Tensor:
+    """The result is PyTorch's own allocation, because a kernel's rounding may depend on the alignment too."""
+    batch = torch.empty(len(rows), *array.shape[1:])
+    values = batch.numpy()
+    if array.dtype == values.dtype:
+        np.take(np.asarray(array), rows, axis=0, out=values, mode="clip")
+    else:
+        values[:] = np.asarray(array)[rows]
+    values[rows == PADDING] = padding
+    return batch
+
+
+def _join_rows(parts: list[Tensors], indices: list[Tensor]) -> Tensors:
+    """Return, by name, the rows `indices[i]` of each `parts[i]`, one after the other."""
+    row_counts = [len(item) for item in indices]
+    joined = {name: torch.empty(sum(row_counts), rows.shape[1]) for name, rows in parts[0].items()}
+    for name, rows in joined.items():
+        for part, part_indices, output in zip(parts, indices, torch.split(rows, row_counts), strict=True):
+            torch.index_select(part[name], 0, part_indices, out=output)
+    return joined
 
 
 def _add_tensors(terms: Iterator[Tensors]) -> Tensors:
