@@ -1,6 +1,7 @@
 """Sizes, lists and untrusted text in messages for operators."""
 
 from collections.abc import Iterable, Sequence
+from datetime import UTC, datetime
 
 MAX_NAMED_COUNT = 5
 
@@ -25,3 +26,7 @@ def format_ids(noun: str, ids: Iterable[int], max_count: int = MAX_NAMED_COUNT) 
 
 def replace_control_characters(text: str) -> str:
     return "".join(character if character.isprintable() else " " for character in text)
+
+
+def format_wall_time(wall_time: float) -> str:
+    return datetime.fromtimestamp(wall_time, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")

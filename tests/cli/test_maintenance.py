@@ -78,6 +78,7 @@ def test_restore_of_old_backup_needs_explicit_recovery(cluster, tmp_path):
 
     # This operator's roster is as old as the backup's, so only the hospitals can supply the latest one.
     run_padsum("recover", tmp_path / "operator", "--yes")
+    run_padsum("job", "resume", cluster.directory)
 
     status = cluster.wait_for_rounds(2)
     assert status.version_round_id > lost_round_id

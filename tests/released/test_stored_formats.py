@@ -21,7 +21,7 @@ from padsum.learning.privacy.budget import LEDGER_NAME
 from padsum.learning.privacy.ledger import PrivacyLedger
 from padsum.learning.weights import load_weights
 from padsum.operations.limits import check_limits, read_accepted_limits
-from tests.released.recording import RELEASED_COMMITS, SECOND_COMMIT, extract_archive, get_archive_path
+from tests.released.recording import FIRST_COMMIT, RELEASED_COMMITS, SECOND_COMMIT, extract_archive, get_archive_path
 from tests.support.cluster import run_padsum
 
 
@@ -183,3 +183,21 @@ def test_calibrated_model_gives_the_same_predictions(release_directory, monkeypa
     result = run_padsum("predict", "expected/finished-best.safetensors", "sample-images", "--workers", 1)
     expected_probabilities = read_probabilities((release_directory / "expected/finished-predictions.csv").read_text())
     assert read_probabilities(result.stdout) == pytest.approx(expected_probabilities, abs=1e-3)
+
+
+@pytest.mark.parametrize("commit", [FIRST_COMMIT])
+def test_best_model_is_the_one_that_the_release_selected(release_directory):
+    output_path = release_directory / "output.safetensors"
+    run_padsum("export", release_directory / "backup", "--best", "-o", output_path)
+    best, weights = read_expected(release_directory, "history.json")["best"], load_weights(output_path)
+    assert weights.round_count == best["round_count"]
+    run_padsum("export", release_directory / "backup", "--round", best["round_id"], "-o", output_path, "--overwrite")
+    np.testing.assert_array_equal(weights.parameters, load_weights(output_path).parameters)
+
+
+@only_second_release
+def test_hospital_does_not_guess_the_number_of_a_job_without_one(release_directory):
+    bundle_directory, output_path = release_directory / "federation/hospital-0", release_directory / "out.safetensors"
+    jobs = json.loads(run_padsum("job", "list", bundle_directory, "--json").stdout)
+    assert [(job["number"], job["name"]) for job in jobs] == [(None, "first"), (None, "second")]
+    run_padsum("export", bundle_directory, "--job", 2, "-o", output_path, expected_exit_code=2)

@@ -12,8 +12,10 @@ from nacl.exceptions import BadSignatureError
 
 import padsum.coordinator.daemon
 import padsum.hospital.daemon  # noqa: F401
+from padsum.coordinator.job_changes import pause_recovered_job
 from padsum.masking.coder import RoundCoder
 from padsum.masking.pad import consume_pads
+from padsum.protocol.log import JobChanged
 
 
 class HashKey:
@@ -51,7 +53,15 @@ def _build_replacements(simulation):
             simulation.faults.handle_trigger("arithmetic", timeline.process)
             return super().compute_response(holder_id, participant_ids, pads, retained)
 
+    async def pause_and_resume_job(leadership, state, models):
+        """The operator resumes a recovered job at once. The next leader does so if this one fails in between."""
+        await pause_recovered_job(leadership, state, models)
+        if (state := leadership._witnesses._store.state).job_status == "paused":
+            model = (await models.get_history(state)).model
+            await leadership.commit(JobChanged("running", model.digest, is_new_job=False), [model.serialize()])
+
     return {
+        "coordinator.daemon.pause_recovered_job": pause_and_resume_job,
         "clock.time": SimpleNamespace(CLOCK_BOOTTIME=None, clock_gettime=lambda _: timeline.process.time()),
         "protocol.hospital.round.consume_pads": consume_observed_pads,
         "protocol.hospital.round.RoundCoder": ObservedCoder,

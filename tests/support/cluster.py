@@ -32,8 +32,9 @@ def is_process_alive(process):
 
 def run_padsum(*arguments, expected_exit_code=0):
     """Run the `padsum` command in a new process, and return the CompletedProcess."""
-    result = subprocess.run([sys.executable, "-m", "padsum", *map(str, arguments)], capture_output=True, text=True)
-    assert result.returncode == expected_exit_code, result.stdout + result.stderr
+    command = [sys.executable, "-m", "padsum", *map(str, arguments)]
+    result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+    assert expected_exit_code in (None, result.returncode), result.stdout + result.stderr
     return result
 
 

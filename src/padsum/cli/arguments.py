@@ -13,3 +13,4 @@ OperatorArgument = Annotated[
 WorkersOption = Annotated[
     int | None, typer.Option("--workers", min=1, max=1024, help="Processes. Default: one per core.")
 ]
+YesOption = Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")]

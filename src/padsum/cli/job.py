@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from padsum.cli.arguments import OperatorArgument
+from padsum.cli.arguments import OperatorArgument, YesOption
 from padsum.cli.operator import ResultsArgument
 
 if TYPE_CHECKING:
@@ -78,10 +78,19 @@ def resume_job(directory: OperatorArgument) -> None:
 
 
 @app.command("stop")
-def stop_job(directory: OperatorArgument) -> None:
-    """End the job permanently. Its model can still be exported."""
+def stop_job(directory: OperatorArgument, yes: YesOption = False) -> None:
+    """End the job permanently. Its model can still be exported. On a terminal, this asks first."""
+    import sys
+
     from padsum.api.calls import call_coordinators
 
+    if not yes and sys.stdin.isatty():
+        progress = call_coordinators(directory, lambda client: client.get_progress())
+        typer.confirm(
+            f"Job {progress.job.name!r} has saved {progress.round_count} of {progress.job.rounds} rounds. Unlike a "
+            "paused job, a stopped one cannot continue, and its privacy budget stays spent. Stop it?",
+            abort=True,
+        )
     call_coordinators(directory, lambda client: client.set_job_status("stopped"))
     typer.echo("The job is stopped.")
 
@@ -114,16 +123,17 @@ def list_jobs(
     if as_json:
         typer.echo(msgspec.json.encode(jobs))
         return
-    row_format = "{:>3}  {:<16}  {:<8}  {:>13}  {:>15}  {}"
-    typer.echo(row_format.format("Job", "Started (UTC)", "Status", "Rounds", "Round IDs", "Name"))
+    row_format = "{:>3}  {:<16}  {:<8}  {:>13}  {:>15}  {:<16}  {}"
+    typer.echo(row_format.format("Job", "Started (UTC)", "Status", "Rounds", "Round IDs", "ID", "Name"))
     for job in jobs:
         typer.echo(
             row_format.format(
-                job["number"],
+                job["number"] or "?",
                 time.strftime("%Y-%m-%d %H:%M", time.gmtime(job["start_wall_time"])),
                 job["status"],
                 f"{job['round_count']}/{job['planned_round_count'] or '?'}",
                 f"{job['first_round_id'] or '?'}..{job['last_round_id']}" if job["round_count"] else "none",
+                job["job_id"] or "?",
                 "(pruned)" if job["name"] is None else repr(job["name"]),
             )
         )

@@ -5,10 +5,8 @@ from typing import Annotated
 
 import typer
 
-from padsum.cli.arguments import FederationArgument, OperatorArgument
+from padsum.cli.arguments import FederationArgument, OperatorArgument, YesOption
 from padsum.cli.member import OfflineOption, publish_members
-
-YesOption = Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")]
 
 
 def back_up_log(
@@ -117,6 +115,7 @@ def recover_log(directory: OperatorArgument, yes: YesOption = False) -> None:
     from padsum.config.nodes import load_operator_config
     from padsum.operations.client import describe_problem
     from padsum.operations.maintenance import force_recovery
+    from padsum.operations.recovery import describe_loss
 
     if (
         problem := describe_problem(call_coordinators(directory, lambda client: client.get_replica_statuses()))
@@ -124,9 +123,11 @@ def recover_log(directory: OperatorArgument, yes: YesOption = False) -> None:
         print("The coordinators have a leader and a complete log. Nothing was changed.")
         return
     print(f"Rounds have stopped: {problem}.")
+    summaries = call_coordinators(directory, lambda client: client.get_log_summaries())
+    print(*describe_loss(summaries.values()), sep="\n")
     if not yes:
-        typer.confirm("Rounds that only the missing disks hold will be lost. Continue?", abort=True)
+        typer.confirm("Continue from the remaining log?", abort=True)
     # The remaining log may lack a removal or a revocation.
     call_coordinators(directory, lambda client: client.offer_roster(load_operator_config(directory).signed_roster))
     call_coordinators(directory, force_recovery)
-    print("The coordinators have a leader again.")
+    print("The coordinators have a leader again. An unfinished job waits for `padsum job resume` or `job stop`.")

@@ -59,8 +59,8 @@ def start_hospital(bundle_directory: BundleArgument, log_level: LogLevelOption =
     """Run one hospital: train, mask and upload. It only dials out."""
     with accelerate_imports():
         from padsum.config.nodes import load_hospital_config
-        from padsum.datasets.dataset import DataError
-        from padsum.errors import ConfigError
+        from padsum.datasets.dataset import DataError, load_dataset
+        from padsum.errors import PadsumError
         from padsum.hospital.daemon import run_hospital
         from padsum.launcher.daemon import run_node
         from padsum.operations.transaction import complete_transaction
@@ -68,10 +68,13 @@ def start_hospital(bundle_directory: BundleArgument, log_level: LogLevelOption =
     complete_transaction(bundle_directory)
     config = load_hospital_config(bundle_directory)
     try:
+        # Before the daemon starts a file in its audit log, which holds a limited number of them.
+        if config.learning.data is not None:
+            load_dataset(config.learning.data)
         run_node(config, lambda: run_hospital(config), log_level)
     except DataError as error:
-        # Exit code 2 keeps a supervisor from restarting the daemon for ever.
-        raise ConfigError(f"learning.data: {error}") from None
+        # Its file system may not be mounted yet, so the exit code must let the supervisor try again.
+        raise PadsumError(f"learning.data: {error}") from None
 
 
 def start_key_server(bundle_directory: BundleArgument, log_level: LogLevelOption = LogLevel.INFO) -> None:

@@ -129,8 +129,8 @@ def list_sent_data(
     import msgspec
 
     from padsum.config.nodes import load_hospital_config
+    from padsum.formatting import format_wall_time
     from padsum.hospital.sent_log import SENT_LOG_FILE_NAME, iterate_records
-    from padsum.hospital.status_text import format_wall_time
 
     directory, damaged_count = load_hospital_config(bundle_directory).data_directory, 0
     names = ("kind", "round_id", "job_id", "revision", "coordinator_id", "size_bytes", "sha256")

@@ -10,6 +10,7 @@ from typing import Any
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.hospitals import HospitalConnections
+from padsum.coordinator.job_changes import pause_recovered_job
 from padsum.coordinator.models import ModelStore, create_configured_model
 from padsum.coordinator.operator import OperatorService
 from padsum.coordinator.replica import RoundLeadership, RoundReplica
@@ -20,7 +21,7 @@ from padsum.events import LeadershipGained, MessageRefused, Observer
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel, load_model
 from padsum.protocol.leader.machine import CHECKPOINT_PERIOD, Leader
-from padsum.protocol.log import JobChanged, RosterChanged, RoundClosed
+from padsum.protocol.log import JobChanged, JobStatus, RosterChanged, RoundClosed
 from padsum.protocol.model import Model
 from padsum.protocol.roster import Roster
 from padsum.replication.environment import Environment
@@ -144,7 +145,9 @@ class Coordinator:
             await leadership.commit(RosterChanged(config.signed_roster))
         if replica.state.job_status is None and config.job is not None:
             model = await asyncio.to_thread(self._environment.create_model, config, config.job)
-            await leadership.commit(JobChanged("running", model.digest, is_new_job=True), [model.serialize()])
+            status: JobStatus = "paused" if replica.state.forced_recovery_term else "running"
+            await leadership.commit(JobChanged(status, model.digest, is_new_job=True), [model.serialize()])
+        await pause_recovered_job(leadership, replica.state, self._models)
         state = replica.state
         masked_sums = {}
         for entry in state.closed_entries:

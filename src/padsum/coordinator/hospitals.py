@@ -143,7 +143,7 @@ class HospitalConnections:
                 await asyncio.sleep(0.001)
         message = decode_hospital_message(frame)
         if isinstance(message, Witness):
-            self._replica.observe_witness(connection.peer.node_id, message.entry)
+            self._replica.observe_witness(connection.peer.node_id, message.entry, message.task_id)
         elif isinstance(message, RosterOffer):
             self._offer_roster(message.signed_roster)
         elif self.term is not None:

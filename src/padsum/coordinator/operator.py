@@ -24,7 +24,7 @@ from padsum.protocol.log import JobChanged, RosterChanged
 from padsum.protocol.operators import compute_key_digest, is_read_only
 from padsum.protocol.roster import SignedRoster, verify_roster
 from padsum.replication import messages
-from padsum.replication.errors import LeadershipLostError
+from padsum.replication.errors import LeadershipLostError, StorageUnavailableError
 from padsum.storage import FileWriter, write_durably
 from padsum.transport.connection import Connection
 from padsum.transport.rpc import AccessDeniedError, NotLeaderError, serve_requests
@@ -38,6 +38,8 @@ logger = logging.getLogger(__name__)
 OperatorRequest = (
     requests.GetStatus
     | requests.GetPeerExpiryTimes
+    | requests.GetLogSummary
+    | requests.QueryRemainingLog
     | requests.OfferRoster
     | requests.LeaderRequest
     | maintenance_requests.MaintenanceRequest
@@ -46,6 +48,8 @@ OperatorRequest = (
 ReadRequest = (
     requests.GetStatus
     | requests.GetPeerExpiryTimes
+    | requests.GetLogSummary
+    | requests.QueryRemainingLog
     | requests.LeaderQuery
     | maintenance_requests.GetReplicationStatus
     | maintenance_requests.GetLogPosition
@@ -66,6 +70,7 @@ class OperatorService:
         self._config = config
         self._replica = replica
         self.archive = Archive(replica, config.data_directory, models.load_model, write_file)
+        self._remaining_archive = Archive(replica.remaining_log, config.data_directory, models.load_model)
         self._get_term = get_term
         self.status_builder = StatusBuilder(config, replica)
         self.rosters = LatestRoster(config, write_file)
@@ -124,6 +129,14 @@ class OperatorService:
                 return await self.get_status(include_links)
             case requests.GetPeerExpiryTimes():
                 return get_peer_expiry_times()
+            case requests.GetLogSummary():
+                await self._replica.wait_until_running()
+                return await self._replica.summarize_log(await self._remaining_archive.list_jobs())
+            case requests.QueryRemainingLog(query):
+                await self._replica.wait_until_running()
+                if isinstance(query, maintenance_requests.GetLogPosition):
+                    return await self._replica.get_log_position(query.index)
+                return await self._query_archive(self._remaining_archive, query)
             case requests.OfferRoster(signed_roster):
                 self.rosters.offer_roster(signed_roster)
                 return None
@@ -142,17 +155,31 @@ class OperatorService:
     async def _confirm_term(self) -> LeaderTerm:
         """A deposed leader must not answer from its outdated log."""
         if (term := self._get_term()) is not None:
-            with contextlib.suppress(LeadershipLostError):
-                await term.confirm()
-                return term
+            try:
+                with contextlib.suppress(LeadershipLostError):
+                    await term.confirm()
+                    return term
+            except StorageUnavailableError as error:
+                raise NotLeaderError(str(error)) from None
         raise NotLeaderError(f"{self._config.name} is not the leader")
+
+    async def _query_archive(self, archive: Archive, query: requests.ArchiveQuery) -> object:
+        match query:
+            case requests.GetRounds(count, before_index):
+                return await archive.get_rounds(count, before_index)
+            case requests.GetRoster():
+                return self.rosters.signed_roster.roster
+            case requests.ListJobs():
+                return await archive.list_jobs()
+            case requests.GetModel(round_id, job_number):
+                return await archive.get_model(round_id, job_number)
+            case requests.GetProgress(job_number):
+                return await archive.get_progress(job_number)
+            case requests.GetAggregate(round_id):
+                return await archive.get_aggregate(round_id)
 
     async def _handle_leader_request(self, term: LeaderTerm, request: requests.LeaderRequest) -> object:
         match request:
-            case requests.GetRounds(count, before_index):
-                return await self.archive.get_rounds(count, before_index)
-            case requests.GetRoster():
-                return self.rosters.signed_roster.roster
             case requests.GetRemainingCosts():
                 sessions = {
                     member_id: term.leader.sessions.get_session(member_id)
@@ -163,23 +190,17 @@ class OperatorService:
                     for member_id, item in sessions.items()
                     if item and item.status
                 }
-            case requests.ListJobs():
-                return await self.archive.list_jobs()
             case requests.GetModel(None, None):
                 return requests.StoredModel(term.leader.state.version.round_id, _require_model(term).serialize())
-            case requests.GetModel(round_id, job_number):
-                return await self.archive.get_model(round_id, job_number)
             case requests.GetProgress(None):
                 return _require_model(term).progress
-            case requests.GetProgress(job_number):
-                return await self.archive.get_progress(job_number)
-            case requests.GetAggregate(round_id):
-                return await self.archive.get_aggregate(round_id)
             case requests.ChangeRoster(signed_roster):
                 await self._change_roster(term, signed_roster)
             case requests.StartJob() | requests.UpdateJob() | requests.SetJobStatus():
                 async with term.hold_rounds():
                     await self._change_job(term, request)
+            case _:
+                return await self._query_archive(self.archive, request)
         return None
 
     async def _change_roster(self, term: LeaderTerm, signed_roster: SignedRoster) -> None:

@@ -9,6 +9,8 @@ from msgspec.structs import replace
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator import maintenance_requests as requests
 from padsum.coordinator.log_reader import iterate_entries_backwards
+from padsum.coordinator.remaining_log import RemainingLog
+from padsum.coordinator.requests import JobInfo, LogSummary
 from padsum.coordinator.round_log import RoundLogFormat
 from padsum.coordinator.witnesses import Witnesses, describe_conflict
 from padsum.events import Observer
@@ -83,6 +85,8 @@ class RoundReplica(Replica[Entry, LogState]):
         super().__init__(config, RoundLogFormat(), observer, environment or Environment())
         self._signer = config.load_signer()
         self._witnesses = Witnesses(config, self._store)
+        self._witnessed_job_ids: dict[int, str] = {}
+        self.remaining_log = RemainingLog(self, self._store)
         self._term: RoundLeadership | None = None
         self._restart_requested = asyncio.Event()
 
@@ -109,19 +113,36 @@ class RoundReplica(Replica[Entry, LogState]):
             return 0
         return 2 if 2 * hospital_count > member_count else 1
 
-    def observe_witness(self, hospital_id: int, entry: Entry | None) -> None:
+    def observe_witness(self, hospital_id: int, entry: Entry | None, task_id: str = "") -> None:
         """Note the latest entry on the disk of a hospital of the roster. Its signature is checked later."""
         self._witnesses.observe_entry(hospital_id, entry)
+        self._witnessed_job_ids[hospital_id] = task_id.partition(".")[0]
+
+    async def wait_until_running(self) -> None:
+        await self._polled.wait_until(lambda: self._is_running)
+
+    async def summarize_log(self, jobs: list[JobInfo]) -> LogSummary:
+        state = self.remaining_log.state
+        return LogSummary(
+            ballot=self._store.last_ballot,
+            index=state.index,
+            wall_time=next((entry.wall_time for entry in await self.remaining_log.read_entries(state.index, 1)), None),
+            round_id=state.version.round_id,
+            jobs=jobs,
+            unknown_entries=self._witnesses.get_unknown_entries(),
+            witnessed_job_ids=set(filter(None, self._witnessed_job_ids.values())),
+        )
 
     async def handle_operator_request(self, request: requests.MaintenanceRequest) -> object:
-        await self._polled.wait_until(lambda: self._is_running)
+        await self.wait_until_running()
         match request:
             case requests.GetReplicationStatus():
                 is_confirmed, status = await self.confirm_leadership(), self.get_status()
                 is_unconfirmed_leader = status.leader_id == status.coordinator_id and not is_confirmed
                 return replace(status, leader_id=None) if is_unconfirmed_leader else status
             case requests.GetLogPosition(index):
-                return await self._get_log_position(index)
+                await self._get_term().confirm_term()
+                return await self.get_log_position(index)
             case FetchRecords() | FetchBlob():
                 return await serve_fetch(self._store, request)
             case requests.PruneAggregates(before_round_id):
@@ -156,9 +177,10 @@ class RoundReplica(Replica[Entry, LogState]):
             self._term = RoundLeadership(self._get_leadership(), self._witnesses, self._create_entry)
         return self._term
 
-    async def _get_log_position(self, index: int | None) -> LogPosition:
-        """By default, return the last entry that neither opens nor closes a round."""
-        await self._get_term().confirm_term()
+    async def get_log_position(self, index: int | None) -> LogPosition:
+        """By default, return the last committed entry that neither opens nor closes a round."""
+        if not self.state.index:
+            raise ReplicationError(f"{self._config.name} knows of no committed entry")
         if index is None:
             index = self.state.index
             while isinstance((await self.read_entries(index, 1))[0].body, log.RoundOpened | log.RoundClosed):

@@ -4,9 +4,11 @@ from typing import Annotated
 
 import msgspec
 
+from padsum.coordinator.maintenance_requests import GetLogPosition
 from padsum.learning.signed_job import SignedJob
-from padsum.protocol.log import JobStatus, RoundSaved
+from padsum.protocol.log import Entry, JobStatus, RoundSaved
 from padsum.protocol.roster import SignedRoster
+from padsum.replication.records import Ballot
 from padsum.transport.rpc import RemoteError
 
 # The initial model of 32 million parameters has up to 512 MB with its optimizer state.
@@ -105,8 +107,19 @@ class ChangeRoster(BaseRequest, frozen=True):
     signed_roster: SignedRoster
 
 
-LeaderQuery = GetRounds | GetModel | GetProgress | GetAggregate | GetRoster | GetRemainingCosts | ListJobs
+ArchiveQuery = GetRounds | GetModel | GetProgress | GetAggregate | GetRoster | ListJobs
+LeaderQuery = ArchiveQuery | GetRemainingCosts
 LeaderRequest = LeaderQuery | StartJob | UpdateJob | SetJobStatus | ChangeRoster
+
+
+class QueryRemainingLog(BaseRequest, frozen=True):
+    """Any coordinator answers `query` from its own log, which may lack the latest commits."""
+
+    query: ArchiveQuery | GetLogPosition
+
+
+class GetLogSummary(BaseRequest, frozen=True):
+    """Any coordinator replies with a LogSummary."""
 
 
 class RoundInfo(msgspec.Struct, frozen=True):
@@ -121,8 +134,9 @@ class RoundInfo(msgspec.Struct, frozen=True):
 
 
 class JobInfo(msgspec.Struct, frozen=True):
-    """`number` counts from 1. `name`, `job_id` and `planned_round_count` are None if pruned before they were indexed.
+    """`number` counts from 1; a negative one is a hospital's handle for a job whose number it does not know.
 
+    `name`, `job_id` and `planned_round_count` are None if pruned before they were indexed.
     The entry `settings_index` is the job's last change, with the model `settings_digest`; `version_index` is that of
     its last model.
     """
@@ -143,6 +157,23 @@ class JobInfo(msgspec.Struct, frozen=True):
     @property
     def is_finished(self) -> bool:
         return self.planned_round_count is not None and self.round_count >= self.planned_round_count
+
+
+class LogSummary(msgspec.Struct, frozen=True, kw_only=True):
+    """The end of one coordinator's log. Hospitals hold `unknown_entries`, and models of `witnessed_job_ids`."""
+
+    ballot: Ballot
+    index: int
+    wall_time: float | None
+    round_id: int
+    jobs: list[JobInfo]
+    unknown_entries: tuple[Entry, ...]
+    witnessed_job_ids: set[str]
+
+    @property
+    def order(self) -> tuple[Ballot, int]:
+        """A recovery continues from the log with the highest value."""
+        return self.ballot, self.index
 
 
 class StoredModel(msgspec.Struct, frozen=True):

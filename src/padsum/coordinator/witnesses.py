@@ -52,6 +52,9 @@ class Witnesses:
             with contextlib.suppress(DamagedLogError):
                 if is_loss_accepted(self._store.head_state, entry) or await self._has_entry(entry):
                     self._unknown.pop(hospital_id, None)
+        return self.get_unknown_entries()
+
+    def get_unknown_entries(self) -> tuple[Entry, ...]:
         return tuple(self._unknown.values())
 
     async def collect_evidence(self, since: float, wall_time: float) -> Evidence:

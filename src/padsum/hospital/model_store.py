@@ -23,7 +23,7 @@ def list_model_paths(data_directory: Path) -> dict[str, Path]:
     return {match[2]: directory / match[0] for match in sorted(matches, key=lambda match: int(match[1]))}
 
 
-def get_job_number(model_path: Path) -> int:
+def _get_arrival_number(model_path: Path) -> int:
     return int(model_path.name.partition("-")[0])
 
 
@@ -44,6 +44,6 @@ def write_model(data_directory: Path, model: GlobalModel) -> None:
     create_directory(directory := data_directory / MODEL_DIRECTORY_NAME)
     remove_temporary_files(directory)
     paths, job_id = list_model_paths(data_directory), model.progress.job_id
-    next_number = max(map(get_job_number, paths.values()), default=0) + 1
+    next_number = max(map(_get_arrival_number, paths.values()), default=0) + 1
     path = paths.get(job_id, directory / f"{next_number}-{time.time():.0f}-{job_id}.model")
     write_durably(path, model.digest + model.serialize())

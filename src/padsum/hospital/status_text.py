@@ -2,9 +2,8 @@
 
 import statistics
 from collections.abc import Iterator
-from datetime import UTC, datetime
 
-from padsum.formatting import format_bytes, format_ids, replace_control_characters
+from padsum.formatting import format_bytes, format_ids, format_wall_time, replace_control_characters
 from padsum.hospital.status import SiteJob, SiteStatus
 
 _PARTICIPATION_TEXTS = {
@@ -14,10 +13,6 @@ _PARTICIPATION_TEXTS = {
     "paused": "paused until `padsum site resume`",
     "left": "left the federation",
 }
-
-
-def format_wall_time(wall_time: float) -> str:
-    return datetime.fromtimestamp(wall_time, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
 
 
 def format_job(job: SiteJob) -> str:

@@ -13,10 +13,10 @@ from typing import Any
 import uvloop
 
 from padsum.config.nodes import HospitalConfig, NodeConfig, check_secret_permissions, read_latest_roster
-from padsum.errors import ConfigError
+from padsum.errors import ConfigError, PadsumError
 from padsum.launcher.logs import configure_logging
 from padsum.operations.limits import check_limits, pin_limits
-from padsum.operations.renewal import check_credentials
+from padsum.operations.renewal import ValidityPeriodError, check_credentials
 from padsum.transport.pem import describe_expiry
 from padsum.transport.sessions import revoke_keys
 
@@ -64,7 +64,11 @@ def run_daemon(node_name: str, serve: Callable[[], Coroutine[Any, Any, object]],
 
 def run_node(config: NodeConfig, serve: Callable[[], Coroutine[Any, Any, object]], log_level: str = "info") -> None:
     """Check the bundle's credentials and limits, then call `run_daemon` and announce the certificate's expiry ahead."""
-    check_credentials(config)
+    try:
+        check_credentials(config)
+    except ValidityPeriodError as error:
+        # The clock may not be set yet, so the exit code must let the supervisor try again.
+        raise PadsumError(str(error)) from None
     check_secret_permissions(config)
     limits_warning = None
     if isinstance(config, HospitalConfig):

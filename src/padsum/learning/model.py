@@ -188,6 +188,7 @@ def create_model(
     initial_parameters: FloatArray | None = None,
     signer: OperatorSigner | None = None,
     previous: JobProgress | None = None,
+    job_number: int = 1,
 ) -> GlobalModel:
     """Return the first version of a new job. `previous` is the federation's last job, if it has had one.
 
@@ -204,7 +205,9 @@ def create_model(
         parameters = np.array(initial_parameters, np.float32).ravel()
         if not _is_bounded(parameters):
             raise ConfigError(f"the initial parameters are not all finite and within +-{MAX_MAGNITUDE:g}")
-    statement = JobStatement(secrets.token_hex(8), 0, job, compute_parameter_digest(parameters), {})
+    statement = JobStatement(
+        secrets.token_hex(8), 0, job, compute_parameter_digest(parameters), {}, job_number=job_number
+    )
     if previous is not None:
         statement = _add_earlier_jobs(statement, previous)
     return _build_first_version(sign_statement(statement, signer), parameters)

@@ -44,6 +44,8 @@ class JobStatement(msgspec.Struct, frozen=True):
     parameter_digest: bytes
     earlier_costs: dict[JobId, dict[Split, Amount]]
     earlier_participation: dict[JobId, dict[Split, ParticipationCosts]] = {}
+    # The job's number in `padsum job list`, which a hospital that has missed earlier jobs cannot count.
+    job_number: Annotated[int, msgspec.Meta(ge=1)] | msgspec.UnsetType = msgspec.UNSET
 
 
 class SignedJob(msgspec.Struct, frozen=True):

@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from padsum.config.nodes import OperatorConfig
 from padsum.coordinator.job_index import JobIndex
 from padsum.coordinator.log_reader import bisect_saved_rounds
-from padsum.coordinator.maintenance_requests import GetLogPosition
 from padsum.coordinator.round_log import RoundStore
 from padsum.operations.backup_files import (
     FORMAT_VERSION,
@@ -50,8 +49,8 @@ async def create_backup(config: OperatorConfig, output_directory: Path) -> Backu
     if not is_unused_directory(output_directory):
         # `lock_directory` deletes temporary files, so a directory that is no backup is refused before that.
         read_manifest(output_directory, config)
-    async with OperatorClient(config) as client:
-        position = await client.call_leader(GetLogPosition(), LogPosition)
+    async with OperatorClient(config, needs_leader=False) as client:
+        position = await client.get_log_position()
         with lock_directory(output_directory):
             if is_unused_directory(output_directory):
                 name, public_key = config.roster.federation_name, config.authority_public_key
@@ -89,9 +88,8 @@ async def apply_retention(config: OperatorConfig, backup_directory: Path, retent
 
 async def _require_same_log(client: OperatorClient, directory: Path, manifest: BackupManifest) -> None:
     if manifest.index and (
-        manifest.index > (await client.call_leader(GetLogPosition(), LogPosition)).index
-        or await client.call_leader(GetLogPosition(manifest.index), LogPosition)
-        != LogPosition(manifest.index, manifest.entry_hash)
+        manifest.index > (await client.get_log_position()).index
+        or await client.get_log_position(manifest.index) != LogPosition(manifest.index, manifest.entry_hash)
     ):
         raise BackupError(
             f"{directory} holds entries that the coordinators lack, up to round {manifest.round_id}: "

@@ -1,14 +1,17 @@
 """An operator's client of the coordinators."""
 
 import asyncio
+import contextlib
+import warnings
 from collections.abc import Callable
 from typing import Self, TypeVar
 
 from padsum.clock import get_monotonic_time
 from padsum.config.endpoints import get_coordinator_addresses
 from padsum.config.nodes import OperatorConfig
+from padsum.config.site import read_site_settings
 from padsum.coordinator import requests
-from padsum.coordinator.maintenance_requests import GetReplicationStatus
+from padsum.coordinator.maintenance_requests import GetLogPosition, GetReplicationStatus
 from padsum.coordinator.status import FederationStatus
 from padsum.errors import PadsumError
 from padsum.learning.progress import JobProgress
@@ -16,6 +19,8 @@ from padsum.learning.signed_job import SignedJob
 from padsum.protocol.log import JobStatus
 from padsum.protocol.roster import Roster, SignedRoster
 from padsum.replication.messages import ReplicationStatus
+from padsum.replication.records import LogPosition
+from padsum.transport.proxy import use_proxy
 from padsum.transport.rpc import AccessDeniedError, NotLeaderError, RpcClient, RpcUnavailableError
 from padsum.transport.sessions import revoke_keys
 from padsum.transport.tls import Identity, create_client_context
@@ -34,6 +39,10 @@ class CoordinatorsUnavailableError(PadsumError):
     """No coordinator answers, or none leads."""
 
 
+class NoLeaderError(CoordinatorsUnavailableError):
+    """Coordinators answer, but none can confirm that its log is the latest."""
+
+
 def find_leader_status(statuses: ReplicaStatuses) -> ReplicationStatus | None:
     leaders = [status for status in statuses.values() if status.leader_id == status.coordinator_id]
     return max(leaders, key=lambda status: status.term, default=None)
@@ -47,11 +56,21 @@ def describe_problem(statuses: ReplicaStatuses) -> str | None:
     return max(reasons, key=len, default="the coordinators are electing a leader")
 
 
-class OperatorClient:
-    """Use it as an asynchronous context manager."""
+def use_operator_proxy(config: OperatorConfig) -> contextlib.AbstractContextManager[None]:
+    return use_proxy(read_site_settings(config.bundle_directory).get_proxy())
 
-    def __init__(self, config: OperatorConfig) -> None:
+
+class OperatorClient:
+    """Use it as an asynchronous context manager, which applies the bundle's proxy or HTTPS_PROXY.
+
+    With `needs_leader=False`, queries that no leader answers go to the newest reachable log, with a warning.
+    """
+
+    def __init__(self, config: OperatorConfig, *, needs_leader: bool = True) -> None:
         self.config = config
+        self._needs_leader = needs_leader
+        self._fallback_id: int | None = None
+        self._exit_stack = contextlib.ExitStack()
         revoke_keys(config.roster.revoked_keys or ())
         context = create_client_context(config.credentials)
         self.coordinators = {
@@ -60,10 +79,12 @@ class OperatorClient:
         }
 
     async def __aenter__(self) -> Self:
+        self._exit_stack.enter_context(use_operator_proxy(self.config))
         return self
 
     async def __aexit__(self, *_: object) -> None:
         self.close()
+        self._exit_stack.close()
 
     def close(self) -> None:
         for client in self.coordinators.values():
@@ -82,12 +103,16 @@ class OperatorClient:
         return await self.call_all(GetReplicationStatus(), ReplicationStatus)
 
     async def call_all(
-        self, request: object, reply_type: type[Reply], is_sufficient: Callable[[Reply], bool] = lambda _: False
+        self,
+        request: object,
+        reply_type: type[Reply],
+        is_sufficient: Callable[[Reply], bool] = lambda _: False,
+        timeout_s: float = STATUS_TIMEOUT_S,
     ) -> dict[int, Reply]:
         """Return the replies by coordinator ID, or at once and alone one that `is_sufficient`. Raise if none comes."""
 
         async def call_coordinator(coordinator_id: int) -> tuple[int, Reply]:
-            return coordinator_id, await self.coordinators[coordinator_id].call(request, reply_type, STATUS_TIMEOUT_S)
+            return coordinator_id, await self.coordinators[coordinator_id].call(request, reply_type, timeout_s)
 
         calls = [asyncio.create_task(call_coordinator(coordinator_id)) for coordinator_id in self.coordinators]
         replies, errors = {}, []
@@ -133,29 +158,53 @@ class OperatorClient:
                     raise RpcUnavailableError(f"{error}; check with `padsum status` whether it took effect") from None
                 problem = str(error)
             if get_monotonic_time() > deadline:
-                raise CoordinatorsUnavailableError(f"no coordinator leads: {problem}")
+                raise NoLeaderError(f"no coordinator leads: {problem}")
             await asyncio.sleep(LEADER_RETRY_S)
 
+    async def get_log_summaries(self) -> dict[int, requests.LogSummary]:
+        # A restored coordinator reads its whole log to list the jobs.
+        return await self.call_all(requests.GetLogSummary(), requests.LogSummary, timeout_s=REQUEST_TIMEOUT_S)
+
+    async def _query_log(self, query: requests.ArchiveQuery | GetLogPosition, reply_type: type[Reply]) -> Reply:
+        if self._fallback_id is None:
+            try:
+                return await self.call_leader(query, reply_type)
+            except NoLeaderError as error:
+                if self._needs_leader:
+                    raise
+                summaries = await self.get_log_summaries()
+                self._fallback_id = max(summaries, key=lambda coordinator_id: summaries[coordinator_id].order)
+                warnings.warn(
+                    f"using the log of coordinator-{self._fallback_id}, which ends with round "
+                    f"{summaries[self._fallback_id].round_id} and may lack later ones, because {error}",
+                    stacklevel=1,
+                )
+        client = self.coordinators[self._fallback_id]
+        return await client.transfer(requests.QueryRemainingLog(query), reply_type, REQUEST_TIMEOUT_S)
+
+    async def get_log_position(self, index: int | None = None) -> LogPosition:
+        return await self._query_log(GetLogPosition(index), LogPosition)
+
     async def get_roster(self) -> Roster:
-        return await self.call_leader(requests.GetRoster(), Roster)
+        return await self._query_log(requests.GetRoster(), Roster)
 
     async def get_remaining_costs(self) -> dict[int, float]:
         return await self.call_leader(requests.GetRemainingCosts(), dict[int, float])
 
     async def list_jobs(self) -> list[requests.JobInfo]:
-        return await self.call_leader(requests.ListJobs(), list[requests.JobInfo])
+        return await self._query_log(requests.ListJobs(), list[requests.JobInfo])
 
     async def get_rounds(self, count: int, before_index: int | None = None) -> list[requests.RoundInfo]:
-        return await self.call_leader(requests.GetRounds(count, before_index), list[requests.RoundInfo])
+        return await self._query_log(requests.GetRounds(count, before_index), list[requests.RoundInfo])
 
     async def get_model(self, round_id: int | None = None, job_number: int | None = None) -> requests.StoredModel:
-        return await self.call_leader(requests.GetModel(round_id, job_number), requests.StoredModel)
+        return await self._query_log(requests.GetModel(round_id, job_number), requests.StoredModel)
 
     async def get_progress(self, job_number: int | None = None) -> JobProgress:
-        return await self.call_leader(requests.GetProgress(job_number), JobProgress)
+        return await self._query_log(requests.GetProgress(job_number), JobProgress)
 
     async def get_aggregate(self, round_id: int) -> requests.StoredAggregate:
-        return await self.call_leader(requests.GetAggregate(round_id), requests.StoredAggregate)
+        return await self._query_log(requests.GetAggregate(round_id), requests.StoredAggregate)
 
     async def start_job(self, model: bytes) -> None:
         await self.call_leader(requests.StartJob(model), type(None))

@@ -68,6 +68,7 @@ def check_bundle(
         config = load_node_config(bundle_directory, NodeConfig)
         if isinstance(config, HospitalConfig):
             read_consent(bundle_directory)
+        if isinstance(config, HospitalConfig | OperatorConfig):
             proxy = read_site_settings(bundle_directory).get_proxy()
     except PadsumError as error:
         return [Finding(bundle_directory.name, "configuration", "failure", str(error))]

@@ -37,9 +37,9 @@ async def fetch_expiry_times(config: OperatorConfig) -> dict[str, set[datetime]]
             async with asyncio.timeout(STATUS_TIMEOUT_S):
                 (await connect(shard.address, context, Identity("key-server", str(shard.key_server_id)))).abort()
 
-    await asyncio.gather(*map(probe_key_server, range(len(config.key_shards))))
     replies = {}
     async with OperatorClient(config) as client:
+        await asyncio.gather(*map(probe_key_server, range(len(config.key_shards))))
         with contextlib.suppress(PadsumError):
             replies = await client.call_all(GetPeerExpiryTimes(), dict[str, datetime])
     expiry_times: dict[str, set[datetime]] = {}

@@ -42,7 +42,7 @@ async def start_job(
     # The new job's statement repeats the costs in the previous one, so that statement must be authentic.
     if previous is not None and not _has_operator_signature(client, previous):
         previous = replace(previous, signed_job=None)
-    model = await asyncio.to_thread(create_model, job, parameters, signer, previous)
+    model = await asyncio.to_thread(create_model, job, parameters, signer, previous, len(await client.list_jobs()) + 1)
     await _check_lifetime_budgets(client, model.progress, report_warning)
     await client.start_job(model.serialize())
     return model

@@ -13,9 +13,11 @@ from padsum.config.nodes import (
     OperatorConfig,
     read_latest_roster,
 )
+from padsum.config.site import read_site_settings
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.messages import Refusal, decode_coordinator_message
 from padsum.transport.connection import ConnectionClosedError, connect
+from padsum.transport.proxy import use_proxy
 from padsum.transport.tls import Identity, Role, create_client_context
 
 GREETING_TIMEOUT_S = 2.0
@@ -59,4 +61,6 @@ async def _probe_servers(config: NodeConfig, role: Role, addresses: Mapping[int,
             connection.abort()
         return None
 
-    return await asyncio.gather(*(probe_server(*item) for item in addresses.items()))
+    uses_proxy = isinstance(config, HospitalConfig | OperatorConfig)
+    with use_proxy(read_site_settings(config.bundle_directory).get_proxy() if uses_proxy else None):
+        return await asyncio.gather(*(probe_server(*item) for item in addresses.items()))

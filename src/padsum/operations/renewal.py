@@ -27,6 +27,10 @@ from padsum.transport.tls import Credentials, parse_identity
 RENEWED_DIRECTORY_NAME = "renewed"
 
 
+class ValidityPeriodError(ConfigError):
+    """A certificate is not valid at the time of this machine's clock."""
+
+
 def list_credentials(config: NodeConfig) -> list[Credentials]:
     return [config.credentials, *([config.etcd_credentials] if isinstance(config, CoordinatorConfig) else [])]
 
@@ -102,7 +106,7 @@ def check_certificate(certificate: x509.Certificate, path: Path, credentials: Cr
     if certificate.public_key() != read_private_key(credentials.private_key_path).public_key():
         raise ConfigError(f"{path} does not certify the key in {credentials.private_key_path}")
     if not certificate.not_valid_before_utc <= datetime.now(UTC) <= certificate.not_valid_after_utc:
-        raise ConfigError(
+        raise ValidityPeriodError(
             f"{path} is valid only from {format_time(certificate.not_valid_before_utc)} to "
             f"{format_time(certificate.not_valid_after_utc)}: check the clock, or run `padsum certificate renew`"
         )

@@ -35,13 +35,14 @@ async def open_results(directory: Path) -> AsyncIterator[ResultSource]:
     elif is_hospital_bundle(directory):
         yield SiteResults(load_hospital_config(directory))
     else:
-        async with OperatorClient(load_operator_config(directory)) as client:
+        async with OperatorClient(load_operator_config(directory), needs_leader=False) as client:
             yield client
 
 
 def describe_job(job: JobInfo) -> dict[str, Any]:
     """Return the fields of `job` that users see."""
     fields = msgspec.structs.asdict(job) | {"status": "finished" if job.is_finished else job.status}
+    fields["number"] = job.number if job.number > 0 else None
     return {name: value for name, value in fields.items() if not name.endswith(("_index", "_digest"))}
 
 
@@ -50,12 +51,14 @@ async def find_job_number(source: ResultSource, reference: str | None) -> int | 
     if reference is None:
         return None
     jobs = await source.list_jobs()
-    matches = [job for job in jobs if str(reference) in (str(job.number), job.job_id)]
+    matches = [job for job in jobs if str(reference) in (job.number > 0 and str(job.number), job.job_id)]
     matches = matches or [job for job in jobs if reference == job.name]
     if not matches:
         raise ConfigError(f"job={reference!r} is no number, ID or name in `padsum job list`")
     if len(matches) > 1:
-        raise ConfigError(f"job={reference!r} matches the jobs {[job.number for job in matches]}; give its number")
+        raise ConfigError(
+            f"job={reference!r} matches several jobs; give one of the IDs {[job.job_id for job in matches]}"
+        )
     return matches[0].number
 
 
@@ -78,9 +81,10 @@ async def fetch_job_results(
     """Return a job's model, and each hospital's name, its number of rounds and whether it is in the test round."""
     if not (jobs := await source.list_jobs()):
         raise NoJobError
-    job = jobs[(await find_job_number(source, job_reference) or 0) - 1]
-    model = load_model((await source.get_model(None, job.number)).model)
-    job = (await source.list_jobs())[job.number - 1]  # A running job may have saved rounds since the first call.
+    number = await find_job_number(source, job_reference) or jobs[-1].number
+    model = load_model((await source.get_model(None, number)).model)
+    # A running job may have saved rounds since the first call.
+    job = next(job for job in await source.list_jobs() if job.number == number)
     final = model.progress.final_evaluation
     counts: Counter[int] = Counter()
     test_ids, before_index = set[int](), job.version_index + 1

@@ -14,9 +14,10 @@ from padsum.coordinator.status import FederationStatus
 from padsum.errors import ConfigError, PadsumError
 from padsum.keys.wire import ROSTER_PATH
 from padsum.operations.authority import Authority, load_authority
-from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient
+from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient, use_operator_proxy
 from padsum.operations.transaction import complete_transaction
 from padsum.protocol.roster import SignedRoster
+from padsum.transport.proxy import find_proxy
 from padsum.transport.rpc import AccessDeniedError
 from padsum.transport.tls import create_client_context
 
@@ -72,8 +73,16 @@ async def _send_roster(config: OperatorConfig, signed_roster: SignedRoster, repo
 
         async def send_to_key_server(shard: KeyShard) -> None:
             url = f"https://{shard.address}{ROSTER_PATH}"
+            with use_operator_proxy(config):
+                proxy = find_proxy(shard.address)
             try:
-                async with session.post(url, json=msgspec.to_builtins(signed_roster), raise_for_status=True):
+                async with session.post(
+                    url,
+                    json=msgspec.to_builtins(signed_roster),
+                    raise_for_status=True,
+                    proxy=None if proxy is None else f"http://{proxy.address}",
+                    proxy_headers=None if proxy is None else proxy.headers,
+                ):
                     pass
             except (aiohttp.ClientError, TimeoutError) as error:
                 cause = str(error) or f"no reply in {KEY_SERVER_TIMEOUT_S:g} s"

@@ -1,9 +1,13 @@
 """The jobs and models in a hospital's data directory, with the interface of `coordinator.archive.Archive`."""
 
+import contextlib
+import math
+from pathlib import Path
+
 from padsum.config.nodes import HospitalConfig
 from padsum.coordinator.requests import JobInfo, NoJobError, RoundInfo, StoredAggregate, StoredModel
-from padsum.errors import ConfigError
-from padsum.hospital.model_store import get_arrival_time, get_job_number, list_model_paths, read_model
+from padsum.errors import ConfigError, PadsumError
+from padsum.hospital.model_store import get_arrival_time, list_model_paths, read_model
 from padsum.hospital.status import read_stored_status
 from padsum.learning.model import load_model
 from padsum.learning.progress import JobProgress
@@ -12,14 +16,33 @@ from padsum.operations.site import flush_daemon
 _NO_ROUNDS_MESSAGE = "a hospital keeps each job's latest and best model; single rounds need an operator's bundle"
 
 
+def _number_jobs(paths: list[Path]) -> dict[int, Path]:
+    """`paths` are in the order of arrival. A job loses its number if a recovery has given that to a later job."""
+    numbered_paths, later_number = [], math.inf
+    for handle, path in enumerate(reversed(paths), 1):
+        number = None
+        # One damaged file must not hide the other jobs.
+        with contextlib.suppress(PadsumError):
+            signed_job = load_model(read_model(path)).progress.signed_job
+            number = None if signed_job is None else signed_job.decode_statement().job_number
+        if number and number < later_number:
+            later_number = number
+            numbered_paths.append((number, path))
+        else:
+            numbered_paths.append((-handle, path))
+    return dict(reversed(numbered_paths))
+
+
 class SiteResults:
-    """Job numbers count the jobs that this site has seen."""
+    """A job has the federation's number if its signed statement names one, and else a negative handle."""
 
     def __init__(self, config: HospitalConfig) -> None:
         flush_daemon(config)
         self._name = config.name
-        self._paths = {get_job_number(path): path for path in list_model_paths(config.data_directory).values()}
-        job = read_stored_status(config).job
+        paths, job = list_model_paths(config.data_directory), read_stored_status(config).job
+        self._paths = _number_jobs(list(paths.values()))
+        # After a recovery, the current job may be an earlier one than the last that has arrived.
+        self._current_path = paths.get(job.job_id if job else "") or next(reversed(paths.values()), None)
         self._running_job_id = job.job_id if job is not None and job.state == "running" else None
 
     async def list_jobs(self) -> list[JobInfo]:
@@ -42,9 +65,9 @@ class SiteResults:
     async def get_model(self, round_id: int | None = None, job_number: int | None = None) -> StoredModel:
         if round_id is not None:
             raise ConfigError(_NO_ROUNDS_MESSAGE)
-        if not self._paths:
+        if self._current_path is None:
             raise NoJobError(f"{self._name} has received no job")
-        content = read_model(self._paths[job_number or max(self._paths)])
+        content = read_model(self._current_path if job_number is None else self._paths[job_number])
         return StoredModel(load_model(content).progress.last_round_id or 0, content)
 
     async def get_progress(self, job_number: int | None = None) -> JobProgress:

@@ -48,7 +48,8 @@ def build_unit(
 [Unit]
 Description=padsum {config.name} of {config.roster.federation_name}
 Wants=network-online.target
-After=network-online.target
+After=network-online.target remote-fs.target time-sync.target
+RequiresMountsFor={" ".join(writable_paths)}
 StartLimitIntervalSec=0
 
 [Service]

@@ -37,9 +37,13 @@ class Beacon(BaseMessage, frozen=True):
 
 
 class Witness(BaseMessage, frozen=True):
-    """The latest log entry on the hospital's disk, for any coordinator that asks. None after a disk loss."""
+    """The latest log entry on the hospital's disk, for any coordinator that asks. None after a disk loss.
+
+    `task_id` is that of the hospital's model, so that an operator learns which job a recovery would lose.
+    """
 
     entry: Entry | None
+    task_id: Text = ""
 
 
 class Heartbeat(BaseMessage, frozen=True):

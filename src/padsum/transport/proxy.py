@@ -28,6 +28,7 @@ class Proxy:
 
     def is_bypassed(self, destination: Address) -> bool:
         entries = self.no_proxy.replace(",", " ").replace(";", " ").replace("*.", ".").split()
+        entries = [entry.removesuffix(".") for entry in entries]
         for entry in entries:
             with contextlib.suppress(ValueError):
                 if ipaddress.ip_address(destination.host) in ipaddress.ip_network(entry.strip("[]"), strict=False):
@@ -85,8 +86,20 @@ def find_proxy(destination: Address) -> Proxy | None:
 async def open_tunnel(proxy: Proxy, destination: Address, timeout_s: float) -> socket.socket:
     """Return a socket that is connected to `destination`. Raise OSError."""
     connection = http.client.HTTPConnection(proxy.address.host, proxy.address.port, timeout_s)
-    connection.set_tunnel(destination.host, destination.port, {"Host": str(destination), **proxy.headers})
-    attempt = asyncio.get_running_loop().run_in_executor(None, connection.connect)
+
+    def request_tunnel() -> None:
+        # `HTTPConnection.set_tunnel` omits an IPv6 address's brackets, and accepts only 200 of the 2xx codes that
+        # open a tunnel (RFC 9110, section 9.3.6).
+        connection.putrequest("CONNECT", str(destination), skip_host=True, skip_accept_encoding=True)
+        for name, value in {"Host": str(destination), **proxy.headers}.items():
+            connection.putheader(name, value)
+        connection.endheaders()
+        with http.client.HTTPResponse(connection.sock, method="CONNECT") as response:
+            response.begin()
+            if not 200 <= response.status < 300:
+                raise ConnectionError(f"the proxy replied with status={response.status} {response.reason}")
+
+    attempt = asyncio.get_running_loop().run_in_executor(None, request_tunnel)
 
     def discard_attempt(_: object) -> None:
         attempt.exception()

@@ -206,7 +206,8 @@ class Hospital:
         durable: DurableState = self._versions.durable
         needs_hello = self.following.handle_beacon(coordinator_id, beacon, self._clock())
         if beacon.needs_witnesses or needs_hello:
-            self._effects.append(Send(Witness(durable.witness), coordinator_id))
+            task_id = self._versions.model.task.task_id if self._versions.model else ""
+            self._effects.append(Send(Witness(durable.witness, task_id), coordinator_id))
         if needs_hello:
             model = self._versions.model
             ready_task_id = model.task.task_id if model and self._has_unclaimed_update(model, self._clock()) else ""

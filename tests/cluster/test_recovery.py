@@ -1,0 +1,69 @@
+"""All coordinators lose their disks after a backup, a stopped job and a later job."""
+
+import json
+import shutil
+
+from padsum.learning.weights import load_weights
+from tests.support.cluster import BACKBONE, FEATURE_COUNT, run_padsum, start_cluster
+from tests.support.waiting import wait_until
+
+COORDINATOR_NAMES = [f"coordinator-{key}" for key in range(3)]
+
+
+def start_job(cluster, name):
+    settings = {"name": name, "backbone": BACKBONE, "feature_count": FEATURE_COUNT, "parameter_count": 1000}
+    run_padsum("job", "start", cluster.directory, *(f"--set={key}={value}" for key, value in settings.items()))
+    return cluster.wait_for_rounds(2).job.job_id
+
+
+def list_jobs(directory):
+    return [(job["number"], job["name"]) for job in json.loads(run_padsum("job", "list", directory, "--json").stdout)]
+
+
+def test_recovery_lists_the_lost_job_and_leaves_the_stopped_one_paused(tmp_path):
+    with start_cluster(tmp_path) as cluster:
+        directory, backup_directory, model_path = cluster.directory, tmp_path / "backup", tmp_path / "m.safetensors"
+        cluster.wait_for_rounds(2)
+        run_padsum("backup", directory, backup_directory)
+        run_padsum("export", backup_directory, "-o", model_path)
+        expected_weights = load_weights(model_path)
+        run_padsum("job", "stop", directory)
+        # This hospital never sees the first job again, so it cannot count the jobs.
+        cluster.nodes["hospital-0"].kill()
+        shutil.rmtree(directory / "hospital-0/data/models")
+        lost_job_id = start_job(cluster, "lost")
+        cluster.start(["hospital-0"])
+        cluster.wait_for_inclusion(0)
+        assert list_jobs(directory / "hospital-0") == [(2, "lost")]
+        for name in COORDINATOR_NAMES:
+            cluster.nodes[name].kill()
+        for name in COORDINATOR_NAMES:
+            shutil.rmtree(directory / name / "data")
+            run_padsum("restore", directory / name, backup_directory)
+        cluster.start()
+
+        def read_refused_recovery():
+            output = run_padsum("recover", directory, expected_exit_code=None).stdout
+            return output if "Hospitals have seen round" in output else None
+
+        output = wait_until(read_refused_recovery, "the hospitals' entries are listed")
+        assert f"The job with ID {lost_job_id} is lost" in output
+        assert f"Job 1 ('job') returns to {expected_weights.round_count} of 100000 rounds" in output
+        assert "may lack later ones" in run_padsum("export", directory, "-o", model_path, "--overwrite").stderr
+        assert load_weights(model_path).parameters.tobytes() == expected_weights.parameters.tobytes()
+
+        run_padsum("recover", directory, "--yes")
+
+        status = cluster.wait_for_status(
+            lambda status: all(item.state in ("idle", "ready") for item in status.hospitals), "all hospitals are back"
+        )
+        assert (status.job_state, status.job.round_count) == ("paused", expected_weights.round_count)
+        run_padsum("export", directory / "hospital-1", "-o", model_path, "--overwrite")
+        assert load_weights(model_path).job.name == "job"
+        run_padsum("job", "stop", directory)
+        start_job(cluster, "next")
+        cluster.wait_for_inclusion(1)
+        assert list_jobs(directory) == [(1, "job"), (2, "next")]
+        assert list_jobs(directory / "hospital-1") == [(1, "job"), (None, "lost"), (2, "next")]
+        run_padsum("export", directory / "hospital-1", "--job", lost_job_id, "-o", model_path, "--overwrite")
+        assert load_weights(model_path).job.name == "lost"
