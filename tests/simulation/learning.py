@@ -63,6 +63,9 @@ class Contributor:
     def set_trust(self, authority_certificate, roster):
         pass
 
+    def choose_duration(self, contribution, duration_s):
+        return duration_s
+
     def get_remaining_cost(self):
         return 1.0
 

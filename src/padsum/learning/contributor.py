@@ -21,8 +21,11 @@ from padsum.learning.job import JobSpec
 from padsum.learning.local_work import compute_values
 from padsum.learning.model import GlobalModel
 from padsum.learning.optimizers import compute_staleness_weight
+from padsum.learning.patient_scores import PatientPredictor
 from padsum.learning.privacy.budget import HospitalBudget
 from padsum.learning.privacy.noise import NoiseSource
+from padsum.learning.privacy.readiness import ReadinessSchedule
+from padsum.learning.progress import RoundKind
 from padsum.learning.quantizer import Quantizer
 from padsum.learning.settings import LearningSettings
 from padsum.learning.trainer import FloatArray, Plugin, Trainer, TrainerContext, create_context, describe_plugin
@@ -35,11 +38,17 @@ FEEDBACK_NAME = "feedback.msgpack"
 
 @dataclass(eq=False)
 class Contribution:
-    """Exact local values for the task `task_id`. `Contributor.encode` consumes them."""
+    """Exact local values for the task `task_id`. `Contributor.encode` consumes them.
+
+    `private_kind` is the round's kind if the job has privacy. `padding_s` is how much longer the computation would
+    have taken with a record that hangs the plug-in.
+    """
 
     task_id: str
     training_count: int
     values: NDArray[np.floating] | None = field(repr=False)
+    private_kind: RoundKind | None = None
+    padding_s: float = field(default=0.0, repr=False)
 
 
 class Contributor:
@@ -67,6 +76,7 @@ class Contributor:
         self._plugin_stack = ExitStack()
         self._verifier = JobVerifier(None)
         self._budget = HospitalBudget(settings, data_directory, hospital_id)
+        self._readiness = ReadinessSchedule()
         self._feedback_path = data_directory and data_directory / FEEDBACK_NAME
         self._feedback: Feedback | None = None
         self._feedback_lock = threading.Lock()
@@ -92,11 +102,21 @@ class Contributor:
         """Train or evaluate, and durably reserve the privacy cost. Raise PadsumError to skip this round."""
         self.check_job(model)
         progress = model.progress
-        values = compute_values(model, self._dataset, self._open_trainer(progress.job))
+        # Whatever can raise comes first, since the time of an error is not hidden.
+        trainer = self._open_trainer(progress.job)
         if progress.kind == "training" and progress.job.has_feedback:
             self._synchronize_feedback(model)
         self._budget.reserve_round(progress)
-        return Contribution(model.task.task_id, progress.training_count, values)
+        values = compute_values(model, self._dataset, trainer)
+        private_kind = progress.kind if progress.job.privacy.enabled else None
+        padding_s = trainer.pop_padding() if isinstance(trainer, PatientPredictor) else 0.0
+        return Contribution(model.task.task_id, progress.training_count, values, private_kind, padding_s)
+
+    def choose_duration(self, contribution: Contribution, duration_s: float) -> float:
+        """Return how long after its start the computation of `contribution` may count as finished."""
+        if contribution.private_kind is None:
+            return duration_s
+        return self._readiness.choose_duration(contribution.private_kind, duration_s + contribution.padding_s)
 
     def encode(
         self,

@@ -21,6 +21,9 @@ class PatientPredictor(Protocol):
 
     def predict_patients(self, parameters: FloatArray, examples: Examples) -> NDArray[np.floating]: ...
 
+    def pop_padding(self) -> float:
+        """Return how much longer the calls since the last one would have taken with a record that hangs."""
+
 
 def predict_scores(
     job: JobSpec, parameters: FloatArray, examples: Examples, trainer: Plugin | None

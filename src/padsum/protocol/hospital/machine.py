@@ -187,6 +187,8 @@ class Hospital:
         now = self._clock()
         self._discard_expired_rounds(now)
         self.deadline = min((round_.content.timeout_at for round_ in self._rounds.values()), default=math.inf)
+        self._updates.release_contribution(now)
+        self.deadline = min(self.deadline, self._updates.release_at)
         self._start_training(now)
         if self.welcome is not None and self.following.is_welcomed:
             self._report_readiness(self.welcome, now)

@@ -25,6 +25,9 @@ class Encoder(Protocol):
 
     def encode(self, contribution: Any, model: Any, encoding: bytes, honest_count: int) -> IntegerVector: ...
 
+    def choose_duration(self, contribution: Any, duration_s: float) -> float:
+        """Return how long after its start a computation that took `duration_s` may count as finished."""
+
     def get_remaining_cost(self) -> float: ...
 
     def record_round_outcome(self, included: bool) -> None:
@@ -40,6 +43,7 @@ class PendingUpdate:
     lineage: int
     started_at: float
     contribution: object = None
+    duration_s: float = 0.0
 
 
 class Updates:
@@ -49,6 +53,8 @@ class Updates:
         self.problem = ""
         self.retry_at = -math.inf
         self.training_s = 0.0
+        # When `release_contribution` is due. Until then nothing shows that the computation has ended.
+        self.release_at = math.inf
         # Whether the leader expects to open the next round before the last one has ended.
         self.trains_ahead = False
         self._encoder = encoder
@@ -98,14 +104,24 @@ class Updates:
 
     def handle_contribution(self, result: object, now: float) -> None:
         """`result` is the contribution, or the PadsumError that prevented it."""
-        update, self._computing = self._computing, None
         if isinstance(result, PadsumError):
+            self._computing = None
             self.problem, self.retry_at = str(result), now + self._retry_delay_s
             self._retry_delay_s = min(2 * self._retry_delay_s, MAX_RETRY_S)
-        elif update is not None and update.lineage == self._lineage:
+        elif (update := self._computing) is not None:
+            update.contribution = result
+            update.duration_s = self._encoder.choose_duration(result, now - update.started_at)
+            # A duration that is not rounded must not leave the release in the future by a rounding error.
+            self.release_at = now + (update.duration_s - (now - update.started_at))
+            self.release_contribution(now)
+
+    def release_contribution(self, now: float) -> None:
+        if now < self.release_at or (update := self._computing) is None:
+            return
+        self._computing, self.release_at = None, math.inf
+        if update.lineage == self._lineage:
             self.problem = self.problem if self._is_job_refused else ""
-            self._retry_delay_s = FIRST_RETRY_S
-            update.contribution, self.training_s = result, now - update.started_at
+            self._retry_delay_s, self.training_s = FIRST_RETRY_S, update.duration_s
             self._pending.pop(update.task_id, None)
             self._pending[update.task_id] = update
             if len(self._pending) > MAX_PENDING_COUNT:

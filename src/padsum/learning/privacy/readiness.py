@@ -1,0 +1,37 @@
+"""When a hospital reports that its update is ready. The true duration would reveal its number of images."""
+
+import math
+import secrets
+import statistics
+from collections import defaultdict, deque
+from typing import Final
+
+from padsum.learning.progress import RoundKind
+
+# The built-in head takes this long for about 5,000 images, so that smaller hospitals all look alike.
+MIN_DURATION_S: Final = 0.1
+_MARGIN_RANGE: Final = (1.1, 1.4)
+_HISTORY_LENGTH: Final = 15
+
+
+def round_duration(duration_s: float) -> float:
+    """Round up to MIN_DURATION_S times a power of 2."""
+    return MIN_DURATION_S * 2.0 ** math.ceil(math.log2(max(duration_s / MIN_DURATION_S, 1)))
+
+
+class ReadinessSchedule:
+    """Keeps the reported duration on one point of the grid, although the true one varies from round to round.
+
+    Without a margin, the share of the rounds just above a grid point would measure the size finely. The margin is
+    secret, so that a step of the reported duration marks no particular size. See journal/training-time.md.
+    """
+
+    def __init__(self) -> None:
+        self._margin = secrets.SystemRandom().uniform(*_MARGIN_RANGE)
+        self._durations_s: dict[RoundKind, deque[float]] = defaultdict(lambda: deque(maxlen=_HISTORY_LENGTH))
+
+    def choose_duration(self, kind: RoundKind, duration_s: float) -> float:
+        """Record a computation that took `duration_s`, and return the time from its start to its release."""
+        durations_s = self._durations_s[kind]
+        durations_s.append(duration_s)
+        return round_duration(max(duration_s, self._margin * statistics.median_low(durations_s)))

@@ -1,0 +1,50 @@
+import math
+
+import numpy as np
+import pytest
+
+from padsum.learning.model import create_model
+from padsum.learning.privacy.readiness import ReadinessSchedule
+from padsum.protocol.hospital.updates import Updates
+from tests.support.learning import NO_PRIVACY, build_contributor, build_job
+
+
+def observe_readiness(contributor, model, duration_s, padding_s=0.0):
+    """Return the first millisecond at which the update is ready, and the reported duration."""
+    updates = Updates(contributor, max_staleness_s=600)
+    updates.handle_model(model, False, 0)
+    contribution = contributor.compute(updates.start_computation(model, 0, 0.0).model)
+    contribution.padding_s = padding_s
+    updates.handle_contribution(contribution, duration_s)
+    for time_ms in range(math.ceil(duration_s * 1000), 100_000):
+        updates.release_contribution(time_ms / 1000 + 1e-9)
+        if updates.is_ready(model, time_ms / 1000):
+            return time_ms, updates.training_s
+        assert updates.start_computation(model, 0, time_ms / 1000) is None and not updates.training_s
+    pytest.fail("the update is never ready")
+
+
+@pytest.mark.parametrize(
+    ("duration_s", "padding_s", "expected_s"),
+    [(0.001, 0, 0.1), (0.07, 0, 0.1), (0.19, 0, 0.4), (0.28, 0, 0.4), (0.1, 2, 3.2), (2.1, 0, 3.2)],
+)
+def test_readiness_and_reported_duration_lie_on_the_grid(duration_s, padding_s, expected_s):
+    observed = observe_readiness(build_contributor(), create_model(build_job()), duration_s, padding_s)
+    assert observed == (round(1000 * expected_s), expected_s)
+
+
+def test_job_without_privacy_is_not_delayed():
+    model = create_model(build_job(privacy=NO_PRIVACY))
+    assert observe_readiness(build_contributor(privacy=NO_PRIVACY), model, 0.013) == (13, 0.013)
+
+
+def test_one_more_image_does_not_show_even_at_a_grid_point():
+    """Plain rounding would tell these hospitals apart by the share of their rounds above 0.4 s."""
+    generator, win_count, trial_count = np.random.default_rng(0), 0, 100
+    for _ in range(trial_count):
+        totals = []
+        for typical_s in (0.4, 0.4 * 1.01):
+            schedule, durations_s = ReadinessSchedule(), typical_s * generator.lognormal(0, 0.02, 60)
+            totals.append(sum(schedule.choose_duration("training", duration_s) for duration_s in durations_s))
+        win_count += totals[1] > totals[0]
+    assert win_count < 0.1 * trial_count
