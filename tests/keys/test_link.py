@@ -59,7 +59,7 @@ class LinkPair:
         return self.ends[side].draw_pad(round_id, size_bytes, 25, 25, self.now)
 
     def get_stocks(self):
-        return [end.get_stock_bytes(30, self.now) for end in self.ends]
+        return [min(end.get_stock_bytes(30, self.now)) for end in self.ends]
 
 
 @pytest.fixture

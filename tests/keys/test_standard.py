@@ -55,7 +55,9 @@ class Relay:
             await self.clients.pop(hospital_id).close()
 
     async def get_stock(self):
-        return (await self.clients[0].get_stock([1], 30))[0][0]
+        """Return the stock of the direction that has less."""
+        stock = await self.clients[0].get_stock([1], 30)
+        return min(stock.outgoing_bytes[0], stock.stock_bytes[0] - stock.outgoing_bytes[0])
 
     async def draw_pad(self, sender_id=0):
         pads = await self.clients[sender_id].draw_pads(1, [1 - sender_id], self.pad_bytes, 25, 25)
@@ -63,7 +65,7 @@ class Relay:
 
     async def wait_for_stock(self):
         async def has_stock():
-            return await self.get_stock() >= 2 * self.pad_bytes
+            return await self.get_stock() >= self.pad_bytes
 
         await wait_until_async(has_stock)
 

@@ -5,7 +5,7 @@ import math
 import ssl
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import TypeVar
+from typing import TypeVar, cast
 
 import msgspec
 import numpy as np
@@ -108,9 +108,9 @@ class KeyClient:
                     source.endpoint.start_probe()
             if now >= report_at:
                 report_at = now + REPORT_INTERVAL_S - POLL_INTERVAL_S / 2
-            if not was_connected:
+            if not was_connected and is_connected():
                 for link in self._buffered_links.values():
-                    link.schedule_retransmission()
+                    link.handle_reconnection()
             if was_connected := is_connected():
                 problems = tuple(self.list_problems()[:MAX_KEY_PROBLEM_COUNT])
                 has_content = bool(problems or had_problems or self._buffered_links)
@@ -127,6 +127,8 @@ class KeyClient:
         for peer_id, payload in message.payloads:
             if (link := self._buffered_links.get(peer_id)) is not None:
                 link.handle_payload(payload, now)
+                if link.received_offers:
+                    cast(StandardSource, self._sources_by_peer[peer_id]).start_fetch(peer_id)
 
     def list_problems(self) -> list[KeyProblem]:
         return [

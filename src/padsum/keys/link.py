@@ -81,6 +81,8 @@ class LinkState(Struct, frozen=True, array_like=True):
     usable_index: Index = 0
     confirmed_index: Index = 0
     rate_bytes_per_s: Annotated[float, Meta(ge=0)] = 0.0
+    # Changes when this end may have missed messages.
+    connection_count: int = 0
 
 
 class LinkMessage(Struct, frozen=True, array_like=True):
@@ -116,9 +118,9 @@ class BufferedLink:
         self.received_offers: deque[ReceivedOffer] = deque()
         self._hospital_id, self._peer_id = hospital_id, peer_id
         self._lifetime_s = lifetime_s
-        self._stream_id, self._copies_id = _generate_id(), _generate_id()
+        self._stream_id, self.copies_id = _generate_id(), _generate_id()
         self._outgoing, self._incoming = KeyBuffer(), KeyBuffer()
-        self._next_index = 0
+        self._next_index = self._connection_count = 0
         self._pending_offers: dict[int, _PendingOffer] = {}
         # By round ID: the first index of its pad, and when the peer may destroy its copy at the latest.
         self._reservations: dict[int, tuple[int, float]] = {}
@@ -147,10 +149,10 @@ class BufferedLink:
     def count_incoming_bytes(self) -> int:
         return self._incoming.count_bytes(0, INDEX_LIMIT, -math.inf)
 
-    def get_stock_bytes(self, min_lifetime_s: float, now: float) -> int:
-        """Return the key that both ends hold, in the direction that has less."""
+    def get_stock_bytes(self, min_lifetime_s: float, now: float) -> tuple[int, int]:
+        """Return the key that both ends hold: what this end can send, and what the peer can."""
         min_requested_at = now + min_lifetime_s - self._lifetime_s
-        return min(
+        return (
             self._outgoing.count_bytes(0, self._get_confirmed_index(), min_requested_at),
             self._incoming.count_bytes(self._peer_usable_index, self._peer.confirmed_index, min_requested_at),
         )
@@ -170,7 +172,7 @@ class BufferedLink:
     def add_copies(self, received: ReceivedOffer, blocks: list[Block]) -> None:
         """Take the fetched keys of an offer, in the order of their indexes."""
         offer = received.offer
-        if received.copies_id != self._copies_id:
+        if received.copies_id != self.copies_id:
             destroy_blocks(blocks)
             return
         for block in blocks:
@@ -235,13 +237,14 @@ class BufferedLink:
         first_index = self._outgoing.find_first_index(-math.inf, self._next_index)
         state = LinkState(
             self._stream_id,
-            self._copies_id,
+            self.copies_id,
             self._peer.stream_id,
             self.is_accepting,
             min([first_index, *(index for index, _ in self._reservations.values())]),
             self._find_usable_index(min_lifetime_s, now),
             self._get_confirmed_index(),
             self.rate_bytes_per_s,
+            self._connection_count,
         )
         offers = []
         if self._peer.is_accepting and now < self._heard_at + PEER_TIMEOUT_S:
@@ -258,7 +261,12 @@ class BufferedLink:
         self._sent_state, self._sent_at = state, now
         return _encode(LinkMessage(state, offers, receipts))
 
-    def schedule_retransmission(self) -> None:
+    def handle_reconnection(self) -> None:
+        """Have both ends repeat their state and their pending offers at once."""
+        self._connection_count += 1
+        self._schedule_retransmission()
+
+    def _schedule_retransmission(self) -> None:
         self._sent_state = None
         for pending in self._pending_offers.values():
             pending.send_at = -math.inf
@@ -289,7 +297,8 @@ class BufferedLink:
                 self._outgoing.destroy_range(first_index, pending.offer.first_index)
                 first_index = pending.offer.end_index
             self._outgoing.destroy_range(first_index, INDEX_LIMIT)
-            self.schedule_retransmission()
+        if (state.copies_id, state.connection_count) != (previous.copies_id, previous.connection_count):
+            self._schedule_retransmission()
         if state.peer_stream_id != self._stream_id:
             self._sent_state = None
         self._peer_usable_index = max(self._peer_usable_index, state.usable_index)
@@ -320,7 +329,7 @@ class BufferedLink:
             and len(self._known_offers) < MAX_KNOWN_OFFER_COUNT
         ):
             self._known_offers[offer.first_index] = (offer.end_index, None)
-            self.received_offers.append(ReceivedOffer(offer, self._copies_id, now))
+            self.received_offers.append(ReceivedOffer(offer, self.copies_id, now))
 
     def _get_confirmed_index(self) -> int:
         return next(iter(self._pending_offers), self._next_index)
@@ -331,7 +340,7 @@ class BufferedLink:
     def _destroy_copies(self) -> None:
         self._incoming.destroy_range(0, INDEX_LIMIT)
         self._known_offers, self._unsent_receipts = {}, {}
-        self._copies_id = _generate_id()
+        self.copies_id = _generate_id()
 
     def _take_copies(self, reference: bytes) -> list[Block]:
         blocks = []

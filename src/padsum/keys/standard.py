@@ -41,6 +41,9 @@ PROBE_BYTES = 2048
 # The time between a link's status calls while its pool is empty, and while its buffer needs no key.
 DRAW_INTERVAL_S = 3.0
 IDLE_STATUS_INTERVAL_S = 30.0
+# An empty buffer is filled in shorter steps, which grow with the time since it was empty.
+RAMP_STEP_COUNT = 6
+RAMP_DIVISOR = 3
 # Unpaced rounds count as limited by the device's requests once a refill takes this long.
 MIN_SLOW_REFILL_S = 20.0
 
@@ -54,6 +57,9 @@ class _Peer:
     status_requested_at: float = -math.inf
     draw_interval_s: float = 0.0
     has_drawn: bool = False
+    # Since when rounds have needed the link's key without a loss of its buffers, which changes `link.copies_id`.
+    filling_since: float = -math.inf
+    copies_id: int = 0
     # Set while the buffer needs key and the device has more than its requests have delivered.
     backlog_started_at: float | None = None
     refused_until: float = -math.inf
@@ -127,20 +133,16 @@ class StandardSource:
             peer.link.void_round(round_id, unfetched_references.get(peer_id, b""))
 
     async def get_stock(self, peer_ids: Sequence[int], min_lifetime_s: float) -> Stock:
-        """Report buffered key only.
-
-        The scheduler assumes one pool for both directions. The second direction therefore counts only once each
-        direction holds a whole pad, and only with that pad.
-        """
-        now, pad_bytes = get_monotonic_time(), self._demand.pad_bytes
-        stock = Stock(np.zeros(len(peer_ids), np.int64), np.zeros(len(peer_ids)), self._expired_bytes)
-        self._expired_bytes = 0
+        """Report buffered key only."""
+        now = get_monotonic_time()
+        pool_bytes, rates = np.zeros((len(peer_ids), 2), np.int64), np.zeros(len(peer_ids))
         for index, peer_id in enumerate(peer_ids):
             if (peer := self._peers.get(peer_id)) is not None:
-                stock_bytes = max(peer.link.get_stock_bytes(min_lifetime_s, now) - MAC_KEY_BYTES, 0)
-                stock.stock_bytes[index] = stock_bytes + (pad_bytes if stock_bytes >= pad_bytes else 0)
-                stock.rates[index] = peer.link.get_total_rate()
-        return stock
+                pool_bytes[index] = peer.link.get_stock_bytes(min_lifetime_s, now)
+                rates[index] = peer.link.get_total_rate()
+        pool_bytes = np.maximum(pool_bytes - MAC_KEY_BYTES, 0)
+        expired_bytes, self._expired_bytes = self._expired_bytes, 0
+        return Stock(pool_bytes.sum(axis=1), rates, expired_bytes, pool_bytes[:, 0].astype(np.float64))
 
     def list_failed_peers(self, peer_ids: Collection[int]) -> Collection[int]:
         """Buffered key is usable while the device is unreachable."""
@@ -155,11 +157,14 @@ class StandardSource:
             link = peer.link
             self._expired_bytes += link.expire_keys(now)
             link.is_accepting = is_usable and peer.status is not None and now >= peer.refused_until
-            if link.received_offers and not is_task_running(peer.fetch_task):
-                peer.fetch_task = self.endpoint.start_task(self._fetch_copies(peer))
-            elapsed_s = now - peer.status_requested_at
+            if link.received_offers:
+                self.start_fetch(peer.peer_id)
+            if not (self._demand.pad_bytes and link.is_accepting) or peer.copies_id != link.copies_id:
+                peer.filling_since, peer.copies_id = now, link.copies_id
+            ramp_interval_s = max((now - peer.filling_since) / RAMP_DIVISOR, DRAW_INTERVAL_S / RAMP_STEP_COUNT)
+            elapsed_s, is_filling = now - peer.status_requested_at, now > peer.filling_since
             if (
-                elapsed_s >= peer.draw_interval_s
+                elapsed_s >= min(peer.draw_interval_s, ramp_interval_s if is_filling else math.inf)
                 and not is_task_running(peer.draw_task)
                 and (
                     elapsed_s >= IDLE_STATUS_INTERVAL_S
@@ -169,6 +174,12 @@ class StandardSource:
                 )
             ):
                 peer.draw_task = self.endpoint.start_task(self._refill_buffer(peer))
+
+    def start_fetch(self, peer_id: int) -> None:
+        """Fetch the copies of the keys that the peer has offered."""
+        peer = self._peers[peer_id]
+        if not is_task_running(peer.fetch_task):
+            peer.fetch_task = self.endpoint.start_task(self._fetch_copies(peer))
 
     def _update_usage(self, now: float) -> None:
         while self._recent_draws and self._recent_draws[0][0] < now - USAGE_WINDOW_S:

@@ -47,7 +47,10 @@ class GraphPlanner:
             square = np.pad(link_bytes, ((0, 0), (0, len(link_bytes) - network.hub_count)))[ready][:, ready]
             return np.maximum(square, square.T) / pad_bytes
 
-        supply = convert_to_pads(network.supply)
+        def project_pads(duration_s: float) -> Floats:
+            return convert_to_pads(network.get_undirected_bytes(network.project_stock(duration_s)))
+
+        supply = convert_to_pads(network.supply / (1 + network.is_split))
         is_complete = not 0 < self._degree < len(ready) - 1
         if is_complete:
             exclusion_counts = np.array([self._exclusion_counts[i] for i in hospital_ids.tolist()])
@@ -60,15 +63,15 @@ class GraphPlanner:
         # A link that will not hold a pad within the lookahead is not awaited.
         rotation_length = 1.0 if is_complete else (len(ready) - 1) / self._degree
         waiting = Proposal(None, period_s, pad_bytes, rotation_length)
-        is_usable = convert_to_pads(network.project_stock(LOOKAHEAD_ROTATIONS * rotation_length * period_s)) >= 1
+        is_usable = project_pads(LOOKAHEAD_ROTATIONS * rotation_length * period_s) >= 1
         members = _peel_graph(is_usable, members, None if is_complete else self._degree)
         if len(members) < self._policy.min_participants:
             return Proposal(None, math.inf, pad_bytes)
-        pad_counts = convert_to_pads(network.stock_bytes)[members][:, members]
+        pad_counts = project_pads(0.0)[members][:, members]
         has_pad = pad_counts >= 1
         if has_pad.sum(axis=1).min() < (len(members) - 1 if is_complete else self._degree):
             return waiting
-        projected_pad_counts = convert_to_pads(network.project_stock(period_s))[members][:, members]
+        projected_pad_counts = project_pads(period_s)[members][:, members]
         edges = has_pad if is_complete else self._choose_edges(has_pad, projected_pad_counts)
         return waiting if edges is None else replace(waiting, layout=_build_layout(hospital_ids[members], edges))
 

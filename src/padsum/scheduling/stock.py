@@ -2,15 +2,16 @@
 
 import math
 from collections.abc import Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import ArrayLike
 
 from padsum.masking.layout import Layout
 from padsum.scheduling.decisions import Link, LinkStatus
-from padsum.scheduling.network import Floats, Indexes, Network, list_pads
+from padsum.scheduling.network import Floats, Indexes, Mask, Network, list_pads
 
 # A shrinking pool is discounted for the report's age plus this time, within which the round draws its key.
 DRAW_DELAY_S = 1.0
@@ -38,65 +39,94 @@ class LinkStock(NamedTuple):
     outgoing_bytes: Floats | None = None
 
 
+class _SavedLinks(msgspec.Struct, frozen=True, array_like=True):
+    """`values` has three float32 rows: the peer IDs, the rates and the capacities."""
+
+    hospital_id: int
+    values: bytes
+
+
 @dataclass
 class _Reservation:
-    pad_counts: NDArray[np.uint8]  # lower hospital ID x higher hospital ID
+    # Direction (0: the lower ID sends) x lower hospital ID x higher hospital ID. The last row and the last column are
+    # zero, and stand for all higher IDs.
+    has_pad: Mask
     pad_bytes: float
     ended_at: float = math.inf
 
     def get_debits(self, hospital_id: int, peer_ids: Indexes) -> Floats:
-        """The last row and the last column of `pad_counts` are zero, and stand for all higher IDs."""
-        row = self.pad_counts[min(hospital_id, len(self.pad_counts) - 1)]
-        debits: Floats = row.take(peer_ids, mode="clip") * self.pad_bytes
+        rows = self.has_pad[:, min(hospital_id, self.has_pad.shape[1] - 1)]
+        debits: Floats = rows.take(peer_ids, axis=1, mode="clip") * self.pad_bytes
         return debits
 
 
 class _ReportedLinks:
-    """One hospital's links to higher-numbered peers."""
+    """One hospital's links to higher-numbered peers.
+
+    Row 0 of `pool_bytes` is what this hospital can send. Row 1 is what only the peer can send, on a link that
+    `is_split`; otherwise both ends draw from row 0.
+    """
 
     def __init__(self, peer_ids: Indexes) -> None:
         self.peer_ids = peer_ids
         self.reported_at = -math.inf
-        self.stock_bytes = np.zeros(len(peer_ids))
+        self.pool_bytes = np.zeros((2, len(peer_ids)))
+        self.is_split = np.zeros(len(peer_ids), np.bool_)
         self.rates = np.zeros(len(peer_ids))
         self.decay_rates = np.zeros(len(peer_ids))
         self.capacity_bytes = np.full(len(peer_ids), np.inf)
-        # Whether `stock_bytes` is a measurement without debits, from which growth and decay can be derived.
+        # Whether `pool_bytes` is a measurement without debits, from which growth and decay can be derived.
         self._is_measured = False
         self._saturation_s = SATURATION_S
         self._baseline_at = np.zeros(len(peer_ids))
         self._baseline_bytes = np.zeros(len(peer_ids))
 
+    @property
+    def stock_bytes(self) -> Floats:
+        stock_bytes: Floats = self.pool_bytes[0] + self.pool_bytes[1]
+        return stock_bytes
+
     def subtract_debits(self, debits: Floats) -> None:
-        self.stock_bytes = np.maximum(self.stock_bytes - debits, 0)
+        self.pool_bytes = np.maximum(self.pool_bytes - self._assign_debits(debits), 0)
         self._is_measured = False
 
     def record_report(
-        self, stock_bytes: Floats, rates: Floats, debits: list[Floats], required_bytes: int, now: float
+        self, values: Floats, is_split: Mask, debits: list[Floats], required_bytes: int, now: float
     ) -> None:
-        """`debits` are those of the rounds that may have drawn their key before or after the sample.
+        """`values` has the rows of `pool_bytes`, then the rates.
 
-        A hospital may stop buffering key above `required_bytes`, so a constant stock shows no capacity there.
+        `debits` are those of the rounds that may have drawn their key before or after the sample.
         """
+        pool_bytes, rates, self.is_split = values[:2], values[2], is_split
         if debits:
-            stock_bytes = np.clip(self.stock_bytes, stock_bytes - sum(debits), stock_bytes)
+            pool_bytes = np.clip(self.pool_bytes, pool_bytes - self._assign_debits(np.sum(debits, axis=0)), pool_bytes)
+        stock_bytes = pool_bytes[0] + pool_bytes[1]
         if self._is_measured and not debits:
-            if now - self.reported_at >= MIN_DECAY_INTERVAL_S:
-                self.decay_rates = np.maximum(self.stock_bytes - stock_bytes, 0) / (now - self.reported_at)
-            elapsed_s = now - self._baseline_at
-            has_grown = stock_bytes - self._baseline_bytes > MIN_GROWTH_FRACTION * rates * elapsed_s
-            has_grown |= (rates == 0) | (stock_bytes >= required_bytes)
-            is_full = ~has_grown & (rates * (elapsed_s - self._saturation_s) > MAX_KEY_BYTES)
-            self.capacity_bytes[is_full] = stock_bytes[is_full]
-            is_decided = has_grown | is_full
-            self._baseline_at[is_decided], self._baseline_bytes[is_decided] = now, stock_bytes[is_decided]
+            self._measure_change(stock_bytes, rates, required_bytes, now)
         else:
             self.decay_rates[:], self._baseline_at[:], self._baseline_bytes[:] = 0, now, stock_bytes
         exceeds_capacity = stock_bytes > self.capacity_bytes * (1 + CAPACITY_TOLERANCE) + MAX_KEY_BYTES
         self.capacity_bytes[exceeds_capacity | (rates == 0)] = np.inf
         if exceeds_capacity.any():
             self._saturation_s = min(2 * self._saturation_s, MAX_SATURATION_S)
-        self.stock_bytes, self.rates, self.reported_at, self._is_measured = stock_bytes, rates, now, not debits
+        self.pool_bytes, self.rates, self.reported_at, self._is_measured = pool_bytes, rates, now, not debits
+
+    def _assign_debits(self, debits: Floats) -> Floats:
+        """Convert debits by direction to debits by pool."""
+        peer_debits = debits[1] * self.is_split
+        return np.array([debits[0] + debits[1] - peer_debits, peer_debits])
+
+    def _measure_change(self, stock_bytes: Floats, rates: Floats, required_bytes: int, now: float) -> None:
+        """A hospital may stop buffering key above `required_bytes`, so a constant stock shows no capacity there."""
+        if now - self.reported_at >= MIN_DECAY_INTERVAL_S:
+            self.decay_rates = np.maximum(self.stock_bytes - stock_bytes, 0) / (now - self.reported_at)
+        elapsed_s = now - self._baseline_at
+        has_grown = stock_bytes - self._baseline_bytes > MIN_GROWTH_FRACTION * rates * elapsed_s
+        has_grown |= (rates == 0) | (stock_bytes >= required_bytes)
+        is_full = ~has_grown & (rates * (elapsed_s - self._saturation_s) > MAX_KEY_BYTES)
+        self.capacity_bytes[is_full] = stock_bytes[is_full]
+        is_decided = has_grown | is_full
+        self._baseline_at[is_decided], self._baseline_bytes[is_decided] = now, stock_bytes[is_decided]
 
 
 class StockTable:
@@ -134,8 +164,12 @@ class StockTable:
         if not is_higher.any():
             self._links_by_reporter.pop(hospital_id, None)
             return
-        peers, values = peers[is_higher], np.array([stock.stock_bytes, stock.rates], dtype=np.float64)[:, is_higher]
+        outgoing_bytes = np.full(len(peers), np.nan) if stock.outgoing_bytes is None else stock.outgoing_bytes
+        values = np.array([outgoing_bytes, stock.stock_bytes, stock.rates], dtype=np.float64)[:, is_higher]
+        peers, is_split = peers[is_higher], ~np.isnan(values[0])
         values[~(np.isfinite(values) & (values > 0))] = 0
+        values[0] = np.where(is_split, np.minimum(values[0], values[1]), values[1])
+        values[1] -= values[0]
         links = self._links_by_reporter.get(hospital_id)
         if links is None or not np.array_equal(links.peer_ids, peers):
             links = self._links_by_reporter[hospital_id] = _ReportedLinks(peers)
@@ -144,7 +178,7 @@ class StockTable:
             for round_id, reservation in self._reservations.items()
             if round_id > drawn_round_id
         ]
-        links.record_report(values[0], values[1], debits, required_bytes, now)
+        links.record_report(values, is_split, debits, required_bytes, now)
 
     def add_failed_links(self, hospital_id: int, peer_ids: Collection[int]) -> None:
         """Count the links as failed until the hospital's next report."""
@@ -156,9 +190,9 @@ class StockTable:
         """Debit every link that `layout` uses. Return the time in which all links together generate that much key."""
         sender_ids, recipient_ids = list_pads(layout)
         lower_ids, higher_ids = np.minimum(sender_ids, recipient_ids), np.maximum(sender_ids, recipient_ids)
-        shape = lower_ids.max() + 2, higher_ids.max() + 2
-        pad_counts = np.bincount(lower_ids * shape[1] + higher_ids, minlength=math.prod(shape)).astype(np.uint8)
-        reservation = self._reservations[round_id] = _Reservation(pad_counts.reshape(shape), float(pad_bytes))
+        has_pad = np.zeros((2, lower_ids.max() + 2, higher_ids.max() + 2), np.bool_)
+        has_pad[(sender_ids > recipient_ids).astype(np.intp), lower_ids, higher_ids] = True
+        reservation = self._reservations[round_id] = _Reservation(has_pad, float(pad_bytes))
         for hospital_id, links in self._links_by_reporter.items():
             links.subtract_debits(reservation.get_debits(hospital_id, links.peer_ids))
         total_rate = sum(float(links.rates.sum()) for links in self._links_by_reporter.values())
@@ -197,20 +231,45 @@ class StockTable:
         # Links to other hospitals go to an extra column, which is then dropped.
         positions = np.full(max(hospital_ids, default=0) + 2, count)
         positions[hospital_ids] = np.arange(count)
-        values = np.zeros((4, hub_count, count + 1))
+        # Stock, rate, capacity, whether the link is reported, whether it is split, and then its imbalance.
+        has_split_link = any(links.is_split.any() for links in reports.values())
+        values = np.zeros((6 if has_split_link else 4, hub_count, count + 1))
         for row, links in reports.items():
             loss = links.decay_rates * (min(now - links.reported_at, self._max_report_age_s) + DRAW_DELAY_S)
+            pools = np.maximum(links.pool_bytes - loss, 0)
             columns = positions.take(links.peer_ids, mode="clip")
-            values[3, row, columns] = 1
-            values[:3, row, columns] = np.maximum(links.stock_bytes - loss, 0), links.rates, links.capacity_bytes
+            link_values = pools[0] + pools[1], links.rates, links.capacity_bytes, 1, links.is_split
+            for matrix, link_value in zip(values, (*link_values, (pools[1] - pools[0]) * links.is_split), strict=False):
+                matrix[row, columns] = link_value
         ends = np.concatenate([np.array(list(blocked_links), np.intp).reshape(-1, 2), self._list_failed_links()])
         rows, columns = np.sort(positions.take(ends, mode="clip"), axis=1).T
-        values[:3, rows[rows < hub_count], columns[rows < hub_count]] = 0
+        rows, columns = rows[rows < hub_count], columns[rows < hub_count]
+        values[:3, rows, columns] = values[4:, rows, columns] = 0
         matrices = values[:, :, :count].transpose(0, 2, 1).copy()
+        values[5:] *= -1
         matrices[:, :hub_count] += values[:, :, :hub_count]
-        stock_bytes, rates, capacity_bytes, report_counts = matrices
         is_ready = np.isin(hospital_ids, list(ready_ids))
-        return Network(np.array(hospital_ids, np.intp), is_ready, stock_bytes, rates, capacity_bytes, report_counts > 0)
+        network = Network(
+            np.array(hospital_ids, np.intp), is_ready, matrices[0], matrices[1], matrices[2], matrices[3] > 0
+        )
+        return replace(network, is_split=matrices[4] > 0, imbalance_bytes=matrices[5]) if has_split_link else network
+
+    def export_state(self) -> bytes:
+        """Return what a successor cannot learn from one report: the rates of absent hospitals, and the capacities."""
+        return msgspec.msgpack.encode(
+            [
+                _SavedLinks(hospital_id, np.array([links.peer_ids, links.rates, links.capacity_bytes], "<f4").tobytes())
+                for hospital_id, links in self._links_by_reporter.items()
+            ]
+        )
+
+    def import_state(self, data: bytes, now: float) -> None:
+        """Add the links that have no report yet. They have no stock, and no hospital counts as reporting."""
+        for saved in msgspec.msgpack.decode(data, type=list[_SavedLinks]):
+            if saved.hospital_id not in self._links_by_reporter:
+                peer_ids, rates, capacity_bytes = np.frombuffer(saved.values, "<f4").reshape(3, -1).astype(np.float64)
+                links = self._links_by_reporter[saved.hospital_id] = _ReportedLinks(peer_ids.astype(np.intp))
+                links.rates, links.capacity_bytes, links.reported_at = rates, capacity_bytes, now
 
     def _list_failed_links(self) -> Indexes:
         """Return one row of two hospital IDs per link and end that reports it."""
