@@ -1,6 +1,6 @@
 """Estimates the key rate of a device's pool from the stock in its status replies."""
 
-FIRST_WINDOW_S = 0.5
+FIRST_WINDOW_S = 0.4
 WINDOW_S = 4.0
 SMOOTHING = 0.5
 # A pool that stays within these fractions of its peak stock may be losing key by expiry.
@@ -15,6 +15,8 @@ class RateEstimator:
         # Whether a window with a draw has ended. Before that, a full pool shows no rate.
         self.has_sample = False
         self._window_start: tuple[float, int] | None = None
+        # Whether `rate` comes from the window in which the link may have started.
+        self._is_lower_bound = False
         self._drawn_bytes = 0
         self._peak_stock_bytes = 0
 
@@ -25,7 +27,7 @@ class RateEstimator:
         """No draw may overlap the status call."""
         if self._window_start is not None:
             start_time, start_stock_bytes = self._window_start
-            if now - start_time < (WINDOW_S if self.rate else FIRST_WINDOW_S):
+            if now - start_time < (WINDOW_S if self.rate and not self._is_lower_bound else FIRST_WINDOW_S):
                 return
             self.has_sample |= self._drawn_bytes > 0
             sample = (stock_bytes + self._drawn_bytes - start_stock_bytes) / (now - start_time)
@@ -33,7 +35,8 @@ class RateEstimator:
             min_bytes, max_bytes = (fraction * self._peak_stock_bytes for fraction in SATURATED_FRACTIONS)
             is_saturated = is_full or min_bytes <= stock_bytes <= max_bytes
             if sample >= (self.rate if is_saturated else 0):
-                self.rate += (SMOOTHING if self.rate else 1.0) * (sample - self.rate)
+                is_settled, self._is_lower_bound = self.rate and not self._is_lower_bound, not self.rate
+                self.rate += (SMOOTHING if is_settled else 1.0) * (sample - self.rate)
         self._peak_stock_bytes = max(self._peak_stock_bytes, stock_bytes)
         self._window_start = (now, stock_bytes)
         self._drawn_bytes = 0

@@ -242,6 +242,8 @@ class StandardSource:
         peer.status = await self._api.read_status(peer.peer_id)
         if peer.status is not None:
             peer.estimator.observe_stock(peer.status.stock_bytes, peer.status.is_full, get_monotonic_time())
+        if not peer.link.rate_bytes_per_s and peer.status is not None and peer.estimator.rate:
+            peer.filling_since = get_monotonic_time()
         peer.link.rate_bytes_per_s = 0.0 if peer.status is None else peer.estimator.rate
         peer.draw_interval_s = DRAW_INTERVAL_S
         if peer.status is not None and peer.status.max_key_count > 0 and peer.estimator.rate:
