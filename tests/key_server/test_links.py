@@ -82,16 +82,17 @@ def test_unknown_links_are_ignored_and_invalid_rates_refused():
         table.set_rates({(0, 1): -1})
 
 
-def test_shards_hold_only_the_links_of_hubs_in_equal_parts():
-    boundaries = compute_shard_boundaries(1000, 8, hub_count=64)
+@pytest.mark.parametrize("shard_by", [None, "higher_id"])
+def test_shards_hold_only_the_links_of_hubs_in_equal_parts(shard_by):
+    boundaries = compute_shard_boundaries(1000, 8, 64, shard_by)
     shard_links = []
     for first_id, end_id in zip(boundaries, [*boundaries[1:], None], strict=True):
-        links = LinkTable(KeySupply(hub_count=64), first_id, end_id)
+        links = LinkTable(KeySupply(hub_count=64, shard_by=shard_by), first_id, end_id)
         links.set_hospitals(range(1000))
         assert links.find_pools(64, [65, 999]).tolist() == [NO_POOL, NO_POOL]
         shard_links.append(links.get_links())
     expected_links = [(hub_id, peer_id) for hub_id in range(64) for peer_id in range(hub_id + 1, 1000)]
-    assert [link for links in shard_links for link in links] == expected_links
+    assert sorted(link for links in shard_links for link in links) == expected_links
     assert all(abs(len(links) - len(expected_links) / 8) < 1000 for links in shard_links)  # Within one hub.
 
 

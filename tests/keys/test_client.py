@@ -155,6 +155,7 @@ async def test_server_restart_between_calls_costs_no_draw(network):
 async def test_hospital_outside_the_hubs_has_links_to_the_hubs_only(tmp_path):
     async with start_key_network(tmp_path, hub_count=4) as network:
         assert sorted(await draw(network.create_client(7), range(12))) == [0, 1, 2, 3]
+        assert len(network.events.select(KeysDelivered)) == 1
         assert len(await draw(network.create_client(3), range(12))) == 11
 
 

@@ -157,7 +157,9 @@ class Federation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         """Needs a resolved federation."""
         if not self.key_servers:
             return ()
-        boundaries = compute_shard_boundaries(self.get_hospital_count(), len(self.key_servers), self.key.hub_count)
+        boundaries = compute_shard_boundaries(
+            self.get_hospital_count(), len(self.key_servers), self.key.hub_count, self.key.shard_by
+        )
         return tuple(
             KeyShard(key_server_id=index, first_hospital_id=boundaries[index], address=require_address(spec.address))
             for index, spec in enumerate(self.key_servers)
@@ -173,6 +175,7 @@ class Federation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
                 max_key_age_s=self.key.max_key_age_s,
                 devices=hospital.key_devices,
                 hub_count=self.key.hub_count,
+                shard_by=self.key.shard_by,
                 round_interval_s=self.rounds.interval_s,
                 parameter_count=(self.job or JobSpec()).parameter_count,
             )

@@ -3,7 +3,7 @@
 from bisect import bisect_right
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
@@ -12,6 +12,8 @@ from padsum.config.address import Address
 NodeId = Annotated[int, Meta(ge=0, le=65535)]
 Duration = Annotated[float, Meta(gt=0, le=365 * 86400)]
 HubCount = Annotated[int, Meta(ge=1, le=65535)]
+# The end of a link whose hospital ID selects the link's key server.
+ShardEnd = Literal["lower_id", "higher_id"]
 
 
 def has_link(hospital_id: int, peer_id: int, hub_count: int | None) -> bool:
@@ -32,6 +34,9 @@ class KeySupply(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     standard_only: bool = False
     # Only the links with an end whose hospital ID is below `hub_count` exist. None: all links.
     hub_count: HubCount | None = None
+    # None: "lower_id". `padsum init` sets "higher_id" with `hub_count`, so that a hospital outside the hubs needs one
+    # key server instead of all (journal/key-server-sharding.md).
+    shard_by: ShardEnd | None = None
 
     @property
     def max_key_age_s(self) -> float:
@@ -40,7 +45,7 @@ class KeySupply(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
 
 class KeyShard(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """A key server that holds the links whose lower hospital ID is in [first_hospital_id, next shard's first)."""
+    """A key server that holds the links whose `shard_by` end is in [first_hospital_id, next shard's first)."""
 
     key_server_id: NodeId
     first_hospital_id: NodeId
@@ -99,6 +104,7 @@ class KeySettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     devices: tuple[KeyDevice, ...] = ()
     # As in KeySupply. It applies to the devices too.
     hub_count: HubCount | None = None
+    shard_by: ShardEnd | None = None
     # The load against which `padsum doctor` and the status judge the devices. The interval also sizes the first
     # buffers of device key.
     round_interval_s: Annotated[float, Meta(ge=0)] = 180.0
@@ -123,7 +129,8 @@ class KeySettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
         """Return the endpoint at which `hospital_id` gets the key of its link to `peer_id`."""
         if (device := find_device(self.devices, peer_id)) is not None:
             return device
-        index = bisect_right(self.shards, min(hospital_id, peer_id), key=lambda shard: shard.first_hospital_id)
+        end_id = max(hospital_id, peer_id) if self.shard_by == "higher_id" else min(hospital_id, peer_id)
+        index = bisect_right(self.shards, end_id, key=lambda shard: shard.first_hospital_id)
         return KeyDevice(
             address=self.shards[index - 1].address,
             standard_only=self.standard_only,
@@ -148,7 +155,9 @@ class KeySettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
         return next(names, "key device")
 
 
-def compute_shard_boundaries(hospital_count: int, shard_count: int, hub_count: int | None = None) -> list[int]:
+def compute_shard_boundaries(
+    hospital_count: int, shard_count: int, hub_count: int | None = None, shard_by: ShardEnd | None = None
+) -> list[int]:
     """Return each shard's first hospital ID, so that the shards hold nearly equal link counts.
 
     The last shard has no upper end, so links of hospitals that join later need no new configuration.
@@ -157,11 +166,14 @@ def compute_shard_boundaries(hospital_count: int, shard_count: int, hub_count: i
         raise ValueError(f"key_server_count={shard_count} must be from 1 to hospital_count - 1 = {hospital_count - 1}")
     if hub_count is not None and shard_count > hub_count:
         raise ValueError(f"key_server_count={shard_count} must not exceed key.hub_count={hub_count}")
-    # Every link has its lower hospital ID below `end_id`.
-    end_id = min(hub_count or hospital_count, hospital_count - 1)
+    # Every link has its lower hospital ID below `lower_end_id`.
+    lower_end_id = min(hub_count or hospital_count, hospital_count - 1)
+    end_id = hospital_count if shard_by == "higher_id" else lower_end_id
 
     def count_links_below(hospital_id: int) -> int:
-        return hospital_id * (2 * hospital_count - hospital_id - 1) // 2
+        lower_count = min(hospital_id, lower_end_id)
+        higher_count = hospital_id if shard_by == "higher_id" else hospital_count
+        return lower_count * (2 * higher_count - lower_count - 1) // 2
 
     link_count = count_links_below(end_id)
     boundaries = [0]

@@ -192,7 +192,7 @@ class AggregatorConfig(NodeConfig, frozen=True, kw_only=True):
 
 
 class KeyServerConfig(NodeConfig, frozen=True, kw_only=True):
-    """Serves the links whose lower hospital ID is in [first_hospital_id, end_hospital_id); None has no upper end."""
+    """Serves the links whose `supply.shard_by` end is in [first_hospital_id, end_hospital_id); None: no upper end."""
 
     role = "key-server"
 

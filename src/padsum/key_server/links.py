@@ -39,7 +39,7 @@ class _Segment(NamedTuple):
 
 
 class LinkTable:
-    """The generators of the links whose lower hospital ID is in [first_hospital_id, end_hospital_id).
+    """The generators of the links whose `supply.shard_by` end is in [first_hospital_id, end_hospital_id).
 
     A link has one pool, or with `supply.standard_only` a pool per direction at half the rate. Not thread-safe.
     """
@@ -55,8 +55,7 @@ class LinkTable:
         self.supply = supply
         self.clock = clock
         self._first_hospital_id = first_hospital_id
-        end_ids = [end_id for end_id in (end_hospital_id, supply.hub_count) if end_id is not None]
-        self._end_hospital_id = min(end_ids, default=_ID_LIMIT)
+        self._end_hospital_id = _ID_LIMIT if end_hospital_id is None else end_hospital_id
         self._pools_per_link = 2 if supply.standard_only else 1
         # The sorted codes of the links, and the first pool of each. The last element is a sentinel for searches.
         self._link_codes = np.array([_ID_LIMIT**2], np.intp)
@@ -74,8 +73,12 @@ class LinkTable:
     def set_hospitals(self, hospital_ids: Iterable[int]) -> None:
         """Start empty pools for new links, and stop the links of hospitals that are not in `hospital_ids`."""
         member_ids = np.unique(np.fromiter(hospital_ids, np.intp))
-        lower_ids = member_ids[(member_ids >= self._first_hospital_id) & (member_ids < self._end_hospital_id), None]
-        link_codes = np.append((lower_ids * _ID_LIMIT + member_ids)[lower_ids < member_ids], _ID_LIMIT**2)
+        shard_ids = member_ids[(member_ids >= self._first_hospital_id) & (member_ids < self._end_hospital_id)]
+        lower_ids, higher_ids = (
+            (member_ids, shard_ids) if self.supply.shard_by == "higher_id" else (shard_ids, member_ids)
+        )
+        lower_ids = lower_ids[lower_ids < (self.supply.hub_count or _ID_LIMIT), None]
+        link_codes = np.append((lower_ids * _ID_LIMIT + higher_ids)[lower_ids < higher_ids], _ID_LIMIT**2)
 
         is_kept = np.isin(self._link_codes, link_codes)
         removed_pools = (self._first_pools[~is_kept, None] + np.arange(self._pools_per_link)).ravel()

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import msgspec
 from cryptography import x509
+from msgspec.structs import replace
 
 from padsum.config.federation import Federation
 from padsum.config.nodes import SIGNED_JOB_FILE_NAME
@@ -32,6 +33,8 @@ def provision_federation(
     output_directory = output_directory.resolve()
     complete_transaction(output_directory)
     _require_unused(output_directory)
+    if federation.key.hub_count is not None and federation.key.shard_by is None:
+        federation = replace(federation, key=replace(federation.key, shard_by="higher_id"))
     with PortAllocator() if port_allocator is None else nullcontext(port_allocator) as allocator:
         federation = resolve_federation(federation, allocator)
     is_new = not output_directory.exists()
