@@ -19,11 +19,11 @@ import psutil
 import uvloop
 
 from padsum.config.federation import Federation
-from padsum.config.keys import KeySupply
+from padsum.config.keys import KeySupply, has_link
 from padsum.config.nodes import load_hospital_config, load_key_server_config
 from padsum.key_server.daemon import run_key_server
 from padsum.keys.client import KeyClient
-from padsum.launcher.daemon import raise_open_file_limit
+from padsum.launcher.daemon import configure_allocator, raise_open_file_limit
 from padsum.operations.ports import PortAllocator
 from padsum.operations.provision import provision_federation
 
@@ -62,7 +62,8 @@ class Stopwatch:
 
 async def run_round(clients: list[KeyClient], round_id: int, arguments: argparse.Namespace, watch: Stopwatch) -> None:
     hospital_ids = range(len(clients))
-    holder_ids = hospital_ids[:: max(len(clients) // arguments.holders, 1)][: arguments.holders]
+    hub_ids = hospital_ids[: arguments.hubs]
+    holder_ids = hub_ids[:: max(len(hub_ids) // arguments.holders, 1)][: arguments.holders]
     size = arguments.pad_bytes
     drawn = await watch.measure_calls(
         "draw", [client.draw_pads(round_id, holder_ids, size, 30, 120) for client in clients]
@@ -74,7 +75,7 @@ async def run_round(clients: list[KeyClient], round_id: int, arguments: argparse
     fetched = await watch.measure_calls(
         "fetch", [clients[each].fetch_pads(round_id, ids, size) for each, ids in zip(holder_ids, key_ids, strict=True)]
     )
-    await watch.measure_calls("stock", [clients[each].get_stock(hospital_ids[each + 1 :], 30) for each in hospital_ids])
+    await watch.measure_calls("stock", [clients[each].get_stock(hospital_ids[each + 1 :], 30) for each in hub_ids])
     for holder_id, ids, copies in zip(holder_ids, key_ids, fetched, strict=True):
         for sender_id in ids:
             if bytes(copies[sender_id]._get_material()) != bytes(drawn[sender_id][holder_id]._get_material()):
@@ -87,7 +88,7 @@ async def measure_rounds(directory: Path, arguments: argparse.Namespace, servers
         config = load_hospital_config(directory / f"hospital-{hospital_id}")
         clients.append(KeyClient(hospital_id, config.keys, config.credentials, config.data_directory))
         clients[-1].set_roster(config.signed_roster)
-        peer_ids = [peer_id for peer_id in range(arguments.hospitals) if peer_id != hospital_id]
+        peer_ids = [key for key in range(arguments.hospitals) if has_link(hospital_id, key, arguments.hubs)]
         while not (await clients[-1].get_stock(peer_ids, 30))[0].all():
             await asyncio.sleep(0.5)
     await run_round(clients, 0, arguments, Stopwatch(servers))
@@ -109,12 +110,15 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--hospitals", type=int, default=40)
     parser.add_argument("--holders", type=int, default=40)
+    parser.add_argument("--hubs", type=int)
+    parser.add_argument("--shard-by", choices=("lower_id", "higher_id"))
     parser.add_argument("--key-servers", type=int, default=4)
     parser.add_argument("--pad-bytes", type=int, default=8192)
     parser.add_argument("--rounds", type=int, default=20)
     arguments = parser.parse_args()
     raise_open_file_limit()
-    supply = KeySupply(rate_bytes_per_s=1e6, initial_age_s=100)
+    configure_allocator()
+    supply = KeySupply(rate_bytes_per_s=1e6, initial_age_s=100, hub_count=arguments.hubs, shard_by=arguments.shard_by)
     federation = Federation(hospital_count=arguments.hospitals, key_server_count=arguments.key_servers, key=supply)
     with tempfile.TemporaryDirectory() as temporary_directory, PortAllocator() as allocator:
         directory = Path(temporary_directory) / "federation"
@@ -129,7 +133,7 @@ def main() -> None:
             uvloop.run(measure_rounds(directory, arguments, [psutil.Process(process.pid) for process in processes]))
         finally:
             for process in processes:
-                process.terminate()
+                process.kill()
                 process.join()
 
 
