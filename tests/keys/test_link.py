@@ -237,3 +237,14 @@ def test_lying_leader_cannot_cause_reuse_and_the_link_recovers(pair, seed):
             pass
     pair.fill_buffers()
     assert min(pair.get_stocks()) >= 320
+
+
+@pytest.mark.parametrize("side", [0, 1])
+def test_reconnection_of_either_end_repeats_a_lost_offer_without_a_timeout(pair, side):
+    pair.draw_keys(0, 5)
+    pair.exchange_messages(lambda payload: b"")
+    pair.exchange_messages()
+    assert pair.ends[0].get_stock_bytes(30, pair.now) == (0, 0)
+    pair.ends[side].handle_reconnection()
+    pair.exchange_messages()
+    assert [end.get_stock_bytes(30, pair.now) for end in pair.ends] == [(5 * KEY_BYTES, 0), (0, 5 * KEY_BYTES)]

@@ -1,0 +1,48 @@
+import numpy as np
+
+from padsum.masking.layout import Layout
+from padsum.scheduling.stock import LinkStock, StockTable
+
+NAN = float("nan")
+
+
+def report_links(table, stock_bytes, outgoing_bytes, drawn_round_id=0):
+    """Report the links 0-1, 0-2 and 0-3."""
+    stock = LinkStock(np.array(stock_bytes), np.full(3, 10.0), outgoing_bytes=np.array(outgoing_bytes))
+    table.record_report(0, [1, 2, 3], stock, 0.0, drawn_round_id, 3.0, 0)
+
+
+def count_pads(table, blocked_links=()):
+    """Return the whole pads of 100 bytes that hospital 0 can send to each peer, and that each peer can send to it."""
+    table.record_report(1, [2, 3], LinkStock(np.zeros(2), np.zeros(2)), 0.0, 0, 3.0, 0)
+    table.record_report(2, [3], LinkStock(np.zeros(1), np.zeros(1)), 0.0, 0, 3.0, 0)
+    network = table.build_network([0, 1, 2, 3], [], blocked_links, 0.0)
+    pad_counts = network.count_pads(network.stock_bytes, 100).astype(int)
+    return pad_counts[0, 1:].tolist(), pad_counts[1:, 0].tolist()
+
+
+def test_each_direction_of_a_split_link_has_only_its_own_key():
+    table = StockTable()
+    report_links(table, [390, 190, 190], [300, 90, NAN])
+    assert count_pads(table) == ([6, 0, 1], [0, 2, 1])
+    assert count_pads(table, [(0, 1)]) == ([0, 0, 1], [0, 2, 1])
+
+
+def test_reservation_debits_the_direction_of_its_sender_until_a_report_includes_the_draw():
+    table = StockTable()
+    report_links(table, [400, 400, 400], [200, 200, NAN])
+    table.reserve_round(1, Layout("graph", (0, 1, 2, 3), (0, 1, 2, 3), recipients={0: (1,), 2: (0,), 3: (0,)}), 100)
+    assert count_pads(table) == ([2, 4, 3], [4, 2, 3])
+    report_links(table, [400, 400, 400], [200, 200, NAN])
+    assert count_pads(table) == ([2, 4, 3], [4, 2, 3])
+    report_links(table, [400, 400, 400], [200, 200, NAN], drawn_round_id=1)
+    assert count_pads(table) == ([4, 4, 4], [4, 4, 4])
+
+
+def test_successor_gets_the_rates_but_no_stock_and_no_report():
+    table, successor = StockTable(), StockTable()
+    report_links(table, [400, 400, 400], [NAN] * 3)
+    successor.import_state(table.export_state(), 0.0)
+    network = successor.build_network([0, 1, 2, 3], [], (), 0.0)
+    assert (network.rates[1:, 0].tolist(), network.stock_bytes.any()) == ([10, 10, 10], False)
+    assert successor.select_reporting([0, 1], 0.0) == [1]
