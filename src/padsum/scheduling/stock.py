@@ -56,8 +56,7 @@ class _Reservation:
 
     def get_debits(self, hospital_id: int, peer_ids: Indexes) -> Floats:
         rows = self.has_pad[:, min(hospital_id, self.has_pad.shape[1] - 1)]
-        debits: Floats = rows.take(peer_ids, axis=1, mode="clip") * self.pad_bytes
-        return debits
+        return np.where(rows.take(peer_ids, axis=1, mode="clip"), self.pad_bytes, 0.0)
 
 
 class _ReportedLinks:
@@ -238,9 +237,10 @@ class StockTable:
             loss = links.decay_rates * (min(now - links.reported_at, self._max_report_age_s) + DRAW_DELAY_S)
             pools = np.maximum(links.pool_bytes - loss, 0)
             columns = positions.take(links.peer_ids, mode="clip")
-            link_values = pools[0] + pools[1], links.rates, links.capacity_bytes, 1, links.is_split
-            for matrix, link_value in zip(values, (*link_values, (pools[1] - pools[0]) * links.is_split), strict=False):
-                matrix[row, columns] = link_value
+            values[:3, row, columns] = pools[0] + pools[1], links.rates, links.capacity_bytes
+            values[3, row, columns] = 1
+            if has_split_link:
+                values[4:, row, columns] = links.is_split, (pools[1] - pools[0]) * links.is_split
         ends = np.concatenate([np.array(list(blocked_links), np.intp).reshape(-1, 2), self._list_failed_links()])
         rows, columns = np.sort(positions.take(ends, mode="clip"), axis=1).T
         rows, columns = rows[rows < hub_count], columns[rows < hub_count]
