@@ -3,7 +3,7 @@ import os
 import pytest
 
 from padsum.errors import PadsumError
-from padsum.storage import append_durably, lock_directory, write_durably
+from padsum.storage import append_durably, lock_directory, write_durably, write_verifiable_files
 
 
 def test_failed_write_keeps_the_old_content_and_no_temporary_file(tmp_path, monkeypatch):
@@ -39,3 +39,11 @@ def test_lock_is_exclusive_and_removes_the_files_of_a_crashed_write(tmp_path):
         assert (tmp_path / ".in-progress.tmp").exists()
     with lock_directory(tmp_path):
         assert not list(tmp_path.iterdir())
+
+
+def test_verifiable_files_are_private_and_replace_torn_ones(tmp_path):
+    (tmp_path / "torn").write_bytes(b"a longer, incomplete copy")
+    files = {tmp_path / "new": b"new", tmp_path / "empty": b"", tmp_path / "torn": b"whole"}
+    write_verifiable_files(files)
+    assert {path: path.read_bytes() for path in tmp_path.iterdir()} == files
+    assert {path.stat().st_mode & 0o777 for path in files} == {0o600}

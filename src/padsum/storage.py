@@ -1,11 +1,12 @@
 """Crash-safe file operations. Every write to a data directory goes through this module."""
 
+import ctypes
 import errno
 import fcntl
 import os
 import shutil
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -47,6 +48,32 @@ def write_durably(path: Path, data: bytes) -> None:
         Path(temporary_name).unlink(missing_ok=True)
         raise
     sync_directory(path.parent)
+
+
+def write_verifiable_files(files: Mapping[Path, bytes]) -> None:
+    """Durably write many owner-only files of one file system, with one syncfs(2) instead of two fsyncs each.
+
+    A crash can leave a new file incomplete, so its reader must verify it. An existing file is replaced atomically.
+    """
+    # syncfs reports the write errors since this descriptor was opened.
+    directory_descriptor = os.open(next(iter(files)).parent, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        for path, data in files.items():
+            try:
+                descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
+            except FileExistsError:
+                write_durably(path, data)
+                continue
+            try:
+                offset = 0
+                while offset < len(data):
+                    offset += os.write(descriptor, memoryview(data)[offset:])
+            finally:
+                os.close(descriptor)
+        if ctypes.CDLL(None, use_errno=True).syncfs(directory_descriptor) != 0:
+            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    finally:
+        os.close(directory_descriptor)
 
 
 def append_durably(path: Path, offset: int, data: bytes) -> None:

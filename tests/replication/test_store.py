@@ -1,3 +1,4 @@
+import asyncio
 import os
 
 import msgspec
@@ -6,7 +7,7 @@ import pytest
 from padsum.coordinator.round_log import RoundStore
 from padsum.protocol.log import JobChanged, TermStarted, VotersChanged, create_entry
 from padsum.protocol.signing import Signer, compute_digest, generate_signing_key
-from padsum.replication import segments
+from padsum.replication import segments, transfer
 from padsum.replication.errors import FormatVersionError, ReplicationError
 from padsum.replication.records import Ballot, Record
 from padsum.replication.segments import Versioned, encode_frame
@@ -125,3 +126,31 @@ async def test_read_after_close_succeeds_so_that_it_cannot_abort_a_restart(tmp_p
     async with RoundStore(tmp_path) as store:
         await append_entries(store, 3)
     assert await store.run_in_thread((tmp_path / "log").is_dir)
+
+
+async def test_copy_overlaps_its_requests_and_completes_shortened_replies(tmp_path, monkeypatch):
+    class CountingSource(LocalSource):
+        active_count = max_active_count = 0
+
+        async def call(self, request, reply_type):
+            self.active_count += 1
+            self.max_active_count = max(self.max_active_count, self.active_count)
+            await asyncio.sleep(0)
+            try:
+                return await super().call(request, reply_type)
+            finally:
+                self.active_count -= 1
+
+    monkeypatch.setattr(transfer, "BATCH_BLOB_BYTES", 2000)
+    models = [os.urandom(size_bytes) for size_bytes in [100] * 45 + [1500] * 12 + [50] * 30]
+    async with RoundStore(tmp_path / "source") as store, RoundStore(tmp_path / "target") as target:
+        for model in models:
+            record = build_record(store.head_state, body=JobChanged("running", compute_digest(model), True))
+            await store.append_records([record], {compute_digest(model): model})
+        source = CountingSource(store)
+
+        await copy_log(target, source, len(models), store.head_state.head_hash, None)
+
+        assert await target.read_records(1, 100) == await store.read_records(1, 100)
+        assert [await target.read_blob(compute_digest(model)) for model in models] == models
+        assert source.max_active_count > 1

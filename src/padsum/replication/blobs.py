@@ -7,6 +7,9 @@ from typing import Any
 
 from padsum.replication.disk import LOCAL_DISK, Disk
 
+# A commit has fewer blobs than this, so it never waits for a sync of the whole file system.
+MIN_BULK_FILE_COUNT = 8
+
 
 def has_digest(data: bytes, digest: bytes) -> bool:
     return hashlib.sha256(data).digest() == digest
@@ -30,7 +33,11 @@ class BlobFiles:
         files = {self.get_path(digest, is_transient=self._is_transient(entry)): data for entry, digest, data in items}
         for directory in dict.fromkeys(path.parent for path in files):
             self._disk.create_directory(directory)
-        list(self._disk.map_writes(lambda file: self._disk.write_durably(*file), list(files.items())))
+        if len(files) >= MIN_BULK_FILE_COUNT:
+            self._disk.write_verifiable_files(files)
+        else:
+            for path, data in files.items():
+                self._disk.write_durably(path, data)
 
     def read_blob(self, digest: bytes) -> bytes | None:
         """Return None if the blob is missing or corrupt."""

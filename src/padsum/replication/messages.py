@@ -6,9 +6,9 @@ from msgspec import Meta, Struct
 
 from padsum.replication.records import Ballot, EntryT, LogPosition, Record
 
-MAX_FETCHED_RECORD_COUNT = 256
+MAX_FETCHED_RECORD_COUNT = 512
 # A batch of records ends with the one that takes its blobs past this size.
-BATCH_BLOB_BYTES = 4 * 2**20
+BATCH_BLOB_BYTES = 16 * 2**20
 
 Index = Annotated[int, Meta(ge=1, le=10**12 - 1)]
 RecoveryBasis = Literal["quorum", "forced"]

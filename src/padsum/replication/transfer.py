@@ -22,8 +22,8 @@ from padsum.replication.messages import (
 from padsum.replication.records import LogPosition, Record, bind_entry_type
 from padsum.replication.store import AnyStore
 
-# Together they hold about 16 MiB, which fills a link of 1 Gbit/s up to a round trip of 130 ms.
-PREFETCHED_BATCH_COUNT = 8
+# Together they hold about 32 MiB, which fills a link of 1 Gbit/s up to a round trip of 200 ms.
+PREFETCHED_BATCH_COUNT = 4
 
 Reply = TypeVar("Reply")
 
