@@ -3,10 +3,12 @@ import pytest
 from padsum.bench import interceptor as interceptor_module
 from padsum.bench.interceptor import Interceptor
 from padsum.bench.scenario import Dropout, Scenario
+from padsum.masking.id_sets import pack_ids
 from padsum.masking.layout import Layout
 from padsum.masking.policy import Policy
 from padsum.masking.task import Task
 from padsum.protocol import messages, round_messages
+from padsum.protocol.invitations import Invitation
 from padsum.protocol.log import Entry, RoundClosed
 from padsum.protocol.plan import RoundPlan
 from padsum.transport.connection import ConnectionClosedError
@@ -31,16 +33,14 @@ def build_round(round_id, holder_ids=(0, 1)):
     """Return the messages of a round as (name, whether the hospital sends it, message)."""
     layout = Layout("striped", (0, 1), holder_ids)
     plan = RoundPlan(round_id, 1, 1, b"", Task("task", 1, 1), Policy(1, 11), layout, {}, 25.0)
-    own, other = (
-        round_messages.SignedManifest(round_messages.Manifest(b"", sender_id, (), (), b""), b"") for sender_id in (0, 1)
-    )
+    own, other = (round_messages.Manifests(round_id, (sender_id,), ((),), (b"",), b"", b"") for sender_id in (0, 1))
     entry = Entry(1, b"", 1, 0, 0.0, RoundClosed(round_id, b"", (0, 1), b""))
     steps = [
-        (False, round_messages.Open(plan)),
+        (False, round_messages.Open(plan, Invitation(b""))),
         (True, round_messages.Upload(round_id, own, b"")),
-        (False, round_messages.Manifests(round_id, (other,))),
-        (False, round_messages.Manifests(round_id, (own,))),
-        (True, round_messages.Acknowledge(round_id, (1,), (), ())),
+        (False, other),
+        (False, own),
+        (True, round_messages.Acknowledge(round_id, pack_ids([1]), (), ())),
         (False, round_messages.Close(round_id, entry)),
         (True, round_messages.Confirm(round_id, b"", True)),
         (False, round_messages.Unmask(round_id, {})),

@@ -12,7 +12,9 @@ from msgspec.structs import replace
 from padsum.config.nodes import load_hospital_config
 from padsum.hospital.daemon import run_hospital
 from padsum.learning.privacy import ledger
+from padsum.masking.id_sets import pack_ids
 from padsum.protocol import messages, round_messages
+from padsum.protocol.manifests import authenticate_manifest
 from padsum.transport.connection import ConnectionClosedError, connect
 from padsum.transport.framing import HEADER, PROTOCOL_VERSION
 from padsum.transport.tls import Identity, create_client_context
@@ -64,9 +66,8 @@ def replace_hospital(cluster, hospital_id, alter_message):
 def invent_key_ids(message, signer):
     if not isinstance(message, round_messages.Upload):
         return message
-    manifest = message.signed_manifest.manifest
-    manifest = replace(manifest, key_ids=tuple(os.urandom(16) for _ in manifest.key_ids))
-    return replace(message, signed_manifest=round_messages.SignedManifest(manifest, signer.sign("manifest", manifest)))
+    key_ids = tuple(os.urandom(16) for _ in message.manifest.key_ids)
+    return replace(message, manifest=replace(message.manifest, key_ids=key_ids))
 
 
 def truncate_upload(message, signer):
@@ -87,7 +88,7 @@ def zero_response(message, signer):
 def report_all_pads_corrupt(message, signer):
     if not isinstance(message, round_messages.Acknowledge):
         return message
-    return replace(message, verified_ids=(), corrupt_ids=message.verified_ids)
+    return replace(message, verified_ids=pack_ids(()), corrupt_ids=tuple(message.verified_ids))
 
 
 @pytest.mark.parametrize(
@@ -130,6 +131,17 @@ def test_broken_hospital_is_named_and_left_out(cluster, hospital_id, alter_messa
     included_round_ids = [item.hospitals[hospital_id].last_included_round_id for item in (status, later_status)]
     assert included_round_ids[0] == included_round_ids[1]
     assert not later_status.link_problems
+
+
+def test_hospital_that_authenticates_invented_key_ids_is_left_out(cluster, monkeypatch):
+    def authenticate_invented(manifest, *arguments):
+        key_ids = tuple(os.urandom(16) for _ in manifest.key_ids)
+        return authenticate_manifest(replace(manifest, key_ids=key_ids), *arguments)
+
+    monkeypatch.setattr("padsum.protocol.hospital.round.authenticate_manifest", authenticate_invented)
+    test_broken_hospital_is_named_and_left_out(
+        cluster, 9, lambda message, signer: message, "pads that it drew were missing or corrupt"
+    )
 
 
 def test_status_names_the_full_disk_of_a_hospital(cluster, monkeypatch):

@@ -13,8 +13,13 @@ from padsum.config.federation import parse_federation
 from padsum.config.nodes import load_coordinator_config, load_hospital_config
 from padsum.events import AuditRecord, MessageRefused
 from padsum.launcher.cluster import LocalCluster, list_daemon_names
+from padsum.masking.layout import build_scheme
 from padsum.masking.policy import Policy
-from padsum.protocol.round_messages import Acknowledge, Decline, Open, Response, SignedManifest
+from padsum.protocol.invitations import Invitation, build_nonce_tree
+from padsum.protocol.macs import Authenticator, get_mac
+from padsum.protocol.manifests import authenticate_manifest
+from padsum.protocol.round_messages import Acknowledge, Decline, Open, Reject, Response, Unmask
+from padsum.protocol.signing import compute_digest, encode_canonically
 from tests.support.cluster import build_federation_table
 from tests.support.lying_coordinator import LyingCoordinator
 from tests.support.waiting import wait_until_async
@@ -78,16 +83,47 @@ async def expect_refusals(coordinator, sites, hospital_ids, expected_reason):
         assert expected_reason in (sites.directory / "logs" / f"hospital-{hospital_id}.log").read_text()
 
 
-def sign_as_colluders(sites, plan, participant_ids):
-    signers = {key: load_hospital_config(sites.directory / f"hospital-{key}").load_signer() for key in COLLUDER_IDS}
-    return {key: signer.sign("list", (plan.plan_hash, participant_ids)) for key, signer in signers.items()}
+async def expect_invalid_parts(coordinator, sites, holder_ids, sender_ids):
+    """Each holder must report the senders, and give the reason in its audit log."""
+    for holder_id, acknowledgement in (await coordinator.receive(holder_ids, Acknowledge)).items():
+        assert set(acknowledgement.corrupt_ids) == set(sender_ids)
+        assert set(acknowledgement.verified_ids).isdisjoint(sender_ids)
+        reason = f"the manifest MAC is invalid for hospital_ids={sorted(sender_ids)}"
+        assert read_refusals(sites, holder_id)[-1] == MessageRefused("leader", coordinator.round_id, reason)
+
+
+async def expect_rejections(coordinator, holder_ids, sender_ids):
+    for holder_id, rejection in (await coordinator.receive(holder_ids, Reject)).items():
+        assert set(rejection.sender_ids) == set(sender_ids)
+        assert not coordinator.received[coordinator.round_id, holder_id, Response]
+
+
+def load_authenticator(sites, hospital_id, plan, claimed_id=None):
+    config = load_hospital_config(sites.directory / f"hospital-{hospital_id}")
+    claimed_id = hospital_id if claimed_id is None else claimed_id
+    return Authenticator(claimed_id, config.load_signer(), config.roster, plan.plan_hash)
+
+
+def forge_manifest(sites, plan, manifest):
+    """Return `manifest` with MACs from the key of colluder 0."""
+    authenticator = load_authenticator(sites, 0, plan, manifest.sender_id)
+    return authenticate_manifest(manifest, build_scheme(plan.layout, plan.task, plan.policy), authenticator)
+
+
+def confirm_as_colluders(sites, plan, participant_ids):
+    digest = compute_digest(encode_canonically(participant_ids))
+    authenticators = {key: load_authenticator(sites, key, plan) for key in COLLUDER_IDS}
+    return {
+        key: b"".join(authenticator.create_mac("list", holder_id, digest) for holder_id in plan.layout.holder_ids)
+        for key, authenticator in authenticators.items()
+    }
 
 
 @both_schemes
 async def test_honest_round_reveals_the_sum(coordinator, scheme):
     plan = coordinator.create_plan(scheme)
     await coordinator.distribute_pads(plan)
-    coordinator.send_signatures(ALL_IDS, await coordinator.collect_signatures(ALL_IDS, plan, ALL_IDS))
+    coordinator.send_confirmations(ALL_IDS, plan, await coordinator.collect_confirmations(ALL_IDS, plan, ALL_IDS))
     await coordinator.receive(ALL_IDS, Response)
     view, _ = coordinator.build_view(plan.round_id)
     assert view.count_visible_symbols(COLLUDER_IDS) > 0
@@ -96,30 +132,32 @@ async def test_honest_round_reveals_the_sum(coordinator, scheme):
 @both_schemes
 @pytest.mark.parametrize("first_count", [6, 7])
 async def test_split_lists_unmask_at_most_one_list(coordinator, sites, scheme, first_count):
-    """The colluders sign both lists. With 14 holders and T = 2, a list needs 9 signatures."""
+    """The colluders confirm both lists. With 14 holders and T = 2, a list needs 9 confirmations."""
     plan = coordinator.create_plan(scheme)
     await coordinator.distribute_pads(plan)
     first_ids, second_ids = HONEST_IDS[:first_count], HONEST_IDS[first_count:]
-    first = await coordinator.collect_signatures(first_ids, plan, ALL_IDS) | sign_as_colluders(sites, plan, ALL_IDS)
-    second = await coordinator.collect_signatures(second_ids, plan, WITHOUT_VICTIM_IDS)
-    second |= sign_as_colluders(sites, plan, WITHOUT_VICTIM_IDS)
+    first = await coordinator.collect_confirmations(first_ids, plan, ALL_IDS) | confirm_as_colluders(
+        sites, plan, ALL_IDS
+    )
+    second = await coordinator.collect_confirmations(second_ids, plan, WITHOUT_VICTIM_IDS)
+    second |= confirm_as_colluders(sites, plan, WITHOUT_VICTIM_IDS)
 
-    coordinator.send_signatures(first_ids, first)
+    coordinator.send_confirmations(first_ids, plan, first)
     if len(first) >= plan.confirmation_threshold:
         await coordinator.receive(first_ids, Response)
     else:
-        await expect_refusals(coordinator, sites, first_ids, "signature_count=8 is below confirmation_threshold=9")
-    coordinator.send_signatures(second_ids, second)
+        await expect_refusals(coordinator, sites, first_ids, "confirmation_count=8 is below confirmation_threshold=9")
+    coordinator.send_confirmations(second_ids, plan, second)
     await expect_refusals(coordinator, sites, second_ids, "is below confirmation_threshold=9")
-    coordinator.send_signatures(second_ids, first | second)
-    await expect_refusals(coordinator, sites, second_ids, "the list signature of hospital_id=")
+    coordinator.send_confirmations(second_ids, plan, first | second)
+    await expect_rejections(coordinator, second_ids, first_ids)
 
 
 @both_schemes
 async def test_second_list_is_refused(coordinator, sites, scheme):
     plan = coordinator.create_plan(scheme)
     await coordinator.distribute_pads(plan)
-    coordinator.send_signatures(ALL_IDS, await coordinator.collect_signatures(ALL_IDS, plan, ALL_IDS))
+    coordinator.send_confirmations(ALL_IDS, plan, await coordinator.collect_confirmations(ALL_IDS, plan, ALL_IDS))
     await coordinator.receive(ALL_IDS, Response)
     coordinator.send_list(ALL_IDS, plan, WITHOUT_VICTIM_IDS)
     await expect_refusals(coordinator, sites, ALL_IDS, "already confirmed another list")
@@ -131,9 +169,11 @@ async def test_split_plans_are_refused(coordinator, sites, scheme):
     victim_plan = coordinator.create_plan(scheme, holder_ids=ALL_IDS[::-1])
     manifests = await coordinator.collect_manifests(plan, WITHOUT_VICTIM_IDS)
     victim_manifests = await coordinator.collect_manifests(victim_plan, [VICTIM_ID])
-    coordinator.send_manifests(ALL_IDS, manifests | victim_manifests)
-    await expect_refusals(coordinator, sites, ALL_IDS, "belongs to another plan")
-    coordinator.send([VICTIM_ID], Open(plan))
+    coordinator.send_manifests(WITHOUT_VICTIM_IDS, victim_plan, victim_manifests)
+    await expect_invalid_parts(coordinator, sites, WITHOUT_VICTIM_IDS, [VICTIM_ID])
+    coordinator.send_manifests([VICTIM_ID], plan, manifests)
+    await expect_invalid_parts(coordinator, sites, [VICTIM_ID], WITHOUT_VICTIM_IDS)
+    coordinator.send_plan([VICTIM_ID], plan)
     await expect_refusals(coordinator, sites, [VICTIM_ID], "does not exceed the last round_id")
 
 
@@ -143,7 +183,7 @@ async def test_split_plans_are_refused(coordinator, sites, scheme):
     [(Policy(1, 12), "collusion_threshold=1 is below"), (Policy(2, 10), "min_participants=10 is below")],
 )
 async def test_lowered_policy_is_refused(coordinator, sites, scheme, policy, expected_reason):
-    coordinator.send(ALL_IDS, Open(replace(coordinator.create_plan(scheme), policy=policy)))
+    coordinator.send_plan(ALL_IDS, replace(coordinator.create_plan(scheme), policy=policy))
     await expect_refusals(coordinator, sites, ALL_IDS, expected_reason)
 
 
@@ -153,7 +193,7 @@ async def test_lowered_policy_is_refused(coordinator, sites, scheme, policy, exp
     [
         (ALL_IDS[:9], "participant_count=9 is below min_participants=12"),
         ((*ALL_IDS[:9], 8, 8, 8), "not sorted and distinct"),
-        ((*ALL_IDS[:9], 100, 101, 102), "hospital_ids=[100, 101, 102] are listed without a signed manifest"),
+        ((*ALL_IDS[:9], 100, 101, 102), "hospital_ids=[100, 101, 102] are listed without an authentic manifest"),
     ],
 )
 async def test_short_list_is_refused(coordinator, sites, scheme, participant_ids, expected_reason):
@@ -161,34 +201,82 @@ async def test_short_list_is_refused(coordinator, sites, scheme, participant_ids
     await coordinator.distribute_pads(plan)
     coordinator.send_list(ALL_IDS, plan, participant_ids)
     await expect_refusals(coordinator, sites, ALL_IDS, expected_reason)
-    coordinator.send_signatures(ALL_IDS, {})
+    coordinator.send_confirmations(ALL_IDS, plan, {})
     await expect_refusals(coordinator, sites, ALL_IDS, "confirmed no list")
 
 
 @both_schemes
 async def test_invented_participants_are_refused(coordinator, sites, scheme):
-    coordinator.send(ALL_IDS, Open(coordinator.create_plan(scheme, contributor_ids=(*ALL_IDS, 99))))
+    coordinator.send_plan(ALL_IDS, coordinator.create_plan(scheme, contributor_ids=(*ALL_IDS, 99)))
     await expect_refusals(coordinator, sites, ALL_IDS, "hospital_ids=[99] are not in roster")
 
-    manifests = await coordinator.collect_manifests(coordinator.create_plan(scheme), WITHOUT_VICTIM_IDS)
-    forged = replace(manifests[0].manifest, sender_id=VICTIM_ID)
-    manifests[VICTIM_ID] = SignedManifest(forged, coordinator.signer.sign("manifest", forged))
-    coordinator.send_manifests(WITHOUT_VICTIM_IDS, manifests)
-    await expect_refusals(coordinator, sites, WITHOUT_VICTIM_IDS, "manifest signature of hospital_id=5 is invalid")
+    plan = coordinator.create_plan(scheme)
+    manifests = await coordinator.collect_manifests(plan, WITHOUT_VICTIM_IDS)
+    pad_count = len(build_scheme(plan.layout, plan.task, plan.policy).get_recipient_ids(VICTIM_ID, ()))
+    source = manifests[0]
+    tags = source.tags[: len(source.tags) // len(source.key_ids) * pad_count]
+    forged = replace(source, sender_id=VICTIM_ID, key_ids=source.key_ids[:pad_count], tags=tags)
+    coordinator.send_manifests(WITHOUT_VICTIM_IDS, plan, manifests | {VICTIM_ID: forge_manifest(sites, plan, forged)})
+    await expect_invalid_parts(coordinator, sites, WITHOUT_VICTIM_IDS, [VICTIM_ID])
+    coordinator.send_list(WITHOUT_VICTIM_IDS, plan, ALL_IDS)
+    await expect_refusals(coordinator, sites, WITHOUT_VICTIM_IDS, "[5] are listed without an authentic manifest")
 
 
 @both_schemes
-async def test_swapped_and_replayed_key_ids_are_refused(coordinator, sites, scheme):
+async def test_altered_and_replayed_parts_are_refused(coordinator, sites, scheme):
     old_manifests = await coordinator.collect_manifests(coordinator.create_plan(scheme))
     await coordinator.start_round()
-    manifests = await coordinator.collect_manifests(coordinator.create_plan(scheme))
-    signed = manifests[VICTIM_ID]
-    for key_ids in (signed.manifest.key_ids[::-1], old_manifests[VICTIM_ID].manifest.key_ids):
-        altered = replace(signed, manifest=replace(signed.manifest, key_ids=key_ids))
-        coordinator.send_manifests(ALL_IDS, manifests | {VICTIM_ID: altered})
-        await expect_refusals(coordinator, sites, ALL_IDS, "manifest signature of hospital_id=5 is invalid")
-    coordinator.send_manifests(ALL_IDS, manifests | {VICTIM_ID: old_manifests[VICTIM_ID]})
-    await expect_refusals(coordinator, sites, ALL_IDS, "belongs to another plan")
+    plan = coordinator.create_plan(scheme)
+    manifest, old_manifest = (await coordinator.collect_manifests(plan))[VICTIM_ID], old_manifests[VICTIM_ID]
+    holder_ids = (6, 7, 13)
+    for altered in (
+        replace(manifest, key_ids=manifest.key_ids[1:] + manifest.key_ids[:1]),
+        replace(manifest, key_ids=old_manifest.key_ids),
+        replace(manifest, tags=old_manifest.tags),
+        old_manifest,
+    ):
+        coordinator.send_manifests(holder_ids, plan, {VICTIM_ID: altered})
+        await expect_invalid_parts(coordinator, sites, holder_ids, [VICTIM_ID])
+    parts = coordinator.split_manifests(holder_ids, plan, {VICTIM_ID: manifest})
+    for message in (parts[7], replace(parts[6], skips=((8,),)), replace(parts[6], key_ids=(b"",))):
+        coordinator.send([6], message)
+        await expect_invalid_parts(coordinator, sites, [6], [VICTIM_ID])
+
+
+async def test_reflected_manifest_is_refused(coordinator, sites):
+    """The victim is shown its own part for hospital 6 as hospital 6's part for the victim, under the same key."""
+    plan = coordinator.create_plan("striped")
+    manifests = await coordinator.collect_manifests(plan, [VICTIM_ID])
+    coordinator.send([VICTIM_ID], replace(coordinator.split_manifests([6], plan, manifests)[6], sender_ids=(6,)))
+    await expect_invalid_parts(coordinator, sites, [VICTIM_ID], [6])
+
+
+@both_schemes
+async def test_reflected_confirmations_are_no_quorum(coordinator, sites, scheme):
+    plan = coordinator.create_plan(scheme)
+    await coordinator.distribute_pads(plan)
+    [own_macs] = (await coordinator.collect_confirmations([VICTIM_ID], plan, ALL_IDS)).values()
+    coordinator.send([VICTIM_ID], Unmask(plan.round_id, {key: get_mac(own_macs, key) for key in ALL_IDS}))
+    await expect_rejections(coordinator, [VICTIM_ID], WITHOUT_VICTIM_IDS)
+
+
+async def test_manifest_macs_are_no_confirmations(coordinator, sites):
+    plan = coordinator.create_plan("striped")
+    manifests = await coordinator.collect_manifests(plan)
+    coordinator.send_manifests([VICTIM_ID], plan, manifests)
+    await coordinator.collect_confirmations([VICTIM_ID], plan, ALL_IDS)
+    coordinator.send_confirmations([VICTIM_ID], plan, {key: manifest.macs for key, manifest in manifests.items()})
+    await expect_rejections(coordinator, [VICTIM_ID], ALL_IDS)
+
+
+async def test_nonce_in_another_leaf_is_refused(coordinator, sites):
+    """Each tree has another copy's nonce in the victim's leaf, and the victim's at another index or depth."""
+    plan, nonce = coordinator.create_plan("striped"), coordinator.boot_nonces[VICTIM_ID]
+    for index, depth in [(15, 4), (VICTIM_ID + 16, 5)]:
+        root, proofs = build_nonce_tree(coordinator.boot_nonces | {VICTIM_ID: bytes(16), index: nonce}, depth)
+        for proof in (proofs[index], proofs[VICTIM_ID], proofs[index][:-32], b""):
+            coordinator.send([VICTIM_ID], Open(replace(plan, nonce_root=root), Invitation(proof)))
+            await expect_refusals(coordinator, sites, [VICTIM_ID], "does not have this process's boot nonce")
 
 
 async def test_key_ids_that_a_colluder_replays_yield_no_pad(coordinator, sites):
@@ -196,11 +284,28 @@ async def test_key_ids_that_a_colluder_replays_yield_no_pad(coordinator, sites):
     await coordinator.start_round()
     plan = coordinator.create_plan("striped")
     manifests = await coordinator.collect_manifests(plan)
-    replayed = replace(old_manifests[0].manifest, plan_hash=plan.plan_hash)
-    signer = load_hospital_config(sites.directory / "hospital-0").load_signer()
-    coordinator.send_manifests(HONEST_IDS, manifests | {0: SignedManifest(replayed, signer.sign("manifest", replayed))})
+    coordinator.send_manifests(HONEST_IDS, plan, manifests | {0: forge_manifest(sites, plan, old_manifests[0])})
     for acknowledgement in (await coordinator.receive(HONEST_IDS, Acknowledge)).values():
         assert acknowledgement.missing_ids == (0,)
+
+
+async def test_colluder_that_hides_its_skips_from_some_holders_leaks_nothing(coordinator, sites):
+    """Hospital 0 tells half of the holders that it has skipped them. Only the others accept it as a spanning group."""
+    plan = coordinator.create_plan("striped", skip_limit=1)
+    manifests = await coordinator.collect_manifests(plan)
+    own, skipped_ids, other_ids = manifests[0], ALL_IDS[7:], ALL_IDS[:7]
+    tag_size = len(own.tags) // len(own.key_ids)
+    for holder_id in skipped_ids:
+        claim = replace(own, skipped_ids=(holder_id,), key_ids=own.key_ids[1:], tags=own.tags[tag_size:])
+        coordinator.send_manifests([holder_id], plan, manifests | {0: forge_manifest(sites, plan, claim)})
+    coordinator.send_manifests(other_ids, plan, manifests)
+    await coordinator.receive(ALL_IDS, Acknowledge)
+    confirmations = await coordinator.collect_confirmations(other_ids, plan, ALL_IDS, ((0,), (1,), (2,)))
+    coordinator.send_list(skipped_ids, plan, ALL_IDS, ((0,), (1,), (2,)))
+    await expect_refusals(coordinator, sites, skipped_ids, "is not spanning")
+    confirmations |= await coordinator.collect_confirmations(skipped_ids, plan, ALL_IDS, ((1,), (2,), (3,)))
+    coordinator.send_confirmations(ALL_IDS, plan, confirmations)
+    await coordinator.receive(ALL_IDS, Response)
 
 
 async def test_false_spanning_groups_are_refused(coordinator, sites):
@@ -219,15 +324,15 @@ async def test_false_spanning_groups_are_refused(coordinator, sites):
 async def test_spanning_groups_unmask_a_list_in_which_everyone_skips(coordinator):
     plan = coordinator.create_plan("striped", skip_limit=2, skips={key: (ALL_IDS[key - 1],) for key in ALL_IDS})
     await coordinator.distribute_pads(plan)
-    signatures = await coordinator.collect_signatures(ALL_IDS, plan, ALL_IDS, groups=((0, 1), (2, 3), (4, 5)))
-    coordinator.send_signatures(ALL_IDS, signatures)
+    confirmations = await coordinator.collect_confirmations(ALL_IDS, plan, ALL_IDS, groups=((0, 1), (2, 3), (4, 5)))
+    coordinator.send_confirmations(ALL_IDS, plan, confirmations)
     await coordinator.receive(ALL_IDS, Response)
     view, _ = coordinator.build_view(plan.round_id)
     assert view.count_visible_symbols(COLLUDER_IDS) > 0
 
 
 async def test_skips_above_the_limit_are_refused(coordinator, sites):
-    coordinator.send([VICTIM_ID], Open(coordinator.create_plan("striped", skip_limit=1, skips={VICTIM_ID: (6, 7)})))
+    coordinator.send_plan([VICTIM_ID], coordinator.create_plan("striped", skip_limit=1, skips={VICTIM_ID: (6, 7)}))
     await expect_refusals(coordinator, sites, [VICTIM_ID], "skip_limit=1")
 
 
@@ -241,21 +346,21 @@ async def test_graph_that_the_colluders_can_cut_is_refused(coordinator, sites):
 
 @both_schemes
 async def test_duplicate_holders_are_refused(coordinator, sites, scheme):
-    coordinator.send(ALL_IDS, Open(coordinator.create_plan(scheme, holder_ids=(*ALL_IDS, 0, 0, 1, 1))))
+    coordinator.send_plan(ALL_IDS, coordinator.create_plan(scheme, holder_ids=(*ALL_IDS, 0, 0, 1, 1)))
     await expect_refusals(coordinator, sites, ALL_IDS, "contains a duplicate")
 
 
 @both_schemes
-async def test_restarted_holder_signs_no_second_list(coordinator, sites, scheme):
+async def test_restarted_holder_confirms_no_second_list(coordinator, sites, scheme):
     plan = coordinator.create_plan(scheme)
     await coordinator.distribute_pads(plan)
-    await coordinator.collect_signatures(ALL_IDS, plan, ALL_IDS)
+    await coordinator.collect_confirmations(ALL_IDS, plan, ALL_IDS)
     holder_id, node = 7, sites.nodes["hospital-7"]
     node.kill()
     del coordinator.statuses[holder_id]
     node.start()
     await wait_until_async(lambda: holder_id in coordinator.statuses)
-    coordinator.send([holder_id], Open(plan))
+    coordinator.send_plan([holder_id], plan)
     await expect_refusals(coordinator, sites, [holder_id], "does not have this process's boot nonce")
     coordinator.send_list([holder_id], plan, WITHOUT_VICTIM_IDS)
     await expect_refusals(coordinator, sites, [holder_id], "is not active at this hospital")
@@ -266,7 +371,7 @@ async def test_old_model_is_refused(coordinator, sites, scheme):
     old_version, old_model = coordinator.version, coordinator.model
     coordinator.install_model(coordinator.create_step(1)[1])
     await coordinator.start_round()
-    coordinator.send(ALL_IDS, Open(replace(coordinator.create_plan(scheme), model_digest=old_model.digest)))
+    coordinator.send_plan(ALL_IDS, replace(coordinator.create_plan(scheme), model_digest=old_model.digest))
     await expect_refusals(coordinator, sites, ALL_IDS, "is not this hospital's current one")
 
     refusal_count = len(read_refusals(sites, VICTIM_ID))
@@ -292,11 +397,11 @@ async def test_different_model_for_one_hospital_is_refused(coordinator, sites, s
     )
     coordinator.round_id += 1
     plan = coordinator.create_plan(scheme)
-    coordinator.send([VICTIM_ID], Open(plan))
+    coordinator.send_plan([VICTIM_ID], plan)
     await expect_refusals(coordinator, sites, [VICTIM_ID], "is not this hospital's current one")
 
     manifests = await coordinator.collect_manifests(plan, WITHOUT_VICTIM_IDS)
     manifests |= await coordinator.collect_manifests(replace(plan, model_digest=victim_model.digest), [VICTIM_ID])
-    coordinator.send_manifests(ALL_IDS, manifests)
-    await expect_refusals(coordinator, sites, ALL_IDS, "belongs to another plan")
+    coordinator.send_manifests(WITHOUT_VICTIM_IDS, plan, manifests)
+    await expect_invalid_parts(coordinator, sites, WITHOUT_VICTIM_IDS, [VICTIM_ID])
     coordinator.install_model(model)

@@ -55,6 +55,7 @@ class Script:
         self.now = 0.0
         self.settings = RoundSettings(**{"interval_s": 0.0} | settings)
         self.is_delayed = lambda hospital_id, item: False
+        self.alter_message = lambda hospital_id, message: message
         # The hospitals from which bytes of an incomplete message arrive.
         self.sending_ids = set()
         self.connected_ids = set(range(HOSPITAL_COUNT))
@@ -117,6 +118,9 @@ class Script:
 
     def get_bodies(self, body_type):
         return {entry.body.round_id: entry.body for entry in self.entries if isinstance(entry.body, body_type)}
+
+    def get_in_transit(self, hospital_id, message_type):
+        return [item for key, item in self._in_transit if key == hospital_id and isinstance(item, message_type)]
 
     def get_events(self, event_type):
         return [event for event in self.events if isinstance(event, event_type)]
@@ -183,7 +187,7 @@ class Script:
         for effect in pending_effects:
             match effect:
                 case effects.Send(message):
-                    self._in_transit.append((hospital_id, message))
+                    self._in_transit.append((hospital_id, self.alter_message(hospital_id, message)))
                 case effects.Record(event):
                     self.events.append(event)
                 case effects.RecordUpdate(round_id, vector):

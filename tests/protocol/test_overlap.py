@@ -97,15 +97,15 @@ def test_hospital_gives_one_update_to_one_of_many_plans_and_bounds_its_rounds():
     script = Script()
     script.delay_messages(Open)
     script.run_until(lambda: script.leader.rounds)
-    hospital, plan = script.hospitals[0], script.leader.rounds[1].plan
+    hospital, [message] = script.hospitals[0], script.get_in_transit(0, Open)
     for round_id in range(1, 4):
-        hospital.handle_message(0, Open(replace(plan, round_id=round_id)))
+        hospital.handle_message(0, replace(message, plan=replace(message.plan, round_id=round_id)))
     effects = hospital.poll()
     assert [effect.round_id for effect in effects if isinstance(effect, DrawPads)] == [1]
     sent_messages = [effect.message for effect in effects if isinstance(effect, Send)]
     assert [message.round_id for message in sent_messages if isinstance(message, Decline)] == [2, 3]
     for round_id in range(4, 10):
-        hospital.handle_message(0, Open(replace(plan, round_id=round_id)))
+        hospital.handle_message(0, replace(message, plan=replace(message.plan, round_id=round_id)))
     script.disconnect_hospital(0)
     script.connect_hospital(0)
     script.run_for(0.1)

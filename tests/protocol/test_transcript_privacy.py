@@ -17,9 +17,11 @@ from padsum.masking.task import Task, Width
 from padsum.protocol.hospital.effects import Send
 from padsum.protocol.hospital.round import HospitalRound
 from padsum.protocol.log import Entry, RoundClosed
+from padsum.protocol.macs import Authenticator, get_mac
+from padsum.protocol.manifests import authenticate_manifest, split_manifests
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.roster import Member, Roster
-from padsum.protocol.round_messages import Close, Manifests, Response, SignedManifest, Unmask, Upload
+from padsum.protocol.round_messages import Close, Response, Unmask, Upload
 from padsum.protocol.signing import Signer
 from tests.masking.rank import compute_rank
 
@@ -35,13 +37,13 @@ EXTRA_RUN_COUNT = 10
 def create_plan(layout):
     policy = Policy(1, 10)
     force_setattr(policy, "min_participants", len(PARTICIPANT_IDS))
-    return RoundPlan(1, 1, 1, b"", TASK, policy, layout, {}, 10.0)
+    return RoundPlan(1, 1, 1, b"", TASK, policy, layout, b"", 10.0)
 
 
 def run_round(plan, groups, updates, keys, alter_manifest):
     """Return (hospital ID, message) pairs. `keys` is by (sender ID, recipient ID), which is also the key ID."""
     rounds = [HospitalRound(key, plan, ROSTER, SIGNERS[key], lambda: 0.0) for key in HOSPITAL_IDS]
-    transcript, signatures = [], {}
+    scheme, transcript, confirmations = build_scheme(plan.layout, TASK, plan.policy), [], {}
 
     def record_messages(hospital_id, effects):
         transcript.extend((hospital_id, effect.message) for effect in effects if isinstance(effect, Send))
@@ -50,31 +52,37 @@ def run_round(plan, groups, updates, keys, alter_manifest):
         return Pad(bytes(link) + bytes(14), bytearray(keys[tuple(link)]), 1.0)
 
     for key, round_ in enumerate(rounds):
-        pads = {peer_id: create_pad((key, peer_id)) for peer_id in round_.request_pads().peer_ids}
+        pads = {
+            peer_id: create_pad((key, peer_id))
+            for peer_id in round_.request_pads(plan.layout.skips.get(key, ())).peer_ids
+        }
         record_messages(key, round_.mask_update(updates[key], pads, round_.select_skips(pads)))
-    manifests = [upload.signed_manifest for _, upload in transcript]
+    manifests = [upload.manifest for _, upload in transcript]
     close = Close(1, Entry(1, b"", 1, 0, 0.0, RoundClosed(1, plan.plan_hash, PARTICIPANT_IDS, b"")), groups)
     for key in plan.layout.holder_ids:
-        [request] = rounds[key].handle_manifests(Manifests(1, (alter_manifest(key, manifests), *manifests[1:])))
+        colluder = Authenticator(0, SIGNERS[0], ROSTER, plan.plan_hash)
+        shown = [authenticate_manifest(alter_manifest(key, manifests), scheme, colluder), *manifests[1:]]
+        [request] = rounds[key].handle_manifests(split_manifests(1, shown, scheme, [key])[key])
         pads = {sender_id: create_pad(key_id[:2]) for sender_id, key_id in request.key_ids_by_peer.items()}
         record_messages(key, [*rounds[key].handle_fetched_pads(request, pads), *rounds[key].confirm_list(close)])
-        signatures[key] = transcript[-1][1].signature
-    for key in plan.layout.holder_ids:
-        record_messages(key, rounds[key].handle_unmask(Unmask(1, signatures)))
+        confirmations[key] = transcript[-1][1].macs
+    for index, key in enumerate(plan.layout.holder_ids):
+        macs = {sender_id: get_mac(item, index) for sender_id, item in confirmations.items()}
+        record_messages(key, rounds[key].handle_unmask(Unmask(1, macs)))
     responder_ids = {key for key, message in transcript if isinstance(message, Response)}
     assert responder_ids == get_responder_ids(plan.layout, PARTICIPANT_IDS)
     return transcript
 
 
 def split_transcript(coder, transcript):
-    """Return the symbols of each segment, and the messages without them. A signature is a function of its manifest."""
+    """Return the symbols of each segment, and the messages without them. MACs are a function of their manifest."""
     parts, remainders = [], []
     for hospital_id, message in transcript:
         if isinstance(message, Upload):
-            manifest = message.signed_manifest.manifest
+            manifest = message.manifest
             row_count = len(coder.scheme.get_upload_rows(hospital_id, manifest.skipped_ids))
             parts += [coder.decode_rows(message.payload, row_count), coder._decode_tags(manifest.tags)]
-            remainders.append(replace(message, payload=b"", signed_manifest=replace(manifest, tags=b"")))
+            remainders.append(replace(message, payload=b"", manifest=replace(manifest, tags=b"", macs=b"")))
         elif isinstance(message, Response):
             parts.append(coder.decode_rows(message.payload, 1))
             remainders.append(replace(message, payload=b""))
@@ -138,15 +146,29 @@ def test_transcript_reveals_exactly_the_honest_sum(layout, groups):
         assert get_leaks(colluder_id) == [(TASK.length, 0)] * 2
 
 
+def test_colluder_that_gives_each_holder_another_part_learns_only_the_honest_sum():
+    """Colluder 0 claims other skips to each holder. Holder 3 is told that it is skipped itself."""
+
+    def claim_skip(holder_id, manifests):
+        own, skipped_id = manifests[0], {0: 1, 1: 2, 2: 4, 3: 3, 4: 1}[holder_id]
+        tag_size, index = len(own.tags) // len(own.key_ids), skipped_id - 1
+        key_ids = own.key_ids[:index] + own.key_ids[index + 1 :]
+        tags = own.tags[: index * tag_size] + own.tags[(index + 1) * tag_size :]
+        return replace(own, skipped_ids=(skipped_id,), key_ids=key_ids, tags=tags)
+
+    layout = Layout("striped", HOSPITAL_IDS, HOSPITAL_IDS, spare_count=1, skip_limit=1)
+    assert measure_leaks(layout, ((1,), (2,)), claim_skip)(0) == [(TASK.length, 0)] * 2
+
+
 def test_key_source_that_does_not_authenticate_the_sender_leaks():
     """Colluder 0 shows holder 3 the key ID and the tag of the pad that the unlisted hospital 4 drew for it."""
 
     def copy_last_pad(holder_id, manifests):
-        own, victim = manifests[0].manifest, manifests[4].manifest
+        own, victim = manifests[0], manifests[4]
         tag_size = len(own.tags) // len(own.key_ids)
         key_ids, tags = own.key_ids[:-1] + victim.key_ids[-1:], own.tags[:-tag_size] + victim.tags[-tag_size:]
         forged = replace(own, key_ids=key_ids, tags=tags)
-        return SignedManifest(forged, SIGNERS[0].sign("manifest", forged)) if holder_id == 3 else manifests[0]
+        return forged if holder_id == 3 else manifests[0]
 
     layout = Layout("striped", HOSPITAL_IDS, PARTICIPANT_IDS, spare_count=2)
     assert measure_leaks(layout, ((1,), (2,)), copy_last_pad)(0) == [(2 * TASK.length, TASK.length)] * 2

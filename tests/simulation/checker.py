@@ -178,7 +178,7 @@ class Checker:
             return
         round_.uploads[hospital_id], round_.updates[hospital_id] = upload, self._memories[process].updates[-1]
         self._check_mask(upload["payload"], label)
-        key_ids = upload["signed_manifest"][0][3]
+        key_ids = upload["manifest"][3]
         if not self.require(all(key_id in self._keys for key_id in key_ids), "P7", f"{label} has a pad from no link"):
             return
         self._check_use(process, round_id, key_ids, label)
@@ -189,9 +189,9 @@ class Checker:
 
     def _check_list(self, body):
         round_ = self.rounds[body["round_id"]]
-        is_unique = round_.participant_ids in (None, body["participant_ids"])
+        is_unique = round_.participant_ids in (None, read_ids(body["participant_ids"]))
         self.require(is_unique, "P1", f"round_id={body['round_id']} has two participant lists")
-        round_.participant_ids = body["participant_ids"]
+        round_.participant_ids = read_ids(body["participant_ids"])
 
     def _check_response(self, process, response):
         holder_id, round_id = process.machine.node_id, response["round_id"]
@@ -226,7 +226,9 @@ class Checker:
                 for key, ids in recipients.items()
             }
             task = msgspec.convert(round_.plan["task"], Task)
-            vector_format = choose_vector_format(task, len(layout["contributor_ids"]), len(layout["holder_ids"]))
+            vector_format = choose_vector_format(
+                task, len(read_ids(layout["contributor_ids"])), len(layout["holder_ids"])
+            )
             return (
                 len(round_.groups) > self._threshold
                 and len(listed_ids.intersection(member_ids)) == len(member_ids)
@@ -251,7 +253,7 @@ class Checker:
         return True
 
     def _get_recipient_ids(self, upload):
-        return {self._keys[key_id].recipient_id for key_id in upload["signed_manifest"][0][3]}
+        return {self._keys[key_id].recipient_id for key_id in upload["manifest"][3]}
 
     def _check_mask(self, payload, label):
         self.require(bytes(MIN_RANDOM_PAYLOAD_BYTES) not in payload, "P1", f"{label} is not masked")
@@ -310,7 +312,7 @@ class Checker:
         if self.require(is_majority, "P3", f"round_id={round_id} is published with copy_count={copy_count}"):
             self.saved_rounds[round_id], self.aggregates[round_id] = body, aggregate
             self._saved_terms[round_id] = entry["term"]
-            self._check_sum(round_id, body["participant_ids"], parse_aggregate(aggregate).tolist())
+            self._check_sum(round_id, read_ids(body["participant_ids"]), parse_aggregate(aggregate).tolist())
 
     def _check_sum(self, round_id, participant_ids, values):
         updates = self.rounds[round_id].updates
@@ -319,6 +321,11 @@ class Checker:
             list(values) == expected_values, "P5", f"round_id={round_id} has {values}; expected {expected_values}"
         )
         self.require(len(set(participant_ids)) >= MIN_SUM_SIZE, "P6", f"round_id={round_id} lists {participant_ids}")
+
+
+def read_ids(id_set):
+    mask = int.from_bytes(id_set["bitmap"], "little")
+    return [index for index in range(mask.bit_length()) if mask >> index & 1]
 
 
 decode_frame = msgspec.msgpack.Decoder().decode

@@ -165,7 +165,7 @@ class Simulation:
         """Every hospital must show a round opened after the repairs and, unless faulty, be listed in one."""
         checker = self.checker
         round_ids = [key for key in checker.saved_rounds if checker.rounds[key].opened_at > repaired_at]
-        listed_ids = {key for round_id in round_ids for key in checker.saved_rounds[round_id]["participant_ids"]}
+        listed_ids = {key for round_id in round_ids for key in checker.rounds[round_id].participant_ids}
         idle_ids = [
             machine.node_id
             for machine in self.hospitals

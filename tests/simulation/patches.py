@@ -67,6 +67,7 @@ def _build_replacements(simulation):
         "protocol.hospital.round.RoundCoder": ObservedCoder,
         "protocol.signing.Ed25519PrivateKey": SimpleNamespace(from_private_bytes=HashKey),
         "protocol.signing.VerifyKey": HashKey,
+        "protocol.signing._agree_on_secret": lambda private_key, peer_public_key: b"",
         # A small limit, so that a short run needs snapshots.
         "protocol.history.MAX_STEP_COUNT": 2,
     }

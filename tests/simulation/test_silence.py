@@ -52,6 +52,6 @@ def test_uploads_that_take_longer_than_the_silence_timeout_are_listed(monkeypatc
         run_until(simulation, lambda: leader.term.leader.round is None)
         monkeypatch.undo()
         assert simulation.timeline.now > started_at + SLOW_PART_COUNT * SLOW_PART_INTERVAL_S
-        assert len(simulation.checker.saved_rounds[round_id]["participant_ids"]) == len(slow_endpoints)
+        assert len(simulation.checker.rounds[round_id].participant_ids) == len(slow_endpoints)
 
     create_simulation().run(run_faults)

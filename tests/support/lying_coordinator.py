@@ -10,13 +10,15 @@ from msgspec.structs import replace
 from padsum.coordinator.models import create_configured_model
 from padsum.masking.field import Field
 from padsum.masking.graph import GraphScheme
-from padsum.masking.layout import Layout
+from padsum.masking.layout import Layout, build_scheme
 from padsum.masking.segments import VectorFormat
 from padsum.masking.striped import StripedScheme
 from padsum.protocol import messages, round_messages
+from padsum.protocol.invitations import create_planned_round
 from padsum.protocol.log import LogState, ModelVersion, RoundClosed, RoundSaved, create_entry
+from padsum.protocol.macs import get_mac
+from padsum.protocol.manifests import split_manifests
 from padsum.protocol.model import RoundSummary
-from padsum.protocol.plan import RoundPlan
 from padsum.protocol.signing import compute_digest
 from padsum.transport.connection import serve_connections
 from padsum.transport.tls import create_server_context
@@ -41,6 +43,7 @@ class LyingCoordinator:
         self.received = defaultdict(list)
         self.signer = config.load_signer()
         self._connections = {}
+        self.invitations = {}
         self._plans = {}
         self._confirmed_lists = {}
         self._transcript = []
@@ -77,32 +80,44 @@ class LyingCoordinator:
             layout.recipients[ids[0]], layout.recipients[ids[-1]] = ids[1:-1], ids[:1]
         else:
             layout = Layout(scheme, ids, ids, spare_count=4)
-        return RoundPlan(
+        layout = replace(layout, **layout_changes)
+        plan, _, self.invitations = create_planned_round(
             round_id=self.round_id,
             term=TERM,
             roster_version=self.config.roster.version,
             model_digest=self.model.digest,
             task=self.model.task,
             policy=self.config.policy,
-            layout=replace(layout, **layout_changes),
+            layout=layout,
             boot_nonces=dict(self.boot_nonces),
             timeout_s=300.0,
         )
+        return plan
+
+    def send_plan(self, hospital_ids, plan):
+        """Each hospital gets its invitation to the last created plan."""
+        for key in hospital_ids:
+            self.send([key], round_messages.Open(plan, self.invitations[key]))
 
     async def collect_manifests(self, plan, hospital_ids=None):
-        """Show `plan` to `hospital_ids`, and return their signed manifests."""
+        """Show `plan` to `hospital_ids`, and return their manifests."""
         hospital_ids = self.hospital_ids if hospital_ids is None else hospital_ids
         self._plans[plan.plan_hash] = plan
-        self.send(hospital_ids, round_messages.Open(plan))
+        self.send_plan(hospital_ids, plan)
         uploads = await self.receive(hospital_ids, round_messages.Upload)
-        return {hospital_id: upload.signed_manifest for hospital_id, upload in uploads.items()}
+        return {hospital_id: upload.manifest for hospital_id, upload in uploads.items()}
 
-    def send_manifests(self, holder_ids, manifests):
-        self.send(holder_ids, round_messages.Manifests(self.round_id, tuple(manifests.values())))
+    def split_manifests(self, holder_ids, plan, manifests):
+        scheme = build_scheme(plan.layout, plan.task, plan.policy)
+        return split_manifests(self.round_id, list(manifests.values()), scheme, holder_ids)
+
+    def send_manifests(self, holder_ids, plan, manifests):
+        for holder_id, message in self.split_manifests(holder_ids, plan, manifests).items():
+            self.send([holder_id], message)
 
     async def distribute_pads(self, plan):
         """Run the open phase honestly."""
-        self.send_manifests(self.hospital_ids, await self.collect_manifests(plan))
+        self.send_manifests(self.hospital_ids, plan, await self.collect_manifests(plan))
         await self.receive(self.hospital_ids, round_messages.Acknowledge)
 
     def send_list(self, holder_ids, plan, participant_ids, groups=None):
@@ -110,14 +125,17 @@ class LyingCoordinator:
         body = RoundClosed(plan.round_id, plan.plan_hash, tuple(participant_ids), b"")
         self.send(holder_ids, round_messages.Close(plan.round_id, self._create_entry(body), groups))
 
-    async def collect_signatures(self, holder_ids, plan, participant_ids, groups=None):
+    async def collect_confirmations(self, holder_ids, plan, participant_ids, groups=None):
         self.send_list(holder_ids, plan, participant_ids, groups)
         confirmations = await self.receive(holder_ids, round_messages.Confirm)
         self._confirmed_lists |= {(plan.round_id, key): (plan.plan_hash, tuple(participant_ids)) for key in holder_ids}
-        return {holder_id: confirmation.signature for holder_id, confirmation in confirmations.items()}
+        return {holder_id: confirmation.macs for holder_id, confirmation in confirmations.items()}
 
-    def send_signatures(self, holder_ids, signatures):
-        self.send(holder_ids, round_messages.Unmask(self.round_id, signatures))
+    def send_confirmations(self, holder_ids, plan, confirmations):
+        for holder_id in holder_ids:
+            index = plan.layout.holder_ids.index(holder_id)
+            macs = {sender_id: get_mac(item, index) for sender_id, item in confirmations.items()}
+            self.send([holder_id], round_messages.Unmask(self.round_id, macs))
 
     def create_step(self, value):
         """Return the publication of a made-up aggregate for the current round, and the model that it leads to."""
@@ -160,7 +178,7 @@ class LyingCoordinator:
         inbox = [item for item in self._transcript if item[1].round_id >= first_round_id]
         for hospital_id, message in inbox:
             if isinstance(message, round_messages.Upload):
-                manifest = message.signed_manifest.manifest
+                manifest = message.manifest
                 scheme = _build_probe_scheme(self._plans[manifest.plan_hash])
                 assert (manifest.plan_hash, hospital_id) not in uploads
                 uploads[manifest.plan_hash, hospital_id] = view.add_upload(scheme, hospital_id, manifest.skipped_ids)

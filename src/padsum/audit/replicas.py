@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from padsum.errors import ConfigError
 
-LOG_FORMAT_VERSION = 1
+LOG_FORMAT_VERSION = 2
 FRAME_HEADER = struct.Struct(">II")  # payload size, CRC-32
 AGGREGATE_HEADER = struct.Struct("<4sBBxx")  # magic, format version, bytes per value
 COMPRESSED_VALUES_OFFSET = 62  # In format version 2, the length, the bound and the checksums come first.
@@ -27,12 +27,19 @@ class SavedRound(NamedTuple):
     model_digest: bytes
 
 
+class _Bitmap(msgspec.Struct):
+    bitmap: bytes
+
+    def __iter__(self) -> Iterator[int]:
+        return iter(np.flatnonzero(np.unpackbits(np.frombuffer(self.bitmap, np.uint8), bitorder="little")).tolist())
+
+
 class _Body(msgspec.Struct):
     """The fields, of all entry types, that the checks need."""
 
     type: str
     round_id: int = 0
-    participant_ids: tuple[int, ...] = ()
+    participant_ids: tuple[int, ...] | _Bitmap = ()
     aggregate_digest: bytes = b""
     model_digest: bytes = b""
     checkpoint_round_id: int = 0
@@ -92,7 +99,7 @@ def _read_records(path: Path) -> Iterator[tuple[_Record, _Entry]]:
     try:
         if header := next(payloads, None):
             version = msgspec.msgpack.decode(header, type=_SegmentHeader).format_version
-            if version != LOG_FORMAT_VERSION:
+            if not 1 <= version <= LOG_FORMAT_VERSION:
                 raise ConfigError(f"{path} has format_version={version}; this program reads {LOG_FORMAT_VERSION}")
         for payload in payloads:
             record = msgspec.msgpack.decode(payload, type=_Record)
@@ -110,7 +117,7 @@ def read_replica(directory: Path) -> Replica:
             body = entry.body
             replica.last_round_id = max(replica.last_round_id, body.round_id)
             if body.type == "RoundSaved":
-                save = SavedRound(body.round_id, body.participant_ids, body.aggregate_digest, body.model_digest)
+                save = SavedRound(body.round_id, tuple(body.participant_ids), body.aggregate_digest, body.model_digest)
                 replica.saves[save] = entry.index
             elif body.type == "AggregatesPruned":
                 replica.pruned_round_id = max(replica.pruned_round_id, body.checkpoint_round_id)

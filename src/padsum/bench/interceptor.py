@@ -174,9 +174,7 @@ class Interceptor:
             return round_.dropout.phase not in _PHASES_AFTER_CLOSE or not is_holder
         elif round_.upload_timer is not None:
             message = messages.decode_coordinator_message(frame)
-            return isinstance(message, round_messages.Manifests) and any(
-                signed.manifest.sender_id == self._hospital_id for signed in message.signed_manifests
-            )
+            return isinstance(message, round_messages.Manifests) and self._hospital_id in message.sender_ids
         return False
 
     def _apply_dropout(self, round_: _Round) -> None:

@@ -36,7 +36,7 @@ class Archive:
         last_index = min(before_index - 1, self._log.state.index) if before_index else self._log.state.index
         async for entry in iterate_entries_backwards(self._log, 1, last_index):
             if isinstance(body := entry.body, RoundSaved | RoundAbandoned):
-                ids, reason = (body.participant_ids, None) if isinstance(body, RoundSaved) else ((), body.reason)
+                ids, reason = (tuple(body.participant_ids), None) if isinstance(body, RoundSaved) else ((), body.reason)
                 rounds.append(RoundInfo(body.round_id, entry.index, entry.wall_time, ids, body.drawn_key_bytes, reason))
                 if len(rounds) == count:
                     break

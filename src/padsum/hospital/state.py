@@ -12,7 +12,7 @@ from padsum.protocol.hospital.effects import DurableState
 from padsum.protocol.roster import SignedRoster
 from padsum.storage import write_durably
 
-STATE_FORMAT_VERSION = 1
+STATE_FORMAT_VERSION = 2  # Version 1 has no bitmaps of IDs.
 STATE_FILE_NAME = "version.msgpack"
 
 FileWriter = Callable[[Path, bytes], None]
@@ -30,7 +30,8 @@ def read_state(data_directory: Path) -> DurableState:
     path = data_directory / STATE_FILE_NAME
     try:
         file = msgspec.msgpack.decode(path.read_bytes(), type=_StateFile)
-        check_format_version(path, file.format_version, STATE_FORMAT_VERSION)
+        if file.format_version != 1:
+            check_format_version(path, file.format_version, STATE_FORMAT_VERSION)
         return msgspec.msgpack.decode(file.state, type=DurableState)
     except FileNotFoundError:
         return DurableState()

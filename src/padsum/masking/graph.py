@@ -41,6 +41,7 @@ class GraphScheme:
         for sender_id, peer_ids in self.recipients.items():
             if sender_id in peer_ids or len(self._vertices.keys() & peer_ids) != len(peer_ids):
                 raise SchemeError(f"recipient_ids={peer_ids} are not distinct holders other than {sender_id=}")
+            self.recipients[sender_id] = tuple(sorted(peer_ids, key=self._vertices.__getitem__))
 
     def get_recipient_ids(self, sender_id: int, skipped_ids: Collection[int]) -> tuple[int, ...]:
         if sender_id not in self.recipients:
@@ -50,6 +51,12 @@ class GraphScheme:
         if len(recipient_ids) + len(skipped_ids) != len(planned_ids):
             raise SchemeError(f"skipped_ids={tuple(skipped_ids)} are not distinct recipients of {sender_id=}")
         return recipient_ids
+
+    def build_pad_matrix(self, skips_by_sender: Skips) -> NDArray[np.bool_]:
+        has_pad = np.zeros((len(skips_by_sender), len(self.holder_ids)), bool)
+        for row, (sender_id, skipped_ids) in zip(has_pad, skips_by_sender.items(), strict=True):
+            row[[self._vertices[peer_id] for peer_id in self.get_recipient_ids(sender_id, skipped_ids)]] = True
+        return has_pad
 
     def get_sender_ids(self, holder_id: int, skips_by_participant: Skips) -> tuple[int, ...]:
         return tuple(

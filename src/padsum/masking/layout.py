@@ -1,12 +1,13 @@
 """From a layout to its masking scheme. The leader and every hospital derive the same one."""
 
 from collections.abc import Collection
-from functools import lru_cache
+from functools import cached_property, lru_cache
 
 import msgspec
 
 from padsum.masking.field import Field
 from padsum.masking.graph import GraphScheme
+from padsum.masking.id_sets import Ids
 from padsum.masking.pad import get_pad_size
 from padsum.masking.policy import Policy, SchemeName
 from padsum.masking.scheme import Scheme
@@ -15,7 +16,7 @@ from padsum.masking.striped import StripedScheme
 from padsum.masking.task import Task
 
 
-class Layout(msgspec.Struct, frozen=True):
+class Layout(msgspec.Struct, frozen=True, dict=True):
     """Who uploads, who holds pads, and which links they use.
 
     `striped` uses `spare_count`, `skip_limit` and `skips` (contributor -> holders whose links it should not use).
@@ -23,14 +24,14 @@ class Layout(msgspec.Struct, frozen=True):
     """
 
     scheme: SchemeName
-    contributor_ids: tuple[int, ...]
+    contributor_ids: Ids
     holder_ids: tuple[int, ...]
     spare_count: int = 0
     skip_limit: int = 0
     skips: dict[int, tuple[int, ...]] = {}
     recipients: dict[int, tuple[int, ...]] = {}
 
-    @property
+    @cached_property
     def member_ids(self) -> frozenset[int]:
         return frozenset(self.contributor_ids).union(self.holder_ids)
 

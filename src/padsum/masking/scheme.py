@@ -29,7 +29,13 @@ class Scheme(Protocol):
     masked_row_count: int
 
     def get_recipient_ids(self, sender_id: int, skipped_ids: Collection[int]) -> tuple[int, ...]:
-        """Return the peers for which the sender draws a pad. Raise SchemeError if the skips are not allowed."""
+        """Return the peers for which the sender draws a pad. Raise SchemeError if the skips are not allowed.
+
+        They are in the order of `holder_ids`.
+        """
+
+    def build_pad_matrix(self, skips_by_sender: Skips) -> NDArray[np.bool_]:
+        """Return by sender and holder index whether a pad is drawn. The skips must be allowed."""
 
     def get_sender_ids(self, holder_id: int, skips_by_participant: Skips) -> tuple[int, ...]:
         """Return the participants that drew a pad for the holder. A response needs the pads of all of them."""

@@ -7,6 +7,7 @@ masked share of those "implicit" recipients is therefore zero, and is not upload
 
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from functools import lru_cache
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -86,6 +87,15 @@ class StripedScheme:
         for holder_id in (sender_id, *skipped_ids) if sender_id in self._points else skipped_ids:
             recipient_ids.remove(holder_id)
         return tuple(recipient_ids)
+
+    def build_pad_matrix(self, skips_by_sender: Skips) -> NDArray[np.bool_]:
+        has_pad = np.ones((len(skips_by_sender), len(self.holder_ids)), bool)
+        rows = np.repeat(np.arange(len(has_pad)), list(map(len, skips_by_sender.values())))
+        has_pad[rows, list(map(self._points.__getitem__, chain.from_iterable(skips_by_sender.values())))] = False
+        for row, sender_id in enumerate(skips_by_sender):
+            if sender_id in self._points:
+                has_pad[row, self._points[sender_id]] = False
+        return has_pad
 
     def get_sender_ids(self, holder_id: int, skips_by_participant: Skips) -> tuple[int, ...]:
         self._get_point(holder_id)

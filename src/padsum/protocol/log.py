@@ -6,6 +6,7 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
+from padsum.masking.id_sets import Ids
 from padsum.protocol.errors import LogError, ProtocolError
 from padsum.protocol.model import RoundSummary
 from padsum.protocol.plan import RoundPlan
@@ -37,7 +38,7 @@ class RoundClosed(BaseBody, frozen=True):
 
     round_id: int
     plan_hash: bytes
-    participant_ids: tuple[int, ...]
+    participant_ids: Ids
     masked_sum_digest: bytes
     plan: RoundPlan | msgspec.UnsetType = msgspec.UNSET
 
@@ -49,7 +50,7 @@ class RoundSaved(BaseBody, frozen=True):
     """
 
     round_id: int
-    participant_ids: tuple[int, ...]
+    participant_ids: Ids
     closed_round_count: int
     aggregate_digest: bytes
     model_digest: bytes
@@ -65,7 +66,7 @@ class RoundSaved(BaseBody, frozen=True):
             len(self.participant_ids),
             self.closed_round_count,
             self.encoding or b"",
-            self.participant_ids,
+            tuple(self.participant_ids),
         )
 
 

@@ -1,16 +1,30 @@
-"""The checks on a contributor's manifest, made by the leader and again by every holder."""
+"""A contributor's manifest: its creation, the leader's checks, and its division into one part per holder."""
+
+from collections.abc import Collection, Sequence
+from itertools import chain
+from typing import NamedTuple
+
+import numpy as np
 
 from padsum.masking.coder import get_payload_size, get_tag_size
 from padsum.masking.layout import get_pad_bytes
 from padsum.masking.scheme import Scheme
 from padsum.protocol.errors import ProtocolError
+from padsum.protocol.macs import MAC_BYTES, Authenticator
 from padsum.protocol.plan import RoundPlan
-from padsum.protocol.roster import Roster
-from padsum.protocol.round_messages import SignedManifest
+from padsum.protocol.round_messages import Manifest, Manifests
 
 KEY_ID_BYTES = 16
 # A buffered pad and its MAC key are joined from keys of at least 256 bits, and its reference ends with the MAC.
 MIN_KEY_BYTES = 32
+
+
+class ManifestPart(NamedTuple):
+    """What a sender's MAC tells one holder. Without a pad for that holder, `key_id` is empty and `tag` is zero."""
+
+    skipped_ids: tuple[int, ...]
+    key_id: bytes
+    tag: bytes
 
 
 def _get_max_key_id_bytes(scheme: Scheme) -> int:
@@ -18,24 +32,88 @@ def _get_max_key_id_bytes(scheme: Scheme) -> int:
 
 
 def get_max_message_bytes(scheme: Scheme) -> int:
-    """Return a bound on the payload and key IDs in one upload or response."""
+    """Return a bound on the payload, key IDs and MACs in one upload or response."""
     payload_bytes = get_payload_size(scheme, max(scheme.masked_row_count, 1))
-    return payload_bytes + len(scheme.holder_ids) * _get_max_key_id_bytes(scheme)
+    return payload_bytes + len(scheme.holder_ids) * (_get_max_key_id_bytes(scheme) + MAC_BYTES)
 
 
-def verify_manifest(signed: SignedManifest, plan: RoundPlan, scheme: Scheme, roster: Roster) -> tuple[int, ...]:
-    """Return the recipients of the manifest's pads. Raise ProtocolError or MaskingError."""
-    manifest = signed.manifest
+def _split_bytes(data: bytes, size: int) -> list[bytes]:
+    return [data[start : start + size] for start in range(0, len(data), size)]
+
+
+def _has_malformed_key_id(key_ids: Collection[bytes], scheme: Scheme) -> bool:
+    max_size = _get_max_key_id_bytes(scheme)
+    return any(size % KEY_ID_BYTES or size > max_size for size in set(map(len, key_ids)))
+
+
+def authenticate_manifest(manifest: Manifest, scheme: Scheme, authenticator: Authenticator) -> Manifest:
+    """Return `manifest` with a MAC on each holder's part. `authenticator` is the sender's."""
+    skipped_ids, tag_size = manifest.skipped_ids, get_tag_size(scheme)
+    recipient_ids = scheme.get_recipient_ids(manifest.sender_id, skipped_ids)
+    tags = _split_bytes(manifest.tags, tag_size)
+    parts = {key: (skipped_ids, *pad) for key, *pad in zip(recipient_ids, manifest.key_ids, tags, strict=True)}
+    padless_part = ManifestPart(skipped_ids, b"", bytes(tag_size))
+    macs = (authenticator.create_mac("manifest", key, parts.get(key, padless_part)) for key in scheme.holder_ids)
+    return Manifest(
+        manifest.plan_hash, manifest.sender_id, skipped_ids, manifest.key_ids, manifest.tags, b"".join(macs)
+    )
+
+
+def verify_manifest(manifest: Manifest, plan: RoundPlan, scheme: Scheme) -> None:
+    """Raise ProtocolError or MaskingError if the manifest is malformed. Only its holders can verify the MACs."""
     sender_id = manifest.sender_id
     if manifest.plan_hash != plan.plan_hash:
         raise ProtocolError(f"the manifest of hospital_id={sender_id} belongs to another plan")
     if sender_id not in plan.layout.contributor_ids:
         raise ProtocolError(f"hospital_id={sender_id} is not a contributor of round_id={plan.round_id}")
-    roster.verify_hospital_signature(sender_id, "manifest", manifest, signed.signature)
-    recipient_ids = scheme.get_recipient_ids(sender_id, manifest.skipped_ids)
-    if len(manifest.key_ids) != len(recipient_ids) or len(manifest.tags) != get_tag_size(scheme) * len(recipient_ids):
-        raise ProtocolError(f"the manifest of hospital_id={sender_id} does not list pad_count={len(recipient_ids)}")
-    max_size = _get_max_key_id_bytes(scheme)
-    if any(size % KEY_ID_BYTES or not 0 < size <= max_size for size in set(map(len, manifest.key_ids))):
+    pad_count = len(scheme.get_recipient_ids(sender_id, manifest.skipped_ids))
+    if len(manifest.key_ids) != pad_count or len(manifest.tags) != get_tag_size(scheme) * pad_count:
+        raise ProtocolError(f"the manifest of hospital_id={sender_id} does not list {pad_count=}")
+    if len(manifest.macs) != MAC_BYTES * len(scheme.holder_ids):
+        raise ProtocolError(f"the manifest of hospital_id={sender_id} does not have one MAC per holder")
+    if not all(manifest.key_ids) or _has_malformed_key_id(manifest.key_ids, scheme):
         raise ProtocolError(f"the manifest of hospital_id={sender_id} has a malformed key ID")
-    return recipient_ids
+
+
+def split_manifests(
+    round_id: int, manifests: Sequence[Manifest], scheme: Scheme, holder_ids: Collection[int]
+) -> dict[int, Manifests]:
+    """Return for each of `holder_ids` its parts of `manifests`, which have passed `verify_manifest`."""
+    sender_ids = tuple(manifest.sender_id for manifest in manifests)
+    skips = tuple(manifest.skipped_ids for manifest in manifests)
+    has_pad = scheme.build_pad_matrix(dict(zip(sender_ids, skips, strict=True)))
+    key_ids = np.full(has_pad.shape, b"", object)
+    key_ids[has_pad] = np.fromiter(chain.from_iterable(manifest.key_ids for manifest in manifests), object)
+    tags = np.zeros(has_pad.shape, f"V{get_tag_size(scheme)}")
+    tags[has_pad] = np.frombuffer(b"".join(manifest.tags for manifest in manifests), tags.dtype)
+    macs = np.frombuffer(b"".join(manifest.macs for manifest in manifests), f"V{MAC_BYTES}").reshape(has_pad.shape)
+    return {
+        holder_id: Manifests(
+            round_id,
+            sender_ids,
+            skips,
+            tuple(key_ids[:, index].tolist()),
+            tags[:, index].tobytes(),
+            macs[:, index].tobytes(),
+        )
+        for index, holder_id in enumerate(scheme.holder_ids)
+        if holder_id in holder_ids
+    }
+
+
+def read_manifest_parts(
+    message: Manifests, plan: RoundPlan, scheme: Scheme, authenticator: Authenticator
+) -> tuple[dict[int, ManifestPart], set[int]]:
+    """Return each sender's first authentic part, and the senders that have none. `authenticator` is the holder's."""
+    count, tag_size = len(message.sender_ids), get_tag_size(scheme)
+    sizes = len(message.skips), len(message.key_ids), len(message.tags), len(message.macs)
+    if sizes != (count, count, count * tag_size, count * MAC_BYTES) or _has_malformed_key_id(message.key_ids, scheme):
+        raise ProtocolError(f"the manifests of sender_count={count} are malformed")
+    if outsider_ids := set(message.sender_ids).difference(plan.layout.contributor_ids):
+        raise ProtocolError(f"hospital_ids={sorted(outsider_ids)} are not contributors of round_id={plan.round_id}")
+    parts: dict[int, ManifestPart] = {}
+    claims = map(ManifestPart, message.skips, message.key_ids, _split_bytes(message.tags, tag_size))
+    for sender_id, part, mac in zip(message.sender_ids, claims, _split_bytes(message.macs, MAC_BYTES), strict=True):
+        if authenticator.is_authentic("manifest", sender_id, part, mac):
+            parts.setdefault(sender_id, part)
+    return parts, set(message.sender_ids) - parts.keys()

@@ -4,7 +4,9 @@ from typing import Annotated
 
 import msgspec
 
+from padsum.masking.id_sets import IdSet
 from padsum.masking.scheme import Groups
+from padsum.protocol.invitations import Invitation
 from padsum.protocol.log import Entry
 from padsum.protocol.plan import RoundPlan
 
@@ -20,40 +22,46 @@ class BaseMessage(msgspec.Struct, frozen=True, tag=True):
 
 class Open(BaseMessage, frozen=True):
     plan: RoundPlan
+    invitation: Invitation
     trains_ahead: bool = False
 
 
 class Manifest(msgspec.Struct, frozen=True, array_like=True):
-    """The pads that a contributor drew, in the order of the scheme's recipients. `tags` has one tag per pad."""
+    """The pads that a contributor drew, in the order of the scheme's recipients.
+
+    `tags` has one tag per pad. `macs` has one MAC per holder, on that holder's part.
+    """
 
     plan_hash: bytes
     sender_id: int
     skipped_ids: tuple[int, ...]
     key_ids: tuple[bytes, ...]
     tags: bytes
-
-
-class SignedManifest(msgspec.Struct, frozen=True, array_like=True):
-    manifest: Manifest
-    signature: bytes
+    macs: bytes = b""
 
 
 class Upload(BaseMessage, frozen=True):
     round_id: int
-    signed_manifest: SignedManifest
+    manifest: Manifest
     payload: bytes
 
 
 class Manifests(BaseMessage, frozen=True):
+    """One holder's parts of some manifests. Every field has one item per sender."""
+
     round_id: int
-    signed_manifests: tuple[SignedManifest, ...]
+    sender_ids: tuple[int, ...]
+    skips: tuple[tuple[int, ...], ...]
+    key_ids: tuple[bytes, ...]
+    tags: bytes
+    macs: bytes
 
 
 class Acknowledge(BaseMessage, frozen=True):
-    """A holder's result for one `Manifests` message, by sender: usable, not delivered, or with a wrong tag."""
+    """A holder's result for one `Manifests` message, by sender: usable, not delivered, or with a wrong tag or MAC."""
 
     round_id: int
-    verified_ids: tuple[int, ...]
+    verified_ids: IdSet
     missing_ids: tuple[int, ...]
     corrupt_ids: tuple[int, ...]
 
@@ -67,16 +75,25 @@ class Close(BaseMessage, frozen=True):
 
 
 class Confirm(BaseMessage, frozen=True):
-    """A holder's signature over (plan_hash, participant_ids). Without `can_respond` it lacks a listed pad or share."""
+    """A holder's MAC on the list for each holder. Without `can_respond` it lacks a listed pad or share."""
 
     round_id: int
-    signature: bytes
+    macs: bytes
     can_respond: bool
 
 
 class Unmask(BaseMessage, frozen=True):
+    """The MACs on the list that are addressed to one holder, by sender ID."""
+
     round_id: int
-    signatures: dict[int, bytes]
+    macs: dict[int, bytes]
+
+
+class Reject(BaseMessage, frozen=True):
+    """Answers an Unmask with too few valid MACs, which the leader cannot verify. Those of `sender_ids` are invalid."""
+
+    round_id: int
+    sender_ids: tuple[int, ...]
 
 
 class Response(BaseMessage, frozen=True):
@@ -100,7 +117,7 @@ class Decline(BaseMessage, frozen=True):
     failed_peer_ids: PeerIds = ()
 
 
-HospitalRoundMessage = Upload | Acknowledge | Confirm | Response | Decline
+HospitalRoundMessage = Upload | Acknowledge | Confirm | Reject | Response | Decline
 LeaderRoundMessage = Manifests | Close | Unmask
 
 

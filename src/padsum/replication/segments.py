@@ -19,7 +19,7 @@ from padsum.replication.errors import DamagedLogError, FormatVersionError
 from padsum.replication.records import EntryT, LogFormat, Record, Snapshot, StateT, bind_entry_type
 from padsum.storage import remove_temporary_files
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2  # Version 1 has no bitmaps of IDs.
 SEGMENT_ENTRY_COUNT = 512
 FRAME_HEADER = struct.Struct(">II")
 
@@ -67,7 +67,8 @@ def read_frames(path: Path) -> list[memoryview]:
         return []
     if payloads:
         version = msgspec.msgpack.decode(payloads[0], type=Versioned).format_version
-        check_format_version(path, version, FORMAT_VERSION, FormatVersionError)
+        if version != 1:
+            check_format_version(path, version, FORMAT_VERSION, FormatVersionError)
     return payloads
 
 

@@ -14,13 +14,14 @@ from padsum.protocol.leader.health import (
     Health,
     RoundObservations,
 )
+from padsum.protocol.leader.pad_sets import PadSet
 
 HOSPITAL_IDS = range(24)
 ALL_PADS = set(itertools.permutations(HOSPITAL_IDS, 2))
 
 
 def observe_round(health, now, missing_pads=(), corrupt_pads=(), failures=None):
-    verified_pads = ALL_PADS.difference(missing_pads, corrupt_pads)
+    verified_pads = PadSet(ALL_PADS.difference(missing_pads, corrupt_pads))
     observations = RoundObservations(len(HOSPITAL_IDS), verified_pads, {*missing_pads}, {*corrupt_pads}, failures or {})
     return health.record_observations(observations, now)
 
@@ -60,7 +61,9 @@ def test_failure_of_most_hospitals_suspends_none():
 
 
 def observe_fault(health, hospital_id, now, is_fatal=False):
-    observations = RoundObservations(len(HOSPITAL_IDS), ALL_PADS, fatal_fault_ids={hospital_id} if is_fatal else set())
+    observations = RoundObservations(
+        len(HOSPITAL_IDS), PadSet(ALL_PADS), fatal_fault_ids={hospital_id} if is_fatal else set()
+    )
     observations.record_fault(hospital_id, "response", 9, ValueError("wrong symbols"))
     return health.record_observations(observations, now)
 

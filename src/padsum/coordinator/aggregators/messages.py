@@ -9,7 +9,7 @@ import msgspec
 
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.roster import Roster
-from padsum.protocol.round_messages import SignedManifest
+from padsum.protocol.round_messages import Manifest
 from padsum.transport.connection import Connection
 from padsum.transport.tls import Identity
 
@@ -71,7 +71,7 @@ class UploadAdded(_Message, frozen=True):
 
     connection_id: int
     round_id: int
-    signed_manifest: SignedManifest
+    manifest: Manifest
 
 
 class PartialSum(_Message, frozen=True):

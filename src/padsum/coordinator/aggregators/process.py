@@ -45,10 +45,10 @@ class RoundUploads:
 
     def add_upload(self, hospital_id: int, upload: Upload) -> bool:
         """Return whether the sum contains this upload. The leader examines any other one itself."""
-        manifest = upload.signed_manifest.manifest
+        manifest = upload.manifest
         if hospital_id not in self._uploads and manifest.sender_id == hospital_id:
             with contextlib.suppress(PadsumError):
-                verify_manifest(upload.signed_manifest, self.plan, self._scheme, self._roster)
+                verify_manifest(manifest, self.plan, self._scheme)
                 self._masked_sum.add_upload(hospital_id, manifest.skipped_ids, manifest.tags, upload.payload)
                 self._uploads[hospital_id] = upload
         return self._uploads.get(hospital_id) == upload
@@ -56,7 +56,7 @@ class RoundUploads:
     def finish_sum(self, sender_ids: tuple[int, ...]) -> bytes:
         for sender_id in self._uploads.keys() - set(sender_ids):
             upload = self._uploads.pop(sender_id)
-            self._masked_sum.remove_upload(sender_id, upload.signed_manifest.manifest.skipped_ids, upload.payload)
+            self._masked_sum.remove_upload(sender_id, upload.manifest.skipped_ids, upload.payload)
         return self._masked_sum.encode()
 
 
@@ -137,7 +137,7 @@ class Aggregator:
                 and round_.plan.round_id == message.round_id
                 and round_.add_upload(hospital_id, message)
             ):
-                self._notices.send(messages.UploadAdded(connection_id, message.round_id, message.signed_manifest))
+                self._notices.send(messages.UploadAdded(connection_id, message.round_id, message.manifest))
                 return
         self._notices.send(messages.FrameReceived(connection_id, frame))
 

@@ -93,8 +93,8 @@ class RemoteAggregator:
             match notice:
                 case messages.FrameReceived(connection_id, frame):
                     self._connections[connection_id].inbox.put_nowait(frame)
-                case messages.UploadAdded(connection_id, round_id, signed_manifest):
-                    upload = Upload(round_id, signed_manifest, b"")
+                case messages.UploadAdded(connection_id, round_id, manifest):
+                    upload = Upload(round_id, manifest, b"")
                     self._connections[connection_id].inbox.put_nowait(AddedUpload(self.aggregator_id, upload))
                 case messages.ConnectionOpened(connection_id, peer, expires_at):
                     if expires_at is not None:

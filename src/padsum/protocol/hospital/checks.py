@@ -3,18 +3,16 @@
 from collections.abc import Mapping
 
 from padsum.masking.policy import Policy
-from padsum.masking.scheme import Groups, Scheme
+from padsum.masking.scheme import Groups, Scheme, Skips
 from padsum.protocol.errors import ProtocolError
+from padsum.protocol.macs import Authenticator
 from padsum.protocol.model import Model
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.roster import Roster
-from padsum.protocol.round_messages import Manifest
 from padsum.scheduling.settings import MAX_ROUND_TIMEOUT_S
 
 
-def check_plan(
-    plan: RoundPlan, hospital_id: int, boot_nonce: bytes, policy: Policy, roster: Roster, model: Model
-) -> None:
+def check_plan(plan: RoundPlan, policy: Policy, roster: Roster, model: Model) -> None:
     """The scheme's constructor checks the rest: duplicate holders, and the stripe count that it derives itself."""
     for name in ("collusion_threshold", "min_participants"):
         if getattr(plan.policy, name) < getattr(policy, name):
@@ -26,8 +24,6 @@ def check_plan(
         raise ProtocolError(f"the plan's roster_version={plan.roster_version} is not this hospital's {roster.version}")
     if unknown_ids := layout.member_ids - roster.hospital_ids:
         raise ProtocolError(f"hospital_ids={sorted(unknown_ids)} are not in roster version={roster.version}")
-    if hospital_id not in layout.member_ids or plan.boot_nonces.get(hospital_id) != boot_nonce:
-        raise ProtocolError("the plan does not have this process's boot nonce")
     if len(set(layout.contributor_ids)) != len(layout.contributor_ids):
         raise ProtocolError(f"contributor_ids={layout.contributor_ids} contains a duplicate")
     if len(layout.contributor_ids) < plan.policy.min_participants:
@@ -42,30 +38,27 @@ def check_plan(
         raise ProtocolError(f"timeout_s={plan.timeout_s} is not between 0 and {MAX_ROUND_TIMEOUT_S}")
 
 
-def check_list(
-    participant_ids: tuple[int, ...], groups: Groups, plan: RoundPlan, scheme: Scheme, manifests: Mapping[int, Manifest]
-) -> None:
-    """`manifests` have verified signatures, so the skips are those that the contributors really made."""
+def check_list(participant_ids: tuple[int, ...], groups: Groups, plan: RoundPlan, scheme: Scheme, skips: Skips) -> None:
+    """`skips` come from authentic manifests, so those of honest contributors are the ones that they really made."""
     if list(participant_ids) != sorted(set(participant_ids)):
         raise ProtocolError("participant_ids is not sorted and distinct")
     if len(participant_ids) < plan.policy.min_participants:
         raise ProtocolError(
             f"participant_count={len(participant_ids)} is below min_participants={plan.policy.min_participants}"
         )
-    if unknown_ids := set(participant_ids) - manifests.keys():
-        raise ProtocolError(f"hospital_ids={sorted(unknown_ids)} are listed without a signed manifest")
-    scheme.check_participants({sender_id: manifests[sender_id].skipped_ids for sender_id in participant_ids}, groups)
+    if unknown_ids := set(participant_ids) - skips.keys():
+        raise ProtocolError(f"hospital_ids={sorted(unknown_ids)} are listed without an authentic manifest")
+    scheme.check_participants({sender_id: skips[sender_id] for sender_id in participant_ids}, groups)
 
 
-def check_confirmations(
-    signatures: Mapping[int, bytes], participant_ids: tuple[int, ...], plan: RoundPlan, roster: Roster
-) -> None:
-    """With enough signatures on this list, no other list of this plan can have enough."""
-    if outsider_ids := signatures.keys() - set(plan.layout.holder_ids):
-        raise ProtocolError(f"signer_ids={sorted(outsider_ids)} are not holders")
-    if len(signatures) < plan.confirmation_threshold:
+def verify_confirmations(
+    macs: Mapping[int, bytes], list_digest: bytes, plan: RoundPlan, authenticator: Authenticator
+) -> tuple[int, ...]:
+    """Return the holders with a valid MAC on the list. Only one list can have `confirmation_threshold` such."""
+    if outsider_ids := macs.keys() - set(plan.layout.holder_ids):
+        raise ProtocolError(f"confirmer_ids={sorted(outsider_ids)} are not holders")
+    if len(macs) < plan.confirmation_threshold:
         raise ProtocolError(
-            f"signature_count={len(signatures)} is below confirmation_threshold={plan.confirmation_threshold}"
+            f"confirmation_count={len(macs)} is below confirmation_threshold={plan.confirmation_threshold}"
         )
-    for holder_id, signature in signatures.items():
-        roster.verify_hospital_signature(holder_id, "list", (plan.plan_hash, participant_ids), signature)
+    return tuple(key for key, mac in macs.items() if authenticator.is_authentic("list", key, list_digest, mac))

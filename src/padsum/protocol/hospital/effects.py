@@ -67,6 +67,8 @@ class FetchPads:
     requested_at: float
     # The senders of this batch of manifests that drew no pad for this holder.
     padless_ids: tuple[int, ...]
+    # Those whose part has an invalid MAC.
+    unauthentic_ids: tuple[int, ...] = ()
 
 
 @dataclass(frozen=True)

@@ -34,6 +34,7 @@ from padsum.protocol.hospital.following import Following
 from padsum.protocol.hospital.round import HospitalRound, destroy_pads, record_pad_receipt
 from padsum.protocol.hospital.updates import Updates
 from padsum.protocol.hospital.versions import Versions
+from padsum.protocol.invitations import Invitation, verify_boot_nonce
 from padsum.protocol.log import RoundSaved
 from padsum.protocol.messages import (
     Abstention,
@@ -234,7 +235,7 @@ class Hospital:
                 self._stock_lifetime_s, self._report_stock_at = lifetime_s, -math.inf
             case Open(plan):
                 self._seen_plan_round_id = plan.round_id
-                self._handle_plan(plan)
+                self._handle_plan(plan, message.invitation)
                 self._updates.trains_ahead = message.trains_ahead
             case Resend(round_id, needs_upload) if round_ := self._get_round(round_id):
                 messages = round_.sent_messages
@@ -280,7 +281,7 @@ class Hospital:
         if self._versions.model is not None:
             self._updates.handle_model(self._versions.model, True, body.closed_round_count)
 
-    def _handle_plan(self, plan: RoundPlan) -> None:
+    def _handle_plan(self, plan: RoundPlan, invitation: Invitation) -> None:
         identity, model = self._identity, self._versions.model
         if plan.round_id in self._rounds and self._rounds[plan.round_id].content.plan.plan_hash == plan.plan_hash:
             return
@@ -291,9 +292,11 @@ class Hospital:
             raise ProtocolError("a plan arrived before any model")
         if self._get_abstention() == "left":
             raise ProtocolError("this hospital has left the federation")
-        check_plan(plan, identity.hospital_id, identity.boot_nonce, identity.policy, self.roster, model)
+        check_plan(plan, identity.policy, self.roster, model)
+        verify_boot_nonce(plan, identity.hospital_id, identity.boot_nonce, invitation.nonce_proof)
         round_ = HospitalRound(identity.hospital_id, plan, self.roster, identity.signer, self._clock)
-        request = round_.request_pads() if identity.hospital_id in plan.layout.contributor_ids else None
+        is_contributor = identity.hospital_id in plan.layout.contributor_ids
+        request = round_.request_pads(invitation.skipped_ids) if is_contributor else None
         self._rounds[plan.round_id], self._last_plan_round_id = _ActiveRound(round_), plan.round_id
         self._discard_rounds(list(self._rounds)[:-MAX_ACTIVE_ROUND_COUNT])
         # A leader opens a round only after the uploads of the previous one.

@@ -4,19 +4,21 @@ import math
 from collections.abc import Callable, Collection, Mapping
 from typing import Literal
 
-from padsum.events import ListConfirmed, PadsDestroyed, PadsReceived, PadsUsed, ResponseSent
+from padsum.events import ListConfirmed, MessageRefused, PadsDestroyed, PadsReceived, PadsUsed, ResponseSent
 from padsum.masking.coder import RoundCoder, Segmented
 from padsum.masking.errors import SchemeError
 from padsum.masking.field import compute_magnitude
+from padsum.masking.id_sets import pack_ids
 from padsum.masking.layout import build_scheme, get_pad_bytes, get_responder_ids
 from padsum.masking.pad import Pad, check_expiry, consume_pads
 from padsum.masking.segments import get_pad_format
 from padsum.masking.task import IntegerVector
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.hospital.checks import check_confirmations, check_list
+from padsum.protocol.hospital.checks import check_list, verify_confirmations
 from padsum.protocol.hospital.effects import DrawPads, Effect, FetchPads, Record, Send, VoidPads
 from padsum.protocol.log import RoundClosed
-from padsum.protocol.manifests import verify_manifest
+from padsum.protocol.macs import Authenticator
+from padsum.protocol.manifests import authenticate_manifest, read_manifest_parts
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.roster import Roster
 from padsum.protocol.round_messages import (
@@ -25,12 +27,13 @@ from padsum.protocol.round_messages import (
     Confirm,
     Manifest,
     Manifests,
+    Reject,
     Response,
-    SignedManifest,
     Unmask,
     Upload,
+    truncate_text,
 )
-from padsum.protocol.signing import Signer
+from padsum.protocol.signing import Signer, compute_digest, encode_canonically
 
 
 def record_pad_receipt(request: DrawPads | FetchPads, pads: Mapping[int, Pad]) -> Record:
@@ -66,8 +69,7 @@ class HospitalRound:
         self.timeout_at = clock() + plan.timeout_s
         self.is_holder = hospital_id in plan.layout.holder_ids
         self._hospital_id = hospital_id
-        self._roster = roster
-        self._signer = signer
+        self._authenticator = Authenticator(hospital_id, signer, roster, plan.plan_hash)
         self._clock = clock
         self._scheme = build_scheme(plan.layout, plan.task, plan.policy)
         self.prime = self._scheme.vector_format.field.prime
@@ -76,19 +78,20 @@ class HospitalRound:
         self._pad_bytes = get_pad_bytes(self._scheme)
         self._drawn_pads: list[Pad] = []
         self._retained: Segmented | None = None
-        self._manifests: dict[int, Manifest] = {}
+        # By the sender of an authentic manifest.
+        self._skips: dict[int, tuple[int, ...]] = {}
         self._tags: dict[int, bytes] = {}
         self._unfetched_key_ids: dict[int, bytes] = {}
         # A held pad has been converted to its symbols, and remains for its key ID and its expiry.
         self._held_pads: dict[int, Pad] = {}
         self._held_symbols: dict[int, Segmented] = {}
         self._participant_ids: tuple[int, ...] | None = None
+        self._list_digest = b""
         self._signer_ids: tuple[int, ...] | None = None
         self._response: Response | None = None
         self._response_expires_at = -math.inf
 
-    def request_pads(self) -> DrawPads:
-        skipped_ids = self.plan.layout.skips.get(self._hospital_id, ())
+    def request_pads(self, skipped_ids: tuple[int, ...]) -> DrawPads:
         peer_ids = self._scheme.get_recipient_ids(self._hospital_id, skipped_ids)
         return DrawPads(self.round_id, peer_ids, self._pad_bytes, self.plan.timeout_s, self._clock())
 
@@ -122,30 +125,28 @@ class HospitalRound:
         self._drawn_pads = ordered_pads
         references = tuple(pad.reference for pad in ordered_pads)
         manifest = Manifest(self.plan.plan_hash, self._hospital_id, skipped_ids, references, tags)
-        upload = Upload(self.round_id, SignedManifest(manifest, self._signer.sign("manifest", manifest)), payload)
+        upload = Upload(self.round_id, authenticate_manifest(manifest, self._scheme, self._authenticator), payload)
         used_at = self._clock()
         check_expiry(ordered_pads, used_at)
         return [Record(PadsUsed(self.round_id, "mask", recipient_ids, key_ids, used_at)), Send(upload)]
 
     def handle_manifests(self, message: Manifests) -> list[Effect]:
         self._require_holder()
-        verified: dict[int, tuple[Manifest, tuple[int, ...]]] = {}
-        for signed in message.signed_manifests:
-            manifest = signed.manifest
-            recipient_ids = verify_manifest(signed, self.plan, self._scheme, self._roster)
-            # A sender's first manifest stands, so no second pad is ever fetched for it.
-            if manifest.sender_id not in self._manifests:
-                verified.setdefault(manifest.sender_id, (manifest, recipient_ids))
-        key_ids: dict[int, bytes] = {}
-        for sender_id, (manifest, recipient_ids) in verified.items():
-            self._manifests[sender_id] = manifest
-            if self._hospital_id in recipient_ids:
-                index = recipient_ids.index(self._hospital_id)
-                key_ids[sender_id] = manifest.key_ids[index]
-                self._tags[sender_id] = self._coder.get_tag(manifest.tags, index)
+        parts, unauthentic_ids = read_manifest_parts(message, self.plan, self._scheme, self._authenticator)
+        effects: list[Effect] = [self._record_invalid_macs("manifest", unauthentic_ids)] if unauthentic_ids else []
+        # A sender's first authentic part stands, so no second pad is ever fetched for it.
+        parts = {sender_id: part for sender_id, part in parts.items() if sender_id not in self._skips}
+        unauthentic_ids -= self._skips.keys()
+        key_ids = {sender_id: part.key_id for sender_id, part in parts.items() if part.key_id}
+        self._skips |= {sender_id: part.skipped_ids for sender_id, part in parts.items()}
+        self._tags |= {sender_id: parts[sender_id].tag for sender_id in key_ids}
         self._unfetched_key_ids |= key_ids
-        padless_ids = tuple(verified.keys() - key_ids.keys())
-        return [FetchPads(self.round_id, key_ids, self._pad_bytes, self._clock(), padless_ids)] if verified else []
+        if parts or unauthentic_ids:
+            padless_ids = tuple(parts.keys() - key_ids.keys())
+            effects.append(
+                FetchPads(self.round_id, key_ids, self._pad_bytes, self._clock(), padless_ids, tuple(unauthentic_ids))
+            )
+        return effects
 
     def handle_fetched_pads(self, request: FetchPads, pads: Mapping[int, Pad]) -> list[Effect]:
         self._held_pads |= pads
@@ -164,32 +165,37 @@ class HospitalRound:
                 _zero_symbols(symbols)
                 corrupt_ids.append(sender_id)
         missing_ids = tuple(request.key_ids_by_peer.keys() - pads.keys())
+        usable_ids = pack_ids((*verified_ids, *request.padless_ids))
         return [
             *destroy_pads(self.round_id, [self._held_pads.pop(sender_id) for sender_id in corrupt_ids]),
-            Send(Acknowledge(self.round_id, (*verified_ids, *request.padless_ids), missing_ids, tuple(corrupt_ids))),
+            Send(Acknowledge(self.round_id, usable_ids, missing_ids, (*corrupt_ids, *request.unauthentic_ids))),
         ]
 
     def confirm_list(self, message: Close) -> tuple[Record, Send]:
-        """Sign the list. This process signs one list per plan, and no other process has the plan's boot nonce."""
+        """This process confirms one list per plan, and no other process has the plan's boot nonce."""
         self._require_holder()
         body = message.entry.body
         if not isinstance(body, RoundClosed) or (body.round_id, body.plan_hash) != (self.round_id, self.plan.plan_hash):
             raise ProtocolError("the participant list belongs to another plan")
-        if self._participant_ids not in (None, body.participant_ids):
+        participant_ids = tuple(body.participant_ids)
+        if self._participant_ids not in (None, participant_ids):
             raise ProtocolError("this holder has already confirmed another list for this plan")
-        check_list(body.participant_ids, message.groups, self.plan, self._scheme, self._manifests)
-        self._participant_ids = body.participant_ids
-        signature = self._signer.sign("list", (self.plan.plan_hash, body.participant_ids))
+        check_list(participant_ids, message.groups, self.plan, self._scheme, self._skips)
+        self._participant_ids, self._list_digest = participant_ids, compute_digest(encode_canonically(participant_ids))
+        event = ListConfirmed(self.round_id, self.plan.plan_hash, participant_ids, message.groups)
+        macs = (self._authenticator.create_mac("list", key, self._list_digest) for key in self.plan.layout.holder_ids)
         # A pad whose tag is still pending is being fetched.
         can_respond = self._response is not None or self._find_sender_ids(self._tags.keys()) is not None
-        event = ListConfirmed(self.round_id, self.plan.plan_hash, body.participant_ids, message.groups)
-        return Record(event), Send(Confirm(self.round_id, signature, can_respond))
+        return Record(event), Send(Confirm(self.round_id, b"".join(macs), can_respond))
 
     def handle_unmask(self, message: Unmask) -> list[Effect]:
         if self._participant_ids is None:
             raise ProtocolError("this holder has confirmed no list")
-        check_confirmations(message.signatures, self._participant_ids, self.plan, self._roster)
-        self._signer_ids = tuple(message.signatures)
+        signer_ids = verify_confirmations(message.macs, self._list_digest, self.plan, self._authenticator)
+        if len(signer_ids) < self.plan.confirmation_threshold:
+            rejected_ids = tuple(message.macs.keys() - signer_ids)
+            return [self._record_invalid_macs("list", rejected_ids), Send(Reject(self.round_id, rejected_ids))]
+        self._signer_ids = signer_ids
         if self._response is not None:
             return [Send(self._response)] if self._clock() < self._response_expires_at else []
         return self.compute_response()
@@ -219,13 +225,17 @@ class HospitalRound:
             *destruction,
         ]
 
-    def check_saved_list(self, participant_ids: tuple[int, ...]) -> None:
+    def check_saved_list(self, participant_ids: Collection[int]) -> None:
         """Raise ProtocolError if this hospital has confirmed another list."""
-        if self._participant_ids not in (None, participant_ids):
+        if self._participant_ids not in (None, tuple(participant_ids)):
             raise ProtocolError(f"the published list of round_id={self.round_id} is not the confirmed one")
 
     def end(self) -> list[Effect]:
         return [*self._destroy_secrets(), VoidPads(self.round_id, self._unfetched_key_ids)]
+
+    def _record_invalid_macs(self, purpose: str, sender_ids: Collection[int]) -> Record:
+        reason = f"the {purpose} MAC is invalid for hospital_ids={sorted(sender_ids)}"
+        return Record(MessageRefused("leader", self.round_id, truncate_text(reason)))
 
     def _find_sender_ids(self, expected_ids: Collection[int]) -> tuple[int, ...] | None:
         """Return whose pads the response needs, or None if a pad or this hospital's own share is missing."""
@@ -234,7 +244,7 @@ class HospitalRound:
             return None
         if self._hospital_id in participant_ids and self._retained is None:
             return None
-        skips = {sender_id: self._manifests[sender_id].skipped_ids for sender_id in participant_ids}
+        skips = {sender_id: self._skips[sender_id] for sender_id in participant_ids}
         sender_ids = self._scheme.get_sender_ids(self._hospital_id, skips)
         available_ids = {*self._held_symbols, *expected_ids}
         return sender_ids if available_ids.issuperset(sender_ids) else None

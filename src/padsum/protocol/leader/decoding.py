@@ -8,7 +8,7 @@ import msgspec
 from padsum.errors import check_format_version
 from padsum.masking.coder import RoundCoder, Segmented
 from padsum.masking.errors import ChecksumError, FieldError, MaskedSumError, TagError
-from padsum.masking.layout import count_key_bytes, get_responder_ids
+from padsum.masking.layout import get_pad_bytes, get_responder_ids
 from padsum.masking.scheme import Groups, Scheme
 from padsum.masking.task import IntegerVector
 from padsum.protocol.aggregate import MAGIC, encode_aggregate, verify_aggregate
@@ -16,22 +16,23 @@ from padsum.protocol.errors import ProtocolError
 from padsum.protocol.leader.effects import Commit
 from padsum.protocol.leader.health import RoundObservations
 from padsum.protocol.log import Entry, RoundClosed, RoundSaved
+from padsum.protocol.macs import MAC_BYTES, get_mac
 from padsum.protocol.model import Model
 from padsum.protocol.plan import RoundPlan
-from padsum.protocol.roster import Roster
-from padsum.protocol.round_messages import Close, Confirm, Response, Unmask
+from padsum.protocol.round_messages import Close, Confirm, Reject, Response, Unmask
 from padsum.protocol.signing import compute_digest
 
 CLOSED_SUM_FORMAT_VERSION = 2
 
 
 class ClosedSum(msgspec.Struct, frozen=True):
-    """The blob of a RoundClosed entry, in MessagePack."""
+    """The blob of a RoundClosed entry, in MessagePack. `pad_count` covers the listed hospitals."""
 
     groups: Groups
     response_tags: bytes
     masked_sum: memoryview
     format_version: int = CLOSED_SUM_FORMAT_VERSION
+    pad_count: int = 0
 
 
 def _decode_closed_sum(blob: bytes) -> ClosedSum:
@@ -58,41 +59,50 @@ class Decoder:
         self,
         plan: RoundPlan,
         scheme: Scheme,
-        roster: Roster,
         observations: RoundObservations,
         entry: Entry,
         masked_sum: bytes,
     ) -> None:
         if not isinstance(entry.body, RoundClosed):
             raise TypeError(f"entry index={entry.index} is not a closed round")
-        self.participant_ids = entry.body.participant_ids
+        self.participant_ids = tuple(entry.body.participant_ids)
+        self._closed_body = entry.body
         self._closed_sum = _decode_closed_sum(masked_sum)
         self.close_message = Close(plan.round_id, entry, self._closed_sum.groups)
-        self.unmask_message: Unmask | None = None
         self._plan = plan
         self._scheme = scheme
-        self._roster = roster
         self._observations = observations
         self._coder = RoundCoder(scheme, plan.checksum_context)
         self._responder_ids = get_responder_ids(plan.layout, self.participant_ids)
         self._responses: dict[int, Segmented] = {}
-        self._signatures: dict[int, bytes] = {}
+        self._confirmations: dict[int, bytes] = {}
+        # By holder ID: the holders whose MACs it has found invalid.
+        self._rejected_ids: dict[int, tuple[int, ...]] = {}
         self._incomplete_ids: set[int] = set()
         self._answered_ids: set[int] = set()
 
-    def add_confirmation(self, holder_id: int, message: Confirm) -> Unmask | None:
-        """Return `unmask_message` if this confirmation has completed it."""
+    @property
+    def has_quorum(self) -> bool:
+        return len(self._confirmations) >= self._plan.confirmation_threshold
+
+    def add_confirmation(self, holder_id: int, message: Confirm) -> None:
         self._require_holder(holder_id)
+        if len(message.macs) != MAC_BYTES * len(self._plan.layout.holder_ids):
+            raise ProtocolError(f"the confirmation of hospital_id={holder_id} does not have one MAC per holder")
         if not message.can_respond:
             self._incomplete_ids.add(holder_id)
-        if self.unmask_message is not None:
+        self._confirmations[holder_id] = message.macs
+
+    def add_rejection(self, holder_id: int, message: Reject) -> None:
+        self._require_holder(holder_id)
+        self._rejected_ids[holder_id] = message.sender_ids
+
+    def build_unmask(self, holder_id: int) -> Unmask | None:
+        """Return the confirmations for this holder, or None if those that it has not rejected are too few."""
+        if len(self._confirmations.keys() - self._rejected_ids.get(holder_id, ())) < self._plan.confirmation_threshold:
             return None
-        statement = (self._plan.plan_hash, self.participant_ids)
-        self._roster.verify_hospital_signature(holder_id, "list", statement, message.signature)
-        self._signatures[holder_id] = message.signature
-        if len(self._signatures) >= self._plan.confirmation_threshold:
-            self.unmask_message = Unmask(self._plan.round_id, self._signatures)
-        return self.unmask_message
+        index = self._plan.layout.holder_ids.index(holder_id)
+        return Unmask(self._plan.round_id, {key: get_mac(macs, index) for key, macs in self._confirmations.items()})
 
     def add_response(self, holder_id: int, message: Response) -> None:
         """A response with wrong symbols counts as absent, and its holder is named."""
@@ -113,8 +123,8 @@ class Decoder:
 
     def get_unanswered_ids(self) -> set[int]:
         """Return the holders without a valid response or, before Unmask, without a confirmation."""
-        if self.unmask_message is None:
-            return set(self._plan.layout.holder_ids) - self._signatures.keys()
+        if not self.has_quorum:
+            return set(self._plan.layout.holder_ids) - self._confirmations.keys()
         return set(self._responder_ids) - self._answered_ids
 
     def can_finish(self, reachable_ids: Set[int]) -> bool:
@@ -122,7 +132,7 @@ class Decoder:
         responder_ids = (reachable_ids - self._incomplete_ids) | self._responses.keys()
         return (
             self._scheme.can_unmask(self.participant_ids, responder_ids)
-            and len(reachable_ids | self._signatures.keys()) >= self._plan.confirmation_threshold
+            and len(reachable_ids | self._confirmations.keys()) >= self._plan.confirmation_threshold
         )
 
     def can_decode(self) -> bool:
@@ -150,16 +160,15 @@ class Decoder:
         self, decoded: DecodedSum, next_model: Model, closed_round_count: int, has_checkpoint: bool
     ) -> Commit:
         """Return the RoundSaved commit. `next_model` is the result of applying `decoded.total`."""
-        layout = self._plan.layout
         body = RoundSaved(
             self._plan.round_id,
-            self.participant_ids,
+            self._closed_body.participant_ids,
             closed_round_count,
             compute_digest(decoded.aggregate),
             next_model.digest,
             has_checkpoint,
-            used_key_bytes=count_key_bytes(layout, self._scheme, self.participant_ids),
-            drawn_key_bytes=count_key_bytes(layout, self._scheme, layout.contributor_ids),
+            used_key_bytes=self._closed_sum.pad_count * get_pad_bytes(self._scheme),
+            drawn_key_bytes=self._plan.count_key_bytes(self._scheme),
         )
         return Commit(body, (decoded.aggregate, next_model.serialize()) if has_checkpoint else (decoded.aggregate,))
 

@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 
 from padsum.events import Event, HospitalSuspended, LinkQuarantined, MessageRefused
+from padsum.protocol.leader.pad_sets import PadSet
 from padsum.protocol.leader.suspects import SuspectSearch
 from padsum.scheduling.decisions import Link
 
@@ -29,7 +30,7 @@ class RoundObservations:
     """What one round showed. Pads are (sender_id, holder_id)."""
 
     member_count: int
-    verified_pads: set[tuple[int, int]] = field(default_factory=set)
+    verified_pads: PadSet = field(default_factory=PadSet)
     missing_pads: set[tuple[int, int]] = field(default_factory=set)
     corrupt_pads: set[tuple[int, int]] = field(default_factory=set)
     failures: dict[int, str] = field(default_factory=dict)
@@ -82,7 +83,7 @@ class Health:
         working_ids: set[int] = set()
         if bad_pads or self.hospital_penalties:
             for end, action in enumerate(("drew", "fetched")):
-                good_counts = Counter(pad[end] for pad in observations.verified_pads)
+                good_counts = observations.verified_pads.count_pads(end)
                 working_ids.update(good_counts)
                 for hospital_id, bad_count in Counter(pad[end] for pad in bad_pads).items():
                     if bad_count > max(good_counts[hospital_id], 1):
@@ -93,7 +94,8 @@ class Health:
             if now >= max(penalty.ends_at, penalty.reported_until):
                 del self.hospital_penalties[hospital_id]
         for link in list(self.link_penalties):
-            if {link, link[::-1]} & observations.verified_pads and not {link, link[::-1]} & bad_pads:
+            is_verified = link in observations.verified_pads or link[::-1] in observations.verified_pads
+            if is_verified and not {link, link[::-1]} & bad_pads:
                 del self.link_penalties[link]
         events = self._penalize_links((pad for pad in bad_pads if failures.keys().isdisjoint(pad)), observations, now)
         if observations.wrong_sum_ids:

@@ -10,13 +10,13 @@ import msgspec
 from padsum.masking.layout import compute_pad_bytes
 from padsum.masking.policy import Policy
 from padsum.masking.task import Task
+from padsum.protocol.invitations import PlannedRound, create_planned_round
 from padsum.protocol.leader.health import Health
 from padsum.protocol.leader.sessions import Sessions
 from padsum.protocol.leader.timing import Timing
 from padsum.protocol.leader.widths import WidthController
 from padsum.protocol.messages import StockReport
 from padsum.protocol.model import Model
-from padsum.protocol.plan import RoundPlan
 from padsum.protocol.stock_reports import decode_stock_report
 from padsum.scheduling.decisions import Wait, WaitCause
 from padsum.scheduling.scheduler import Scheduler
@@ -52,7 +52,7 @@ class RoundPlanner:
 
     def plan_round(
         self, round_id: int, model: Model, live_ids: Set[int], timeout_s: float, now: float
-    ) -> RoundPlan | Wait:
+    ) -> PlannedRound | Wait:
         sessions, timing = self._sessions, self._timing
         self.next_decision_at = now + DECISION_INTERVAL_S_PER_HOSPITAL * len(sessions.member_ids)
         usable_ids = self._health.select_usable_ids(live_ids, self._min_participants, now)
@@ -76,7 +76,7 @@ class RoundPlanner:
                 self.widths.record_key_shortage(model.task)
             return decision
         self._policy = msgspec.structs.replace(self._policy, min_participants=decision.min_participants)
-        return RoundPlan(
+        return create_planned_round(
             round_id=round_id,
             term=self._term,
             roster_version=sessions.roster.version,

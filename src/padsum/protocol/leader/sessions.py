@@ -137,7 +137,7 @@ class Sessions:
 
     def record_plan(self, plan: RoundPlan, now: float) -> None:
         request = UploadRequest(plan.round_id, plan.task.length, now)
-        for hospital_id in plan.boot_nonces:
+        for hospital_id in plan.layout.member_ids:
             self._sessions[hospital_id].round_ids.add(plan.round_id)
         for hospital_id in plan.layout.contributor_ids:
             session = self._sessions[hospital_id]
@@ -153,15 +153,10 @@ class Sessions:
     def has_plan(self, hospital_id: int, plan: RoundPlan) -> bool:
         """Return whether the hospital is connected, has received `plan`, and has not restarted since."""
         session = self._sessions.get(hospital_id)
-        return (
-            session is not None
-            and session.is_welcomed
-            and plan.round_id in session.round_ids
-            and session.hello.boot_nonce == plan.boot_nonces.get(hospital_id)
-        )
+        return session is not None and session.is_welcomed and plan.round_id in session.round_ids
 
     def select_planned_ids(self, plan: RoundPlan) -> list[int]:
-        return [hospital_id for hospital_id in plan.boot_nonces if self.has_plan(hospital_id, plan)]
+        return [hospital_id for hospital_id in sorted(plan.layout.member_ids) if self.has_plan(hospital_id, plan)]
 
     def get_live_ids(self, silent_ids: Container[int]) -> set[int]:
         """A hospital that paused during a round is not live until it has seen that round end.

@@ -6,7 +6,7 @@ from collections.abc import Collection
 from padsum.protocol.leader.decoding import Decoder
 from padsum.protocol.leader.effects import Effect, Send
 from padsum.protocol.leader.timing import Timing
-from padsum.protocol.round_messages import Confirm
+from padsum.protocol.round_messages import Confirm, Reject
 
 
 class ClosedRound:
@@ -32,20 +32,29 @@ class ClosedRound:
         self._idle_timeout_s = idle_timeout_s
         self._reconnect_timeout_s = reconnect_timeout_s
         self._connected_ids: set[int] = set()
+        # The connected holders that need an Unmask message.
+        self._waiting_ids: set[int] = set()
         self._too_few_since = math.inf
 
     def add_holders(self, holder_ids: Collection[int]) -> list[Effect]:
         """Return the messages so far, for holders that are connected with the boot nonce of the plan."""
         self._connected_ids.update(holder_ids)
-        messages = (self.decoder.close_message, self.decoder.unmask_message)
-        return [Send(tuple(holder_ids), message) for message in messages if message is not None and holder_ids]
+        self._waiting_ids.update(holder_ids)
+        return [Send(tuple(holder_ids), self.decoder.close_message), *self._send_unmasks()] if holder_ids else []
 
     def handle_disconnect(self, hospital_id: int) -> None:
         self._connected_ids.discard(hospital_id)
+        self._waiting_ids.discard(hospital_id)
 
     def handle_confirmation(self, holder_id: int, message: Confirm) -> list[Effect]:
-        unmask = self.decoder.add_confirmation(holder_id, message)
-        return [] if unmask is None else [Send(tuple(self._connected_ids), unmask)]
+        self.decoder.add_confirmation(holder_id, message)
+        return self._send_unmasks()
+
+    def handle_rejection(self, holder_id: int, message: Reject) -> list[Effect]:
+        self.decoder.add_rejection(holder_id, message)
+        if holder_id in self._connected_ids:
+            self._waiting_ids.add(holder_id)
+        return self._send_unmasks()
 
     def get_failure_reason(self, now: float) -> str | None:
         """Return why the round is lost, or None while it may still finish. Updates `deadline`."""
@@ -61,5 +70,13 @@ class ClosedRound:
         )
         if now < self.deadline:
             return None
-        kind = "confirmation" if self.decoder.unmask_message is None else "response"
+        kind = "response" if self.decoder.has_quorum else "confirmation"
         return f"too few holders answered: no {kind} from hospital_ids={sorted(unanswered_ids)}"
+
+    def _send_unmasks(self) -> list[Effect]:
+        effects: list[Effect] = []
+        for holder_id in sorted(self._waiting_ids) if self.decoder.has_quorum else ():
+            if (unmask := self.decoder.build_unmask(holder_id)) is not None:
+                self._waiting_ids.remove(holder_id)
+                effects.append(Send([holder_id], unmask))
+        return effects

@@ -1,0 +1,101 @@
+"""The commitment to boot nonces, the pairwise MACs and the bitmaps that keep control traffic linear."""
+
+from hashlib import sha256
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from padsum.events import MessageRefused
+from padsum.masking.id_sets import Ids, convert_from_mask, convert_to_mask, pack_ids
+from padsum.masking.layout import Layout
+from padsum.masking.policy import Policy
+from padsum.masking.task import Task
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.invitations import build_nonce_tree, create_planned_round, verify_boot_nonce
+from padsum.protocol.log import RoundAbandoned, RoundSaved
+from padsum.protocol.macs import Authenticator
+from padsum.protocol.roster import Member, Roster
+from padsum.protocol.round_messages import Confirm, Upload
+from padsum.protocol.signing import Signer
+from tests.protocol.scripting import Script
+
+SIGNERS = [Signer(bytes([key + 1]) * 32) for key in range(3)]
+ROSTER = Roster("test", 1, tuple(Member(key, "", signer.public_key) for key, signer in enumerate(SIGNERS)), (), 3)
+
+
+def plan_round(boot_nonces):
+    layout = Layout("striped", tuple(boot_nonces), tuple(boot_nonces)[:3])
+    fields = {"round_id": 1, "term": 1, "roster_version": 1, "model_digest": b"", "timeout_s": 1.0}
+    return create_planned_round(layout, boot_nonces, task=Task("train", 1, 1), policy=Policy(1, 10), **fields)
+
+
+@pytest.mark.parametrize("ids", [(), (0,), (7, 8), (3, 64, 2999)])
+def test_bitmap_reads_as_its_sorted_tuple(ids):
+    id_set = msgspec.msgpack.decode(msgspec.msgpack.encode(pack_ids(ids[::-1])), type=Ids)
+    assert (tuple(id_set), len(id_set), hash(id_set)) == (ids, len(ids), hash(ids))
+    assert id_set == ids == convert_from_mask(convert_to_mask(ids))
+    assert [id_set != other for other in (ids, pack_ids(ids), (*ids, 5000))] == [False, False, True]
+    assert [key for key in range(-9, 3010) if key in id_set] == list(ids)
+
+
+@pytest.mark.parametrize("hospital_ids", [range(12), range(16), range(17), (5, 6, 900, 65535)])
+def test_each_proof_shows_only_its_own_nonce_at_its_own_index(hospital_ids):
+    nonces = {key: b"%16d" % key for key in hospital_ids}
+    plan, _, invitations = plan_round(nonces)
+    for hospital_id in hospital_ids:
+        verify_boot_nonce(plan, hospital_id, nonces[hospital_id], invitations[hospital_id].nonce_proof)
+        for other_id in set(hospital_ids) - {hospital_id}:
+            with pytest.raises(ProtocolError, match="boot nonce"):
+                verify_boot_nonce(plan, hospital_id, nonces[other_id], invitations[other_id].nonce_proof)
+
+
+def test_two_running_copies_cannot_have_leaves_at_two_depths():
+    """The path of hospital 5 at depth 4 is 0101, and at depth 3 it is 101. This tree has a nonce at the end of each."""
+    first_nonce, second_nonce = b"1" * 16, b"2" * 16
+    left_root, left_proofs = build_nonce_tree({5: first_nonce}, 3)
+    right_root, right_proofs = build_nonce_tree({1: second_nonce}, 2)
+    plan = replace(
+        plan_round(dict.fromkeys(range(16), b"")).plan, nonce_root=sha256(b"\1" + left_root + right_root).digest()
+    )
+    verify_boot_nonce(plan, 5, first_nonce, left_proofs[5] + right_root)
+    with pytest.raises(ProtocolError, match="boot nonce"):
+        verify_boot_nonce(plan, 5, second_nonce, right_proofs[1] + left_root)
+
+
+def test_mac_is_valid_for_one_purpose_plan_direction_and_statement():
+    def create(hospital_id, plan_hash=b"plan"):
+        return Authenticator(hospital_id, SIGNERS[hospital_id], ROSTER, plan_hash)
+
+    mac = create(0).create_mac("list", 1, b"statement")
+    assert create(1).is_authentic("list", 0, b"statement", mac)
+    assert not create(1).is_authentic("manifest", 0, b"statement", mac)
+    assert not create(1, b"other plan").is_authentic("list", 0, b"statement", mac)
+    assert not create(1).is_authentic("list", 0, b"other statement", mac)
+    assert not create(1).is_authentic("list", 0, b"statement", mac[:-1])
+    assert not create(1).is_authentic("list", 9, b"statement", mac)
+    assert not create(0).is_authentic("list", 1, b"statement", mac)
+    assert not create(2).is_authentic("list", 0, b"statement", mac)
+
+
+@pytest.mark.parametrize("public_key", [bytes(32), b"\1" + bytes(31), b"\xff" * 32, b"short"])
+def test_invalid_or_low_order_roster_key_gives_no_predictable_shared_key(public_key):
+    assert Signer(bytes(32)).derive_shared_key(public_key) != Signer(bytes(32)).derive_shared_key(public_key)
+
+
+@pytest.mark.parametrize("message_type", [Confirm, Upload])
+def test_hospital_with_invalid_macs_costs_no_round(message_type):
+    def zero_macs(hospital_id, message):
+        if hospital_id != 0 or not isinstance(message, message_type):
+            return message
+        if isinstance(message, Confirm):
+            return replace(message, macs=bytes(len(message.macs)))
+        return replace(message, manifest=replace(message.manifest, macs=bytes(len(message.manifest.macs))))
+
+    script = Script()
+    script.alter_message = zero_macs
+    script.run_until(lambda: script.state.saved_round_count >= 3)
+    script.check_saved_sums()
+    assert not script.get_bodies(RoundAbandoned)
+    assert {0 in body.participant_ids for body in script.get_bodies(RoundSaved).values()} == {message_type is Confirm}
+    assert any("MAC is invalid for hospital_ids=[0]" in event.reason for event in script.get_events(MessageRefused))
