@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from padsum.clock import get_monotonic_time
 from padsum.coordinator import key_relay
 from padsum.events import KeysDelivered
-from padsum.keys import client, repeat_guard, seen_ids, standard
+from padsum.keys import client, refill_timer, repeat_guard, seen_ids, standard
 from padsum.keys import device as device_module
 from tests.support.key_device import start_mock_device
 from tests.support.keys import read_material
@@ -98,6 +98,7 @@ async def relay(monkeypatch):
         (device_module, "FIRST_RETRY_DELAY_S"),
         (key_relay, "FORWARD_INTERVAL_S"),
         (seen_ids, "WRITE_INTERVAL_S"),
+        (refill_timer, "DRAW_INTERVAL_S"),
         (standard, "DRAW_INTERVAL_S"),
     ):
         monkeypatch.setattr(module, name, getattr(module, name) / 20)
@@ -128,6 +129,15 @@ async def test_pad_is_joined_from_keys_and_dated_by_the_age_bound(standard_netwo
     pad = await relay.run_round()
     assert (pad.size, len(pad.key_id), len(pad.reference)) == (size_bytes, 16 * key_count, 32)
     assert started_at + 300 <= pad.expires_at <= get_monotonic_time() + 300
+
+
+async def test_reported_stock_covers_as_many_pads_as_it_promises(standard_network, relay):
+    relay.pad_bytes = 129
+    await relay.start_clients(standard_network, round_interval_s=0)
+    await relay.wait_for_stock()
+    pad_count = int((await relay.clients[0].get_stock([1], 30)).outgoing_bytes[0] // relay.pad_bytes)
+    assert pad_count > 1
+    assert all([await relay.draw_pad() for _ in range(pad_count)])
 
 
 async def test_simulator_keeps_the_age_bound_at_both_ends(standard_network):

@@ -11,7 +11,7 @@ from padsum.formatting import format_ids, format_names, replace_control_characte
 from padsum.protocol.key_messages import KeyForward, KeyProblem, KeyProblemCause, KeyReport
 
 # One frame per recipient and interval replaces one frame per link.
-FORWARD_INTERVAL_S = 0.1
+FORWARD_INTERVAL_S = 0.05
 # A hospital repeats its problems every 2 s.
 MAX_PROBLEM_AGE_S = 10.0
 MAX_LISTED_LINK_COUNT = 1000

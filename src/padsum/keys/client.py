@@ -36,6 +36,8 @@ SEEN_IDS_DIRECTORY_NAME = "seen-key-ids"
 # The period of the background work with buffered links, and of reports that carry no payload.
 POLL_INTERVAL_S = 0.2
 REPORT_INTERVAL_S = 1.0
+# Key passes three polls on its way into the stock, so they are this much more frequent while a buffer is empty.
+FILLING_POLL_FACTOR = 3
 # How often the lower-numbered ends of a key server's links read its warnings.
 WARNING_INTERVAL_S = 30.0
 # A report ends with the payload that takes it past this size.
@@ -118,7 +120,7 @@ class KeyClient:
                     if payloads or (is_report_due and has_content):
                         send(KeyReport(payloads, problems))
                         had_problems = bool(problems)
-            await asyncio.sleep(POLL_INTERVAL_S if self._buffered_links else REPORT_INTERVAL_S)
+            await asyncio.sleep(self._get_poll_interval())
 
     def handle_forward(self, message: KeyForward) -> None:
         """Take the leader's reply to the reports."""
@@ -188,6 +190,12 @@ class KeyClient:
     async def close(self) -> None:
         self._set_links({})
         await asyncio.gather(*(source.endpoint.close() for _, source in self._sources))
+
+    def _get_poll_interval(self) -> float:
+        if not self._buffered_links:
+            return REPORT_INTERVAL_S
+        is_filling = any(isinstance(source, StandardSource) and source.is_filling for _, source in self._sources)
+        return POLL_INTERVAL_S / FILLING_POLL_FACTOR if is_filling else POLL_INTERVAL_S
 
     def _set_links(self, peer_ids_by_source: dict[KeySource, list[int]]) -> None:
         self._peer_ids_by_source = peer_ids_by_source

@@ -20,6 +20,10 @@ class RateEstimator:
         self._drawn_bytes = 0
         self._peak_stock_bytes = 0
 
+    @property
+    def is_settled(self) -> bool:
+        return self.rate > 0 and not self._is_lower_bound
+
     def record_draw(self, size_bytes: int) -> None:
         self._drawn_bytes += size_bytes
 
@@ -27,7 +31,7 @@ class RateEstimator:
         """No draw may overlap the status call."""
         if self._window_start is not None:
             start_time, start_stock_bytes = self._window_start
-            if now - start_time < (WINDOW_S if self.rate and not self._is_lower_bound else FIRST_WINDOW_S):
+            if now - start_time < (WINDOW_S if self.is_settled else FIRST_WINDOW_S):
                 return
             self.has_sample |= self._drawn_bytes > 0
             sample = (stock_bytes + self._drawn_bytes - start_stock_bytes) / (now - start_time)
@@ -35,8 +39,8 @@ class RateEstimator:
             min_bytes, max_bytes = (fraction * self._peak_stock_bytes for fraction in SATURATED_FRACTIONS)
             is_saturated = is_full or min_bytes <= stock_bytes <= max_bytes
             if sample >= (self.rate if is_saturated else 0):
-                is_settled, self._is_lower_bound = self.rate and not self._is_lower_bound, not self.rate
-                self.rate += (SMOOTHING if is_settled else 1.0) * (sample - self.rate)
+                weight, self._is_lower_bound = SMOOTHING if self.is_settled else 1.0, not self.rate
+                self.rate += weight * (sample - self.rate)
         self._peak_stock_bytes = max(self._peak_stock_bytes, stock_bytes)
         self._window_start = (now, stock_bytes)
         self._drawn_bytes = 0

@@ -24,7 +24,7 @@ VERSION_1_HEADER = b"padsum seen key IDs, version 1\n"
 SEGMENT_ID_COUNT = 32_768
 MAX_SEGMENT_COUNT = 128
 # The IDs that arrive within this time, from all links, share one write.
-WRITE_INTERVAL_S = 0.2
+WRITE_INTERVAL_S = 0.1
 
 
 class SeenKeyIdsFullError(PadsumError):

@@ -21,7 +21,7 @@ from padsum.keys.endpoint import MAX_CONNECTIONS, Endpoint, is_task_running
 from padsum.keys.etsi import DeviceStatus
 from padsum.keys.health import QUARANTINE_S, HealthTests
 from padsum.keys.link import MAC_KEY_BYTES, MAX_OFFER_KEY_COUNT, BufferedLink
-from padsum.keys.rate import RateEstimator
+from padsum.keys.refill_timer import DRAW_INTERVAL_S, RefillTimer
 from padsum.keys.repeat_guard import DeliveryCall, RepeatGuard
 from padsum.keys.seen_ids import SeenKeyIds, SeenKeyIdsFullError
 from padsum.keys.source import Demand, Stock
@@ -38,12 +38,6 @@ USAGE_FACTOR = 2
 MIN_EXPECTED_INTERVAL_S = 2.0
 # Each process draws this much once without any demand, to test the link and estimate its rate.
 PROBE_BYTES = 2048
-# The time between a link's status calls while its pool is empty, and while its buffer needs no key.
-DRAW_INTERVAL_S = 3.0
-IDLE_STATUS_INTERVAL_S = 30.0
-# An empty buffer is filled in shorter steps, which grow with the time since it was empty.
-RAMP_STEP_COUNT = 6
-RAMP_DIVISOR = 3
 # Unpaced rounds count as limited by the device's requests once a refill takes this long.
 MIN_SLOW_REFILL_S = 20.0
 
@@ -52,13 +46,10 @@ MIN_SLOW_REFILL_S = 20.0
 class _Peer:
     peer_id: int
     link: BufferedLink
-    estimator: RateEstimator = field(default_factory=RateEstimator)
+    timer: RefillTimer = field(default_factory=RefillTimer)
     status: DeviceStatus | None = None
-    status_requested_at: float = -math.inf
-    draw_interval_s: float = 0.0
     has_drawn: bool = False
-    # Since when rounds have needed the link's key without a loss of its buffers, which changes `link.copies_id`.
-    filling_since: float = -math.inf
+    # The last known `link.copies_id`, which changes when the buffers are lost.
     copies_id: int = 0
     # Set while the buffer needs key and the device has more than its requests have delivered.
     backlog_started_at: float | None = None
@@ -81,6 +72,8 @@ class StandardSource:
         guard: RepeatGuard,
     ) -> None:
         self.endpoint = endpoint
+        # Whether a link is filling an empty buffer, for which rounds may be waiting.
+        self.is_filling = False
         self._hospital_id = hospital_id
         self._problems = endpoint.problems
         self._api = DeviceApi(endpoint, device)
@@ -133,14 +126,20 @@ class StandardSource:
             peer.link.void_round(round_id, unfetched_references.get(peer_id, b""))
 
     async def get_stock(self, peer_ids: Sequence[int], min_lifetime_s: float) -> Stock:
-        """Report buffered key only."""
+        """Report buffered key only, less the overhead of each pad, which the leader's reservations do not include."""
         now = get_monotonic_time()
         pool_bytes, rates = np.zeros((len(peer_ids), 2), np.int64), np.zeros(len(peer_ids))
+        overhead_bytes = np.zeros(len(peer_ids))
         for index, peer_id in enumerate(peer_ids):
             if (peer := self._peers.get(peer_id)) is not None:
                 pool_bytes[index] = peer.link.get_stock_bytes(min_lifetime_s, now)
-                rates[index] = peer.link.get_total_rate()
-        pool_bytes = np.maximum(pool_bytes - MAC_KEY_BYTES, 0)
+                rates[index], overhead_bytes[index] = peer.link.get_total_rate(), self._get_overhead_bytes(peer)
+        if pad_bytes := self._demand.pad_bytes:
+            usable_fractions = pad_bytes / (pad_bytes + overhead_bytes)
+            pool_bytes = np.minimum(pool_bytes - MAC_KEY_BYTES, pool_bytes * usable_fractions[:, None]).astype(np.int64)
+        else:
+            pool_bytes -= MAC_KEY_BYTES
+        pool_bytes = np.maximum(pool_bytes, 0)
         expired_bytes, self._expired_bytes = self._expired_bytes, 0
         return Stock(pool_bytes.sum(axis=1), rates, expired_bytes, pool_bytes[:, 0].astype(np.float64))
 
@@ -153,6 +152,7 @@ class StandardSource:
         now = get_monotonic_time()
         is_usable = self._check_device(now)
         self._update_usage(now)
+        self.is_filling = False
         for peer in self._peers.values():
             link = peer.link
             self._expired_bytes += link.expire_keys(now)
@@ -160,17 +160,17 @@ class StandardSource:
             if link.received_offers:
                 self.start_fetch(peer.peer_id)
             if not (self._demand.pad_bytes and link.is_accepting) or peer.copies_id != link.copies_id:
-                peer.filling_since, peer.copies_id = now, link.copies_id
-            ramp_interval_s = max((now - peer.filling_since) / RAMP_DIVISOR, DRAW_INTERVAL_S / RAMP_STEP_COUNT)
-            elapsed_s, is_filling = now - peer.status_requested_at, now > peer.filling_since
+                peer.copies_id = link.copies_id
+                peer.timer.restart_ramp(now)
+            self.is_filling |= peer.timer.is_filling(now)
             if (
-                elapsed_s >= min(peer.draw_interval_s, ramp_interval_s if is_filling else math.inf)
+                peer.timer.is_due(now)
                 and not is_task_running(peer.draw_task)
                 and (
-                    elapsed_s >= IDLE_STATUS_INTERVAL_S
+                    peer.timer.is_status_old(now)
                     or peer.status is None
                     or self._count_missing_bytes(peer, now)
-                    or (peer.has_drawn and not peer.estimator.has_sample)
+                    or (peer.has_drawn and not peer.timer.estimator.has_sample)
                 )
             ):
                 peer.draw_task = self.endpoint.start_task(self._refill_buffer(peer))
@@ -207,17 +207,21 @@ class StandardSource:
             self._problems.clear_problem(KeyProblemCause.REPEATED_DELIVERY)
         return has_lifetime and not refusal_s
 
+    def _get_overhead_bytes(self, peer: _Peer) -> int:
+        """Return a bound on what a pad takes beside its size: its MAC key, and the rest of its last key."""
+        return MAC_KEY_BYTES + (0 if peer.status is None else choose_key_bytes(peer.status, self._demand.pad_bytes))
+
     def _count_missing_bytes(self, peer: _Peer, now: float) -> int:
         """Return how much key to draw now."""
         link, demand = peer.link, self._demand
         if not (link.is_accepting and link.can_offer(now)):
             return 0
-        usage_bytes = min(self._usage_bytes, USAGE_WINDOW_S * peer.estimator.rate)
+        usage_bytes = min(self._usage_bytes, USAGE_WINDOW_S * peer.timer.estimator.rate)
         target_bytes = int(PAD_MARGIN_FACTOR * demand.pad_bytes + USAGE_FACTOR * usage_bytes)
-        target_bytes += MAC_KEY_BYTES if demand.pad_bytes else 0
+        target_bytes += self._get_overhead_bytes(peer) if demand.pad_bytes else 0
         target_bytes = min(max(target_bytes, 0 if peer.has_drawn else PROBE_BYTES), demand.max_buffer_bytes)
         # Key is replaced before it stops counting as stock, so that a round that is due then does not wait.
-        refill_s = 2 * DRAW_INTERVAL_S + target_bytes / max(peer.estimator.rate, 1.0)
+        refill_s = 2 * DRAW_INTERVAL_S + target_bytes / max(peer.timer.estimator.rate, 1.0)
         margin_s = min(refill_s, (self._remaining_lifetime_s - demand.min_lifetime_s) / 4)
         return max(target_bytes - link.count_outgoing_bytes(demand.min_lifetime_s + margin_s, now), 0)
 
@@ -231,24 +235,19 @@ class StandardSource:
             # A full store discards what the link generates, so a pause would lose key.
             has_backlog = key_count < missing_count and (key_count == MAX_OFFER_KEY_COUNT or status.is_full)
             self._track_backlog(peer, status, has_backlog, started_at)
-            if not key_count:
+            pad_bytes = int(PAD_MARGIN_FACTOR * self._demand.pad_bytes) + self._get_overhead_bytes(peer)
+            needed_bytes = pad_bytes - peer.link.count_outgoing_bytes(self._demand.min_lifetime_s, started_at)
+            if not key_count or peer.timer.defer_draw(status, needed_bytes, started_at):
                 return
             is_drawn = await self._draw_block(peer, key_count, key_bytes, status)
             if not (has_backlog if is_drawn else await self._api.reduce_requests(peer.peer_id)):
                 return
 
     async def _read_status(self, peer: _Peer) -> DeviceStatus | None:
-        peer.status_requested_at = get_monotonic_time()
+        requested_at = get_monotonic_time()
         peer.status = await self._api.read_status(peer.peer_id)
-        if peer.status is not None:
-            peer.estimator.observe_stock(peer.status.stock_bytes, peer.status.is_full, get_monotonic_time())
-        if not peer.link.rate_bytes_per_s and peer.status is not None and peer.estimator.rate:
-            peer.filling_since = get_monotonic_time()
-        peer.link.rate_bytes_per_s = 0.0 if peer.status is None else peer.estimator.rate
-        peer.draw_interval_s = DRAW_INTERVAL_S
-        if peer.status is not None and peer.status.max_key_count > 0 and peer.estimator.rate:
-            # A small store is emptied when it is half full.
-            peer.draw_interval_s = min(peer.status.capacity_bytes / 2 / peer.estimator.rate, DRAW_INTERVAL_S)
+        peer.timer.record_status(peer.status, requested_at, get_monotonic_time())
+        peer.link.rate_bytes_per_s = 0.0 if peer.status is None else peer.timer.estimator.rate
         return peer.status
 
     def _track_backlog(self, peer: _Peer, status: DeviceStatus, has_backlog: bool, now: float) -> None:
@@ -279,7 +278,7 @@ class StandardSource:
             return False
         if (drawn := await self._api.draw_keys(peer.peer_id, key_count, key_bytes, status)) is None:
             return False
-        peer.estimator.record_draw(len(drawn.block.material))
+        peer.timer.record_draw(len(drawn.block.material))
         if not await self._admit_blocks(peer, "enc_keys", [drawn.block]):
             return False
         peer.link.add_drawn_keys(*drawn)

@@ -1,0 +1,76 @@
+"""When a buffered link next reads its device's status and draws (journal/directional-stock.md)."""
+
+import math
+
+from padsum.keys.etsi import DeviceStatus
+from padsum.keys.rate import RateEstimator
+
+# The time between a link's status calls while its pool is empty, and while its buffer needs no key.
+DRAW_INTERVAL_S = 3.0
+IDLE_STATUS_INTERVAL_S = 30.0
+# An empty buffer is filled in shorter steps: this fraction of the time since it was empty, and at least this fraction
+# of half of DRAW_INTERVAL_S.
+RAMP_FRACTION = 1 / 3
+
+
+class RefillTimer:
+    """Long intervals save requests. They cost no throughput, because the device keeps the key meanwhile."""
+
+    def __init__(self) -> None:
+        self.estimator = RateEstimator()
+        self._status_requested_at = self._filling_since = -math.inf
+        self._interval_s = 0.0
+        # Set while the pool is about to complete the buffer's first pad.
+        self._deferred_until: float | None = None
+        self._stock_bytes = 0
+        self._is_growing = False
+
+    def restart_ramp(self, now: float) -> None:
+        """Call this when the buffer is lost, and for as long as no round needs it."""
+        self._filling_since = now
+
+    def is_filling(self, now: float) -> bool:
+        return 0 < now - self._filling_since < 2 * DRAW_INTERVAL_S
+
+    def is_due(self, now: float) -> bool:
+        if self._deferred_until is not None:
+            return now >= self._deferred_until
+        return now >= self._status_requested_at + min(self._interval_s, self._get_ramp_interval(now))
+
+    def is_status_old(self, now: float) -> bool:
+        return now >= self._status_requested_at + IDLE_STATUS_INTERVAL_S
+
+    def record_status(self, status: DeviceStatus | None, requested_at: float, now: float) -> None:
+        self._status_requested_at, self._interval_s, self._deferred_until = requested_at, DRAW_INTERVAL_S, None
+        if status is None:
+            return
+        had_rate = self.estimator.rate > 0
+        self.estimator.observe_stock(status.stock_bytes, status.is_full, now)
+        self._is_growing, self._stock_bytes = status.stock_bytes > self._stock_bytes, status.stock_bytes
+        if self.estimator.rate and not had_rate:
+            self._filling_since = min(now, requested_at)
+        if self.estimator.rate and status.max_key_count > 0:
+            # A small store is emptied when it is half full.
+            self._interval_s = min(status.capacity_bytes / 2 / self.estimator.rate, DRAW_INTERVAL_S)
+
+    def record_draw(self, size_bytes: int) -> None:
+        self.estimator.record_draw(size_bytes)
+        self._stock_bytes = max(self._stock_bytes - size_bytes, 0)
+
+    def defer_draw(self, status: DeviceStatus, needed_bytes: int, now: float) -> bool:
+        """Return whether to wait until the pool holds `needed_bytes`, since a part of a pad is of no use yet."""
+        missing_bytes = needed_bytes - status.stock_bytes
+        if missing_bytes <= 0 or not self._is_growing or 2 * needed_bytes > status.max_key_count * status.key_size // 8:
+            return False
+        delay_s = RAMP_FRACTION * DRAW_INTERVAL_S / 2
+        if self.estimator.is_settled:
+            delay_s = missing_bytes / self.estimator.rate
+        elif not self.is_filling(now):
+            return False
+        if delay_s < self._interval_s:
+            self._deferred_until = now + delay_s
+        return self._deferred_until is not None
+
+    def _get_ramp_interval(self, now: float) -> float:
+        elapsed_s = now - self._filling_since
+        return RAMP_FRACTION * max(elapsed_s, DRAW_INTERVAL_S / 2) if elapsed_s else math.inf
