@@ -9,19 +9,16 @@ import numpy as np
 import typer
 from numpy.typing import NDArray
 
-from padsum.datasets.dataset import Dataset, load_dataset
+from padsum.datasets.dataset import load_dataset
 from padsum.datasets.partition import partition_dataset
 from padsum.learning import encoding
-from padsum.learning.final.statistic import PREVALENCE_COUNT, ROW_LENGTH
 from padsum.learning.head import BuiltinHead
-from padsum.learning.model import GlobalModel, create_model
+from padsum.learning.model import create_model
 from padsum.learning.prevalence import build_intercepts
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
-from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 from padsum.operations.jobs import build_job
 
 HOSPITAL_COUNT = 40
-REPEAT_COUNT = 20
 
 
 def estimate_from_training(
@@ -33,20 +30,6 @@ def estimate_from_training(
     inverse = np.linalg.solve(design.T @ design + len(sums) / 10 * np.eye(HOSPITAL_COUNT), design.T)
     effects = np.tensordot(inverse, sums, 1)
     return {"bias input": effects[:, -1], "model direction": np.einsum("hil,il->hl", effects, weights)}
-
-
-def estimate_from_isolation(model: GlobalModel, datasets: list[Dataset]) -> NDArray[np.float64]:
-    """Repeat the test round without a hospital until the others have no weight left, then include it once."""
-    others = create_contributors(model.job, datasets)[:MIN_HONEST_PARTICIPANTS]
-    for contributor in others * REPEAT_COUNT:
-        contributor.encode(contributor.compute(model), model)
-    layout, estimates = encoding.build_statistic_layout(model.progress), []
-    for index, target in enumerate(create_contributors(model.job, datasets)):
-        participants = [target, *others[:index], *others[index + 1 :]][:MIN_HONEST_PARTICIPANTS]
-        total = np.sum([item.encode(item.compute(model), model) for item in participants], axis=0)
-        rows = layout.decode_total(total, model.build_quantizer().step)[0].reshape(-1, 2, ROW_LENGTH)
-        estimates.append(rows[:, 1, PREVALENCE_COUNT] - rows[:, 0, PREVALENCE_COUNT])
-    return np.array(estimates)
 
 
 def measure_split(directory: Path, round_count: int, seed: int) -> dict[str, float]:
@@ -72,7 +55,6 @@ def measure_split(directory: Path, round_count: int, seed: int) -> dict[str, flo
             lists.append(np.isin(np.arange(HOSPITAL_COUNT), list(saved.exact_values)))
     weights = project_values(saved.model.parameters[-trained_count:])
     estimates = estimate_from_training(np.array(sums), np.array(lists), weights)
-    estimates["isolated test round"] = estimate_from_isolation(saved.base_model, datasets)
     return {
         f"{name}, {target_name}": statistics.fmean(map(statistics.correlation, estimate.T.tolist(), target.T.tolist()))
         for name, estimate in estimates.items()

@@ -2,10 +2,10 @@ import numpy as np
 import pytest
 from scipy.stats import mannwhitneyu
 
+from padsum.learning.balancing import build_evaluation_values
 from padsum.learning.evaluation import (
     Evaluation,
     LabelResult,
-    build_histograms,
     compute_exact_auc,
     compute_label_results,
 )
@@ -29,17 +29,19 @@ def test_exact_auc_counts_ties_as_half():
     assert compute_exact_auc(scores, labels)[1:] == [None, pytest.approx(expected_auc)]
 
 
-def test_summed_histograms_give_the_pooled_auc():
+def test_summed_values_give_the_weighted_mean_of_the_hospitals_aucs():
     scores, labels = build_scores(2000)
-    total = build_histograms(scores[:700], labels[:700]) + build_histograms(scores[700:], labels[700:])
-    results = compute_label_results(total, 0)
-    assert [result.auc for result in results] == pytest.approx(compute_exact_auc(scores, labels), abs=0.003)
-    assert results[2].positive_count + results[2].negative_count == pytest.approx(1000)
+    parts = [(scores[rows], labels[rows]) for rows in (slice(700), slice(700, None))]
+    results = compute_label_results(sum(build_evaluation_values(*part, np.ones(len(part[0])), 8) for part in parts), 0)
+    first, second = (compute_exact_auc(*part) for part in parts)
+    expected_aucs = [(first[0] + second[0]) / 2, None, (first[2] + second[2]) / 2]
+    assert [result.auc for result in results] == pytest.approx(expected_aucs)
+    assert (results[2].positive_count, results[2].negative_count) == pytest.approx((16, 16))
 
 
 def test_noisy_auc_is_unbiased_and_has_the_reported_error():
     scores, labels = build_scores(2000)
-    total, generator = build_histograms(scores, labels), np.random.default_rng(1)
+    total, generator = build_evaluation_values(scores, labels, np.ones(2000), 250), np.random.default_rng(1)
     results = [compute_label_results(total + generator.normal(0, 4, len(total)), 4) for _ in range(400)]
     aucs = [result[0].auc for result in results]
     assert np.mean(aucs) == pytest.approx(compute_exact_auc(scores, labels)[0], abs=0.005)

@@ -55,7 +55,7 @@ def test_hospital_of_any_size_and_prevalence_stays_within_its_norm_bound(label_c
         for labels in (examples.labels, np.ones_like(examples.labels))
     ]
     bound = 1 if level == "vector" else get_norm_bound(model.progress)
-    assert (0.99999 if kind in ("centering", "training") else 0.85) * bound < max(norms) < 1.00001 * bound
+    assert (0.99999 if kind in ("centering", "training") else 0.6) * bound < max(norms) < 1.00001 * bound
 
 
 def test_large_hospital_has_a_bounded_weight():

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from padsum.errors import ConfigError, PadsumError
 from padsum.learning import encoding
-from padsum.learning.evaluation import build_histograms
+from padsum.learning.balancing import build_evaluation_values
 from padsum.learning.job import JobSpec, PrivacySettings, create_vector_job
 from padsum.learning.model import ModelError, create_model, load_model
 from padsum.learning.privacy.noise import NoiseSource
@@ -102,7 +102,7 @@ def test_malformed_model_is_refused():
     stored = msgspec.msgpack.decode(data)
     size = len(stored["arrays"]["parameters"])
     for changes, message in [
-        ({"format_version": 3}, "format_version=3"),
+        ({"format_version": 4}, "format_version=4"),
         ({"arrays": {"parameters": b"1234"}}, "array lengths"),
         ({"arrays": stored["arrays"] | {"parameters": b"\xff" * size}}, "non-finite"),
         ({"progress": stored["progress"] | {"budget": -1.0}}, "malformed"),
@@ -160,7 +160,7 @@ def test_best_version_survives_a_worse_one(tmp_path):
         model = advance_to(advance_model(model, np.ones(model.task.length, int)), "evaluation")
         evaluated_parameters.append(model.parameters)
         statistic = encoding.build_statistic_layout(model.progress)
-        values = statistic.spread_values(build_histograms(scores, labels))
+        values = statistic.spread_values(build_evaluation_values(scores, labels, np.ones(200), 250))
         model = advance_model(model, model.build_quantizer().quantize(values, NoiseSource()))
     assert [item.mean_auc for item in model.progress.evaluations] == pytest.approx([1, 0.5], abs=0.01)
     (tmp_path / "best").write_bytes(serialize_weights(get_weights(load_model(model.serialize()), best=True)))

@@ -173,8 +173,14 @@ def test_backup_lists_the_jobs_and_reports_the_finished_one(release_directory):
     assert_contains(jobs, read_expected(release_directory, "jobs.json"))
     report = json.loads(run_padsum("report", release_directory / "backup", "--job", 1, "--json").stdout)
     expected_report = read_expected(release_directory, "finished-report.json")
-    assert expected_report["test_metrics"]
+    # The release's prevalence and calibration were biased, so only the figures that depend on neither are kept.
+    (metrics,), (expected_metrics,) = report["test_metrics"].values(), expected_report.pop("test_metrics").values()
     assert_contains(report, expected_report)
+    assert_contains(metrics, {name: expected_metrics[name] for name in ("negative_count", "positive_count")})
+    for name, expected in expected_metrics["estimates"].items():
+        if name == "auc" or name.endswith(("sensitivity", "specificity")):
+            assert metrics["estimates"][name]["value"] == pytest.approx(expected["value"])
+            assert metrics["estimates"][name] == pytest.approx(expected, abs=0.01)
 
 
 @only_second_release

@@ -11,6 +11,7 @@ from padsum.api.models import save_model
 from padsum.config.toml import build_table, convert_table, merge_tables
 from padsum.coordinator.requests import NoJobError
 from padsum.errors import PadsumError
+from padsum.learning.assumptions import Prevalence
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
 from padsum.learning.progress import JobProgress
@@ -83,9 +84,10 @@ def export_model(
     backbone: str | None = None,
     trainer: str | None = None,
     overwrite: bool = False,
+    prevalence: Prevalence = None,
 ) -> Weights:
-    """Call `fetch_model` and `save_model`."""
+    """Call `fetch_model`, `Weights.assume_prevalence` and `save_model`."""
     check_output_path(output_path, overwrite)
-    weights = fetch_model(directory, job, best=best, round_id=round_id)
+    weights = fetch_model(directory, job, best=best, round_id=round_id).assume_prevalence(prevalence)
     save_model(weights, output_path, backbone=backbone, trainer=trainer, overwrite=overwrite)
     return weights

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from padsum.api.calls import PathLike, check_output_path, read_results
 from padsum.datasets.dataset import Dataset, load_dataset
 from padsum.errors import ConfigError
+from padsum.learning.assumptions import Prevalence, resolve_prevalences
 from padsum.learning.plugins.prediction import check_dataset, open_predictor
 from padsum.learning.trainer import select_inputs
 from padsum.learning.weights import Weights, get_tested_weights, load_weights
@@ -21,11 +22,17 @@ if TYPE_CHECKING:
 
 
 def build_report(
-    source: PathLike, job: str | None = None, *, data: PathLike | None = None, trainer: str | None = None
+    source: PathLike,
+    job: str | None = None,
+    *,
+    data: PathLike | None = None,
+    trainer: str | None = None,
+    prevalence: Prevalence = None,
 ) -> "Report":
     """Return a job's results. `data` adds exact metrics on that data set's test split; a plug-in then needs `trainer`.
 
-    `source` is an operator's bundle, a backup or, with `data`, a safetensors export.
+    `source` is an operator's bundle, a backup or, with `data`, a safetensors export. Without `prevalence`, the
+    federation's metrics assume 0.5, and the exact ones that of their split.
     """
     from padsum.learning.report.page import Report, build_job_report
 
@@ -37,23 +44,29 @@ def build_report(
         report = Report(weights.job, weights.round_count)
     else:
         model, participation = read_results(source, lambda results: fetch_job_results(results, job))
-        weights, report = get_tested_weights(model), build_job_report(model, participation)
+        weights, report = get_tested_weights(model), build_job_report(model, participation, prevalence)
         if dataset is not None and model.progress.final_evaluation and not weights.calibration:
             raise ConfigError("the job has trained on since its test round; give --data an exported model instead")
     if dataset is None:
         return report
     with open_predictor(weights, trainer) as predict:
-        return replace(report, local_metrics=compute_local_metrics(weights, dataset, predict))
+        return replace(report, local_metrics=compute_local_metrics(weights, dataset, predict, prevalence))
 
 
-def compute_local_metrics(weights: Weights, dataset: Dataset, predict: "Predictor") -> dict[str, "LabelMetrics | None"]:
+def compute_local_metrics(
+    weights: Weights, dataset: Dataset, predict: "Predictor", prevalence: Prevalence = None
+) -> dict[str, "LabelMetrics | None"]:
     from padsum.learning.final.metrics import compute_exact_metrics
 
     check_dataset(weights.job, dataset)
     if not len(dataset.test):
         return dict.fromkeys(weights.job.labels)
+    scores, stated = (
+        predict(select_inputs(weights.job, dataset.test)),
+        resolve_prevalences(prevalence, weights.job.labels),
+    )
     metrics = compute_exact_metrics(
-        predict(select_inputs(weights.job, dataset.test)), dataset.test, weights.calibration
+        scores, dataset.test, weights.calibration, list(map(stated.get, weights.job.labels))
     )
     return dict(zip(weights.job.labels, metrics, strict=True))
 

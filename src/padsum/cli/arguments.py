@@ -14,3 +14,10 @@ WorkersOption = Annotated[
     int | None, typer.Option("--workers", min=1, max=1024, help="Processes. Default: one per core.")
 ]
 YesOption = Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")]
+PrevalenceOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--prevalence",
+        help="The share of positives to assume: NUMBER, LABEL=NUMBER or an imported data set. Repeatable.",
+    ),
+]

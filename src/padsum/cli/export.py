@@ -5,6 +5,7 @@ from typing import Annotated
 
 import typer
 
+from padsum.cli.arguments import PrevalenceOption
 from padsum.cli.operator import JobOption, ResultsArgument
 from padsum.errors import ConfigError
 
@@ -30,11 +31,13 @@ def export_model(
     trainer: Annotated[
         str | None, typer.Option(help="For FILE.onnx: the import path of the model's torch: module.")
     ] = None,
+    prevalence: PrevalenceOption = None,
     overwrite: Annotated[bool, typer.Option("--overwrite", help="Replace FILE if it exists.")] = False,
 ) -> None:
     """Write the latest model, the best one, or one round's aggregate with its participants."""
     from padsum import api
     from padsum.api.calls import check_output_path, read_results
+    from padsum.learning.calibration import describe_probabilities
     from padsum.operations.results import serialize_aggregate
     from padsum.storage import write_durably
 
@@ -61,7 +64,8 @@ def export_model(
         backbone=backbone,
         trainer=trainer,
         overwrite=overwrite,
+        prevalence=prevalence,
     )
     typer.echo(f"Wrote the model of job {weights.job.name!r} after {weights.round_count} rounds to {output_path}.")
-    if weights.job.has_data and not any(weights.calibration):
-        typer.echo("note: Its scores are not calibrated; a job's final rounds calibrate the version of --best.")
+    if weights.job.has_data:
+        typer.echo(f"note: {describe_probabilities(weights.job.labels, weights.calibration)}")

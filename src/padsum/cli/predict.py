@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from padsum.cli.arguments import WorkersOption
+from padsum.cli.arguments import PrevalenceOption, WorkersOption
 from padsum.cli.progress import show_progress
 from padsum.errors import PadsumError
 
@@ -28,6 +28,7 @@ def predict_images(
     modalities: Annotated[
         list[str] | None, typer.Option("--modality", help="Accept this DICOM modality besides radiographs. Repeatable.")
     ] = None,
+    prevalence: PrevalenceOption = None,
     worker_count: WorkersOption = None,
 ) -> None:
     """Print each image's probability per label as CSV. For an imported data set, print the AUC per label."""
@@ -35,7 +36,7 @@ def predict_images(
     from padsum.learning.plugins.prediction import open_predictor
     from padsum.learning.weights import load_weights
 
-    weights = load_weights(model_path)
+    weights = load_weights(model_path).assume_prevalence(prevalence)
     if not weights.job.has_data:
         raise PadsumError(f"{model_path} has backbone={weights.job.backbone!r}, so it cannot classify images")
     with open_predictor(weights, trainer) as predict:
@@ -75,11 +76,12 @@ def _print_probabilities(
     from padsum.datasets.backbones.loading import load_model_backbone
     from padsum.datasets.embedding import EmbeddingTarget, choose_worker_count, read_items
     from padsum.datasets.filters import describe_modality_problem, normalize_modality
-    from padsum.learning.calibration import calibrate_scores
+    from padsum.learning.calibration import calibrate_scores, describe_probabilities
 
     job, size = weights.job, weights.job.image_size
     # A model on pixels gets the same bytes that an import keeps. The features of the built-in backbone are not used.
     backbone = BuiltinBackbone() if size else load_model_backbone(job.backbone, job.feature_count, backbone_name)
+    print(f"note: {describe_probabilities(job.labels, weights.calibration)}", file=sys.stderr)
     writer = csv.writer(sys.stdout, lineterminator="\n")
     writer.writerow(["file", *(_escape_formula(label, "'") for label in job.labels)])
     target = EmbeddingTarget(
@@ -107,7 +109,8 @@ def _print_probabilities(
             inputs = np.frombuffer(b"".join(rows), row_type)
             probabilities = calibrate_scores(predict(inputs), weights.calibration) if rows else ()
             for name, scores in zip(names, probabilities, strict=True):
-                writer.writerow([name, *(f"{score:.6f}" for score in scores)])
+                # Rounding would tie confident scores, and lower their AUC.
+                writer.writerow([name, *(np.format_float_positional(score, min_digits=6) for score in scores)])
             completed_count += len(batch)
             report_progress(completed_count, len(file_paths))
     if failure_count:

@@ -5,6 +5,7 @@ from typing import Annotated
 
 import typer
 
+from padsum.cli.arguments import PrevalenceOption
 from padsum.cli.operator import JobOption
 
 
@@ -18,6 +19,7 @@ def write_report(
         Path | None, typer.Option("--data", help="Add exact figures, without noise, on this data set's test split.")
     ] = None,
     trainer: Annotated[str | None, typer.Option(help="With --data: the import path of the model's plug-in.")] = None,
+    prevalence: PrevalenceOption = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print the figures as JSON instead.")] = False,
     overwrite: Annotated[bool, typer.Option("--overwrite", help="Replace FILE if it exists.")] = False,
 ) -> None:
@@ -26,12 +28,15 @@ def write_report(
 
     from padsum import api
 
-    report = api.build_report(source, job_reference, data=data_directory, trainer=trainer)
+    report = api.build_report(source, job_reference, data=data_directory, trainer=trainer, prevalence=prevalence)
     if as_json:
         fields = msgspec.structs.asdict(report)
         typer.echo(msgspec.json.encode({name: value for name, value in fields.items() if name != "progress"}))
         return
     api.save_report(report, output_path, overwrite=overwrite)
     typer.echo(f"Wrote the report of job {report.job.name!r} to {output_path}.")
+    for item in report.statistic_rounds:
+        if item.missing_hospitals:
+            typer.echo(f"note: The {item.kind} round {item.round_id} lacks {', '.join(item.missing_hospitals)}.")
     if report.progress is not None and not report.test_metrics:
         typer.echo("note: The job has had no test round, so the report has no test metrics of the federation.")

@@ -30,8 +30,13 @@ def verify_progress(progress: JobProgress, trust: Trust | None) -> JobStatement:
     """
     signed_job = progress.signed_job
     unsigned_error = JobRefusedError("no operator has signed the job; sign it with `padsum job update`")
-    if signed_job is None or progress.format_version != FORMAT_VERSION:
+    if signed_job is None:
         raise unsigned_error
+    if progress.format_version != FORMAT_VERSION:
+        raise JobRefusedError(
+            f"the job's model has format_version={progress.format_version} of an earlier release; "
+            "convert it with `padsum job update`"
+        )
     if trust is not None:
         if signed_job.signature is None:
             raise unsigned_error

@@ -23,6 +23,7 @@ from padsum.learning.model import GlobalModel
 from padsum.learning.optimizers import compute_staleness_weight
 from padsum.learning.patient_scores import PatientPredictor
 from padsum.learning.privacy.budget import HospitalBudget
+from padsum.learning.privacy.hospital_bound import compute_list_weight
 from padsum.learning.privacy.noise import NoiseSource
 from padsum.learning.privacy.readiness import ReadinessSchedule
 from padsum.learning.progress import RoundKind
@@ -68,7 +69,9 @@ class Contributor:
         trainer: Plugin | None = None,
     ) -> None:
         self._settings = settings
+        self.hospital_count = policy.min_participants  # Of the roster.
         self._honest_count = policy.min_honest_participants
+        self._collusion_threshold = policy.collusion_threshold
         self._hospital_id = hospital_id
         self._dataset = dataset
         self._given_trainer = trainer
@@ -85,6 +88,7 @@ class Contributor:
     def set_trust(self, authority_certificate: x509.Certificate, roster: Roster) -> None:
         """Accept only jobs signed by an operator of this authority. Only a simulation omits this call."""
         self._verifier = JobVerifier((authority_certificate, roster))
+        self.hospital_count = len(roster.hospitals)
 
     def get_remaining_cost(self) -> float:
         """Return what is left of the lifetime budget. It depends on the uploads alone, not on any record."""
@@ -139,9 +143,12 @@ class Contributor:
         self.check_job(model)
         self.record_round_outcome(included=False)
         progress = model.progress
-        quantizer = model.build_quantizer(round_encoding, honest_count or self._honest_count)
+        honest_count = honest_count or self._honest_count
+        quantizer = model.build_quantizer(round_encoding, honest_count)
         quantizer.check_step()
         weight = self._budget.charge_upload(progress)
+        min_participants = honest_count + self._collusion_threshold
+        weight *= compute_list_weight(progress.job, progress.kind, min_participants, self.hospital_count)
         if progress.kind != "training":
             values = encoding.build_statistic_layout(progress).spread_values(values)
         else:

@@ -38,15 +38,16 @@ def format_history(progress: JobProgress) -> str:
         lines.append(f"{line}  best" if evaluation == progress.best_evaluation else line.rstrip())
     lines += [
         "",
-        f"{'AUC':<14}  {'Positives':>9}  {'Negatives':>9}  Label, at round {progress.evaluations[-1].round_count}",
+        f"{'AUC':<14}  {'Weight':>9}  Label, at round {progress.evaluations[-1].round_count}",
     ]
     for name, result in zip(job.labels, progress.evaluations[-1].labels, strict=True):
-        counts = f"{max(result.positive_count, 0):>9.0f}  {max(result.negative_count, 0):>9.0f}"
-        lines.append(f"{_format_auc(result.auc, result.standard_error)}  {counts}  {replace_control_characters(name)}")
+        auc, weight = _format_auc(result.auc, result.standard_error), min(result.positive_count, result.negative_count)
+        lines.append(f"{auc}  {max(weight, 0):>9.0f}  {replace_control_characters(name)}")
     lines += [
         "",
         f"+- is the standard error from noise. An AUC is undefined if that exceeds {MAX_STANDARD_ERROR}, or if noise",
-        "could explain either count. A mean needs half of the labels. Counts are weighted: large hospitals count less.",
+        "could explain the weight. A mean needs half of the labels. An AUC compares patients of the same hospital,",
+        "whose weight grows with the count of its rarer class, up to a limit.",
     ]
     return "\n".join(lines)
 

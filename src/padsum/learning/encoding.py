@@ -13,10 +13,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.errors import PadsumError
-from padsum.learning import evaluation, head
+from padsum.learning import head
+from padsum.learning.evaluation import VOTE_SIZE
 from padsum.learning.final import statistic
-from padsum.learning.final.weighting import get_max_class_weight
 from padsum.learning.job import JobSpec
+from padsum.learning.legacy import histograms
 from padsum.learning.privacy.hospital_bound import get_max_norm
 from padsum.learning.progress import FINAL_KINDS, JobProgress
 from padsum.learning.quantizer import CLIP_SYMBOL_COUNT, INT8_BOUND, Quantizer, get_shared_step, iterate_chunks
@@ -89,8 +90,8 @@ def get_noise_deviation(progress: JobProgress) -> float:
 
 def get_norm_bound(progress: JobProgress) -> float:
     """Return the largest norm of an honest hospital's values in the next round. A vote fits within it."""
-    if progress.kind in FINAL_KINDS:
-        return math.sqrt(2) * get_max_class_weight(progress.job, progress.kind)
+    if progress.format_version < 3 and progress.split != "train":
+        return histograms.get_norm_bound(progress.job, progress.kind)
     return get_max_norm(progress.job, progress.kind)
 
 
@@ -221,9 +222,11 @@ def build_statistic_layout(progress: JobProgress) -> StatisticLayout:
         # After a projection, the count has a larger share of the norm if the features cancel.
         is_projected = progress.job.hospital_level != "off" and progress.format_version > 1
         return StatisticLayout(progress.job.feature_count + 1, 1.0 if is_projected else head.COUNT_WEIGHT)
+    if progress.format_version < 3:
+        return StatisticLayout(*histograms.get_layout(progress))
     label_count = len(progress.job.labels)
     if progress.kind in FINAL_KINDS:
-        max_value_share = float(statistic.COLUMN_WEIGHTS.max()) / math.sqrt(2 * label_count)
-        return StatisticLayout(2 * label_count * statistic.ROW_LENGTH, max_value_share)
-    value_count = evaluation.get_histogram_length(label_count) + progress.has_votes
-    return StatisticLayout(value_count, evaluation.get_max_record_value(label_count))
+        max_value_share = float(statistic.COLUMN_WEIGHTS.max()) / math.sqrt(label_count)
+        return StatisticLayout(label_count * statistic.ROW_LENGTH, max_value_share)
+    max_value_share = max(1 / math.sqrt(2 * label_count), VOTE_SIZE / get_norm_bound(progress))
+    return StatisticLayout(2 * label_count + progress.has_votes, max_value_share)

@@ -1,34 +1,30 @@
-"""AUC per label from summed cumulative score histograms. See journal/federated-evaluation.md.
+"""The AUC within hospitals, per label, from the sum of an evaluation round. See journal/balanced-statistics.md.
 
-For each label and class, a record adds +-1 per threshold (is its score below it?) and a constant that counts it.
+For each label, a hospital with the weight w (`balancing`) sends w and w * (2 * AUC - 1).
 """
 
 import math
-from collections.abc import Sequence
-from itertools import pairwise
 from typing import Final
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-_THRESHOLDS: Final = 1 / (1 + np.exp(-np.linspace(-7.5, 7.5, 31)))
-_ROW_LENGTH: Final = len(_THRESHOLDS) + 1
-# The squared weights of a row add up to 1, with a third of it in the count.
-_COUNT_WEIGHT: Final = math.sqrt(1 / 3)
-_THRESHOLD_WEIGHT: Final = math.sqrt(2 / 3 / len(_THRESHOLDS))
-_MIN_COUNT_DEVIATIONS: Final = 4
+# A summed weight below either limit gives no result.
+MIN_WEIGHT: Final = 0.25
+MIN_WEIGHT_DEVIATIONS: Final = 4
 MAX_STANDARD_ERROR: Final = 0.1  # Above it, an interval of two standard errors covers most of the range from 0.5 to 1.
 MAX_LOGIT: Final = 30.0  # A float64 probability does not resolve larger ones.
-# A hospital's vote is +-VOTE_SIZE, so one patient moves it by at most twice that. The histograms get the rest.
+# A hospital's vote is +-VOTE_SIZE, so one patient moves it by at most twice that. The other values get the rest.
 VOTE_SIZE: Final = 0.25
-VOTED_HISTOGRAM_SCALE: Final = math.sqrt(1 - 4 * VOTE_SIZE * VOTE_SIZE)
+VOTED_VALUE_SCALE: Final = math.sqrt(1 - 4 * VOTE_SIZE * VOTE_SIZE)
 
 
 class LabelResult(msgspec.Struct, frozen=True):
-    """`auc` is None unless both classes have a count that the noise cannot explain.
+    """`auc` is None if the noise can explain the counts.
 
-    `standard_error` covers noise and rounding, not the sampling of the records. Counts are noisy and weighted.
+    `standard_error` covers noise and rounding, not the sampling of the records. Both counts are the noisy sum of the
+    hospitals' weights; they differ only in evaluations from before model format 3.
     """
 
     auc: float | None
@@ -86,68 +82,18 @@ def format_auc(auc: float | None, standard_error: float) -> str:
     return "undefined" if auc is None or standard_error > MAX_STANDARD_ERROR else f"{auc:.3f} +- {standard_error:.3f}"
 
 
-def get_histogram_length(label_count: int) -> int:
-    return 2 * label_count * _ROW_LENGTH
+def compute_label_results(values: NDArray[np.float64], noise_deviation: float) -> tuple[LabelResult, ...]:
+    """Return a result per label. `noise_deviation` is the standard deviation of each of the summed `values`."""
+    scale = math.sqrt(len(values))
+    rows = (values * scale).reshape(-1, 2).tolist()
+    return tuple(_compute_label_result(weight, excess, noise_deviation * scale) for weight, excess in rows)
 
 
-def get_max_record_value(label_count: int) -> float:
-    return _COUNT_WEIGHT / math.sqrt(label_count)
-
-
-def build_histograms(
-    scores: NDArray[np.floating], labels: NDArray[np.int8], weights: NDArray[np.floating] | None = None
-) -> NDArray[np.float64]:
-    """Return the weighted sum of the records' vectors, each of norm at most 1.
-
-    A missing label adds nothing. A NaN counts as the highest score, since an error would reveal its record.
-    """
-    label_count = labels.shape[1]
-    weights = np.ones(len(labels)) if weights is None else weights
-    bin_indices = np.searchsorted(_THRESHOLDS, scores)
-    rows = np.empty((label_count, 2, _ROW_LENGTH))
-    for label_index, class_value in np.ndindex(label_count, 2):
-        is_selected = labels[:, label_index] == class_value
-        counts = np.bincount(bin_indices[is_selected, label_index], weights[is_selected], _ROW_LENGTH).cumsum()
-        rows[label_index, class_value, :-1] = (2 * counts[:-1] - counts[-1]) * _THRESHOLD_WEIGHT
-        rows[label_index, class_value, -1] = counts[-1] * _COUNT_WEIGHT
-    return rows.ravel() / math.sqrt(label_count)
-
-
-def compute_label_results(histograms: NDArray[np.float64], noise_deviation: float) -> tuple[LabelResult, ...]:
-    """Return a result per label. `noise_deviation` is the standard deviation of each value of `histograms`."""
-    rows = histograms.reshape(-1, 2, _ROW_LENGTH)
-    scale = math.sqrt(len(rows))
-    return tuple(_compute_label_result(row[0], row[1], noise_deviation * scale) for row in (rows * scale).tolist())
-
-
-def _compute_label_result(negative_row: list[float], positive_row: list[float], deviation: float) -> LabelResult:
-    negative_count, positive_count = negative_row[-1] / _COUNT_WEIGHT, positive_row[-1] / _COUNT_WEIGHT
-    count_deviation = deviation / _COUNT_WEIGHT
-    if min(negative_count, positive_count) < max(_MIN_COUNT_DEVIATIONS * count_deviation, 0.5):
-        return LabelResult(None, 0.0, positive_count, negative_count)
-    negative_curve, positive_curve = _build_curve(negative_row), _build_curve(positive_row)
-    # The noisy curves need not be monotone. Making them so would bias the area, so only the result is clamped.
-    area = math.fsum(
-        (positive[1] - positive[0]) * (negative[0] + negative[1]) / 2
-        for positive, negative in zip(pairwise(positive_curve), pairwise(negative_curve), strict=True)
-    )
-    auc = min(max(area, 0.0), 1.0)
-    variance = 0.0
-    for count, other_curve in ((negative_count, positive_curve), (positive_count, negative_curve)):
-        curve_error = deviation / _THRESHOLD_WEIGHT / (2 * count)
-        count_error = (auc - 0.5) * count_deviation / count
-        variance += curve_error * curve_error * _sum_squared_slopes(other_curve) + count_error * count_error
-    return LabelResult(auc, math.sqrt(variance), positive_count, negative_count)
-
-
-def _build_curve(row: Sequence[float]) -> list[float]:
-    """Return the share of the class below each threshold, between the end points 0 and 1."""
-    count = row[-1] / _COUNT_WEIGHT
-    return [0.0, *((value / _THRESHOLD_WEIGHT / count + 1) / 2 for value in row[:-1]), 1.0]
-
-
-def _sum_squared_slopes(curve: Sequence[float]) -> float:
-    return math.fsum((after - before) * (after - before) / 4 for before, after in zip(curve, curve[2:], strict=False))
+def _compute_label_result(weight: float, excess: float, deviation: float) -> LabelResult:
+    if weight < max(MIN_WEIGHT_DEVIATIONS * deviation, MIN_WEIGHT):
+        return LabelResult(None, 0.0, weight, weight)
+    ratio = min(max(excess / weight, -1.0), 1.0)
+    return LabelResult((1 + ratio) / 2, deviation * math.sqrt(1 + ratio * ratio) / (2 * weight), weight, weight)
 
 
 def compute_logits(scores: NDArray[np.floating]) -> NDArray[np.float64]:

@@ -11,11 +11,12 @@ from numpy.typing import NDArray
 from padsum.datasets.dataset import Dataset
 from padsum.errors import PadsumError
 from padsum.learning import encoding
-from padsum.learning.evaluation import VOTED_HISTOGRAM_SCALE, build_histograms, compute_vote
+from padsum.learning.balancing import build_evaluation_values, build_final_values
+from padsum.learning.evaluation import VOTED_VALUE_SCALE, compute_vote
 from padsum.learning.final import statistic
-from padsum.learning.final.weighting import get_max_class_weight, weight_rows
 from padsum.learning.head import BuiltinHead
 from padsum.learning.model import GlobalModel
+from padsum.learning.patient_scores import predict_scores
 from padsum.learning.privacy.hospital_bound import get_max_norm, limit_values
 from padsum.learning.trainer import (
     ClipSettings,
@@ -91,7 +92,7 @@ def _sum_patients(model: GlobalModel, examples: Examples, trainer: Plugin | None
     elif kind == "centering":
         groups = BuiltinHead(job).sum_unit_features(examples, weights).reshape(1, 1, -1)
     elif kind == "evaluation":
-        return _evaluate_parameters(model, examples, trainer, weights, patient_count)
+        return _evaluate_parameters(model, examples, trainer, weights)
     else:
         return _compute_final_values(model, examples, trainer, weights)
     if not np.isfinite(groups).all():
@@ -100,27 +101,19 @@ def _sum_patients(model: GlobalModel, examples: Examples, trainer: Plugin | None
     return groups.ravel()
 
 
-def _predict_scores(
-    model: GlobalModel, parameters: FloatArray, examples: Examples, trainer: Plugin | None
-) -> NDArray[np.floating]:
-    scores = (trainer or BuiltinHead(model.job)).predict(parameters.copy(), select_inputs(model.job, examples))
-    if scores.shape != examples.labels.shape:
-        raise TrainerError(f"predict returned shape={scores.shape}; expected {examples.labels.shape}")
-    return scores
-
-
 def _evaluate_parameters(
-    model: GlobalModel, examples: Examples, trainer: Plugin | None, weights: FloatArray, patient_count: int
+    model: GlobalModel, examples: Examples, trainer: Plugin | None, weights: FloatArray
 ) -> NDArray[np.float64]:
-    scores = _predict_scores(model, model.parameters, examples, trainer)
-    histograms = build_histograms(scores, examples.labels, weights)
-    limit_values(histograms.reshape(1, 2 * len(model.job.labels), -1), model.job, "evaluation", patient_count)
+    scores = predict_scores(model.job, model.parameters, examples, trainer)
+    values = build_evaluation_values(scores, examples.labels, weights, get_max_norm(model.job, "evaluation"))
     if not model.progress.has_votes:
-        return histograms
+        return values
     vote = 0.0
     if model.best_parameters is not None:
-        vote = compute_vote(scores, _predict_scores(model, model.best_parameters, examples, trainer), examples.labels)
-    return np.append(histograms * VOTED_HISTOGRAM_SCALE, vote)
+        vote = compute_vote(
+            scores, predict_scores(model.job, model.best_parameters, examples, trainer), examples.labels
+        )
+    return np.append(values * VOTED_VALUE_SCALE, vote)
 
 
 def _compute_final_values(
@@ -135,9 +128,8 @@ def _compute_final_values(
         thresholds = np.tile(statistic.CALIBRATION_THRESHOLDS, (len(model.job.labels), 1))
         is_earlier = progress.earlier_best_evaluation is not None
     parameters = model.best_parameters if is_earlier and model.best_parameters is not None else model.parameters
-    scores = _predict_scores(model, parameters, examples, trainer)
-    rows = statistic.build_rows(scores, examples.labels, weights, thresholds)
-    return weight_rows(rows, get_max_class_weight(model.job, progress.kind))
+    scores = predict_scores(model.job, parameters, examples, trainer)
+    return build_final_values(scores, examples.labels, weights, get_max_norm(model.job, progress.kind), thresholds)
 
 
 def _sum_module_values(

@@ -11,9 +11,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from padsum.errors import ConfigError, PadsumError, check_format_version
-from padsum.learning import encoding, format1, head, rounds
-from padsum.learning.final.statistic import ROW_LENGTH
+from padsum.learning import encoding, head, rounds
 from padsum.learning.job import JobSpec
+from padsum.learning.legacy import format1
+from padsum.learning.legacy.fields import select_fields
 from padsum.learning.optimizers import MAX_MAGNITUDE, get_state_names
 from padsum.learning.privacy.accounting import calibrate_budget
 from padsum.learning.progress import FORMAT_VERSION, SPLITS, JobProgress
@@ -169,7 +170,7 @@ class GlobalModel:
     def _iterate_parts(self) -> Iterator[bytes | memoryview]:
         """Yield the MessagePack encoding of a _StoredModel, without a copy of any large array."""
         version = self.progress.format_version
-        progress = format1.select_fields(self.progress) if version == 1 else self.progress
+        progress = self.progress if version == FORMAT_VERSION else select_fields(self.progress, version)
         # The last byte is the header of the empty map `arrays`, whose low bits hold the entry count.
         header = msgspec.msgpack.encode(_StoredModel(version, progress, {}))
         yield header[:-1] + bytes([header[-1] + len(self._arrays)])
@@ -236,7 +237,7 @@ def load_model(data: bytes) -> GlobalModel:
     """Return the model that `data` serializes. Raise ModelError if it is malformed."""
     try:
         version = msgspec.msgpack.decode(data, type=_Versioned).format_version
-        if version != 1:
+        if version not in (1, 2):
             check_format_version("model", version, FORMAT_VERSION, ModelError)
         stored = msgspec.msgpack.decode(data, type=_StoredModel)
         arrays = {name: np.frombuffer(view, "<f4").astype(np.float32) for name, view in stored.arrays.items()}
@@ -245,10 +246,9 @@ def load_model(data: bytes) -> GlobalModel:
     job = stored.progress.job
     if job.privacy.enabled and stored.progress.budget < 1e-12:
         raise ModelError(f"the model is malformed: a private job has budget={stored.progress.budget}")
-    if final := stored.progress.final_evaluation:
-        lengths_bytes = {len(item.values) for item in (final.validation, final.test) if item}
-        if lengths_bytes != {4 * 2 * ROW_LENGTH * len(job.labels)}:
-            raise ModelError(f"the model's final evaluation does not fit its {len(job.labels)} labels")
+    final = stored.progress.final_evaluation
+    if final and any(item.label_count != len(job.labels) for item in (final.validation, final.test) if item):
+        raise ModelError(f"the model's final evaluation does not fit its {len(job.labels)} labels")
     parameter_count = head.get_parameter_count(job)
     expected_lengths = dict.fromkeys(get_state_names(job), encoding.get_trained_count(job))
     expected_lengths["parameters"] = parameter_count

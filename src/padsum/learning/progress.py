@@ -14,7 +14,7 @@ from padsum.protocol.model import RoundSummary
 
 RoundKind = Literal["centering", "training", "evaluation", "calibration", "test"]
 
-FORMAT_VERSION: Final = 2
+FORMAT_VERSION: Final = 3
 SPLITS: Final[tuple[Split, ...]] = ("train", "validation", "test")
 FINAL_KINDS: Final = ("calibration", "test")
 MIN_FINAL_JOB_ROUNDS: Final = 20  # A shorter job has no final evaluation.
@@ -60,8 +60,8 @@ class JobProgress(msgspec.Struct, frozen=True):
     """`budget` and `spent_costs` are in the units of privacy.accounting; `budget` is 0 without privacy.
 
     The splits have disjoint patients, so each has the whole budget. `revision` counts job updates.
-    `clipped_fraction` is None where it cannot be published. With `format_version=1`, the job has no signature, and
-    its rounds follow `format1`.
+    `clipped_fraction` is None where it cannot be published. The rounds of an earlier `format_version` follow
+    `legacy`, and with `format_version=1` the job has no signature.
     """
 
     job: JobSpec
@@ -87,6 +87,7 @@ class JobProgress(msgspec.Struct, frozen=True):
     format_version: int = FORMAT_VERSION
     final_evaluation: FinalEvaluation | None = None
     participation: dict[Split, ParticipationCosts] = {}
+    centering_round_id: int | None = None
 
     @property
     def is_finished(self) -> bool:
@@ -97,6 +98,12 @@ class JobProgress(msgspec.Struct, frozen=True):
         """If so, the job's first rounds had no hospital-level protection, whatever `job.hospital_level` is now."""
         signed_job = self.signed_job
         return self.format_version == 1 if signed_job is None else not signed_job.decode_statement().parameter_digest
+
+    @property
+    def effective_job(self) -> JobSpec:
+        """The job, with the `hospital_level` that has held in all of its rounds."""
+        job = self.job
+        return replace(job, privacy=replace(job.privacy, hospital_level="off")) if self.started_in_format1 else job
 
     @property
     def remaining_round_count(self) -> int:

@@ -8,9 +8,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from padsum.learning import encoding, head, optimizers
-from padsum.learning.evaluation import VOTE_SIZE, VOTED_HISTOGRAM_SCALE, Evaluation, compute_label_results
+from padsum.learning.evaluation import VOTE_SIZE, VOTED_VALUE_SCALE, Evaluation, compute_label_results
 from padsum.learning.feedback import CONTROL_RATE, CONTROL_RETENTION
 from padsum.learning.final.statistic import FinalEvaluation, FinalSum
+from padsum.learning.legacy import histograms
 from padsum.learning.optimizers import MAX_MAGNITUDE
 from padsum.learning.progress import JobProgress, RejectedSums
 from padsum.learning.quantizer import Quantizer, iterate_chunks
@@ -69,6 +70,8 @@ def apply_centering(
     center[:] = np.clip(center_sum / total_weight, -1, 1)
     update_count = progress.centering_update_count + summary.participant_count
     progress = replace(progress, centering_weight=total_weight, centering_update_count=update_count)
+    if base.format_version > 2:
+        progress = replace(progress, centering_round_id=summary.round_id)
     return progress, {"parameters": parameters}
 
 
@@ -104,8 +107,9 @@ def record_evaluation(
     votes = 0.0, 0.0
     if base.has_votes:
         votes = float(values[-1]) / VOTE_SIZE, deviation / VOTE_SIZE
-        values, deviation = values[:-1] / VOTED_HISTOGRAM_SCALE, deviation / VOTED_HISTOGRAM_SCALE
-    results = compute_label_results(values, deviation)
+        values, deviation = values[:-1] / VOTED_VALUE_SCALE, deviation / VOTED_VALUE_SCALE
+    compute_results = compute_label_results if base.format_version > 2 else histograms.compute_label_results
+    results = compute_results(values, deviation)
     evaluation = Evaluation(
         summary.round_id, progress.round_count, summary.participant_count, progress.clipped_fraction, results, *votes
     )
@@ -114,7 +118,8 @@ def record_evaluation(
 
 def _add_final_sum(base: JobProgress, total: IntegerVector, summary: RoundSummary, step: float) -> FinalEvaluation:
     values, deviation = encoding.build_statistic_layout(base).decode_total(total, step)
-    final_sum = FinalSum(summary.round_id, summary.participant_count, values.astype("<f4").tobytes(), deviation)
+    data = values.astype("<f4").tobytes()
+    final_sum = FinalSum(summary.round_id, summary.participant_count, data, deviation, base.format_version > 2)
     if base.kind == "test" and base.final_evaluation is not None:
         return replace(base.final_evaluation, test=final_sum)
     if best := base.earlier_best_evaluation:

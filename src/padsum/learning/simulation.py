@@ -51,10 +51,13 @@ def create_contributors(job: JobSpec, datasets: Sequence[Dataset], plugins: Sequ
     """Return one hospital per data set, which accepts `job`, has the default policy and stores nothing."""
     settings = LearningSettings(privacy=job.privacy, lifetime_epsilon=job.privacy.epsilon)
     policy = create_policy(len(datasets))
-    return [
+    contributors = [
         Contributor(settings, policy, None, index, assume_one_image_per_patient(dataset), plugin)
         for index, (dataset, plugin) in enumerate(zip(datasets, cycle(plugins or [None])))
     ]
+    for contributor in contributors:
+        contributor.hospital_count = len(datasets)
+    return contributors
 
 
 def simulate_rounds(

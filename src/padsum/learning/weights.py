@@ -1,7 +1,7 @@
 """The exported form of a model: a safetensors file with the tensor `parameters` and the job as metadata."""
 
 import json
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Final
 
@@ -9,9 +9,9 @@ import msgspec
 import numpy as np
 import safetensors
 import safetensors.numpy
-from msgspec.structs import replace
 
 from padsum.errors import PadsumError
+from padsum.learning.assumptions import Prevalence, resolve_prevalences
 from padsum.learning.calibration import Calibration
 from padsum.learning.export.tensors import get_named_tensors, rectify_variances
 from padsum.learning.head import get_parameter_count
@@ -30,6 +30,15 @@ class Weights:
     parameters: FloatArray
     round_count: int = 0
     calibration: Calibration = ()
+
+    def assume_prevalence(self, prevalence: Prevalence) -> "Weights":
+        """Return this model with its probabilities at `prevalence`, for the calibrated labels that it covers."""
+        prevalences = resolve_prevalences(prevalence, self.job.labels)
+        calibration = tuple(
+            item.assume_prevalence(prevalences[label]) if item and label in prevalences else item
+            for label, item in zip(self.job.labels, self.calibration, strict=False)
+        )
+        return replace(self, calibration=calibration)
 
 
 def get_weights(model: GlobalModel, best: bool = False) -> Weights:
@@ -54,11 +63,8 @@ def get_weights(model: GlobalModel, best: bool = False) -> Weights:
     if final is not None and is_calibrated:
         from padsum.learning.final.fitting import fit_calibration  # SciPy would slow every command's start.
 
-        calibration = fit_calibration(final.validation)
-    job = model.job
-    if progress.started_in_format1:
-        job = replace(job, privacy=replace(job.privacy, hospital_level="off"))
-    return Weights(job, rectify_variances(model.job, parameters), round_count, calibration)
+        calibration = fit_calibration(final)
+    return Weights(progress.effective_job, rectify_variances(model.job, parameters), round_count, calibration)
 
 
 def get_tested_weights(model: GlobalModel) -> Weights:

@@ -1,7 +1,6 @@
 """Jobs, validation histories, models and aggregates, from a running federation, a backup or a hospital."""
 
 import contextlib
-from collections import Counter
 from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
@@ -16,6 +15,7 @@ from padsum.coordinator.requests import MAX_ROUND_COUNT, JobInfo, NoJobError, St
 from padsum.errors import ConfigError
 from padsum.learning.model import GlobalModel, load_model
 from padsum.learning.progress import JobProgress
+from padsum.learning.report.participation import Participation
 from padsum.learning.weights import Weights, get_weights
 from padsum.operations.backup_files import MANIFEST_FILE_NAME, BackupLog
 from padsum.operations.client import OperatorClient
@@ -75,32 +75,25 @@ async def fetch_weights(
     return get_weights(load_model(stored.model), is_best)
 
 
-async def fetch_job_results(
-    source: ResultSource, job_reference: str | None
-) -> tuple[GlobalModel, list[tuple[str, int, bool]]]:
-    """Return a job's model, and each hospital's name, its number of rounds and whether it is in the test round."""
+async def fetch_job_results(source: ResultSource, job_reference: str | None) -> tuple[GlobalModel, Participation]:
     if not (jobs := await source.list_jobs()):
         raise NoJobError
     number = await find_job_number(source, job_reference) or jobs[-1].number
     model = load_model((await source.get_model(None, number)).model)
     # A running job may have saved rounds since the first call.
     job = next(job for job in await source.list_jobs() if job.number == number)
-    final = model.progress.final_evaluation
-    counts: Counter[int] = Counter()
-    test_ids, before_index = set[int](), job.version_index + 1
+    participation, before_index = Participation(model.progress), job.version_index + 1
     round_ids = range(job.first_round_id or 0, (model.progress.last_round_id or -1) + 1)
     while round_ids and (rounds := await source.get_rounds(MAX_ROUND_COUNT, before_index)):
         for item in rounds:
             if item.round_id in round_ids:
-                counts.update(item.participant_ids)
-            if final and final.test and item.round_id == final.test.round_id:
-                test_ids.update(item.participant_ids)
+                participation.add_round(item.round_id, item.participant_ids)
         if rounds[-1].round_id <= round_ids.start:
             break
         before_index = rounds[-1].entry_index
-    hospitals = (await source.get_roster()).hospitals if isinstance(source, OperatorClient) else ()
-    names = {key: f"hospital-{key}" for key in counts} | {member.member_id: member.name for member in hospitals}
-    return model, [(name, counts[key], key in test_ids) for key, name in sorted(names.items())]
+    if isinstance(source, OperatorClient):
+        participation.names.update({member.member_id: member.name for member in (await source.get_roster()).hospitals})
+    return model, participation
 
 
 def serialize_aggregate(stored: StoredAggregate) -> bytes:

@@ -5,9 +5,11 @@ import pytest
 from msgspec.structs import replace
 
 from padsum.datasets.partition import partition_dataset
+from padsum.learning import simulation
 from padsum.learning.model import create_model, load_model
 from padsum.learning.report.page import build_job_report, compute_test_metrics, render_page
-from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
+from padsum.learning.report.participation import Participation
+from padsum.learning.simulation import create_contributors, simulate_rounds
 from padsum.learning.weights import get_tested_weights, get_weights
 from tests.support.learning import NO_PRIVACY, advance_model, advance_to, build_dataset, build_job
 
@@ -30,7 +32,9 @@ def train_model(drift, **fields):
     job = build_job(rounds=22, trainer="drift:ing", optimizer="fedavg", clip_norm=1, **fields)
     parts = partition_dataset(dataclasses.replace(build_dataset(30_000), label_names=job.labels), 60, concentration=10)
     contributors = create_contributors(job, parts, [DriftingTrainer(drift)])
-    *_, last_round = simulate_rounds(create_model(job, np.zeros(1, np.float32)), contributors, Participation(2))
+    *_, last_round = simulate_rounds(
+        create_model(job, np.zeros(1, np.float32)), contributors, simulation.Participation(2)
+    )
     return load_model(last_round.model.serialize())
 
 
@@ -57,6 +61,27 @@ def test_extended_job_loses_its_calibration_until_it_ends_again():
 
 def test_names_stay_text_in_the_page():
     name = "<script>alert(1)</script>"
-    page = render_page(build_job_report(train_model(0, name=name, labels=(name,)), [(name, 22, True)])).decode()
+    model = train_model(0, name=name, labels=(name,))
+    participation = Participation(model.progress)
+    participation.names[0] = name
+    participation.add_round(22, [1])
+    page = render_page(build_job_report(model, participation)).decode()
     assert "<script" not in page
     assert all(text in page for text in ("&lt;script&gt;", "epsilon 8", "Specificity", "<svg"))
+
+
+def test_report_names_the_hospitals_that_a_statistic_round_lacks():
+    model = train_model(0)
+    participation = Participation(model.progress)
+    participation.names[3] = "never-connected"
+    for round_id in range(1, 23):
+        participation.add_round(round_id, {10: [0, 2], 22: [1, 2]}.get(round_id, [0, 1, 2]))
+    report = build_job_report(model, participation)
+    assert [(item.kind, item.missing_hospitals[:-1]) for item in report.statistic_rounds] == [
+        ("evaluation", ("hospital-1",)),
+        ("evaluation", ()),
+        ("calibration", ()),
+        ("test", ("hospital-0",)),
+    ]
+    assert [item.is_in_test for item in report.hospitals] == [False, True, True, False]
+    assert b"without hospital-0, never-connected." in render_page(report)

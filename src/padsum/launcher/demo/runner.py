@@ -34,6 +34,7 @@ from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
 from padsum.learning.plugins.prediction import open_plugin
 from padsum.learning.report.page import build_job_report
+from padsum.learning.report.participation import Participation
 from padsum.learning.trainer import TrainerError
 from padsum.operations.client import OperatorClient
 from padsum.operations.results import fetch_job_results
@@ -208,7 +209,7 @@ async def _train_model(
     return status, model, time.monotonic() - started_at
 
 
-async def _fetch_job_results(cluster: LocalCluster) -> tuple[GlobalModel, list[tuple[str, int, bool]]]:
+async def _fetch_job_results(cluster: LocalCluster) -> tuple[GlobalModel, Participation]:
     async with OperatorClient(cluster.load_operator_config()) as client:
         return await fetch_job_results(client, None)
 

@@ -86,6 +86,7 @@ def _build_model(
         describe_tensor(OUTPUT_NAME, ("batch", len(job.labels))),
     )
     metadata = {"labels": json.dumps(job.labels), "backbone": job.backbone, "job_name": job.name}
+    metadata["assumed_prevalences"] = json.dumps([item and item.get_prevalence() for item in weights.calibration])
     onnx.helper.set_model_props(model, metadata | {"round_count": str(weights.round_count)})
     return model
 

@@ -1,93 +1,118 @@
-"""Platt scaling and operating thresholds, from the noisy sum of the calibration round."""
+"""The likelihood ratio and the thresholds of each label, from the noisy sum of the calibration round.
 
+Two normal distributions are fitted to the classes' curves and the AUC. Free curves would follow the noise, and give
+extreme slopes (journal/calibration.md).
+"""
+
+import math
+from dataclasses import dataclass
 from functools import lru_cache
 from typing import Final
 
 import numpy as np
-from numpy.typing import NDArray
+from msgspec.structs import replace
 from scipy import optimize, special  # type: ignore[import-untyped]
 
-from padsum.learning.calibration import LabelCalibration
-from padsum.learning.final.statistic import CALIBRATION_THRESHOLDS, COUNT, PREVALENCE_COUNT, THRESHOLD_COUNT, FinalSum
+from padsum.learning.calibration import NEUTRAL_PREVALENCE, LabelCalibration
+from padsum.learning.final.curves import (
+    OPERATING_REPEAT_COUNT,
+    QUANTILE_LEVELS,
+    NoisyCurves,
+    Values,
+    decode_balanced_curves,
+    find_quantiles,
+    make_monotone,
+    merge_thresholds,
+)
+from padsum.learning.final.statistic import CALIBRATION_THRESHOLDS, FinalEvaluation, FinalSum
+from padsum.learning.legacy import final_sums
 
 TARGET_SENSITIVITY: Final = 0.9
-_MIN_COUNT_DEVIATIONS: Final = 4
-# The test round repeats each operating threshold, which divides its noise by the square root of this count.
-_OPERATING_REPEAT_COUNT: Final = 9
-_SCALE_RANGE: Final = (0.05, 20.0)
+# The separation is the distance between the classes' means, in deviations. These give AUCs of 0.514 and 0.9998.
+_SEPARATION_RANGE: Final = (0.05, 5.0)
+# The deviations of the priors on the separation, and on the logarithm of the ratio of the classes' deviations.
+_SEPARATION_PRIOR: Final = 2.0
+_LOG_RATIO_PRIOR: Final = 0.25
+# Of the logarithm of a deviation below 1. Noisy curves can resemble a step, and a slope that is too steep costs most.
+_NARROW_PRIOR: Final = 0.5
+_MISFIT: Final = 0.01  # Of a share or an AUC, since real scores are not exactly normal.
 
 
-def has_both_classes(rows: NDArray[np.float64], deviations: NDArray[np.float64]) -> bool:
-    """Return whether both counts in one label's `rows` exceed what the noise can explain."""
-    return bool(rows[:, COUNT].min() >= max(_MIN_COUNT_DEVIATIONS * deviations[COUNT], 0.5))
+@dataclass(frozen=True)
+class _NormalClasses:
+    """The distributions of the negatives' and the positives' logits."""
+
+    means: Values
+    deviations: Values
+
+    def compute_shares(self, thresholds: Values) -> Values:
+        return np.asarray(special.ndtr((thresholds - self.means[:, None]) / self.deviations[:, None]))
+
+    def build_calibration(self) -> LabelCalibration:
+        deviation = math.sqrt(np.square(self.deviations).mean())
+        scale = float(np.clip(np.diff(self.means)[0] / deviation, *_SEPARATION_RANGE)) / deviation
+        balanced = float(self.means @ self.deviations[::-1] / self.deviations.sum())
+        sensitive = float(self.means[1] + self.deviations[1] * special.ndtri(1 - TARGET_SENSITIVITY))
+        return LabelCalibration(scale, -scale * balanced, (balanced, sensitive), NEUTRAL_PREVALENCE)
+
+    def choose_test_thresholds(self) -> Values:
+        grid = np.linspace(min(self.means - 4 * self.deviations), max(self.means + 4 * self.deviations), 401)
+        quantiles = np.interp(QUANTILE_LEVELS, self.compute_shares(grid).mean(axis=0), grid)
+        return np.sort([*quantiles, *np.repeat(self.build_calibration().thresholds, OPERATING_REPEAT_COUNT)])
 
 
-def estimate_curves(rows: NDArray[np.float64], thresholds: NDArray[np.float64]) -> NDArray[np.float64]:
-    """Return the share below each distinct threshold, between the end points 0 and 1. Noise makes it non-monotone."""
-    _, first_indices, repeat_counts = np.unique(thresholds, return_index=True, return_counts=True)
-    means = np.add.reduceat(rows[..., :COUNT], first_indices, axis=-1) / repeat_counts
-    shares = (means / np.maximum(rows[..., COUNT, None], 1e-9) + 1) / 2
-    return np.concatenate([np.zeros_like(shares[..., :1]), shares, np.ones_like(shares[..., :1])], axis=-1)
+def decode_curves(final_sum: FinalSum) -> list[NoisyCurves | None]:
+    return decode_balanced_curves(final_sum) if final_sum.is_balanced else final_sums.decode_curves(final_sum)
 
 
-def make_monotone(curves: NDArray[np.float64]) -> NDArray[np.float64]:
-    result: NDArray[np.float64] = np.apply_along_axis(lambda row: optimize.isotonic_regression(row).x, -1, curves)
-    return result.clip(0, 1)
+def fit_calibration(final: FinalEvaluation) -> tuple[LabelCalibration | None, ...]:
+    """Return None for a label with too few patients of either class."""
+    calibration = [item.build_calibration() if item else None for item in _fit_labels(final.validation)]
+    if final.test is None or final.test.is_balanced:
+        return tuple(calibration)
+    pairs = zip(calibration, final_sums.choose_test_thresholds(final.validation), strict=True)
+    return tuple(item and replace(item, thresholds=operating) for item, (_, operating) in pairs)
 
 
-def estimate_prevalence(rows: NDArray[np.float64]) -> NDArray[np.float64]:
-    counts = np.maximum(rows[..., PREVALENCE_COUNT], 0.5)
-    prevalence: NDArray[np.float64] = counts[..., 1] / counts.sum(axis=-1)
-    return prevalence
+def choose_test_thresholds(validation: FinalSum) -> Values:
+    """Return ascending logits per label: the operating thresholds, and quantiles of the validation scores."""
+    fits = _fit_labels(validation)
+    return np.array([CALIBRATION_THRESHOLDS if item is None else item.choose_test_thresholds() for item in fits])
 
 
 @lru_cache(maxsize=2)
-def fit_calibration(validation: FinalSum) -> tuple[LabelCalibration | None, ...]:
-    """Return None for a label with too few patients of either class."""
-    rows, deviations = validation.decode_rows()
-    return tuple(_fit_label(item) if has_both_classes(item, deviations) else None for item in rows)
+def _fit_labels(validation: FinalSum) -> tuple[_NormalClasses | None, ...]:
+    return tuple(_fit_classes(curves) if curves else None for curves in decode_curves(validation))
 
 
-def choose_test_thresholds(validation: FinalSum) -> NDArray[np.float64]:
-    """Return ascending logits per label: the operating thresholds, and quantiles of the validation scores."""
-    levels = special.ndtr(np.linspace(-2.4, 2.4, THRESHOLD_COUNT - 2 * _OPERATING_REPEAT_COUNT))
-    label_rows = validation.decode_rows()[0]
-    thresholds = np.tile(CALIBRATION_THRESHOLDS, (len(label_rows), 1))
-    for label_index, calibration in enumerate(fit_calibration(validation)):
-        if calibration is not None:
-            curve = make_monotone(estimate_curves(label_rows[label_index], CALIBRATION_THRESHOLDS).mean(axis=0))
-            operating = np.repeat(calibration.thresholds, _OPERATING_REPEAT_COUNT)
-            thresholds[label_index] = np.sort([*_find_quantiles(curve, levels), *operating])
-    return thresholds
-
-
-def _find_quantiles(curve: NDArray[np.float64], levels: NDArray[np.float64]) -> NDArray[np.float64]:
-    # A small uniform part makes the curve strictly increasing, so that the quantiles depend on it continuously.
-    increasing = 0.99 * curve + 0.01 * np.linspace(0, 1, len(curve))
-    return np.asarray(np.interp(levels, increasing[1:-1], CALIBRATION_THRESHOLDS))
-
-
-def _fit_label(rows: NDArray[np.float64]) -> LabelCalibration:
-    """Fit the likelihood ratio exp(scale * (logit - threshold)) to both curves, by least squares.
-
-    A logistic regression on the bins would take the noise in empty bins for outliers, and flatten the slope.
-    """
+def _fit_classes(curves: NoisyCurves) -> _NormalClasses:
     edges = CALIBRATION_THRESHOLDS
-    curves = estimate_curves(rows, edges)
-    centers = np.concatenate([edges[:1], (edges[:-1] + edges[1:]) / 2, edges[-1:]])
-    # The noise of a class's curve falls with its count.
-    weights = rows[:, COUNT] / rows[:, COUNT].max()
-    summations, targets = np.tri(len(centers)) * weights[:, None, None], (curves[:, 1:] * weights[:, None]).ravel()
+    sampling_variances = 0.1 / curves.effective_counts + _MISFIT**2
+    share_deviations = np.sqrt(curves.share_deviations**2 + sampling_variances)[:, None]
+    auc_deviation = math.sqrt(curves.auc_deviation**2 + sampling_variances.mean())
 
-    def compute_residuals(parameters: NDArray[np.float64]) -> NDArray[np.float64]:
-        shares = special.expit(parameters[0] * (centers - parameters[1]))
-        design = np.vstack([summations[0] * (1 - shares), summations[1] * shares])
-        masses = optimize.nnls(design, targets, maxiter=100 * len(centers))[0]
-        return np.asarray(design @ masses - targets)
+    def build_classes(parameters: Values) -> _NormalClasses:
+        center, log_deviation, separation, log_ratio, _ = parameters.tolist()
+        # The curves cannot show a spread below the distance between two thresholds.
+        deviation = math.hypot(math.exp(log_deviation), np.interp(center, edges, np.gradient(edges)) / 4)
+        signs = np.array([-0.5, 0.5])
+        return _NormalClasses(center + signs * separation * deviation, deviation * np.exp(signs * log_ratio))
 
-    median = _find_quantiles(make_monotone(curves.mean(axis=0)), np.array([0.5]))[0]
-    bounds = np.transpose([_SCALE_RANGE, (edges[0] - 1, edges[-1] + 1)])
-    scale, threshold = optimize.least_squares(compute_residuals, [1.0, median], bounds=tuple(bounds)).x.tolist()
-    offset = float(special.logit(estimate_prevalence(rows))) - scale * threshold
-    sensitive_threshold = _find_quantiles(make_monotone(curves[1]), np.array([1 - TARGET_SENSITIVITY]))[0]
-    return LabelCalibration(scale, offset, (threshold, float(sensitive_threshold)))
+    def compute_residuals(parameters: Values) -> Values:
+        classes, gain = build_classes(parameters), 1 + parameters[4] * curves.weight_deviation
+        share_errors = gain * (classes.compute_shares(edges) - 0.5) + 0.5 - curves.shares
+        auc = special.ndtr(np.diff(classes.means)[0] / np.linalg.norm(classes.deviations))
+        auc_error = 0.0 if curves.auc is None else gain * (auc - 0.5) + 0.5 - curves.auc
+        priors = np.append(min(parameters[1], 0), parameters[2:]) / [
+            _NARROW_PRIOR,
+            _SEPARATION_PRIOR,
+            _LOG_RATIO_PRIOR,
+            1,
+        ]
+        return np.concatenate([(share_errors / share_deviations).ravel(), [auc_error / auc_deviation], priors])
+
+    mixture = make_monotone(merge_thresholds(curves.shares, edges).mean(axis=0))
+    low, median, high = find_quantiles(mixture, np.array([0.25, 0.5, 0.75]), edges)
+    start = [median, math.log(max((high - low) / 2, 1)), 1, 0, 0]
+    limits = np.array([2 * edges[-1], 4, _SEPARATION_RANGE[1], 2, 3])
+    return build_classes(optimize.least_squares(compute_residuals, start, bounds=(-limits, limits)).x)

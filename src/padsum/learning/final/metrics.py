@@ -1,7 +1,7 @@
-"""Test metrics with 95% intervals, from the federation's noisy sums or from one site's exact scores."""
+"""Test metrics with 95% intervals: their definitions, and their values on one site's exact scores."""
 
-from collections.abc import Callable
-from typing import Final, TypeAlias
+from collections.abc import Callable, Sequence
+from typing import Final
 
 import msgspec
 import numpy as np
@@ -10,16 +10,10 @@ from numpy.typing import NDArray
 from padsum.datasets.dataset import Examples
 from padsum.learning.calibration import NO_CALIBRATION, OPERATING_POINT_NAMES, Calibration, LabelCalibration
 from padsum.learning.evaluation import compute_logits
-from padsum.learning.final import fitting
-from padsum.learning.final.statistic import COUNT, PREVALENCE_COUNT, SQUARED_COUNT, FinalSum
+from padsum.learning.final.curves import Values
 
-Values: TypeAlias = NDArray[np.float64]
-
-_REPLICATE_COUNT: Final = 400
-_INTERVAL_LEVELS: Final = (0.025, 0.975)
-# As in the Agresti-Coull interval: without them, a class with no observed error would get an interval of no width.
-_PSEUDO_PATIENT_COUNT: Final = 3
-_TAIL_MARGIN: Final = 0.07  # The mean of a normal tail beyond the outer threshold, over the range of the thresholds.
+REPLICATE_COUNT: Final = 400
+INTERVAL_LEVELS: Final = (0.025, 0.975)
 _RESAMPLED_BIN_COUNT: Final = 1000
 _RELIABILITY_BIN_COUNT: Final = 5
 _ROC_POINT_COUNT: Final = 200
@@ -34,49 +28,43 @@ class Estimate(msgspec.Struct, frozen=True):
 
 class LabelMetrics(msgspec.Struct, frozen=True):
     """`estimates` has auc, auprc, prevalence, mean_probability, brier, and NAME_sensitivity and NAME_specificity for
-    each of the `thresholds`, which are calibrated probabilities.
+    each of the `thresholds`, which are calibrated probabilities. An estimate that is mostly noise is None.
 
-    `roc` has (1 - specificity, sensitivity), and `reliability` (mean probability, share of positives). The federation's
-    counts are effective numbers of patients; a site's are numbers of images.
+    The probabilities, auprc and brier hold at `assumed_prevalence`. Only a site measures a prevalence; otherwise that
+    estimate is the assumed one. `roc` has (1 - specificity, sensitivity), and `reliability` (mean probability, share of
+    positives). The federation's counts are lower bounds on effective numbers of patients; a site's count images.
     """
 
-    estimates: dict[str, Estimate]
+    estimates: dict[str, Estimate | None]
     thresholds: dict[str, float]
     roc: list[tuple[float, float]]
     reliability: list[tuple[float, Estimate]]
     negative_count: float
     positive_count: float
-
-
-def compute_federated_metrics(validation: FinalSum, test: FinalSum) -> list[LabelMetrics | None]:
-    """Return None for a label whose count of either class the noise could explain."""
-    label_rows, deviations = test.decode_rows()
-    items = zip(
-        label_rows, fitting.choose_test_thresholds(validation), fitting.fit_calibration(validation), strict=True
-    )
-    return [
-        _analyze_noisy_rows(rows, deviations, thresholds, calibration)
-        if fitting.has_both_classes(rows, deviations)
-        else None
-        for rows, thresholds, calibration in items
-    ]
+    assumed_prevalence: float
 
 
 def compute_exact_metrics(
-    scores: NDArray[np.floating], examples: Examples, calibration: Calibration
+    scores: NDArray[np.floating], examples: Examples, calibration: Calibration, prevalences: Sequence[float | None] = ()
 ) -> list[LabelMetrics | None]:
-    """`scores` are uncalibrated. Each image counts once, and the intervals come from resampling the patients."""
+    """`scores` are uncalibrated. Each image counts once, and the intervals come from resampling the patients.
+
+    A label without an item in `prevalences` assumes the prevalence of `examples`.
+    """
     patients = np.arange(len(examples)) if examples.patient_indices is None else examples.patient_indices
-    columns = zip(compute_logits(scores).T, examples.labels.T, calibration or [None] * scores.shape[1], strict=True)
+    blanks = [None] * scores.shape[1]
+    columns = zip(
+        compute_logits(scores).T, examples.labels.T, calibration or blanks, prevalences or blanks, strict=True
+    )
     return [
-        _analyze_exact_scores(logits[labels >= 0], labels[labels >= 0], patients[labels >= 0], item)
+        _analyze_exact_scores(logits[labels >= 0], labels[labels >= 0], patients[labels >= 0], item, prevalence)
         if (labels == 0).any() and (labels == 1).any()
         else None
-        for logits, labels, item in columns
+        for logits, labels, item, prevalence in columns
     ]
 
 
-class _Analysis:
+class LabelAnalysis:
     """The metrics of one label. `curves` have each class's share below each of `edges`, between 0 and 1."""
 
     def __init__(
@@ -122,80 +110,44 @@ class _Analysis:
         bins += 1e-6 * (padded[:, :-2] + padded[:, 2:])
         return values | {str(index): share for index, share in enumerate(bins[1] / np.maximum(bins.sum(axis=0), 1e-12))}
 
-    def build_metrics(self, estimates: dict[str, Estimate], counts: Values) -> LabelMetrics:
-        prevalence = estimates["prevalence"].value
+    def build_metrics(self, estimates: dict[str, Estimate | None], counts: Values, prevalence: float) -> LabelMetrics:
         masses = [1 - prevalence, prevalence] @ np.diff(self._curves)
         sums, totals = np.add.reduceat([masses * self._probabilities, masses], self._bin_starts, axis=1).tolist()
-        shares = [estimates.pop(str(index)) for index in range(len(sums))]
-        reliability = [
-            (value / total, share) for value, total, share in zip(sums, totals, shares, strict=True) if total
-        ]
+        bins = zip(sums, totals, [estimates.pop(str(index)) for index in range(len(sums))], strict=True)
+        reliability = [(value / total, share) for value, total, share in bins if total and share]
         indices = np.searchsorted(self._curves.mean(axis=0)[:-1], np.linspace(0, 1, _ROC_POINT_COUNT))
         roc = [(1 - x, 1 - y) for x, y in self._curves[:, np.unique(indices)].T.tolist()]
         calibrate = (self._calibration or NO_CALIBRATION).compute_probabilities
         thresholds = {name: float(calibrate(np.array(value))) for name, value in self._thresholds.items()}
-        return LabelMetrics(estimates, thresholds, roc, reliability, *counts.tolist())
-
-
-def _analyze_noisy_rows(
-    rows: Values, deviations: Values, thresholds: Values, calibration: LabelCalibration | None
-) -> LabelMetrics:
-    """A parametric bootstrap: draw new patients from the estimated distributions, and new noise."""
-    edges, edge_indices = np.unique(thresholds, return_inverse=True)
-    margin = _TAIL_MARGIN * (edges[-1] - edges[0])
-    bin_logits = np.concatenate([edges[:1] - margin, (edges[:-1] + edges[1:]) / 2, edges[-1:] + margin])
-    base_curves = fitting.make_monotone(fitting.estimate_curves(rows, thresholds))
-    analysis = _Analysis(edges, bin_logits, base_curves, calibration, is_exact=False)
-
-    def compute_values(noisy_rows: Values) -> dict[str, float]:
-        curves = fitting.estimate_curves(noisy_rows, thresholds)
-        prevalence = float(fitting.estimate_prevalence(noisy_rows))
-        return analysis.compute_values(curves, prevalence, fitting.make_monotone(curves))
-
-    # Kish's effective sample size, with the noisy sum of squared weights at the upper end of its range.
-    squared_counts = np.maximum(rows[:, SQUARED_COUNT], 0) + deviations[SQUARED_COUNT]
-    counts = rows[:, COUNT] ** 2 / np.clip(squared_counts, 1e-6, rows[:, COUNT])
-    masses = np.diff(base_curves) * counts[:, None] + _PSEUDO_PATIENT_COUNT * np.diff(base_curves).mean(axis=0)
-    masses /= masses.sum(axis=1, keepdims=True)
-    prevalence, total = float(fitting.estimate_prevalence(rows)), max(rows[:, PREVALENCE_COUNT].sum(), 1)
-    population = np.pad(masses.cumsum(axis=1), ((0, 0), (1, 0)))
-    generator, sizes, replicates = np.random.default_rng(0), np.ceil(counts).astype(int), []
-    for _ in range(_REPLICATE_COUNT):
-        shares = generator.multinomial(sizes, masses).cumsum(axis=1) / sizes[:, None]
-        share = generator.binomial(sizes.sum(), prevalence) / sizes.sum()
-        sample = rows.copy()
-        sample[:, :COUNT] = (2 * shares[:, edge_indices] - 1) * rows[:, COUNT, None]
-        sample[:, PREVALENCE_COUNT] = total * (1 - share), total * share
-        replicates.append(compute_values(sample + deviations * generator.standard_normal(rows.shape)))
-    true_values, estimates = analysis.compute_values(population, prevalence, population), {}
-    for name, value in compute_values(rows).items():
-        errors = np.array([replicate[name] for replicate in replicates]) - true_values[name]
-        # Errors are skewed near 0 and 1, and biased for ratios, so the longer side counts for both.
-        radius = np.abs(np.quantile(errors, _INTERVAL_LEVELS)).max()
-        estimates[name] = Estimate(*np.clip([value, min(value, 1) - radius, max(value, 0) + radius], 0, 1).tolist())
-    return analysis.build_metrics(estimates, counts)
+        return LabelMetrics(estimates, thresholds, roc, reliability, float(counts[0]), float(counts[1]), prevalence)
 
 
 def _analyze_exact_scores(
-    logits: Values, labels: NDArray[np.int8], patients: NDArray[np.integer], calibration: LabelCalibration | None
+    logits: Values,
+    labels: NDArray[np.int8],
+    patients: NDArray[np.integer],
+    calibration: LabelCalibration | None,
+    stated_prevalence: float | None,
 ) -> LabelMetrics:
-    distinct_logits = np.unique(logits)
-    analysis, compute_exact_values = _bin_scores(logits, labels, distinct_logits, calibration)
+    distinct_logits, prevalence = np.unique(logits), stated_prevalence or float(labels.mean())
+    calibration = calibration and calibration.assume_prevalence(prevalence)
+    analysis, compute_exact_values = _bin_scores(logits, labels, distinct_logits, calibration, stated_prevalence)
     # Coarser bins change a replicate's deviation from the estimate very little, and are much faster.
     edges = distinct_logits[:: -(-len(distinct_logits) // _RESAMPLED_BIN_COUNT)]
     edges = np.union1d(edges, [*analysis.reliability_edges, *(calibration.thresholds if calibration else ())])
-    _, compute_values = _bin_scores(logits, labels, edges, calibration, analysis.reliability_edges)
+    _, compute_values = _bin_scores(logits, labels, edges, calibration, stated_prevalence, analysis.reliability_edges)
     distinct_patients, patient_numbers = np.unique(patients, return_inverse=True)
-    generator, base_values, estimates = np.random.default_rng(0), compute_values(None), {}
+    generator, base_values = np.random.default_rng(0), compute_values(None)
+    estimates: dict[str, Estimate | None] = {}
     # Exponential weights (the Bayesian bootstrap) never leave a class empty.
     replicates = [
         compute_values(generator.standard_exponential(len(distinct_patients))[patient_numbers])
-        for _ in range(_REPLICATE_COUNT)
+        for _ in range(REPLICATE_COUNT)
     ]
     for name, value in compute_exact_values(None).items():
-        errors = np.quantile([item[name] for item in replicates], _INTERVAL_LEVELS) - base_values[name]
+        errors = np.quantile([item[name] for item in replicates], INTERVAL_LEVELS) - base_values[name]
         estimates[name] = Estimate(float(value), *np.clip(value + errors, 0, 1).tolist())
-    return analysis.build_metrics(estimates, np.bincount(labels).astype(float))
+    return analysis.build_metrics(estimates, np.bincount(labels).astype(float), prevalence)
 
 
 def _bin_scores(
@@ -203,8 +155,9 @@ def _bin_scores(
     labels: NDArray[np.int8],
     edges: Values,
     calibration: LabelCalibration | None,
+    stated_prevalence: float | None,
     reliability_edges: Values | None = None,
-) -> tuple[_Analysis, Callable[[Values | None], dict[str, float]]]:
+) -> tuple[LabelAnalysis, Callable[[Values | None], dict[str, float]]]:
     """Return the analysis, and a function from the rows' weights to the metrics. No logit is below `edges[0]`."""
     cell_indices = labels.astype(int) * (len(edges) + 1) + np.searchsorted(edges, logits, "right")
 
@@ -214,8 +167,8 @@ def _bin_scores(
 
     def compute_values(weights: Values | None) -> dict[str, float]:
         curves, counts = build_curves(weights)
-        return analysis.compute_values(curves, counts[1] / counts.sum(), curves)
+        return analysis.compute_values(curves, stated_prevalence or counts[1] / counts.sum(), curves)
 
     bin_logits, curves = np.append(edges[0], edges), build_curves(None)[0]
-    analysis = _Analysis(edges, bin_logits, curves, calibration, is_exact=True, reliability_edges=reliability_edges)
+    analysis = LabelAnalysis(edges, bin_logits, curves, calibration, is_exact=True, reliability_edges=reliability_edges)
     return analysis, compute_values

@@ -1,7 +1,7 @@
-"""The vector that a hospital sends in a calibration or test round. See journal/final-evaluation.md.
+"""The sum of a calibration or test round. See journal/balanced-statistics.md.
 
-It has a row per label and class: +-1 per threshold (is the logit below it?), then three counts. One patient moves the
-whole vector by at most 1.
+Each label has one row. With a hospital's weight w (`balancing`), it holds w, w * (2 * AUC - 1), the sum of the squared
+patient weights, and w * (2 * share - 1) for the negatives' and then the positives' share below each threshold.
 """
 
 import math
@@ -11,29 +11,34 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.learning.evaluation import compute_logits
-
 THRESHOLD_COUNT: Final = 61
-ROW_LENGTH: Final = THRESHOLD_COUNT + 3
-# The columns of the counts: under the class's weight, under its square, and under a weight that both classes share.
-COUNT, SQUARED_COUNT, PREVALENCE_COUNT = range(THRESHOLD_COUNT, ROW_LENGTH)
-COLUMN_WEIGHTS: Final = np.sqrt([0.5 / THRESHOLD_COUNT] * THRESHOLD_COUNT + [0.25, 0.1, 0.15])
+COLUMN_WEIGHTS: Final = np.sqrt([0.2, 0.25, 0.05] + [0.25 / THRESHOLD_COUNT] * (2 * THRESHOLD_COUNT))
+ROW_LENGTH: Final = len(COLUMN_WEIGHTS)
+_FORMAT2_ROW_LENGTH: Final = 2 * (THRESHOLD_COUNT + 3)
 # From -15 to 15, in steps of 0.15 near 0.
 CALIBRATION_THRESHOLDS: Final = 1.5 * np.sinh(np.linspace(-3, 3, THRESHOLD_COUNT))
 
 
 class FinalSum(msgspec.Struct, frozen=True):
-    """The summed vectors as little-endian float32, and the standard deviation of the noise in each value."""
+    """The summed vectors as little-endian float32, and the standard deviation of the noise in each value.
+
+    A sum of model format 2 is not `is_balanced`, and has the rows of `legacy.final_sums`.
+    """
 
     round_id: int
     participant_count: int
     values: bytes
     deviation: float
+    is_balanced: bool = False
 
-    def decode_rows(self) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-        """Return the rows (label, class, column) and each column's noise deviation, both in weighted patients."""
-        rows = np.frombuffer(self.values, "<f4").reshape(-1, 2, ROW_LENGTH)
-        scales = math.sqrt(len(rows)) / COLUMN_WEIGHTS
+    @property
+    def label_count(self) -> float:
+        return len(self.values) / 4 / (ROW_LENGTH if self.is_balanced else _FORMAT2_ROW_LENGTH)
+
+    def decode_rows(self, column_weights: NDArray[np.float64]) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+        """Return the rows and each column's noise deviation, both in weighted patients."""
+        rows = np.frombuffer(self.values, "<f4").reshape(-1, len(column_weights))
+        scales = math.sqrt(self.label_count) / column_weights
         return rows * scales, self.deviation * scales
 
 
@@ -47,21 +52,3 @@ class FinalEvaluation(msgspec.Struct, frozen=True):
     training_count: int | None
     validation: FinalSum
     test: FinalSum | None = None
-
-
-def build_rows(
-    scores: NDArray[np.floating],
-    labels: NDArray[np.int8],
-    weights: NDArray[np.floating],
-    thresholds: NDArray[np.float64],
-) -> NDArray[np.float64]:
-    """Return the rows with every patient at weight 1. `thresholds` has an ascending row of logits per label."""
-    logits = compute_logits(scores)
-    rows = np.empty((labels.shape[1], 2, ROW_LENGTH))
-    for label_index, class_value in np.ndindex(rows.shape[:2]):
-        is_selected = labels[:, label_index] == class_value
-        bin_indices = np.searchsorted(thresholds[label_index], logits[is_selected, label_index], "right")
-        counts = np.bincount(bin_indices, weights[is_selected], THRESHOLD_COUNT + 1).cumsum()
-        rows[label_index, class_value, :COUNT] = 2 * counts[:-1] - counts[-1]
-        rows[label_index, class_value, COUNT:] = counts[-1]
-    return rows

@@ -18,11 +18,15 @@ from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 _SINGLE_LABEL_NORM: Final = 0.9
 _MULTI_LABEL_NORM: Final = 1.4
 _CENTERING_NORM: Final = 50.0
-_CLASS_NORM: Final = 8.0  # Of the histogram of one label's positives, or of its negatives.
-_VALIDATION_WEIGHT_SHARE: Final = 0.25
+# A hospital's largest weight in a statistic of one label. Below about twice this, the weight follows the count of the
+# rarer class. The test round needs the highest for its intervals; the others share the validation split's budget.
+_MAX_BALANCED_WEIGHTS: Final = {"evaluation": 3.0, "calibration": 4.0, "test": 8.0}
+_UNBOUNDED_WEIGHT_SHARE: Final = 0.25
+# What an upload reveals about its sender grows with the share of the roster that a list may omit.
+_FULL_WEIGHT_OMITTED_SHARE: Final = 0.25
 
 
-def compute_patient_weight(patient_count: int, max_weight: float) -> float:
+def compute_patient_weight(patient_count: float, max_weight: float) -> float:
     """Return the weight of each of a hospital's patients, such that their total is at most `max_weight`.
 
     The weight falls slowly enough that one more patient, with the reweighting of the others, moves the sum by at most
@@ -31,22 +35,30 @@ def compute_patient_weight(patient_count: int, max_weight: float) -> float:
     return 1 - patient_count / (4 * max_weight) if patient_count <= 2 * max_weight else max_weight / patient_count
 
 
-def get_max_weight(job: JobSpec, kind: RoundKind) -> float:
-    return job.max_hospital_weight * (_VALIDATION_WEIGHT_SHARE if kind == "evaluation" else 1)
+def compute_list_weight(job: JobSpec, kind: RoundKind, min_participants: int, hospital_count: int) -> float:
+    """Return the factor on every participant's values in a round whose list may be as short as `min_participants`."""
+    if job.hospital_level == "off":
+        return 1.0
+    ratio = _FULL_WEIGHT_OMITTED_SHARE / max(1 - min_participants / hospital_count, _FULL_WEIGHT_OMITTED_SHARE)
+    # Statistic rounds wait for every connected hospital, so a short list is rare, and their sums have less noise.
+    return math.sqrt(ratio) if kind == "training" else ratio
 
 
 def get_max_norm(job: JobSpec, kind: RoundKind) -> float:
-    """Return the largest norm of an honest hospital's values in a round of `kind`."""
+    """Return the largest norm of an honest hospital's values in a round of `kind`.
+
+    In an evaluation, calibration or test round, that is also its largest weight per label.
+    """
     if kind == "training" and not job.clips_patients:
         return 1.0
     if job.hospital_level == "off":
-        return get_max_weight(job, kind)
+        return job.max_hospital_weight * (_UNBOUNDED_WEIGHT_SHARE if kind in _MAX_BALANCED_WEIGHTS else 1)
     if job.hospital_level == "vector":
         return 1.0
     if kind == "centering":
         return _CENTERING_NORM
-    if kind == "evaluation":
-        return _CLASS_NORM * math.sqrt(2 * len(job.labels))
+    if kind in _MAX_BALANCED_WEIGHTS:
+        return _MAX_BALANCED_WEIGHTS[kind] * math.sqrt(math.sqrt(len(job.labels)))
     # If each hospital adds all of the noise, a sum has at least this many times the variance.
     variance_factor = 1 if job.can_share_noise else MIN_HONEST_PARTICIPANTS
     label_norm = _MULTI_LABEL_NORM - (_MULTI_LABEL_NORM - _SINGLE_LABEL_NORM) / len(job.labels)
@@ -60,7 +72,7 @@ def limit_values(groups: NDArray[np.floating], job: JobSpec, kind: RoundKind, pa
     the squared norm.
     """
     if job.hospital_level == "off":
-        groups *= compute_patient_weight(patient_count, get_max_weight(job, kind))
+        groups *= compute_patient_weight(patient_count, get_max_norm(job, kind))
         return
     radius = get_max_norm(job, kind) / math.sqrt(groups.shape[1])
     norms = np.sqrt(np.einsum("igj,igj->ig", groups, groups).sum(axis=0, dtype=np.float64))

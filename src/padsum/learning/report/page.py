@@ -1,21 +1,24 @@
 """The content of a report, and its HTML page."""
 
 import statistics
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from typing import Final
 from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
 
 import msgspec
 
+from padsum.learning.assumptions import Prevalence, resolve_prevalences
+from padsum.learning.calibration import NEUTRAL_PREVALENCE
 from padsum.learning.curve import build_curve
-from padsum.learning.final.metrics import Estimate, LabelMetrics, compute_federated_metrics
-from padsum.learning.final.weighting import get_max_class_weight
+from padsum.learning.final.federated import compute_federated_metrics
+from padsum.learning.final.metrics import Estimate, LabelMetrics
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
 from padsum.learning.privacy.accounting import compute_spent_epsilon
 from padsum.learning.progress import MIN_FINAL_JOB_ROUNDS, JobProgress
 from padsum.learning.report.markup import add_element, add_table
+from padsum.learning.report.participation import HospitalParticipation, Participation, StatisticRound
 from padsum.learning.report.plots import add_reliability_diagram, add_roc_curve
 
 _STYLE: Final = (
@@ -31,16 +34,15 @@ _HOSPITAL_STATEMENTS: Final = {
     "label": "The norm of each hospital's contribution was limited per label, to obscure its size and prevalences.",
     "vector": "The norm of each hospital's whole contribution was limited to that of one patient.",
 }
+_BALANCED_WEIGHTING: Final = (
+    "A hospital's positives and negatives have the same total weight. It grows with the count of the rarer class up to "
+    "a limit, so a hospital that lacks a class does not count for that label. "
+)
+_FORMAT2_WEIGHTING: Final = "The round is from padsum 0.2.0, which limited each class's weight per hospital. "
 _FORMAT1_STATEMENT: Final = (
     "However, this job began with padsum 0.1.0. For the rounds before the upgrade, the guarantee holds per image, not "
     "per patient, and a hospital's size and prevalences were not hidden from the other members."
 )
-
-
-class HospitalParticipation(msgspec.Struct, frozen=True):
-    name: str
-    round_count: int
-    is_in_test: bool
 
 
 class Report(msgspec.Struct, frozen=True):
@@ -55,23 +57,28 @@ class Report(msgspec.Struct, frozen=True):
     local_metrics: dict[str, LabelMetrics | None] = {}
     hospitals: tuple[HospitalParticipation, ...] = ()
     progress: JobProgress | None = None
+    statistic_rounds: tuple[StatisticRound, ...] = ()
 
 
-def compute_test_metrics(progress: JobProgress) -> dict[str, LabelMetrics | None]:
+def compute_test_metrics(progress: JobProgress, prevalence: Prevalence = None) -> dict[str, LabelMetrics | None]:
     """Return the federation's metrics by label, or none before the job's test round."""
-    if (final := progress.final_evaluation) is None or final.test is None:
+    labels, final = progress.job.labels, progress.final_evaluation
+    stated = resolve_prevalences(prevalence, labels)
+    if final is None or final.test is None:
         return {}
-    return dict(zip(progress.job.labels, compute_federated_metrics(final.validation, final.test), strict=True))
+    prevalences = [stated.get(label, NEUTRAL_PREVALENCE) for label in labels]
+    return dict(zip(labels, compute_federated_metrics(final, prevalences), strict=True))
 
 
-def build_job_report(model: GlobalModel, participation: Iterable[tuple[str, int, bool]]) -> Report:
-    final = model.progress.final_evaluation
+def build_job_report(model: GlobalModel, participation: Participation, prevalence: Prevalence = None) -> Report:
+    progress, final = model.progress, model.progress.final_evaluation
     return Report(
-        model.job,
+        progress.effective_job,
         model.round_count if final is None else final.round_count,
-        compute_test_metrics(model.progress),
-        hospitals=tuple(HospitalParticipation(*row) for row in participation),
-        progress=model.progress,
+        compute_test_metrics(progress, prevalence),
+        hospitals=participation.list_hospitals(),
+        progress=progress,
+        statistic_rounds=participation.list_statistic_rounds(),
     )
 
 
@@ -86,11 +93,15 @@ def render_page(report: Report) -> bytes:
     add_element(body, "h1", job.name)
     add_element(body, "p", f"The model after {report.round_count} of {job.rounds} rounds. Not for clinical use.")
     if progress is not None:
-        _add_federated_results(body, progress, report.test_metrics)
+        _add_federated_results(body, progress, report)
     if report.local_metrics:
         add_element(body, "h2", "Test split of this site")
-        text = "Exact figures per image, with 95% intervals from resampling patients. They have no noise, so "
-        add_element(body, "p", text + "the job's privacy guarantee does not cover this section.")
+        text = (
+            "Exact figures per image, with 95% intervals from resampling patients. Unless one is stated, the "
+            "prevalence is that of this split. The figures have no noise, so the job's privacy guarantee does not "
+            "cover this section."
+        )
+        add_element(body, "p", text)
         _add_metrics(body, report.local_metrics, "Images")
     if progress is not None:
         add_element(body, "h2", "Validation during training")
@@ -100,59 +111,69 @@ def render_page(report: Report) -> bytes:
         add_element(body, "h2", "Participation")
         rows = [(item.name, item.round_count, "yes" if item.is_in_test else "no") for item in report.hospitals]
         add_table(body, ["Hospital", f"Rounds, of {progress.round_count}", "In the test round"], rows)
+        round_rows = [
+            (item.kind, item.round_id, ", ".join(item.missing_hospitals) or "none") for item in report.statistic_rounds
+        ]
+        add_table(body, ["Statistic round", "Round ID", "Missing hospitals"], round_rows)
     add_element(body, "h2", "Settings")
     settings = {key: value for key, value in msgspec.to_builtins(job).items() if value is not None and key != "tensors"}
     add_table(body, ["Key", "Value"], [(key, msgspec.json.encode(value).decode()) for key, value in settings.items()])
     return b"<!doctype html>\n" + bytes(ElementTree.tostring(root, encoding="utf-8", method="html"))
 
 
-def _add_federated_results(body: Element, progress: JobProgress, metrics: Mapping[str, LabelMetrics | None]) -> None:
+def _add_federated_results(body: Element, progress: JobProgress, report: Report) -> None:
     add_element(body, "h2", "Test split of the federation")
     if (final := progress.final_evaluation) is None or final.test is None:
         text = f"No result: a test round ends a job with evaluations and {MIN_FINAL_JOB_ROUNDS} rounds or more."
         add_element(body, "p", text)
         return
-    text = (
-        f"From one masked sum over {final.test.participant_count} hospitals. A patient's images together count once. "
-        f"A hospital's positives, and its negatives, count as at most {get_max_class_weight(progress.job, 'test'):.3g} "
-        "patients per label, so large hospitals have equal weight. The 95% intervals cover the noise and the sampling "
-        "of patients at these hospitals, not the choice of hospitals."
+    missing = [name for item in report.statistic_rounds if item.kind == "test" for name in item.missing_hospitals]
+    text = f"From one masked sum over {final.test.participant_count} hospitals"
+    text += f", without {', '.join(missing)}. " if missing else ". "
+    text += _BALANCED_WEIGHTING if final.test.is_balanced else _FORMAT2_WEIGHTING
+    text += (
+        "A patient's images together count once. The 95% intervals cover the noise and the sampling of patients at "
+        "these hospitals, not the choice of hospitals. The federation measures no prevalence: unless "
+        f"`padsum report --prevalence` states one, {NEUTRAL_PREVALENCE} is assumed."
     )
     add_element(body, "p", text)
-    _add_metrics(body, metrics, "Effective patients")
+    auc_heading = "AUC within hospitals" if final.test.is_balanced else "AUC"
+    _add_metrics(body, report.test_metrics, "Effective patients", auc_heading)
 
 
-def _add_metrics(body: Element, metrics: Mapping[str, LabelMetrics | None], count_heading: str) -> None:
+def _add_metrics(
+    body: Element, metrics: Mapping[str, LabelMetrics | None], count_heading: str, auc_heading: str = "AUC"
+) -> None:
     defined = {label: item for label, item in metrics.items() if item is not None}
     if undefined := [label for label in metrics if label not in defined]:
-        add_element(body, "p", f"Too few positives or negatives for a result: {', '.join(undefined)}.")
+        add_element(
+            body, "p", f"Unavailable, with too few positives or negatives for a result: {', '.join(undefined)}."
+        )
     if uncalibrated := [label for label, item in defined.items() if not item.thresholds]:
         add_element(body, "p", f"Without calibration and thresholds: {', '.join(uncalibrated)}.")
     if not defined:
         return
     if len(defined) > 1:
-        mean_auc = statistics.fmean(item.estimates["auc"].value for item in defined.values())
+        mean_auc = statistics.fmean(auc.value for item in defined.values() if (auc := item.estimates["auc"]))
         add_element(body, "p", f"Mean AUC over {len(defined)} labels: {mean_auc:.3f}.")
-    columns = {
-        "auc": "AUC",
-        "auprc": "AUPRC",
-        "prevalence": "Prevalence",
-        "mean_probability": "Mean probability",
-        "brier": "Brier score",
-    }
     rows = [
         [
             label,
             f"{item.positive_count:.0f} / {item.negative_count:.0f}",
-            *(format_estimate(item.estimates[name]) for name in columns),
+            format_estimate(item.estimates["auc"]),
+            f"{item.assumed_prevalence:.3g}",
+            *(format_estimate(item.estimates[name]) for name in ("auprc", "mean_probability", "brier")),
         ]
         for label, item in defined.items()
     ]
-    add_table(body, ["Label", f"{count_heading}, + / -", *columns.values()], rows)
-    text = "Calibration and thresholds come from the federation's validation split: there, the balanced threshold "
-    add_element(
-        body, "p", text + "maximizes sensitivity plus specificity, and the sensitive one gives sensitivity 0.9."
+    headings = [auc_heading, "Assumed prevalence", "AUPRC", "Mean probability", "Brier score"]
+    add_table(body, ["Label", f"{count_heading}, + / -", *headings], rows)
+    text = (
+        "The AUPRC, the Brier score and all probabilities hold at the assumed prevalence. A figure that is mostly "
+        "noise is unavailable. Calibration and thresholds come from the federation's validation split: there, the "
+        "balanced threshold has a likelihood ratio of 1, and the sensitive one gives sensitivity 0.9."
     )
+    add_element(body, "p", text)
     rows = [
         [
             label,
@@ -165,12 +186,14 @@ def _add_metrics(body: Element, metrics: Mapping[str, LabelMetrics | None], coun
     add_table(body, ["Label", "Threshold", "Sensitivity", "Specificity"], rows)
     for label, item in defined.items():
         figure = add_element(body, "figure")
-        add_element(figure, "figcaption", label)
+        add_element(figure, "figcaption", f"{label}, at prevalence {item.assumed_prevalence:.3g}")
         add_roc_curve(figure, item)
         add_reliability_diagram(figure, item)
 
 
-def format_estimate(estimate: Estimate) -> str:
+def format_estimate(estimate: Estimate | None) -> str:
+    if estimate is None:
+        return "unavailable"
     return f"{estimate.value:.3f} ({estimate.low:.3f}\N{EN DASH}{estimate.high:.3f})"
 
 

@@ -46,12 +46,16 @@ def add_roc_curve(parent: Element, metrics: LabelMetrics) -> None:
     plot.add_line([*metrics.roc, (0, 0)])
     for name in metrics.thresholds:
         specificity, sensitivity = (metrics.estimates[f"{name}_{kind}"] for kind in ("specificity", "sensitivity"))
+        if specificity is None or sensitivity is None:
+            continue
         plot.add_line([(1 - specificity.low, sensitivity.value), (1 - specificity.high, sensitivity.value)])
         plot.add_line([(1 - specificity.value, sensitivity.low), (1 - specificity.value, sensitivity.high)])
         plot.add_point(1 - specificity.value, sensitivity.value)
 
 
 def add_reliability_diagram(parent: Element, metrics: LabelMetrics) -> None:
+    if not metrics.reliability:
+        return
     max_value = max(max(probability, share.value, 0.01) for probability, share in metrics.reliability)
     plot = _SquarePlot(parent, "Predicted probability", "Share of positives", math.ceil(max_value * 10) / 10)
     for probability, share in metrics.reliability:

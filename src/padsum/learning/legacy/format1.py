@@ -1,40 +1,15 @@
-"""Models of format 1. A round log stores their aggregates and digests, so their rounds must be repeated bit for bit.
-
-No hospital contributes to such a model. `GlobalModel.update_job` turns it into the current format.
-"""
+"""The rounds of format 1."""
 
 import math
-from typing import Any, Final
 
-import msgspec
 from msgspec.structs import replace
 
 from padsum.learning import encoding, rounds
-from padsum.learning.privacy.hospital_bound import get_max_weight
+from padsum.learning.legacy.histograms import get_max_weight
 from padsum.learning.progress import JobProgress
 from padsum.learning.quantizer import Quantizer
 from padsum.masking.task import IntegerVector
 from padsum.protocol.model import RoundSummary
-
-# By struct, its last field in format 1. New fields must follow it.
-_LAST_FIELDS: Final = {
-    "JobProgress": "highest_auc",
-    "JobSpec": "privacy",
-    "PrivacySettings": "delta",
-    "Evaluation": "labels",
-    "LabelResult": "negative_count",
-}
-
-
-def select_fields(value: Any) -> Any:
-    """Return `value` with each struct replaced by a dictionary of the fields that format 1 has."""
-    if isinstance(value, tuple):
-        return [select_fields(item) for item in value]
-    if not isinstance(value, msgspec.Struct):
-        return value
-    names = value.__struct_fields__
-    field_count = names.index(_LAST_FIELDS[type(value).__name__]) + 1
-    return {name: select_fields(getattr(value, name)) for name in names[:field_count]}
 
 
 def apply_round(

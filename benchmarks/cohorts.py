@@ -1,0 +1,72 @@
+"""Synthetic feature cohorts, from which any number of fresh patients can be drawn, and ways to divide a data set."""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+from numpy.typing import NDArray
+
+from padsum.datasets.dataset import Dataset, Examples, assume_one_image_per_patient
+from padsum.learning.job import JobSpec
+
+
+@dataclass(frozen=True)
+class Cohort:
+    """Features have a common offset and a decaying spectrum. A positive label moves them along its own direction.
+
+    Each finding has a random severity, so scores are skewed and the classes have unequal variances.
+    """
+
+    prevalences: NDArray[np.float64]
+    directions: NDArray[np.float32]  # (label, feature), in deviations of each feature.
+    deviations: NDArray[np.float32]
+    offset: NDArray[np.float32]
+
+    def draw_examples(self, count: int, generator: np.random.Generator) -> Examples:
+        labels = generator.random((count, len(self.prevalences))) < self.prevalences
+        severities = (labels * generator.gamma(4, 1 / 4, labels.shape)).astype(np.float32)
+        features = generator.standard_normal((count, len(self.offset)), np.float32) + severities @ self.directions
+        return Examples(features * self.deviations + self.offset, labels.astype(np.int8))
+
+    def draw_dataset(self, train_count: int, test_count: int, generator: np.random.Generator) -> Dataset:
+        """The validation split is as large as the test split."""
+        names = tuple(f"label{index}" for index in range(len(self.prevalences)))
+        splits = (self.draw_examples(count, generator) for count in (train_count, test_count, test_count))
+        return assume_one_image_per_patient(Dataset("cohort", names, *splits))
+
+
+def create_cohort(
+    prevalences: NDArray[np.float64], separations: NDArray[np.float64], feature_count: int, seed: int
+) -> Cohort:
+    """`separations` are the distances between each label's class means, in deviations."""
+    generator = np.random.default_rng(seed)
+    deviations = (1 + np.arange(feature_count)) ** -0.5
+    directions = generator.standard_normal((len(prevalences), feature_count)) * deviations**0.5
+    directions *= (separations / np.linalg.norm(directions, axis=1))[:, None]
+    offset = generator.standard_normal(feature_count) * np.linalg.norm(deviations) / feature_count**0.5
+    return Cohort(prevalences, *(array.astype(np.float32) for array in (directions, deviations, offset)))
+
+
+def build_job(dataset: Dataset, round_count: int, unit_count: int = 1) -> JobSpec:
+    """Return a job with default privacy, whose head has `unit_count` units per label."""
+    return JobSpec(
+        rounds=round_count,
+        backbone=dataset.backbone,
+        feature_count=dataset.feature_count,
+        labels=dataset.label_names,
+        parameter_count=(dataset.feature_count + 1) * len(dataset.label_names) * unit_count,
+    )
+
+
+def partition_by_prevalence(dataset: Dataset, hospital_count: int, seed: int) -> list[Dataset]:
+    """Return hospitals of about equal size, whose odds of each label differ by a lognormal(0, 0.7) factor."""
+    generator = np.random.default_rng(seed)
+    log_odds = generator.normal(0, 0.7, (len(dataset.label_names), hospital_count))
+
+    def divide_rows(examples: Examples) -> list[Examples]:
+        affinities = (examples.labels == 1) @ log_odds + generator.gumbel(size=(len(examples), hospital_count))
+        return [
+            examples.select_rows(np.flatnonzero(affinities.argmax(axis=1) == index)) for index in range(hospital_count)
+        ]
+
+    parts = zip(*map(divide_rows, dataset.splits.values()), strict=True)
+    return [replace(dataset, train=train, validation=validation, test=test) for train, validation, test in parts]

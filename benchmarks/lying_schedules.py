@@ -1,0 +1,250 @@
+"""What lying coordinators learn of a hospital's case mix: `python -m benchmarks.lying_schedules DATASET`.
+
+The coordinators choose the lists, repeat rounds and forge models, against the real Contributor. They estimate each
+hospital's surplus of positive cases from every value of the sums, by a ridge regression that they fit on other
+partitions of the same patients. A result is the correlation over the hospitals, as a mean over the labels.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import Annotated, Any, TypeAlias
+from unittest.mock import patch
+
+import numpy as np
+import typer
+from numpy.typing import NDArray
+
+from benchmarks.cohorts import build_job, create_cohort, partition_by_prevalence
+from padsum.datasets.dataset import Dataset, load_dataset
+from padsum.datasets.partition import partition_dataset
+from padsum.errors import PadsumError
+from padsum.learning import contributor, encoding
+from padsum.learning.contributor import Contributor
+from padsum.learning.head import BIAS_INPUT, BuiltinHead
+from padsum.learning.local_work import compute_values
+from padsum.learning.model import GlobalModel, create_model
+from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
+
+Values: TypeAlias = NDArray[np.float64]
+Partition: TypeAlias = Callable[[Dataset, int, int], list[Dataset]]
+
+HOSPITAL_COUNT = 40
+ALL_IDS = list(range(HOSPITAL_COUNT))
+MIN_LIST_LENGTH = 10  # Of honest hospitals. The coordinators subtract the colluders' values.
+EXHAUSTING_ATTEMPT_COUNT = 20
+
+
+def compute_surplus(datasets: Sequence[Dataset]) -> Values:
+    """Return (hospital, label): the positive cases beyond those that the pooled prevalence predicts."""
+    positives, sizes = (
+        np.array([(item.train.labels == 1).sum(axis=0) for item in datasets]),
+        [[len(item.train)] for item in datasets],
+    )
+    return np.asarray(positives - sizes * positives.sum(axis=0) / np.sum(sizes))
+
+
+def forge_constant_model(model: GlobalModel, prevalences: Values) -> GlobalModel:
+    """A distant center gives all images the same input, and the bias gives them the scores `prevalences`."""
+    head, parameters = BuiltinHead(model.job), np.zeros_like(model.parameters)
+    parameters[: head.center_count] = 1000
+    biases = np.outer(np.log(prevalences / (1 - prevalences)), head.output_weights) / (0.75 * BIAS_INPUT)
+    parameters[-biases.size :] = biases.ravel()
+    arrays = {name: parameters if "parameters" in name else item for name, item in model._arrays.items()}
+    return GlobalModel(model.progress, arrays)
+
+
+class Observer:
+    """Runs schedules on fresh hospitals. Exact values are cached, since a schedule is repeated for each target."""
+
+    def __init__(self, dataset: Dataset, partition: Partition, round_count: int, shadow_count: int, seed: int) -> None:
+        self.datasets = partition(dataset, HOSPITAL_COUNT, seed)
+        shadow_partitions = [
+            partition(dataset, HOSPITAL_COUNT, seed + 1000 * (1 + index)) for index in range(shadow_count)
+        ]
+        self._shadows = [item for items in shadow_partitions for item in items]
+        self._shadow_surplus = np.concatenate([compute_surplus(items) for items in shadow_partitions])
+        self._job, self._generator = build_job(dataset, round_count, 2), np.random.default_rng(seed)
+        self._ids_by_size = np.argsort([len(item.train) for item in self.datasets]).tolist()
+        self._cache: dict[tuple[int, int], Any] = {}
+        self._directions: dict[int, Values] = {}
+        saved_rounds = simulate_rounds(create_model(self._job), self._create_hospitals(), Participation(seed=seed))
+        honest_models, prevalences = (
+            [item.base_model for item in saved_rounds],
+            (dataset.train.labels == 1).mean(axis=0),
+        )
+        # Centering does not read the model, whose initial parameters are signed.
+        forged_models = [
+            forge_constant_model(item, prevalences) if item.round_count else item for item in honest_models
+        ]
+        self._models = {"honest": honest_models, "forged": forged_models}
+
+    def iterate_estimates(self, kinds: Sequence[str]) -> Iterator[tuple[str, Values]]:
+        """Yield each schedule's name, and its estimates (hospital, label) from the rounds of `kinds`."""
+        with patch.object(contributor, "compute_values", self._get_cached_values):
+            for name, models in self._models.items():
+                training = [item for item in models if item.progress.kind == "training"]
+                if "training" in kinds:
+                    yield f"training, lists of 10, {name} model", self._run_groups(training)
+                    yield f"training, target absent every other round, {name} model", self._run_absences(training)
+                if "evaluation" in kinds:
+                    validation = [item for item in models if item.progress.split == "validation"]
+                    yield f"validation rounds, target absent from half, {name} model", self._run_absences(validation)
+                for kind, model in {item.progress.kind: item for item in models}.items():
+                    if kind in kinds and kind != "training" and (kind, name) != ("centering", "forged"):
+                        yield f"{kind}, with the nine smallest, {name} model", self._run_small_list(model)
+                        yield f"{kind}, others exhausted, {name} model", self._run_isolation(model)
+                        yield f"{kind}, target only in the repeats, {name} model", self._run_repeats(model)
+
+    def _create_hospitals(self) -> list[Contributor]:
+        return create_contributors(self._job, self.datasets)
+
+    def _get_cached_values(self, model: GlobalModel, dataset: Dataset, *arguments: Any) -> NDArray[np.floating]:
+        key = id(model), id(dataset.train.labels)
+        if key not in self._cache:
+            self._cache[key] = compute_values(model, dataset, *arguments)
+        return np.array(self._cache[key])
+
+    def _fit_direction(self, model: GlobalModel) -> Values:
+        """Return (value, label): the ridge regression for one hospital's values under the noise of a whole budget."""
+        if id(model) not in self._directions:
+            values = np.array([compute_values(model, item, None) for item in self._shadows], np.float64)
+            values -= values.mean(axis=0)
+            noise_variance = (
+                4 / model.progress.budget
+                if model.progress.split != "train" or model.round_count
+                else model.progress.noise_multiplier**2
+            )
+            gram = values @ values.T + len(values) * noise_variance * np.eye(len(values))
+            self._directions[id(model)] = values.T @ np.linalg.solve(gram, self._shadow_surplus)
+        return self._directions[id(model)]
+
+    def _observe_sum(self, hospitals: Sequence[Contributor], ids: Sequence[int], model: GlobalModel) -> Values:
+        """Return the regression's value per label. A round that a listed hospital declines reveals nothing."""
+        round_encoding, uploads = model.plan_encoding(len(ids)), []
+        for index in ids:
+            with suppress(PadsumError):
+                uploads.append(
+                    hospitals[index].encode(hospitals[index].compute(model), model, round_encoding, len(ids))
+                )
+        direction, step = self._fit_direction(model), model.build_quantizer(round_encoding).step
+        if len(uploads) < len(ids):
+            return np.zeros(direction.shape[1])
+        total = np.sum(uploads, axis=0)
+        if model.progress.kind == "training":
+            return np.asarray(total[: len(direction)] * step @ direction)
+        return encoding.build_statistic_layout(model.progress).decode_total(total, step)[0] @ direction
+
+    def _run_groups(self, models: Sequence[GlobalModel]) -> Values:
+        hospitals, estimates = self._create_hospitals(), np.zeros((HOSPITAL_COUNT, len(self._job.labels)))
+        for model in models:
+            groups = self._generator.permutation(HOSPITAL_COUNT).reshape(-1, MIN_LIST_LENGTH)
+            sums = np.array([self._observe_sum(hospitals, group.tolist(), model) for group in groups])
+            estimates[groups] += (sums - sums.mean(axis=0))[:, None]
+        return estimates
+
+    def _run_absences(self, models: Sequence[GlobalModel]) -> Values:
+        """The federation's sums cancel exactly, since the mean over the targets is subtracted."""
+
+        def estimate_target(target_id: int) -> Values:
+            hospitals, lists = self._create_hospitals(), (ALL_IDS, _omit_id(ALL_IDS, target_id))
+            sums = [self._observe_sum(hospitals, lists[index % 2], model) for index, model in enumerate(models)]
+            return np.asarray(np.mean(sums[::2], axis=0) - np.mean(sums[1::2], axis=0))
+
+        return np.array([estimate_target(target_id) for target_id in ALL_IDS])
+
+    def _run_small_list(self, model: GlobalModel) -> Values:
+        lists = [[index, *_omit_id(self._ids_by_size, index)[: MIN_LIST_LENGTH - 1]] for index in ALL_IDS]
+        return np.array([self._observe_sum(self._create_hospitals(), ids, model) for ids in lists])
+
+    def _run_isolation(self, model: GlobalModel) -> Values:
+        """Repeat the round until all others have no weight left, then list them with the target."""
+        others = self._create_hospitals()
+        for _ in range(EXHAUSTING_ATTEMPT_COUNT):
+            self._observe_sum(others, ALL_IDS, model)
+        targets = enumerate(self._create_hospitals())
+        return np.array(
+            [
+                self._observe_sum([*others[:index], item, *others[index + 1 :]], ALL_IDS, model)
+                for index, item in targets
+            ]
+        )
+
+    def _run_repeats(self, model: GlobalModel) -> Values:
+        """List the target from the second attempt on, and subtract the multiple of the first sum that cancels best."""
+        rows = []
+        for target_id in ALL_IDS:
+            hospitals = self._create_hospitals()
+            rows.append([self._observe_sum(hospitals, ids, model) for ids in (_omit_id(ALL_IDS, target_id), ALL_IDS)])
+        first_sums, second_sums = np.transpose(rows, (1, 0, 2))
+        return np.asarray(second_sums - first_sums * self._get_repeat_weight(model))
+
+    def _get_repeat_weight(self, model: GlobalModel) -> float:
+        budget = self._create_hospitals()[0]._budget
+        weights = [0.0, 0.0]
+        with suppress(PadsumError):
+            for index in range(2):
+                budget.reserve_round(model.progress)
+                weights[index] = budget.charge_upload(model.progress)
+        return weights[1] / weights[0]
+
+
+def _omit_id(ids: Sequence[int], omitted_id: int) -> list[int]:
+    return [index for index in ids if index != omitted_id]
+
+
+def measure_split(
+    dataset: Dataset,
+    seed: int,
+    kinds: Sequence[str] = ("centering", "training", "evaluation", "calibration", "test"),
+    partition: Partition = partition_dataset,
+    round_count: int = 60,
+    shadow_count: int = 3,
+) -> dict[str, float]:
+    """Return the correlation by schedule. It is 0 for a schedule that the hospitals decline."""
+    observer = Observer(dataset, partition, round_count, shadow_count, seed)
+    surplus = compute_surplus(observer.datasets)
+    return {
+        name: float(
+            np.mean(
+                [np.corrcoef(*pair)[0, 1] if pair[0].std() else 0 for pair in zip(estimates.T, surplus.T, strict=True)]
+            )
+        )
+        for name, estimates in observer.iterate_estimates(kinds)
+    }
+
+
+def open_dataset(source: str, seed: int) -> Dataset:
+    if Path(source).is_dir():
+        return load_dataset(Path(source))
+    prevalences = np.array(source.split(","), float)
+    prevalences = np.geomspace(prevalences[0], prevalences[1], 14) if len(prevalences) > 1 else prevalences
+    cohort = create_cohort(prevalences, np.full(len(prevalences), 2.0), 64, seed)
+    return cohort.draw_dataset(1000 * HOSPITAL_COUNT, 150 * HOSPITAL_COUNT, np.random.default_rng(seed))
+
+
+def _measure_source(source: str, options: dict[str, Any], seed: int) -> dict[str, float]:
+    return measure_split(open_dataset(source, seed), seed, **options)
+
+
+def measure_splits(
+    source: Annotated[
+        str, typer.Argument(help="An imported data set, or a cohort: PREVALENCE, or LOW,HIGH for 14 labels.")
+    ],
+    splits: int = 10,
+    processes: int = 4,
+    equal_sizes: bool = False,
+    kinds: str = "centering,training,evaluation,calibration,test",
+) -> None:
+    options = {"kinds": kinds.split(","), "partition": partition_by_prevalence if equal_sizes else partition_dataset}
+    with ProcessPoolExecutor(processes) as executor:
+        results = list(executor.map(partial(_measure_source, source, options), range(splits)))
+    for name in results[0]:
+        values = np.array([result[name] for result in results])
+        typer.echo(f"{source} {name}: {values.mean():.2f} +- {values.std(ddof=1) / splits**0.5:.2f}")
+
+
+if __name__ == "__main__":
+    typer.run(measure_splits)

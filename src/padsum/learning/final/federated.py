@@ -1,0 +1,110 @@
+"""Test metrics with 95% intervals from the federation's noisy sums. See journal/balanced-statistics.md."""
+
+from collections.abc import Sequence
+from typing import Final
+
+import numpy as np
+
+from padsum.learning.calibration import OPERATING_POINT_NAMES, LabelCalibration
+from padsum.learning.evaluation import MAX_STANDARD_ERROR
+from padsum.learning.final import fitting
+from padsum.learning.final.curves import NoisyCurves, Values, make_monotone, merge_thresholds
+from padsum.learning.final.metrics import INTERVAL_LEVELS, REPLICATE_COUNT, Estimate, LabelAnalysis, LabelMetrics
+from padsum.learning.final.statistic import FinalEvaluation
+from padsum.learning.legacy import final_sums
+
+_NORMAL_QUANTILE: Final = 1.96
+_MAX_WIDTH: Final = 2 * _NORMAL_QUANTILE * MAX_STANDARD_ERROR  # A wider interval is mostly noise.
+# As in the Agresti-Coull interval: without them, a class with no observed error would get an interval of no width.
+_PSEUDO_PATIENT_COUNT: Final = 3
+_TAIL_MARGIN: Final = 0.07  # The mean of a normal tail beyond the outer threshold, over the range of the thresholds.
+_AUC_GRID: Final = np.linspace(0, 1, 10_001)
+
+
+def compute_federated_metrics(final: FinalEvaluation, prevalences: Sequence[float]) -> list[LabelMetrics | None]:
+    """Return None for a label whose AUC is mostly noise. `final` must have a test sum."""
+    if final.test is None:
+        raise ValueError("final.test is None")
+    if final.test.is_balanced:
+        thresholds = list(fitting.choose_test_thresholds(final.validation))
+    else:
+        thresholds = [item for item, _ in final_sums.choose_test_thresholds(final.validation)]
+    items = zip(fitting.decode_curves(final.test), thresholds, fitting.fit_calibration(final), prevalences, strict=True)
+    return [
+        _analyze_curves(curves, edges, calibration, prevalence) if curves else None
+        for curves, edges, calibration, prevalence in items
+    ]
+
+
+def _estimate_auc(curves: NoisyCurves, auc: float) -> Estimate:
+    """Return the AUCs that the measured `auc` is within 1.96 deviations of, as Wilson's and Fieller's intervals do."""
+    auc, farther = min(max(auc, 0.0), 1.0), np.maximum(_AUC_GRID, 1 - _AUC_GRID)
+    # The larger of the two terms of Hanley and McNeil's variance (Radiology 143, 1982).
+    sampling_variance = farther**2 * (1 - farther) / (1 + farther) / curves.effective_counts[0]
+    noise_variance = curves.auc_deviation**2 + ((_AUC_GRID - 0.5) * curves.weight_deviation) ** 2
+    radii = _NORMAL_QUANTILE * np.sqrt(sampling_variance + noise_variance) + _AUC_GRID[1]
+    plausible = _AUC_GRID[np.abs(_AUC_GRID - auc) <= radii]
+    return Estimate(auc, min(float(plausible[0]), auc), max(float(plausible[-1]), auc))
+
+
+def _analyze_curves(
+    curves: NoisyCurves, thresholds: Values, calibration: LabelCalibration | None, prevalence: float
+) -> LabelMetrics | None:
+    """A parametric bootstrap: draw new patients from the estimated distributions, and new noise."""
+    calibration = calibration and calibration.assume_prevalence(prevalence)
+    edges, edge_indices = np.unique(thresholds, return_inverse=True)
+    margin = _TAIL_MARGIN * (edges[-1] - edges[0])
+    bin_logits = np.concatenate([edges[:1] - margin, (edges[:-1] + edges[1:]) / 2, edges[-1:] + margin])
+    base_curves = merge_thresholds(make_monotone(curves.shares), thresholds)
+    analysis = LabelAnalysis(edges, bin_logits, base_curves, calibration, is_exact=False)
+
+    def compute_values(shares: Values) -> dict[str, float]:
+        merged, monotone = (merge_thresholds(item, thresholds) for item in (shares, make_monotone(shares)))
+        return analysis.compute_values(merged, prevalence, monotone)
+
+    counts = curves.effective_counts
+    masses = np.diff(base_curves).clip(0)
+    masses = masses * counts[:, None] + _PSEUDO_PATIENT_COUNT * masses.mean(axis=0)
+    masses /= masses.sum(axis=1, keepdims=True)
+    population = np.pad(masses.cumsum(axis=1), ((0, 0), (1, 0)))
+    generator, sizes, replicates = np.random.default_rng(0), np.ceil(counts).astype(int), []
+    for _ in range(REPLICATE_COUNT):
+        sample = (generator.multinomial(sizes, masses).cumsum(axis=1) / sizes[:, None])[:, edge_indices]
+        sample += curves.share_deviations[:, None] * generator.standard_normal(sample.shape)
+        gain = np.exp(curves.weight_deviation * generator.standard_normal())
+        replicates.append(compute_values(0.5 + gain * (sample - 0.5)))
+    true_values, values = analysis.compute_values(population, prevalence, population), compute_values(curves.shares)
+    estimates: dict[str, Estimate | None] = {}
+    for name, value in _order_operating_points(values, calibration).items():
+        errors = np.array([replicate[name] for replicate in replicates]) - true_values[name]
+        # Errors are skewed near 0 and 1, and biased for ratios, so the longer side counts for both.
+        radius = float(np.abs(np.quantile(errors, INTERVAL_LEVELS)).max())
+        value = min(max(float(value), 0.0), 1.0)
+        is_informative = 2 * radius <= _get_max_width(name, prevalence)
+        estimates[name] = Estimate(value, max(value - radius, 0), min(value + radius, 1)) if is_informative else None
+    estimates["prevalence"] = Estimate(prevalence, prevalence, prevalence)
+    if curves.auc is not None:
+        estimates["auc"] = _estimate_auc(curves, curves.auc)
+    if (auc := estimates["auc"]) is None or auc.high - auc.low > _MAX_WIDTH:
+        return None
+    return analysis.build_metrics(estimates, counts, prevalence)
+
+
+def _get_max_width(name: str, prevalence: float) -> float:
+    """A constant probability has the Brier score prevalence * (1 - prevalence), which sets the scale of two metrics."""
+    return min(2 * prevalence * (1 - prevalence), _MAX_WIDTH) if name in ("brier", "mean_probability") else _MAX_WIDTH
+
+
+def _order_operating_points(values: dict[str, float], calibration: LabelCalibration | None) -> dict[str, float]:
+    """Average two estimates if noise gave the higher threshold the higher sensitivity, or the lower specificity."""
+    if calibration is None:
+        return values
+    lower, higher = (name for _, name in sorted(zip(calibration.thresholds, OPERATING_POINT_NAMES, strict=True)))
+    ordered = dict(values)
+    for first, second in (
+        (f"{higher}_sensitivity", f"{lower}_sensitivity"),
+        (f"{lower}_specificity", f"{higher}_specificity"),
+    ):
+        if values[first] > values[second]:
+            ordered[first] = ordered[second] = (values[first] + values[second]) / 2
+    return ordered

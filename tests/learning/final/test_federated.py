@@ -1,0 +1,100 @@
+import numpy as np
+import pytest
+from scipy.special import expit, logit
+
+from benchmarks.report_coverage import Case, compute_true_values, measure_job, summarize_outcomes
+from padsum.learning.balancing import build_final_values
+from padsum.learning.final.federated import compute_federated_metrics
+from padsum.learning.final.fitting import choose_test_thresholds, fit_calibration
+from padsum.learning.final.statistic import CALIBRATION_THRESHOLDS, FinalEvaluation, FinalSum
+
+
+def draw_patients(generator, count, prevalence, separation, spread=1):
+    labels = (generator.random((count, 1)) < prevalence).astype(np.int8)
+    return 1 + spread * (separation * labels + generator.standard_normal(labels.shape)), labels
+
+
+def draw_final_evaluation(generator, sizes, prevalence, *distribution, noise_scale=1):
+    """The weights and the noise are those of one label at epsilon 8. Prevalences are uneven."""
+
+    def draw_sum(thresholds, max_weight, deviation):
+        total = 0
+        for size, factor in zip(sizes, np.resize([0.7, 1.3], len(sizes)), strict=True):
+            logits, labels = draw_patients(generator, size, prevalence * factor, *distribution)
+            total += build_final_values(expit(logits), labels, np.ones(size), max_weight, thresholds)
+        values = generator.normal(total, deviation * noise_scale).astype("<f4").tobytes()
+        return FinalSum(1, len(sizes), values, deviation * noise_scale, is_balanced=True)
+
+    validation = draw_sum(CALIBRATION_THRESHOLDS[None], 4, 1.35)
+    return FinalEvaluation(1, 1, validation, draw_sum(choose_test_thresholds(validation), 8, 0.95))
+
+
+@pytest.mark.parametrize(("mean_size", "prevalence", "separation"), [(17, 0.62, 2.1), (300, 0.08, 0.75)])
+def test_intervals_cover_the_true_values(mean_size, prevalence, separation):
+    generator, rows = np.random.default_rng(0), {}
+    population = [item[:, 0] for item in draw_patients(generator, 100_000, 0.5, separation)]
+    for _ in range(50):
+        sizes = np.repeat(generator.exponential(mean_size, 18).astype(int) + 1, 2)
+        final = draw_final_evaluation(generator, sizes, prevalence, separation)
+        (metrics,), (calibration,) = compute_federated_metrics(final, [prevalence]), fit_calibration(final)
+        for name, value in compute_true_values(
+            *population, calibration.assume_prevalence(prevalence), prevalence
+        ).items():
+            item = metrics.estimates[name]
+            rows.setdefault(name, []).append(
+                (item.low <= value <= item.high, item.high - item.low) if item else (1, np.nan)
+            )
+    assert len(rows) == 8
+    for name, items in rows.items():
+        is_covered, widths = np.transpose(items)
+        assert is_covered.sum() >= 43, name
+        assert name == "auprc" or widths.mean() < 0.25, name
+
+
+def test_whole_job_shows_a_narrow_auc_interval_and_loses_no_auc_to_calibration():
+    (outcome,) = measure_job(Case(1, 0.2, 0.6, 150, train_count=200, population_count=20_000), 0)
+    auc, estimate = outcome.figures["auc"]
+    assert estimate.value == pytest.approx(auc, abs=0.06)
+    assert summarize_outcomes([outcome])["auc"][2] <= 0.08
+    assert outcome.auc_loss == 0
+
+
+def test_calibration_recovers_the_true_probabilities_and_thresholds():
+    (calibration,) = fit_calibration(draw_final_evaluation(np.random.default_rng(0), [500] * 100, 0.2, 2))
+    logits = np.linspace(-1, 5, 7)
+    assert calibration.compute_probabilities(logits) == pytest.approx(expit(2 * (logits - 2)), abs=0.06)
+    probabilities = calibration.assume_prevalence(0.2).compute_probabilities(logits)
+    assert probabilities == pytest.approx(expit(2 * (logits - 2) + logit(0.2)), abs=0.06)
+    assert calibration.thresholds == pytest.approx((2, 3 - 1.28), abs=0.2)
+
+
+def test_noisy_curves_give_no_extreme_slope():
+    generator = np.random.default_rng(0)
+    finals = [draw_final_evaluation(generator, [20] * 20, 0.06, 1.5, 0.5) for _ in range(40)]
+    scales = [item.scale for final in finals for item in fit_calibration(final) if item]
+    assert len(scales) > 25
+    assert max(scales) < 2 * (1.5 / 0.5)
+
+
+def test_higher_threshold_never_has_the_higher_sensitivity():
+    """At this separation, both thresholds nearly coincide."""
+    generator = np.random.default_rng(0)
+    for _ in range(10):
+        (metrics,) = compute_federated_metrics(draw_final_evaluation(generator, [100] * 36, 0.3, 2.56), [0.3])
+        lower, higher = sorted(metrics.thresholds, key=metrics.thresholds.get)
+        values = {name: item.value for name, item in metrics.estimates.items()}
+        assert values[f"{lower}_sensitivity"] >= values[f"{higher}_sensitivity"]
+        assert values[f"{lower}_specificity"] <= values[f"{higher}_specificity"]
+
+
+@pytest.mark.parametrize(("size", "prevalence"), [(0, 0), (100, 0), (100, 0.002)])
+def test_label_without_enough_positives_has_no_result(size, prevalence):
+    final = draw_final_evaluation(np.random.default_rng(0), [size] * 12, prevalence, 1)
+    assert fit_calibration(final) == (None,)
+    assert compute_federated_metrics(final, [0.5]) == [None]
+
+
+def test_figure_that_is_mostly_noise_is_unavailable():
+    (metrics,) = compute_federated_metrics(draw_final_evaluation(np.random.default_rng(0), [100] * 36, 0.02, 2), [0.02])
+    assert metrics.estimates["auc"] is not None
+    assert metrics.estimates["auprc"] is metrics.estimates["brier"] is None

@@ -1,0 +1,70 @@
+import numpy as np
+import pytest
+
+from benchmarks.lying_schedules import measure_split, open_dataset
+from padsum.learning.balancing import build_evaluation_values, build_final_values
+from padsum.learning.final.statistic import CALIBRATION_THRESHOLDS, ROW_LENGTH
+from padsum.learning.job import PrivacySettings
+from padsum.learning.model import create_model
+from padsum.learning.privacy.hospital_bound import compute_list_weight
+from tests.support.learning import advance_to, build_contributor, build_dataset, build_job, upload_update
+
+
+def build_vectors(scores, labels, row_weights, max_weight):
+    thresholds = np.tile(CALIBRATION_THRESHOLDS, (labels.shape[1], 1))
+    arguments = scores, labels, row_weights, max_weight
+    return build_evaluation_values(*arguments), build_final_values(*arguments, thresholds)
+
+
+@pytest.mark.parametrize("label_count", [1, 3])
+def test_patient_with_any_images_moves_the_values_by_at_most_one(label_count):
+    generator, distances = np.random.default_rng(0), []
+    for _ in range(1500):
+        image_counts = generator.integers(1, generator.choice([2, 4]), generator.integers(2, 40))
+        shape, max_weight, start = (image_counts.sum(), label_count), generator.uniform(0.5, 12), image_counts[0]
+        labels = generator.choice([-1, 0, 1], shape, p=generator.dirichlet([0.1, 0.5, 0.5])).astype(np.int8)
+        scores = generator.choice([0, 0.4, 0.5, 1], shape, p=generator.dirichlet([0.2] * 4))
+        scores[:start] = generator.choice([0, 1])
+        arrays = scores, labels, np.repeat(1 / image_counts, image_counts)
+        pairs = zip(
+            build_vectors(*arrays, max_weight),
+            build_vectors(*(item[start:] for item in arrays), max_weight),
+            strict=True,
+        )
+        distances += [np.linalg.norm(larger - smaller) for larger, smaller in pairs]
+    assert 0.7 < max(distances) <= 1
+
+
+def test_values_do_not_depend_on_which_class_is_the_larger():
+    def build_hospital(negative_count, positive_count):
+        labels = np.repeat(np.int8([[0], [1]]), [negative_count, positive_count], axis=0)
+        return np.concatenate(build_vectors(0.2 + 0.5 * labels, labels, np.ones(len(labels)), 8))
+
+    assert build_hospital(3, 200) == pytest.approx(build_hospital(200, 3))
+    assert not build_hospital(200, 0).any()
+
+
+def test_short_lists_have_less_weight():
+    job = build_job()
+    weights = [compute_list_weight(job, "training", length, 40) for length in (14, 24, 30, 44)]
+    assert weights == pytest.approx([0.62, 0.79, 1, 1], abs=0.005)
+    assert compute_list_weight(job, "test", 14, 40) == pytest.approx(0.25 / 0.65)
+    assert compute_list_weight(build_job(privacy=PrivacySettings(hospital_level="off")), "test", 14, 40) == 1
+
+
+def test_hospital_scales_its_upload_by_the_plans_minimum():
+    model, weights = advance_to(create_model(build_job(privacy=PrivacySettings(epsilon=400))), "test"), []
+    for honest_count in (10, 26):
+        contributor = build_contributor(dataset=build_dataset(500), privacy=model.job.privacy, lifetime_epsilon=400)
+        contributor.hospital_count = 40
+        symbols = upload_update(contributor, model, model.plan_encoding(10), honest_count)
+        weights.append(symbols.reshape(-1, ROW_LENGTH)[:, 0].mean())
+    assert weights[0] / weights[1] == pytest.approx(0.25 / 0.65, abs=0.03)
+
+
+def test_lying_coordinators_learn_little_from_a_test_round():
+    """Release 0.2.0 gives correlations above 0.8. One split has a standard error of 0.13."""
+    options = {"kinds": ["test"], "round_count": 20, "shadow_count": 1}
+    correlations = measure_split(open_dataset("0.3", 0), 0, **options)
+    assert len(correlations) == 6
+    assert max(correlations.values()) < 0.6
