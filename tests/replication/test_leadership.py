@@ -55,8 +55,8 @@ async def test_etcd_fences_leader_that_has_not_heard_of_later_term(cluster, oper
     await cluster.wait_until_healthy()
     leader_id, leadership = await cluster.find_leader()
     closed_entry = await close_round(cluster.replicas[leader_id], leadership)
-    etcd = cluster.replicas[(leader_id + 1) % 3]._etcd
-    await acquire_term(etcd, AcquireTerm(leadership.term + 1, ("other", 0), LogPosition()), 60)
+    run_transaction = cluster.replicas[(leader_id + 1) % 3]._bind_generation(60)
+    await acquire_term(run_transaction, AcquireTerm(leadership.term + 1, ("other", 0), LogPosition()))
 
     with pytest.raises(LeadershipLostError):
         await (leadership.confirm() if operation == "confirm" else save_round(cluster.replicas[leader_id], leadership))

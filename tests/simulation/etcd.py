@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 from padsum.replication.errors import EtcdError
 from padsum.replication.etcd.client import REQUEST_TIMEOUT_S, EtcdMember, EtcdStatus, TransactionResult
+from padsum.replication.etcd.process import STATUS_INTERVAL_S
 
 QUORUM_RETRY_S = 0.4
 
@@ -66,8 +67,8 @@ class EtcdServer:
 
     def __init__(self, simulation, process):
         self._simulation, self._timeline, self.process = simulation, simulation.timeline, process
-        self._cluster = self._member = self.status = self.failure = None
-        self.is_voter = False
+        self._cluster = self._member = self.failure = self.voter_id = self._ended_at = None
+        self._has_answered = False
         process.exit_callbacks.append(lambda _: self.kill())
         process.machine.etcd = self
 
@@ -76,8 +77,24 @@ class EtcdServer:
         return self._member is not None
 
     @property
-    def voter_id(self):
-        return self.status.member_id if self.is_voter and self.status else None
+    def status(self):
+        """The first voter that this member reaches counts as the leader, so an election takes no time."""
+        if not self._has_answered:
+            return None
+        machine = self.process.machine
+        voters = (item for item in self._cluster.members if item.server is not None and not item.is_learner)
+        leader_ids = (
+            item.member_id for item in voters if machine.network.is_connected(machine, item.server.process.machine)
+        )
+        return EtcdStatus(self._member.member_id, next(leader_ids, None), 0)
+
+    @property
+    def silence_s(self):
+        return 0.0 if self._ended_at is None else self._timeline.now - self._ended_at
+
+    def mark_promoted(self, member_id):
+        if self.is_running:
+            self.voter_id, self._ended_at = member_id, None
 
     @property
     def client(self):
@@ -97,26 +114,30 @@ class EtcdServer:
                 for member in cluster.members:
                     if member.peer_url == url and not member.name:
                         member.name, member.server = name, self
-                        self._cluster, self._member, self.is_voter = cluster, member, is_bootstrap
-                        self.process.call_later(0.1, self._report_status, member)
+                        self._cluster, self._member = cluster, member
+                        self.process.call_later(0.1, self._report_status, member, is_bootstrap)
                         return
 
     def kill(self):
         if self._member is not None:
-            self._member.server = None
-        self._cluster = self._member = self.status = None
-        self.is_voter = False
+            self._member.server, self._ended_at = None, self._timeline.now
+        self._cluster = self._member = self.voter_id = None
+        self._has_answered = False
 
     async def stop(self):
         self.kill()
         await asyncio.sleep(0.005 if self.process.is_alive else 0)
 
-    async def watch_member(self):
-        pass
+    async def watch_member(self, is_urgent, on_status):
+        while True:
+            await asyncio.sleep(STATUS_INTERVAL_S)
+            on_status()
 
-    def _report_status(self, member):
+    def _report_status(self, member, is_bootstrap):
         if member is self._member:
-            self.status = EtcdStatus(member.member_id, None, 0)
+            self._has_answered = True
+            if is_bootstrap:
+                self.mark_promoted(member.member_id)
 
 
 class EtcdClient:
@@ -150,6 +171,9 @@ class EtcdClient:
             member.is_learner = False
 
         await self._submit_request(promote)
+
+    async def transfer_leadership(self, member_id):
+        await self._submit_request(lambda cluster: cluster.members.sort(key=lambda item: item.member_id != member_id))
 
     async def remove_member(self, member_id):
         def remove(cluster):

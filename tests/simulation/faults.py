@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 
 from msgspec.structs import replace
 
-from padsum.coordinator.maintenance_requests import PruneAggregates
+from padsum.coordinator.maintenance_requests import HandOverLeadership, PruneAggregates
 from padsum.coordinator.requests import ChangeRoster
 from padsum.errors import PadsumError
 from padsum.protocol.log import JobChanged
@@ -33,6 +33,8 @@ WEIGHTS = {
     "faulty_hospital": 1.5,
     "large_updates": 1.5,
     "deposed_leader": 0.7,
+    "handover": 2,
+    "slow_leader_disk": 1,
     "torn_write": 1,
     "full_disk": 2,
     "slow_machine": 1,
@@ -336,6 +338,19 @@ class Faults:
         roster = replace(self._simulation.signed_roster.roster, version=1 + self.counts["roster_change"])
         request = ChangeRoster(sign_roster(roster, Signer(AUTHORITY_KEY)))
         self._run_at_leaders(lambda machine, _: machine.handle_operator_request(request))
+
+    def inject_handover(self, duration_s):
+        """An operator's handover waits for the rounds. That of a leader with a slow link does not."""
+        successor_id = self._generator.choice((None, *range(len(self._simulation.coordinators))))
+        if self._generator.random() < 0.5:
+            self._run_at_leaders(lambda machine, _: machine.handle_operator_request(HandOverLeadership(successor_id)))
+        else:
+            self._run_at_leaders(lambda machine, _: machine.coordinator.replica.hand_over(successor_id, 0.0))
+
+    def inject_slow_leader_disk(self, duration_s):
+        for machine in self._simulation.coordinators:
+            if machine.term is not None:
+                self._set_temporarily(machine.disk, "latency_s", 1.0, 0.002, 2 + duration_s)
 
     def inject_prune(self, duration_s):
         checker = self._simulation.checker

@@ -167,6 +167,9 @@ class CoordinatorMachine(Machine):
             create_client_context=lambda _: None,
             create_token=lambda: generator.randbytes(8).hex(),
             get_wall_time=simulation.get_wall_time,
+            # The network has no bandwidth, so a link probe ends at once.
+            get_traffic_bytes=lambda: (0, 0),
+            probe_bytes=0,
             get_busy_time=lambda: 0.0,
             # Polling takes most of a seed's CPU time. All timeouts keep their values.
             **({} if simulation.is_long else {"tick_s": 0.4, "report_interval_s": 0.6}),

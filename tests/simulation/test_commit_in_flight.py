@@ -29,8 +29,8 @@ def run_sequence(monkeypatch, restart_files=None):
     def run_faults(simulation):
         leader, *followers = run_until_healthy(simulation)
 
-        async def advance_with_late_reply(etcd, request, timeout_s):
-            await advance_head(etcd, request, timeout_s)
+        async def advance_with_late_reply(run_transaction, request):
+            await advance_head(run_transaction, request)
             bodies = [record.entry.body for record in request.records if isinstance(record.entry.body, RoundSaved)]
             if bodies and not round_ids:
                 round_ids.append(bodies[0].round_id)

@@ -38,6 +38,13 @@ def build_opening(round_id, term=1):
     return RoundOpened(RoundPlan(round_id, term, 1, b"", Task("test", 1, 1), Policy(1, 11), layout, {}, 25.0))
 
 
+async def commit_and_store(leadership, body, blobs=()):
+    """Also wait for the leader's own disk, from which these helpers read the state."""
+    entry = await leadership.commit(body, blobs)
+    await leadership._leadership.wait_until_stored()
+    return entry
+
+
 async def close_round(replica, leadership, size_bytes=2000):
     """Open and close a round as a leader does, unless a closed one is left over. Return its RoundClosed entry."""
     if replica.state.job_status is None:
@@ -45,11 +52,11 @@ async def close_round(replica, leadership, size_bytes=2000):
         await leadership.commit(JobChanged("running", compute_digest(model), True), [model])
     if replica.state.closed_entry is None:
         if replica.state.plan is not None:
-            await leadership.commit(RoundAbandoned(replica.state.plan.round_id, "the leader has changed"))
+            await commit_and_store(leadership, RoundAbandoned(replica.state.plan.round_id, "the leader has changed"))
         opening, masked_sum = build_opening(replica.state.last_round_id + 1, leadership.term), os.urandom(size_bytes)
         await leadership.commit(opening)
         closing = RoundClosed(opening.plan.round_id, opening.plan.plan_hash, HOSPITAL_IDS, compute_digest(masked_sum))
-        await leadership.commit(closing, [masked_sum])
+        await commit_and_store(leadership, closing, [masked_sum])
     return replica.state.closed_entry
 
 
@@ -60,7 +67,7 @@ async def save_round(replica, leadership, size_bytes=2000, has_checkpoint=False)
     body = RoundSaved(
         closed.round_id, HOSPITAL_IDS, 1, compute_digest(aggregate), compute_digest(model), has_checkpoint
     )
-    return await leadership.commit(body, [aggregate, model] if has_checkpoint else [aggregate])
+    return await commit_and_store(leadership, body, [aggregate, model] if has_checkpoint else [aggregate])
 
 
 async def serve_replica(replica, config):

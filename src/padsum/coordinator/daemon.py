@@ -103,7 +103,8 @@ class Coordinator:
                 self._observer.record(MessageRefused(str(connection.peer), None, f"role={role} has no access"))
 
     async def _follow_models(self) -> None:
-        index = 0
+        # A former leader's model can be ahead of its disk.
+        index = max(self._models.entry_index - 1, 0)
         while True:
             await self.replica.wait_for_entry(index + 1)
             state = self.replica.state
@@ -138,6 +139,7 @@ class Coordinator:
                 await term.run()
             finally:
                 self.hospitals.set_term(None)
+                self._models.put_history(leader.history, leader.state.version.entry_index)
 
     async def _create_leader(self, leadership: RoundLeadership) -> Leader:
         config, replica = self._config, self.replica

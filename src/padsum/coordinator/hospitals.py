@@ -122,8 +122,9 @@ class HospitalConnections:
         connected_ids = {hospital_id for hospital_id, connections in self._connections.items() if connections}
         responsive_ids = connected_ids if self.term is None else self.term.get_responsive_ids()
         replica, member_count = self._replica, len(self._get_roster().hospitals)
-        replica.client_coverage = replica.compute_coverage(len(connected_ids), member_count)
-        is_low = replica.compute_coverage(len(responsive_ids), member_count) < replica.client_coverage
+        replica.client_count = len(connected_ids)
+        coverage = replica.compute_coverage(len(connected_ids), member_count)
+        is_low = replica.compute_coverage(len(responsive_ids), member_count) < coverage
         self._low_coverage_s = self._low_coverage_s + BEACON_CHECK_INTERVAL_S if is_low else 0.0
         if self._low_coverage_s >= LOW_COVERAGE_TIMEOUT_S:
             self._low_coverage_s = 0.0

@@ -20,7 +20,13 @@ class PruneAggregates(Request, frozen=True):
 
 
 class RestartCoordinator(Request, frozen=True):
-    """Makes `RoundReplica.run` raise RestartRequestedError. A leader first waits for the end of its round."""
+    """Makes `RoundReplica.run` raise RestartRequestedError. A leader first hands over."""
+
+
+class HandOverLeadership(Request, frozen=True):
+    """For the leader, which first ends its rounds. The reply is the ID of the new leader, by default the best one."""
+
+    successor_id: int | None = None
 
 
 class ForceRecovery(Request, frozen=True):
@@ -34,5 +40,6 @@ MaintenanceRequest = (
     | FetchBlob
     | PruneAggregates
     | RestartCoordinator
+    | HandOverLeadership
     | ForceRecovery
 )

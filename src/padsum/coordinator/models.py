@@ -1,14 +1,16 @@
 """Models from the log: a checkpoint, then the aggregates since."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable
 
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.log_reader import LogReader, iterate_entries
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel, create_model, create_signed_model, load_model
+from padsum.protocol.errors import ProtocolError
 from padsum.protocol.history import ModelHistory, apply_step
-from padsum.protocol.log import JobChanged, LogState, ModelVersion, RoundSaved
+from padsum.protocol.log import Entry, JobChanged, LogState, RoundSaved
 from padsum.protocol.messages import Publish
 from padsum.protocol.model import Model
 
@@ -25,32 +27,41 @@ class ModelStore:
         self.load_model = load_model
         self._replica = replica
         self._history: ModelHistory | None = None
-        self._version = ModelVersion()
+        # The last entry that `_history` includes.
+        self.entry_index = 0
         self._lock = asyncio.Lock()
 
     async def get_history(self, state: LogState) -> ModelHistory | None:
-        """Return the history that ends at `state.version`, or None before the first job."""
+        """Return the history that ends at `state.version`, or None before the first job. It is safe to cancel."""
         async with self._lock:
             if state.job_status is None:
                 return None
-            if self._version != state.version:
-                history, first_index = self._history, self._version.entry_index + 1
-                min_index = max(state.checkpoint.entry_index - MAX_REPLAY_COUNT, state.pruned_index)
-                # A failed or cancelled replay leaves the history in between, so it is then built anew.
-                self._history, self._version = None, ModelVersion()
-                if history is None or not min_index < first_index <= state.version.entry_index:
-                    history = await load_checkpoint(self._replica, state.checkpoint.digest, self.load_model)
-                    first_index = state.checkpoint.entry_index + 1
-                self._history = await replay_entries(
-                    self._replica, history, first_index, state.version.entry_index, self.load_model
-                )
-                self._version = state.version
-            return self._history
+            min_index = max(state.checkpoint.entry_index - MAX_REPLAY_COUNT, state.pruned_index)
+            if self._history is not None and min_index <= self.entry_index <= state.version.entry_index:
+                # After a forced recovery, the history may belong to entries that the log has lost.
+                with contextlib.suppress(ProtocolError):
+                    if (
+                        history := await self._replay_entries(self._history, state)
+                    ).model.digest == state.version.digest:
+                        return history
+            history = await load_checkpoint(self._replica, state.checkpoint.digest, self.load_model)
+            self.put_history(history, state.checkpoint.entry_index)
+            return await self._replay_entries(history, state)
 
     async def take_history(self, state: LogState) -> ModelHistory | None:
         """Hand the history to a leader, which extends it itself."""
         history = await self.get_history(state)
-        self._history, self._version = None, ModelVersion()
+        self.put_history(None, 0)
+        return history
+
+    def put_history(self, history: ModelHistory | None, entry_index: int) -> None:
+        """Take back the history of a leader whose term has ended."""
+        self._history, self.entry_index = history, entry_index
+
+    async def _replay_entries(self, history: ModelHistory, state: LogState) -> ModelHistory:
+        async for entry in iterate_entries(self._replica, self.entry_index + 1, state.version.entry_index):
+            history = await _apply_entry(self._replica, history, entry, self.load_model)
+            self.put_history(history, entry.index)
         return history
 
 
@@ -68,10 +79,15 @@ async def replay_entries(
     log: LogReader, history: ModelHistory, first_index: int, last_index: int, load_model: ModelLoader
 ) -> ModelHistory:
     async for entry in iterate_entries(log, first_index, last_index):
-        body = entry.body
-        if isinstance(body, JobChanged) and body.model_digest != history.model.digest:
-            history = await load_checkpoint(log, body.model_digest, load_model)
-        elif isinstance(body, RoundSaved):
-            step = Publish(entry, await log.read_blob(body.aggregate_digest))
-            history.append(step, await asyncio.to_thread(apply_step, history.model, step))
+        history = await _apply_entry(log, history, entry, load_model)
+    return history
+
+
+async def _apply_entry(log: LogReader, history: ModelHistory, entry: Entry, load_model: ModelLoader) -> ModelHistory:
+    body = entry.body
+    if isinstance(body, JobChanged) and body.model_digest != history.model.digest:
+        return await load_checkpoint(log, body.model_digest, load_model)
+    if isinstance(body, RoundSaved):
+        step = Publish(entry, await log.read_blob(body.aggregate_digest))
+        history.append(step, await asyncio.to_thread(apply_step, history.model, step))
     return history

@@ -2,12 +2,15 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Iterable
+import logging
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+from typing import Any
 
 from msgspec.structs import replace
 
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator import maintenance_requests as requests
+from padsum.coordinator.leader_memory import LeaderMemory, ShareMemory
 from padsum.coordinator.log_reader import iterate_entries_backwards
 from padsum.coordinator.remaining_log import RemainingLog
 from padsum.coordinator.requests import JobInfo, LogSummary
@@ -26,9 +29,16 @@ from padsum.replication.records import LogPosition
 from padsum.replication.replica import Replica
 from padsum.replication.transfer import serve_fetch
 from padsum.tasks import unwrap_task_errors
+from padsum.transport.connection import Connection
 
 IDLE_CONFIRMATION_INTERVAL_S = 2.0
-HANDOVER_TIMEOUT_S = 10.0
+# How long rounds may take to end before a handover. systemd kills a service 90 s after SIGTERM.
+OPERATOR_DRAIN_TIMEOUT_S = 600.0
+STOP_DRAIN_TIMEOUT_S = 60.0
+# The limit for each other wait before a stop: for a joining replica, a new leader and the move of etcd's leader.
+STOP_STEP_TIMEOUT_S = 10.0
+
+logger = logging.getLogger(__name__)
 
 
 class RoundLeadership:
@@ -41,7 +51,7 @@ class RoundLeadership:
         create_entry: Callable[[Body, int, LogState], Entry],
     ) -> None:
         self.term = leadership.term
-        self.confirm_term, self.run_in_term = leadership.confirm_term, leadership.run_in_term
+        self.run_in_term = leadership.run_in_term
         self.resign, self.wait_until_lost = leadership.resign, leadership.wait_until_lost
         # Once `is_handing_over` is set, no further round is opened.
         self.is_handing_over = self.has_active_rounds = False
@@ -64,17 +74,26 @@ class RoundLeadership:
             if not isinstance(body, log.ReplicationBody):
                 await self.require_no_conflict()
             future = self._leadership.propose_entry(lambda state: self._create_entry(body, self.term, state), blobs)
-        return await future
+        entry = await future
+        if not isinstance(body, log.RoundBody):
+            # The callers of such changes go on to read the replica's state.
+            await self._leadership.wait_until_stored()
+        return entry
+
+    async def confirm_term(self) -> None:
+        """Return only if this replica was the leader after the call. Its state then includes all earlier commits."""
+        await self._leadership.confirm_term()
+        await self._leadership.wait_until_stored()
 
     async def confirm(self) -> None:
         """Return only if this replica was the leader at some time after the call, with a complete log."""
         await self.require_no_conflict()
-        await self.confirm_term()
+        await self._leadership.confirm_term()
 
     async def require_no_conflict(self) -> None:
         if conflict := describe_conflict(await self._witnesses.find_unknown_entries()):
             # An entry of a later leader is no conflict. In that case the confirmation ends this term.
-            await self.confirm_term()
+            await self._leadership.confirm_term()
         self.conflict = conflict
         if conflict:
             raise StorageUnavailableError(conflict)
@@ -84,9 +103,11 @@ class RoundReplica(Replica[Entry, LogState]):
     def __init__(self, config: CoordinatorConfig, observer: Observer, environment: Environment | None = None) -> None:
         super().__init__(config, RoundLogFormat(), observer, environment or Environment())
         self._signer = config.load_signer()
-        self._witnesses = Witnesses(config, self._store)
         self._witnessed_job_ids: dict[int, str] = {}
         self.remaining_log = RemainingLog(self, self._store)
+        self._witnesses = Witnesses(config, self._store, self._is_unstored)
+        self.min_client_count = config.policy.min_participants
+        self.memory = LeaderMemory(self._peers)
         self._term: RoundLeadership | None = None
         self._restart_requested = asyncio.Event()
 
@@ -96,6 +117,8 @@ class RoundReplica(Replica[Entry, LogState]):
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(super().run())
                 tasks.create_task(self._wait_for_restart())
+                tasks.create_task(self._drain_rounds())
+                tasks.create_task(self.memory.run())
                 while True:
                     leadership = await self.wait_for_leadership()
                     await asyncio.sleep(IDLE_CONFIRMATION_INTERVAL_S)
@@ -106,6 +129,42 @@ class RoundReplica(Replica[Entry, LogState]):
         """Return once this replica leads and `state` includes all earlier terms."""
         await self._polled.wait_until(lambda: self._leadership is not None and self._leadership.is_ready)
         return self._get_term()
+
+    async def serve_peer(
+        self, connection: Connection, other_handlers: Mapping[type, Callable[[Any], Awaitable[object]]] | None = None
+    ) -> None:
+        await super().serve_peer(connection, {**(other_handlers or {}), ShareMemory: self.memory.store_memory})
+
+    async def hand_over(self, successor_id: int | None, drain_timeout_s: float) -> int:
+        """Let the active rounds end, pass the leadership on, and return the ID of the new leader."""
+        leadership = self._get_leadership()
+        if successor_id != self._config.coordinator_id:
+            leadership.start_handover(successor_id, drain_timeout_s)
+            await self._polled.wait_until(lambda: leadership.successor_id is None)
+            if not leadership.is_lost:
+                raise ReplicationError(f"the successor has not taken over, so {self._config.name} still leads")
+            await self._polled.wait_until(lambda: self.leader_id is not None, STOP_STEP_TIMEOUT_S)
+        if (leader_id := self.leader_id) is None:
+            raise ReplicationError(f"{self._config.name} no longer leads, and no other coordinator does yet")
+        return leader_id
+
+    async def prepare_stop(self) -> None:
+        """Return once the process can end without the loss of a round, or once waiting no longer helps."""
+        if not self._is_running or self.is_stopping:
+            return
+        self._machine.is_stopping = True
+        self._advance_machine()
+        await self._polled.wait_until(lambda: not self._is_needed_for_join(), STOP_STEP_TIMEOUT_S)
+        if self._leadership is not None and self._leadership.is_ready:
+            try:
+                await self.hand_over(None, STOP_DRAIN_TIMEOUT_S)
+            except ReplicationError as error:
+                logger.info("stopping without a handover: %s", error)
+        # The end of etcd's leader would halt the commits for an election.
+        await self._polled.wait_until(
+            lambda: not (self._etcd.status and self._etcd.status.is_leader and self.leader_id in self._peers.by_id),
+            STOP_STEP_TIMEOUT_S,
+        )
 
     def compute_coverage(self, hospital_count: int, member_count: int) -> int:
         """Return 0 if `hospital_count` allows no round, else 2 if it is most of `member_count`, else 1."""
@@ -148,6 +207,8 @@ class RoundReplica(Replica[Entry, LogState]):
             case requests.PruneAggregates(before_round_id):
                 await self._prune_aggregates(before_round_id)
                 return self.state.pruned_round_id
+            case requests.HandOverLeadership(successor_id):
+                return await self.hand_over(successor_id, OPERATOR_DRAIN_TIMEOUT_S)
             case requests.RestartCoordinator():
                 self._restart_requested.set()
             case requests.ForceRecovery():
@@ -171,6 +232,19 @@ class RoundReplica(Replica[Entry, LogState]):
 
     def _get_conflict(self) -> str | None:
         return None if self._term is None or self._term.is_lost else self._term.conflict
+
+    def _is_commit_expected(self) -> bool:
+        return self._term is not None and not self._term.is_lost and self._term.has_active_rounds
+
+    def _is_unstored(self, position: LogPosition) -> bool:
+        return self._machine.leader is not None and self._machine.leader.has_unstored_entry(position)
+
+    def _is_needed_for_join(self) -> bool:
+        status = self.get_status()
+        states = [item.state for item in status.replicas if item.coordinator_id != status.coordinator_id]
+        voter_count = states.count("leader") + states.count("follower")
+        is_voter = status.own_replica.state in ("leader", "follower")
+        return is_voter and "joining" in states and voter_count < self._machine.view.majority
 
     def _get_term(self) -> RoundLeadership:
         if self._term is None or self._term.is_lost:
@@ -200,18 +274,23 @@ class RoundReplica(Replica[Entry, LogState]):
                 await leadership.commit(log.AggregatesPruned(entry.index, body.round_id))
                 return
 
+    async def _drain_rounds(self) -> None:
+        """A handover waits for the active rounds, because a change of leader costs an open round its key."""
+        while True:
+            await self._polled.wait_until(lambda: self._leadership and self._leadership.successor_id is not None)
+            await self._drain_term(self._get_leadership(), self._get_term())
+
+    async def _drain_term(self, leadership: Leadership[Entry, LogState], term: RoundLeadership) -> None:
+        logger.warning("handing the leadership over to coordinator-%s", leadership.successor_id)
+        term.is_handing_over = True
+        await self._polled.wait_until(lambda: leadership.successor_id is None or not term.has_active_rounds)
+        if leadership.successor_id is not None:
+            await self.memory.send_memory(leadership.successor_id)
+            leadership.mark_drained()
+        await self._polled.wait_until(lambda: leadership.successor_id is None)
+        term.is_handing_over = False
+
     async def _wait_for_restart(self) -> None:
-        """A leader resigns between two rounds, because a change of leader costs an open round its key."""
         await self._restart_requested.wait()
-        if (leadership := self._term) is not None and not leadership.is_lost:
-            leadership.is_handing_over = True
-            await self._polled.wait_until(
-                lambda: not (leadership.has_active_rounds or self._store.head_state.plan), HANDOVER_TIMEOUT_S
-            )
-            leadership.resign("an operator has asked for a restart")
-            # While this replica's etcd member still runs, the next leader starts without an etcd election.
-            await self._polled.wait_until(
-                lambda: self.leader_id is not None and not (self._etcd.status and self._etcd.status.is_leader),
-                HANDOVER_TIMEOUT_S,
-            )
+        await self.prepare_stop()
         raise RestartRequestedError("an operator has asked for a restart")

@@ -1,7 +1,7 @@
 """Compares the signed entries that hospitals hold with this replica's log. An entry that the log lacks is a veto."""
 
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
@@ -10,6 +10,7 @@ from padsum.protocol.log import Entry, LogRecovered, LogState, RoundClosed, Roun
 from padsum.protocol.roster import Roster
 from padsum.replication.errors import DamagedLogError
 from padsum.replication.machine.recovery import RECOVERY_JUMP, Evidence
+from padsum.replication.records import LogPosition
 from padsum.replication.store import ReplicaStore
 
 # More round IDs than a federation uses per second. A forced recovery skips this many per second of its log's age.
@@ -19,7 +20,14 @@ MAX_ROUND_IDS_PER_S = 100
 class Witnesses:
     """Holds at most two entries per hospital. A claim without a valid signature counts as silence."""
 
-    def __init__(self, config: CoordinatorConfig, store: ReplicaStore[Entry, LogState]) -> None:
+    def __init__(
+        self,
+        config: CoordinatorConfig,
+        store: ReplicaStore[Entry, LogState],
+        is_unstored: Callable[[LogPosition], bool],
+    ) -> None:
+        """`is_unstored` is true for the entries that this leader has committed and `store` does not have yet."""
+        self._is_unstored = is_unstored
         self._config = config
         self._store = store
         self._unchecked: dict[int, tuple[float, Entry | None]] = {}
@@ -72,6 +80,8 @@ class Witnesses:
         )
 
     async def _has_entry(self, entry: Entry) -> bool:
+        if self._is_unstored(LogPosition(entry.index, entry.entry_hash)):
+            return True
         return entry.index > 0 and await self._store.has_entry(entry.index, entry.entry_hash)
 
     def _get_roster(self) -> Roster:

@@ -15,15 +15,18 @@ from padsum.errors import PadsumError
 from padsum.events import BlobsReplicated, Observer, ReplicaStateChanged
 from padsum.replication.environment import Environment
 from padsum.replication.errors import ReplicationError
-from padsum.replication.etcd.log import acquire_term, advance_head
+from padsum.replication.etcd.log import TransactionRunner, acquire_term, advance_head
 from padsum.replication.etcd.membership import EtcdMembership
+from padsum.replication.etcd.transactions import TransactionRouter
+from padsum.replication.health import FaultTracker, WriteTimer
 from padsum.replication.leadership import Leadership
 from padsum.replication.machine import effects
 from padsum.replication.machine.context import Observation
 from padsum.replication.machine.recovery import Evidence
 from padsum.replication.machine.replica import ReplicaMachine
-from padsum.replication.messages import Heartbeat, LocalState, ReplicaStatus
+from padsum.replication.messages import Health, Heartbeat, LocalState, ReplicaStatus
 from padsum.replication.peers import PeerSet
+from padsum.replication.probing import LinkProbe
 from padsum.replication.records import EntryT, LogFormat, StateT
 from padsum.replication.store import REPLICA_DIRECTORY_NAME, ReplicaStore
 from padsum.replication.transfer import copy_log
@@ -42,15 +45,23 @@ class Driver(ABC, Generic[EntryT, StateT]):
         observer: Observer,
         environment: Environment,
     ) -> None:
-        self.client_coverage = 0
+        # The application's clients that reach this replica, and how many of them it needs for any work.
+        self.client_count = self.min_client_count = 0
         self._config, self._observer, self._environment = config, observer, environment
         replica_ids = frozenset(peer.coordinator_id for peer in config.peers)
         self._machine = ReplicaMachine(config.coordinator_id, replica_ids, environment.create_token())
         directory = config.data_directory / REPLICA_DIRECTORY_NAME
-        self._store: ReplicaStore[EntryT, StateT] = ReplicaStore(directory, log_format, observer, environment.disk)
+        self._write_timer, self._faults = WriteTimer(environment.disk), FaultTracker()
+        self._store: ReplicaStore[EntryT, StateT] = ReplicaStore(
+            directory, log_format, observer, self._write_timer.disk
+        )
         self._peers = PeerSet(config, environment, self._store.recent_blob_sizes, self._advance_machine)
         self._etcd = environment.create_etcd(config)
-        self._membership = EtcdMembership(config, environment, self._etcd, self._peers, self._machine)
+        self._membership = EtcdMembership(
+            config, environment, self._etcd, self._peers, self._machine, self._advance_machine
+        )
+        self._transactions = TransactionRouter(self._etcd, self._peers, self._machine)
+        self._link_probe = LinkProbe(self._peers, environment, self._get_traffic_bytes)
         self._leadership: Leadership[EntryT, StateT] | None = None
         # An unexpected error, which ends the process.
         self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -71,6 +82,23 @@ class Driver(ABC, Generic[EntryT, StateT]):
     def _get_conflict(self) -> str | None:
         """Return why the application commits nothing although this replica leads."""
 
+    def _get_traffic_bytes(self) -> tuple[int, int]:
+        return self._environment.get_traffic_bytes()
+
+    def _measure_health(self) -> Health:
+        (write_latency_s, max_write_latency_s), probe = self._write_timer.get_latencies(), self._link_probe
+        return Health(
+            write_latency_s=write_latency_s,
+            max_write_latency_s=max_write_latency_s,
+            probe_number=probe.number,
+            measured_number=probe.measured_number,
+            transfer_bytes_per_s=probe.bytes_per_s,
+            is_link_slow=probe.is_slow,
+            client_count=self.client_count,
+            # A stall of this process delays the question, not the answer.
+            etcd_silence_s=max(self._etcd.silence_s - 2 * self._peers.stall_s, 0.0),
+        )
+
     def _advance_machine(self) -> None:
         """An error ends `run`. In a callback of the event loop it would only be logged."""
         try:
@@ -82,6 +110,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
 
     def _poll_machine(self) -> None:
         machine, peers, store = self._machine, self._peers, self._store
+        self._link_probe.poll()
         local = LocalState(
             promised_generation=max(store.progress.promised_generation, store.last_ballot.generation),
             last_ballot=store.last_ballot,
@@ -90,9 +119,11 @@ class Driver(ABC, Generic[EntryT, StateT]):
             excluded_id_sets=tuple([snapshot.excluded_ids for snapshot in store.snapshots]),
             is_writable=store.write_error is None,
             has_space=store.has_space,
-            client_coverage=self.client_coverage,
+            is_disk_stalled=store.is_stalled,
+            degradation=self._faults.degradation,
             is_etcd_running=self._etcd.is_running,
             etcd_member_id=self._etcd.voter_id,
+            etcd_leader_id=self._etcd.status.leader_id if self._etcd.status else None,
         )
         observation = Observation(local, peers.get_reports(), peers.get_down_ids(), peers.failure_timeout_s)
         for effect in machine.poll(observation, get_monotonic_time()):
@@ -145,14 +176,20 @@ class Driver(ABC, Generic[EntryT, StateT]):
                 if heartbeat.report.local.last_ballot < request.ballot:
                     raise ReplicationError(f"coordinator-{replica_id} has not stored {request.ballot}")
             case effects.AcquireTerm():
-                return await acquire_term(self._etcd, operation, timeout_s)
+                return await acquire_term(self._bind_generation(timeout_s), operation)
             case effects.AdvanceHead(records=records):
                 if digests := store.list_blob_digests(records):
                     self._observer.record(BlobsReplicated(digests, operation.replica_ids))
-                await advance_head(self._etcd, operation, 2 * timeout_s)
+                await advance_head(self._bind_generation(2 * timeout_s), operation)
             case effects.CollectEvidence(since):
                 return await self._collect_evidence(since)
         return None
+
+    def _bind_generation(self, timeout_s: float) -> TransactionRunner:
+        """The machine cancels its operations when it leaves their generation."""
+        if (generation := self._machine.view.own.generation) is None:
+            raise ReplicationError("this replica has left the generation")
+        return partial(self._transactions.run_transaction, generation.proposal, timeout_s)
 
     async def _write_log(self, operation: effects.WriteLog) -> None:
         store, parent = self._store, operation.parent
@@ -207,7 +244,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
     def _get_state_name(self) -> str:
         view = self._machine.view
         if not view.own.local.has_space:
-            return "disk full"
+            return "disk stalled" if view.own.local.is_disk_stalled else "disk full"
         if view.own.is_leader:
             return "leader"
         if view.own.is_voter and view.own.local.etcd_member_id is not None:
@@ -227,6 +264,8 @@ class Driver(ABC, Generic[EntryT, StateT]):
             damaged_file_count=len(store.damaged_blobs) + len(store.damaged_segments),
             incarnation=own.incarnation[0],
             problem=store.write_error or etcd.failure,
+            health=self._measure_health(),
+            fault=self._faults.fault,
         )
         report = replace(own, waiting_for=self._get_waiting_reason())
         return Heartbeat(report, next(self._heartbeat_sequence), self._peers.stall_s, store.state.pruned_index, status)

@@ -11,6 +11,7 @@ from padsum.config.nodes import CoordinatorConfig
 from padsum.replication.disk import LOCAL_DISK, Disk
 from padsum.replication.etcd.process import EtcdProcess
 from padsum.transport import tls
+from padsum.transport.connection import get_traffic_bytes
 
 SCHEDULER_STATISTICS_PATH = Path("/proc/thread-self/schedstat")
 
@@ -29,5 +30,8 @@ class Environment:
     create_token: Callable[[], str] = lambda: secrets.token_hex(8)
     get_wall_time: Callable[[], float] = lambda: time.time_ns() / 1e9
     get_busy_time: Callable[[], float] = _get_busy_time
+    # The bytes that this process has sent and received, and how many in one direction end a link probe.
+    get_traffic_bytes: Callable[[], tuple[int, int]] = get_traffic_bytes
+    probe_bytes: int = 4 * 2**20
     tick_s: float = 0.1
     report_interval_s: float = 0.25

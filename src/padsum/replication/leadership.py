@@ -5,7 +5,8 @@ from collections import deque
 from collections.abc import Callable, Coroutine, Iterable
 from typing import Any, Generic, TypeVar
 
-from padsum.replication.errors import LeadershipLostError, StorageUnavailableError
+from padsum.replication.errors import LeadershipLostError, ReplicationError, StorageUnavailableError
+from padsum.replication.machine.handover import select_successor
 from padsum.replication.machine.leader import LeaderRole
 from padsum.replication.machine.replica import ReplicaMachine
 from padsum.replication.records import EntryT, StateT
@@ -25,6 +26,8 @@ class Leadership(Generic[EntryT, StateT]):
         self._lost = asyncio.Event()
         self._loss_reason = ""
         self._commits: deque[tuple[StateT, EntryT, asyncio.Future[EntryT]]] = deque()
+        # The state after the last commit of this term. The store reaches it later if its disk is slow.
+        self._state: StateT | None = None
         self._confirmations: deque[tuple[int, asyncio.Future[None]]] = deque()
         self._tasks: set[asyncio.Task[Any]] = set()
 
@@ -36,6 +39,33 @@ class Leadership(Generic[EntryT, StateT]):
     def is_ready(self) -> bool:
         """Whether the term has committed an entry, and so all inherited ones."""
         return self._role.is_ready
+
+    @property
+    def successor_id(self) -> int | None:
+        """Set while this term hands over. The application should then finish its work and call `mark_drained`."""
+        return None if self.is_lost else self._role.handover.successor_id
+
+    def start_handover(self, successor_id: int | None, drain_timeout_s: float) -> None:
+        """By default, the best candidate succeeds. Raise ReplicationError if there is none."""
+        self._require_term()
+        view, expected_id = self._machine.view, self.successor_id if successor_id is None else successor_id
+        candidates = [item for item in self._role.list_candidates(view) if expected_id in (None, item.replica_id)]
+        if (successor := select_successor(candidates, self._role.head.index)) is None:
+            subject = "no other coordinator is" if expected_id is None else f"coordinator-{expected_id} is not"
+            raise ReplicationError(f"{subject} a follower that has caught up, has disk space and keeps running")
+        self._role.handover.start(successor.replica_id, drain_timeout_s)
+        self._poll()
+
+    def mark_drained(self) -> None:
+        self._role.handover.mark_drained()
+        self._poll()
+
+    async def wait_until_stored(self) -> None:
+        """Return once this replica's store has all that is committed now."""
+        index = self._role.head.index
+        await self._store.changed.wait_until(lambda: self._store.state.index >= index or self.is_lost)
+        if self._store.state.index < index:
+            raise self._create_loss_error()
 
     async def wait_until_lost(self) -> None:
         await self._lost.wait()
@@ -51,13 +81,14 @@ class Leadership(Generic[EntryT, StateT]):
     def propose_entry(self, create_entry: Callable[[StateT], EntryT], blobs: Iterable[bytes]) -> asyncio.Future[EntryT]:
         """Append an entry after all earlier proposals. `blobs` have the order of its digests.
 
-        The future ends once they are on disk at a majority and etcd has accepted the entry in this term. After a
+        The future ends once they are on disk at any majority and etcd has accepted the entry in this term. After a
         StorageUnavailableError the term continues without this entry and the later ones.
         """
         self._require_term()
         if problem := self.find_storage_problem(has_blobs=bool(blobs := tuple(blobs))):
             raise StorageUnavailableError(problem)
-        parent = self._commits[-1][0] if self._commits else self._store.get_snapshot(self._role.head.index).state
+        parent = self._commits[-1][0] if self._commits else self._state
+        parent = parent or self._store.get_snapshot(self._role.head.index).state
         state = self._store.log_format.apply_entry(parent, entry := create_entry(parent))
         if len(blobs) != (digest_count := len(self._store.log_format.get_blob_digests(entry))):
             raise ValueError(f"blob_count={len(blobs)} differs from digest_count={digest_count}")
@@ -86,7 +117,7 @@ class Leadership(Generic[EntryT, StateT]):
     def complete_requests(self) -> None:
         """For the driver, after each poll."""
         while self._commits and self._commits[0][0].index <= self._role.head.index:
-            _, entry, future = self._commits.popleft()
+            self._state, entry, future = self._commits.popleft()
             _complete_future(future, entry)
         while self._confirmations and self._confirmations[0][0] <= self._role.confirmed_probe:
             _complete_future(self._confirmations.popleft()[1])
@@ -100,6 +131,7 @@ class Leadership(Generic[EntryT, StateT]):
         self.complete_requests()
         self._loss_reason = reason
         self._lost.set()
+        self._store.changed.notify()
         for task in self._tasks:
             task.cancel()
         for future in [item[2] for item in self._commits] + [item[1] for item in self._confirmations]:

@@ -1,6 +1,7 @@
 """What replicas tell each other, and their status."""
 
-from typing import Annotated, Generic, Literal
+from enum import IntEnum
+from typing import Annotated, Any, Generic, Literal
 
 from msgspec import Meta, Struct
 
@@ -46,6 +47,18 @@ class Generation(Struct, frozen=True):
         return self.proposal.number
 
 
+class Degradation(IntEnum):
+    """The respects in which a replica can be clearly worse than another, from the least harmful one on."""
+
+    NONE = 0
+    DISK = 1
+    ETCD = 2
+    # It reaches fewer of the application's clients. With NO_ROUTE, they are too few for any work.
+    ROUTE = 3
+    LINK = 4
+    NO_ROUTE = 5
+
+
 class LocalState(Struct, frozen=True, kw_only=True):
     """A replica's disk and etcd member. `promised_generation` is 0 only on an empty disk."""
 
@@ -57,11 +70,13 @@ class LocalState(Struct, frozen=True, kw_only=True):
     excluded_id_sets: tuple[tuple[int, ...], ...] = ((),)
     is_writable: bool = True
     has_space: bool = True
-    # A coarse measure of how many of the application's clients are connected. The highest one should lead.
-    client_coverage: int = 0
+    # The disk is not writable because a write has not ended, so more space would not help.
+    is_disk_stalled: bool = False
+    degradation: Degradation = Degradation.NONE
     is_etcd_running: bool = False
-    # Set while the etcd member votes and answers.
+    # Set while the etcd member votes.
     etcd_member_id: str | None = None
+    etcd_leader_id: str | None = None
 
     def can_write(self, has_blobs: bool) -> bool:
         return self.has_space if has_blobs else self.is_writable
@@ -92,6 +107,9 @@ class Report(Struct, frozen=True, kw_only=True, omit_defaults=True):
     echoes: tuple[tuple[Incarnation, int], ...] = ()
     # From a leader: how far each of these processes must copy the log before it may vote.
     admissions: tuple[tuple[Incarnation, LogPosition], ...] = ()
+    # From a leader: the replica to which it hands over, and whether that one should take the next term now.
+    successor_id: int | None = None
+    is_yielding: bool = False
     waiting_for: str | None = None
 
     @property
@@ -107,8 +125,31 @@ class Report(Struct, frozen=True, kw_only=True, omit_defaults=True):
         return self.generation is not None and self.replica_id not in self.local.excluded_id_sets[0]
 
 
+class Health(Struct, frozen=True, kw_only=True):
+    """What a replica measures about its machine."""
+
+    # The median and the longest duration of its recent durable writes.
+    write_latency_s: float = 0.0
+    max_write_latency_s: float = 0.0
+    # The latest link probe that it knows of, and the one that gave `transfer_bytes_per_s`.
+    probe_number: int = 0
+    measured_number: int = 0
+    transfer_bytes_per_s: float | None = None
+    is_link_slow: bool = False
+    client_count: int = 0
+    # How long ago its etcd member last answered and knew of a leader.
+    etcd_silence_s: float = 0.0
+
+
+class Fault(Struct, frozen=True):
+    """Why a replica is clearly worse than another."""
+
+    cause: Literal["disk", "link", "route", "etcd"]
+    detail: str
+
+
 class ReplicaStatus(Struct, frozen=True, kw_only=True):
-    """`state` is leader, follower, joining, recovering, disk full or unreachable."""
+    """`state` is leader, follower, joining, recovering, disk full, disk stalled or unreachable."""
 
     coordinator_id: int
     state: str
@@ -121,6 +162,8 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     incarnation: str = ""
     # Why its disk or its etcd member fails.
     problem: str | None = None
+    health: Health = Health()
+    fault: Fault | None = None
 
 
 class Heartbeat(Request, frozen=True):
@@ -178,7 +221,24 @@ class AddEtcdLearner(Request, frozen=True):
 
 
 class PromoteEtcdLearner(Request, frozen=True):
+    """The reply is the ID of the sender's member."""
+
     generation: int
+
+
+class RunTransaction(Request, frozen=True):
+    """For a replica whose etcd member belongs to the generation that was proposed as `generation`."""
+
+    generation: Proposal
+    comparisons: list[dict[str, Any]]
+    success: list[dict[str, Any]]
+    failure: list[dict[str, Any]]
+
+
+class Echo(Request, frozen=True):
+    """Filler for a link probe. The reply is `data`."""
+
+    data: bytes
 
 
 class ReplicationStatus(Struct, frozen=True, kw_only=True):

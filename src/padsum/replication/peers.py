@@ -11,7 +11,7 @@ from padsum.config.nodes import CoordinatorConfig
 from padsum.errors import PadsumError
 from padsum.replication.environment import Environment
 from padsum.replication.errors import ReplicationError
-from padsum.replication.messages import Heartbeat, Report
+from padsum.replication.messages import Health, Heartbeat, Report
 from padsum.replication.transfer import fetch_blob
 from padsum.tasks import Notifier
 from padsum.transport.rpc import RpcClient, RpcUnavailableError
@@ -19,7 +19,10 @@ from padsum.transport.tls import Identity
 
 MIN_FAILURE_TIMEOUT_S = 2.0
 MAX_FAILURE_TIMEOUT_S = 15.0
-# The failure timeout is this multiple of the longest event loop stall that a replica has had within STALL_WINDOW_S.
+# For a peer whose etcd member has lost etcd's leadership since the last heartbeat. That member is a process of its
+# own, so a stall of the peer's event loop never has this effect.
+MIN_SUSPECT_TIMEOUT_S = 0.45
+# A timeout is this multiple of the longest event loop stall that a replica has had within STALL_WINDOW_S.
 STALL_FACTOR = 3.0
 STALL_WINDOW_S = 30.0
 # Large blobs predict stalls that have not been measured yet, or that recur less often than STALL_WINDOW_S.
@@ -33,13 +36,15 @@ logger = logging.getLogger(__name__)
 
 
 class Peer:
-    """Heartbeats have a connection of their own, so that they never queue behind a blob."""
+    """Heartbeats have a connection of their own, so that they never queue behind a blob. So have link probes."""
 
-    def __init__(self, replica_id: int, control: RpcClient, transfer: RpcClient) -> None:
+    def __init__(self, replica_id: int, control: RpcClient, transfer: RpcClient, probe: RpcClient) -> None:
         self.replica_id = replica_id
         self.control = control
         self.transfer = transfer
+        self.probe = probe
         self.heard_at = get_monotonic_time()
+        self.is_suspected = False
         self.refusal_count = 0
         self.last_error: str | None = None
         self._timeouts: dict[asyncio.Timeout, None] = {}
@@ -65,6 +70,7 @@ class Peer:
         while self._timeouts:
             self._timeouts.popitem()[0].reschedule(0)
         self.transfer.close()
+        self.probe.close()
 
 
 class PeerSet:
@@ -81,21 +87,34 @@ class PeerSet:
         self.heartbeats: dict[int, Heartbeat] = {}
         self.stall_s = 0.0
         self.failure_timeout_s = MIN_FAILURE_TIMEOUT_S
+        self._suspect_timeout_s = MIN_FAILURE_TIMEOUT_S
         self._environment, self._blob_sizes, self._on_change = environment, blob_sizes, on_change
         self._broadcast_count = 0
         self._broadcast = Notifier()
         self._stalls: deque[tuple[float, float]] = deque()
+        self._round_trips: deque[tuple[float, float]] = deque()
         self._tick_at = get_monotonic_time()
         context = environment.create_client_context(config.credentials)
         for peer in config.peers:
             if (peer_id := peer.coordinator_id) != config.coordinator_id:
-                clients = (RpcClient(peer.address, context, Identity("coordinator", str(peer_id))) for _ in range(2))
+                clients = (RpcClient(peer.address, context, Identity("coordinator", str(peer_id))) for _ in range(3))
                 self.by_id[peer_id] = Peer(peer_id, *clients)
 
     def get_live_peers(self) -> list[Peer]:
-        min_heard_at = self._get_listening_time() - self.failure_timeout_s
-        peers = [peer for peer in self.by_id.values() if peer.replica_id in self.heartbeats]
-        return [peer for peer in peers if not peer.is_down and peer.heard_at > min_heard_at]
+        peers = [peer for peer in self.by_id.values() if peer.replica_id in self.heartbeats and not peer.is_down]
+        timeouts_s = self.failure_timeout_s, self._suspect_timeout_s
+        return [peer for peer in peers if self.get_silence_s(peer) < timeouts_s[peer.is_suspected]]
+
+    def get_silence_s(self, peer: Peer) -> float:
+        return self._get_listening_time() - peer.heard_at
+
+    def get_health(self) -> list[Health]:
+        return [self.heartbeats[peer.replica_id].status.health for peer in self.get_live_peers()]
+
+    def suspect_peer(self, etcd_member_id: str) -> None:
+        """That member has lost etcd's leadership."""
+        for peer_id, heartbeat in self.heartbeats.items():
+            self.by_id[peer_id].is_suspected |= heartbeat.report.local.etcd_member_id == etcd_member_id
 
     def get_reports(self) -> tuple[Report, ...]:
         return tuple([self.heartbeats[peer.replica_id].report for peer in self.get_live_peers()])
@@ -116,6 +135,7 @@ class PeerSet:
         if has_restarted or previous.sequence <= heartbeat.sequence:
             self.heartbeats[peer_id] = heartbeat
         peer.heard_at, peer.refusal_count, peer.last_error = self._get_listening_time(), 0, None
+        peer.is_suspected = False
         self._on_change()
 
     def broadcast_heartbeat(self) -> None:
@@ -130,13 +150,16 @@ class PeerSet:
         # The rest of a stall was a pause of the process, which says nothing about the load.
         if (busy_s := min(stall_s, busy_s)) > self._environment.tick_s:
             self._stalls.append((now, busy_s))
-        while self._stalls and self._stalls[0][0] < now - STALL_WINDOW_S:
-            self._stalls.popleft()
-        self.stall_s = max((busy_s for _, busy_s in self._stalls), default=0.0)
+        self.stall_s = _get_recent_maximum(self._stalls, now)
         recent = [item for key, item in self.heartbeats.items() if self.by_id[key].heard_at > now - STALL_WINDOW_S]
         timeout_s = STALL_FACTOR * max([self.stall_s, *(heartbeat.stall_s for heartbeat in recent)])
         blob_time_s = max(self._blob_sizes) / BLOB_BYTES_PER_TIMEOUT_S
         self.failure_timeout_s = min(max(timeout_s, blob_time_s, MIN_FAILURE_TIMEOUT_S), MAX_FAILURE_TIMEOUT_S)
+        # On a lossy or congested link, retransmissions delay the heartbeats of both processes.
+        delay_s = STALL_FACTOR * _get_recent_maximum(self._round_trips, now)
+        self._suspect_timeout_s = min(
+            max(timeout_s, blob_time_s, delay_s, MIN_SUSPECT_TIMEOUT_S), self.failure_timeout_s
+        )
         live_peers = self.get_live_peers()
         for peer in self.by_id.values():
             if peer not in live_peers:
@@ -156,6 +179,7 @@ class PeerSet:
             for peer in self.by_id.values():
                 peer.control.close()
                 peer.transfer.close()
+                peer.probe.close()
 
     def _get_listening_time(self) -> float:
         """Return the monotonic time, without a stall that `handle_tick` has not yet added to `heard_at`."""
@@ -168,6 +192,7 @@ class PeerSet:
             timeout_s = min(max(self.failure_timeout_s, HANDSHAKE_STALL_COUNT * self.stall_s), MAX_FAILURE_TIMEOUT_S)
             try:
                 reply = await peer.control.call(build_heartbeat(), Heartbeat, timeout_s)
+                self._round_trips.append((now := get_monotonic_time(), now - started_at))
                 self.receive_heartbeat(peer.replica_id, reply)
             except RpcUnavailableError as error:
                 peer.last_error = str(error)
@@ -184,3 +209,10 @@ class PeerSet:
                 await asyncio.sleep(MIN_FAILURE_TIMEOUT_S)
             if broadcast_count == self._broadcast_count:
                 await self._broadcast.wait(self._environment.report_interval_s)
+
+
+def _get_recent_maximum(samples: deque[tuple[float, float]], now: float) -> float:
+    """Drop the (time, value) pairs that are older than STALL_WINDOW_S, and return the highest value of the others."""
+    while samples and samples[0][0] < now - STALL_WINDOW_S:
+        samples.popleft()
+    return max((value for _, value in samples), default=0.0)

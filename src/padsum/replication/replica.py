@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import operator
 from collections.abc import Awaitable, Callable, Mapping
 from functools import partial, reduce
@@ -15,12 +16,15 @@ from padsum.replication.machine.effects import EndTerm
 from padsum.replication.messages import (
     AddEtcdLearner,
     Append,
+    Echo,
     FetchRequest,
     Heartbeat,
     PromoteEtcdLearner,
     ReplicaStatus,
     ReplicationStatus,
+    RunTransaction,
 )
+from padsum.replication.probing import ProbeTrigger
 from padsum.replication.pruning import delete_pruned_blobs
 from padsum.replication.records import EntryT, StateT, bind_entry_type
 from padsum.replication.transfer import serve_fetch
@@ -30,12 +34,18 @@ from padsum.transport.rpc import NotLeaderError, serve_requests
 
 REPAIR_TIMEOUT_S = 5.0
 CONFIRMATION_TIMEOUT_S = 2.0
+# A follower that lacks more committed entries than this may have a slow link.
+MAX_FOLLOWER_LAG = 16
+
+PeerRequest = Heartbeat | Echo | RunTransaction | FetchRequest | AddEtcdLearner | PromoteEtcdLearner
+
+logger = logging.getLogger(__name__)
 
 
 class Replica(Driver[EntryT, StateT]):
     @property
     def state(self) -> StateT:
-        """The committed state. It may be outdated unless `is_caught_up`, and is current only at a confirmed leader."""
+        """The committed state. At a leader it is current after `confirm_term` and `wait_until_stored`."""
         return self._store.state
 
     @property
@@ -46,6 +56,15 @@ class Replica(Driver[EntryT, StateT]):
     @property
     def leader_id(self) -> int | None:
         return self._machine.view.own.leader_id
+
+    @property
+    def fault(self) -> str | None:
+        """What makes this replica clearly worse than another: its disk, link, route or etcd."""
+        return None if self._faults.fault is None else self._faults.fault.cause
+
+    @property
+    def is_stopping(self) -> bool:
+        return self._machine.is_stopping
 
     @property
     def needs_witnesses(self) -> bool:
@@ -63,6 +82,8 @@ class Replica(Driver[EntryT, StateT]):
                 async with asyncio.TaskGroup() as tasks:
                     tasks.create_task(self._peers.run(self._build_heartbeat))
                     tasks.create_task(self._membership.run())
+                    tasks.create_task(self._link_probe.run())
+                    tasks.create_task(self._watch_health())
                     tasks.create_task(delete_pruned_blobs(store))
                     tasks.create_task(scrubber.repair_files(store, self._peers))
                     interval_s = self._environment.report_interval_s
@@ -137,15 +158,11 @@ class Replica(Driver[EntryT, StateT]):
             return
         await self._polled.wait_until(lambda: self._is_running)
         handlers, handle_own = other_handlers or {}, partial(self._handle_peer_request, connection.peer.node_id)
-        own_types = Heartbeat | FetchRequest | AddEtcdLearner | PromoteEtcdLearner
-        request_type = reduce(
-            operator.or_, handlers, own_types | bind_entry_type(Append, self._store.log_format.entry_type)
-        )
+        append_type = bind_entry_type(Append, self._store.log_format.entry_type)
+        request_type = reduce(operator.or_, handlers, PeerRequest | append_type)
         await serve_requests(connection, request_type, lambda request: handlers.get(type(request), handle_own)(request))
 
-    async def _handle_peer_request(
-        self, peer_id: int, request: Heartbeat | Append[EntryT] | FetchRequest | AddEtcdLearner | PromoteEtcdLearner
-    ) -> object:
+    async def _handle_peer_request(self, peer_id: int, request: PeerRequest | Append[EntryT]) -> object:
         match request:
             case Heartbeat():
                 self._peers.receive_heartbeat(peer_id, request)
@@ -153,11 +170,35 @@ class Replica(Driver[EntryT, StateT]):
                 self._machine.handle_append(peer_id, request)
                 self._advance_machine()
                 await self._polled.wait_until(lambda: self._machine.append is not request)
+            case Echo(data):
+                return data
+            case RunTransaction():
+                return await self._transactions.relay_transaction(request)
             case AddEtcdLearner() | PromoteEtcdLearner():
                 return await self._membership.handle_request(peer_id, request)
             case _:
                 return await serve_fetch(self._store, request)
         return self._build_heartbeat()
+
+    def _is_commit_expected(self) -> bool:
+        """Return whether the application of this leader has work in progress."""
+        return False
+
+    async def _watch_health(self) -> None:
+        trigger, tick_s = ProbeTrigger(), self._environment.tick_s
+        while True:
+            await asyncio.sleep(tick_s)
+            machine, previous_cause = self._machine, self.fault
+            self._faults.compare_replicas(self._measure_health(), self._peers.get_health(), self.min_client_count)
+            if (fault := self._faults.fault) is not None and fault.cause != previous_cause:
+                logger.warning("this coordinator's %s is at fault: %s", fault.cause, fault.detail)
+            leader = machine.find_leader(machine.view.reports) or machine.view.own
+            is_lagging = (
+                machine.view.own.is_voter and leader.local.committed.index > self.state.index + MAX_FOLLOWER_LAG
+            )
+            commit_index = 0 if machine.leader is None else machine.leader.head.index
+            if trigger.handle_tick(tick_s, commit_index, self._is_commit_expected(), is_lagging and fault is None):
+                self._link_probe.request_probe()
 
     def _get_leadership(self) -> Leadership[EntryT, StateT]:
         if self._leadership is None or not self._leadership.is_ready:

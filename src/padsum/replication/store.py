@@ -89,8 +89,12 @@ class ReplicaStore(Generic[EntryT, StateT]):
         return record.ballot if (record := self._records.get(self.head_state.index)) else Ballot()
 
     @property
+    def is_stalled(self) -> bool:
+        return bool(self._write_deadlines) and get_monotonic_time() > min(self._write_deadlines)
+
+    @property
     def write_error(self) -> str | None:
-        if self._write_deadlines and get_monotonic_time() > min(self._write_deadlines):
+        if self.is_stalled:
             return f"a write to {self.directory} has not ended in over {WRITE_TIMEOUT_S:g} s"
         return self._write_error
 

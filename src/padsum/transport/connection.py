@@ -31,6 +31,12 @@ ROUTING_ID_PATTERN = re.compile(rb"padsum-route/([0-9]{1,6})/")
 TCP_NOTSENT_LOWAT: int = getattr(socket, "TCP_NOTSENT_LOWAT", 25)
 
 logger = logging.getLogger(__name__)
+_traffic_bytes = [0, 0]
+
+
+def get_traffic_bytes() -> tuple[int, int]:
+    """Return the bytes that this process has sent and received on all its network connections."""
+    return _traffic_bytes[0], _traffic_bytes[1]
 
 
 class ConnectionClosedError(PadsumError, ConnectionError):
@@ -165,6 +171,8 @@ class Connection(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         if self.close_reason is not None:
             return
+        if self._local_peer is None:
+            _traffic_bytes[1] += len(data)
         try:
             self.framing.receive_data(data)
         except FramingError as error:
@@ -180,6 +188,8 @@ class Connection(asyncio.Protocol):
         while (ignores_pause or not self._is_writing_paused) and not self._transport.is_closing():
             if (record := self.framing.pop_record()) is None:
                 return
+            if self._local_peer is None:
+                _traffic_bytes[0] += sum(map(len, record))
             self._transport.writelines(record)
 
     def _refuse_frame(self, reason: str) -> None:

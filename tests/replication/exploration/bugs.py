@@ -22,6 +22,14 @@ def _reuse_ids(build_generation, proposal, basis, fenced, evidence):
     return replace(build_generation(proposal, basis, fenced, evidence), id_floor=evidence.max_id + 1)
 
 
+def _succeed_on_own_log(handle_success, self, slot, result=None):
+    """The successor trusts the leader to have finished its commits, and ignores the head in etcd."""
+    is_successor = any(report.is_yielding for report in self.view.reports)
+    if is_successor and slot == "etcd" and self.leader is None and result and result[1] is not None:
+        result = result[0], self.view.own.local.committed
+    handle_success(self, slot, result)
+
+
 def _ignore_exclusions(get_voters, self, view):
     return get_voters(self, replace(view, own=replace(view.own, local=replace(view.own.local, excluded_id_sets=((),)))))
 
@@ -52,6 +60,7 @@ REPLICA_BUGS = {
         f"{REPLICA}._has_proven_log": lambda _, self, view: view.own.generation is not None
     },
     "restarted_replica_trusts_its_disk": {"replication.machine.recovery.has_complete_log": _trust_every_disk},
+    "successor_continues_its_own_log": {f"{REPLICA}.handle_success": _succeed_on_own_log},
     "commit_without_a_majority": {
         "replication.machine.leader._get_quorum_value": lambda _, view, values: max(values, default=0)
     },

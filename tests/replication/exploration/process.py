@@ -8,12 +8,13 @@ from msgspec import Struct
 
 from padsum.replication.machine import effects
 from padsum.replication.machine.context import Context
+from padsum.replication.machine.handover import Handover
 from padsum.replication.machine.leader import LeaderRole
 from padsum.replication.machine.proposer import Proposer
 from padsum.replication.machine.replica import ReplicaMachine
 
 REPLICA_IDS = (0, 1, 2)
-_MUTABLE_TYPES = (ReplicaMachine, Context, LeaderRole, Proposer)
+_MUTABLE_TYPES = (ReplicaMachine, Context, LeaderRole, Handover, Proposer)
 _machines_by_state = {}
 
 
@@ -53,13 +54,17 @@ def run_machine(machine, observation, log, event):
 
 def propose_entry(machine, log, kind, excluded_ids=None):
     leader, own = machine.leader, machine.view.own
-    records = [*log[: leader.head.index], *(record for record, _ in leader._pending)]
+    records = [*log[: leader.head.index], *(record for record, _ in leader._unstored + leader._pending)]
     parent = records[-1].entry if records else Entry(0, "", "", (), 0)
     version = own.generation.id_floor if kind == "R" else parent.version + (kind == "W")
     label = f"{own.generation_number}.{leader.term}.{leader._sequence + 1}@{own.replica_id}{kind}={version}/"
     excluded_ids = parent.excluded_ids if excluded_ids is None else excluded_ids
     entry = Entry(parent.index + 1, parent.entry_hash, parent.entry_hash + label, excluded_ids, version)
     leader.propose_entry(entry, (), own.local.committed.index)
+
+
+def start_handover(machine, successor_id):
+    machine.leader.handover.start(successor_id, 0.0)
 
 
 def list_timers(machine):

@@ -5,6 +5,7 @@ Faults can follow any step. Timers expire, stopped processes start and delays en
 
 import copy
 import itertools
+import math
 from collections import deque
 
 from msgspec import Struct
@@ -14,11 +15,11 @@ from tests.replication.exploration.process import REPLICA_IDS, list_timers
 from tests.replication.exploration.world import InvariantError, World
 
 # While no report changes, the timers up to each of these durations expire in turn.
-TIMER_DURATIONS_S = (0.1, 1.0, 2.0, 10.0, 60.0)
+TIMER_DURATIONS_S = (0.1, 1.0, 2.0, 10.0, math.inf)
 # Elections can repeat for as long as a delay lasts, so it ends after this many timer steps. Without one, they must end.
 MAX_DELAYED_TICK_COUNT = 12
 MAX_TICK_COUNT = 100
-FAULT_KINDS = ("crash", "old_disk", "etcd", "delay", "partition", "full_disk", "timeout", "force")
+FAULT_KINDS = ("crash", "old_disk", "etcd", "delay", "partition", "full_disk", "timeout", "force", "handover")
 
 
 class Bound(Struct, frozen=True):
@@ -64,6 +65,8 @@ class Run(World):
                 yield World.kill_etcd, key
             if "etcd" in kinds and node.machine.context.operations.get("etcd"):
                 yield World.fail_operation, key, "etcd"
+            if "handover" in kinds and node.machine.leader and node.machine.leader.is_ready:
+                yield from ((World.hand_over, key, other) for other in REPLICA_IDS if other != key)
             if "full_disk" in kinds and node.is_writable:
                 yield Run.fill_disk, key
             if "timeout" in kinds:

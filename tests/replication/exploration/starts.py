@@ -27,6 +27,24 @@ def start_without_leader():
     return run
 
 
+def start_with_handover():
+    """The leader yields to replica 2 during a commit."""
+    run = start_healthy()
+    run.propose_entry(0)
+    run.hand_over(0, 2)
+    return run
+
+
+def start_with_slow_leader():
+    """The leader's disk lacks a committed entry."""
+    run = start_healthy()
+    run.delay_action((Run.write_disk, 0, "disk"))
+    run.propose_entry(0)
+    run = run.run_until_idle()
+    assert run.nodes[0].machine.leader.head.index > len(run.nodes[0].log)
+    return run
+
+
 def start_restarted():
     """All replicas have restarted during a commit."""
     run = start_without_leader()

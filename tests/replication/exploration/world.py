@@ -10,9 +10,16 @@ from padsum.replication.machine import effects
 from padsum.replication.machine.context import Observation
 from padsum.replication.machine.recovery import RECOVERY_JUMP, Evidence
 from padsum.replication.machine.replica import ReplicaMachine
-from padsum.replication.messages import LocalState
+from padsum.replication.messages import Degradation, LocalState
 from padsum.replication.records import Ballot, LogPosition
-from tests.replication.exploration.process import REPLICA_IDS, create_machine, expire_timers, propose_entry, run_machine
+from tests.replication.exploration.process import (
+    REPLICA_IDS,
+    create_machine,
+    expire_timers,
+    propose_entry,
+    run_machine,
+    start_handover,
+)
 
 DOWN = "down"
 
@@ -175,6 +182,10 @@ class World(Struct):
     def resign_term(self, key, reason):
         self._poll(key, ReplicaMachine.resign, reason)
 
+    def hand_over(self, key, successor_id):
+        """The leader yields at once, whatever it has in flight."""
+        self._poll(key, start_handover, successor_id)
+
     def kill_etcd(self, key):
         self._update(key, etcd=None)
         self._poll(key)
@@ -299,6 +310,8 @@ def _observe_node(node):
         has_space=node.is_writable,
         is_etcd_running=node.etcd is not None,
         etcd_member_id=node.etcd and "member",
+        etcd_leader_id=node.etcd and "member",
+        degradation=Degradation.NONE if node.etcd else Degradation.ETCD,
     )
     peers = tuple([report for report in node.reports if report not in (None, DOWN)])
     return Observation(local, peers, frozenset([key for key in REPLICA_IDS if node.reports[key] == DOWN]))

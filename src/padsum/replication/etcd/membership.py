@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+from collections.abc import Callable
 
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
@@ -20,7 +21,9 @@ RETRY_INTERVAL_S = 0.25
 # etcd admits one learner at a time. One that has not been promoted after this long yields to the next.
 LEARNER_TIMEOUT_S = 20.0
 MAX_RESTART_DELAY_S = 10.0
+# A transfer of etcd's leadership drops proposals for a moment, so it does not follow an election at once.
 LEADERSHIP_TRANSFER_INTERVAL_S = 2.0
+MAX_TRANSFER_TARGET_SILENCE_S = 1.0
 QUORUM_CHECK_INTERVAL_S = 0.4
 # A single failed check can rest on a report from before a member's start.
 QUORUM_FAILURE_COUNT = 3
@@ -36,9 +39,13 @@ class EtcdMembership:
         etcd: EtcdProcess,
         peers: PeerSet,
         machine: ReplicaMachine,
+        on_change: Callable[[], None],
     ) -> None:
         self._config, self._environment = config, environment
         self._etcd, self._peers, self._machine = etcd, peers, machine
+        self._on_change = on_change
+        self._leader_id: str | None = None
+        self._leader_changed_at = 0.0
         self._urls = {peer.coordinator_id: f"https://{peer.etcd_peer_address}" for peer in config.peers}
         self._request: tuple[Generation, bool] | None = None
         self._requested = Notifier()
@@ -55,7 +62,8 @@ class EtcdMembership:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._etcd.watch_member())
+            tasks.create_task(self._etcd.watch_member(self._is_election_likely, self._observe_status))
+            tasks.create_task(self._move_leadership())
             while True:
                 if self._request is not None:
                     self._task, self._request = tasks.create_task(self._keep_member(*self._request)), None
@@ -72,7 +80,7 @@ class EtcdMembership:
                 raise EtcdError(f"coordinator-{replica_id} has no etcd member")
             if member.is_learner:
                 await client.promote_learner(member.member_id)
-            return None
+            return member.member_id
         async with self._lock:
             while await self._remove_obsolete_members(url):
                 await asyncio.sleep(self._environment.tick_s / 2)
@@ -82,8 +90,40 @@ class EtcdMembership:
             request.name if item.peer_url == url else item.name or item.member_id: item.peer_url for item in members
         }
 
+    def _is_election_likely(self) -> bool:
+        own = self._machine.view.own
+        if own.leader_id is None or own.is_leader:
+            return own.leader_id is None and self._machine.proposer is None
+        return self._peers.get_silence_s(self._peers.by_id[own.leader_id]) > 1.5 * self._environment.report_interval_s
+
+    def _observe_status(self) -> None:
+        if (leader_id := self._etcd.status.leader_id if self._etcd.status else None) != self._leader_id:
+            if self._leader_id is not None:
+                self._peers.suspect_peer(self._leader_id)
+            self._leader_id, self._leader_changed_at = leader_id, get_monotonic_time()
+            self._on_change()
+
+    async def _move_leadership(self) -> None:
+        """Keep etcd's leader at the coordinators' leader or its successor. That saves a round trip per commit."""
+        etcd = self._etcd
+        while True:
+            await asyncio.sleep(self._environment.tick_s)
+            leader = self._machine.find_leader(self._machine.view.reports)
+            is_settled = get_monotonic_time() >= self._leader_changed_at + LEADERSHIP_TRANSFER_INTERVAL_S
+            if leader is None or not (etcd.status and etcd.status.is_leader and is_settled):
+                continue
+            target = self._peers.heartbeats.get(
+                leader.replica_id if leader.successor_id is None else leader.successor_id
+            )
+            if target is None or target.status.health.etcd_silence_s > MAX_TRANSFER_TARGET_SILENCE_S:
+                continue
+            if (member_id := target.report.local.etcd_member_id) is not None:
+                with contextlib.suppress(EtcdError):
+                    await etcd.client.transfer_leadership(member_id)
+                self._leader_changed_at = get_monotonic_time()
+
     async def _keep_member(self, generation: Generation, is_bootstrap: bool) -> None:
-        """Replace this replica's member when it has none, and keep the etcd leader at the coordinator leader."""
+        """Replace this replica's member when it has none. A leader without one hands over first."""
         logger.warning("voting in generation %d (basis: %s)", generation.number, generation.basis)
         etcd, delay_s, failure_count = self._etcd, RETRY_INTERVAL_S, 0
         while True:
@@ -93,17 +133,13 @@ class EtcdMembership:
                 if is_bootstrap:
                     name, is_bootstrap = self._create_name(), False
                     await etcd.start(name, {name: self._urls[own.replica_id]}, is_bootstrap=True)
-                elif own.is_leader:
+                elif own.is_leader and etcd.is_running:
                     interval_s = QUORUM_CHECK_INTERVAL_S
                     failure_count = 0 if await self._may_have_quorum() else failure_count + 1
                     if failure_count >= QUORUM_FAILURE_COUNT:
                         self._machine.resign("its etcd cluster has lost its quorum")
-                elif leader is not None and etcd.is_running and etcd.is_voter:
+                elif etcd.voter_id is not None:
                     delay_s = RETRY_INTERVAL_S
-                    if etcd.status and etcd.status.is_leader and leader.report.local.etcd_member_id:
-                        # A transaction through an etcd follower costs a second round trip.
-                        interval_s = LEADERSHIP_TRANSFER_INTERVAL_S
-                        await etcd.client.transfer_leadership(leader.report.local.etcd_member_id)
                 elif leader is not None and own.local.is_writable:
                     await self._join_cluster(generation.number, leader.report.replica_id)
             except (PadsumError, OSError) as error:
@@ -119,14 +155,12 @@ class EtcdMembership:
         await etcd.stop()
         peer_urls = await self._peers.by_id[leader_id].call(AddEtcdLearner(generation, name), dict[str, str])
         await etcd.start(name, peer_urls, is_bootstrap=False)
-        # A learner that catches up from a snapshot may answer only after etcd's request timeout of 6.2 s.
         deadline = get_monotonic_time() + LEARNER_TIMEOUT_S
         while etcd.is_running and get_monotonic_time() < deadline:
             await asyncio.sleep(self._environment.tick_s)
-            if etcd.status is not None and (current_id := self._machine.view.own.leader_id) is not None:
+            if (current_id := self._machine.view.own.leader_id) is not None and current_id in self._peers.by_id:
                 with contextlib.suppress(PadsumError):
-                    await self._peers.by_id[current_id].call(PromoteEtcdLearner(generation), type(None))
-                    etcd.is_voter = True
+                    etcd.mark_promoted(await self._peers.by_id[current_id].call(PromoteEtcdLearner(generation), str))
                     return
         raise EtcdError(etcd.failure or f"the etcd learner was not promoted in {LEARNER_TIMEOUT_S:g} s")
 

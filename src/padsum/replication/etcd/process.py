@@ -9,7 +9,7 @@ import re
 import shutil
 import signal
 import subprocess
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig, read_latest_roster
@@ -21,11 +21,11 @@ from padsum.storage import write_durably
 from padsum.transport.pem import build_revocation_list
 from padsum.transport.tls import create_client_context
 
-# The election timeout is 7 round trips of 80 ms. An etcd election does not end the coordinator's term.
-HEARTBEAT_INTERVAL_MS = 60
-ELECTION_TIMEOUT_MS = 600
+# The election timeout is 6 round trips of 80 ms. An etcd election alone does not end the coordinator's term.
+HEARTBEAT_INTERVAL_MS = 50
+ELECTION_TIMEOUT_MS = 500
 STATUS_INTERVAL_S = 0.4
-STARTUP_STATUS_INTERVAL_S = 0.05
+URGENT_STATUS_INTERVAL_S = 0.03
 UNRESPONSIVE_TIMEOUT_S = 30.0
 MAX_OUTPUT_LENGTH = 300
 FAILURE_DISPLAY_S = 12.0
@@ -44,8 +44,15 @@ def _read_output(process: subprocess.Popen[bytes]) -> str:
     return next((line for line in lines if re.search("fatal|panic|not defined", line)), lines[-1])[:MAX_OUTPUT_LENGTH]
 
 
+def build_environment(variables: Mapping[str, str]) -> dict[str, str]:
+    """etcd refuses to start if a variable repeats a flag, and would send its peer traffic to a configured proxy."""
+    kept = {key: value for key, value in variables.items() if not re.fullmatch("ETCD_.*|.*_PROXY", key.upper())}
+    # More threads only add scheduling overhead.
+    return kept | {"GOMAXPROCS": "2"}
+
+
 class EtcdProcess:
-    """`status` is the latest answer of the running member. `is_voter` is false for a learner."""
+    """`status` is the latest answer of the running member. `voter_id` is its ID once it is no learner."""
 
     def __init__(self, config: CoordinatorConfig) -> None:
         self._config = config
@@ -57,7 +64,10 @@ class EtcdProcess:
         self._lock = asyncio.Lock()
         self._answered_at = 0.0
         self.status: EtcdStatus | None = None
-        self.is_voter = False
+        self._voter_id: str | None = None
+        self._is_bootstrap = False
+        # When the member last answered and knew of a leader, or None until it has.
+        self._connected_at: float | None = None
         self._failure: str | None = None
         self._failed_at = 0.0
 
@@ -72,7 +82,18 @@ class EtcdProcess:
 
     @property
     def voter_id(self) -> str | None:
-        return self.status.member_id if self.is_running and self.is_voter and self.status else None
+        if self._is_bootstrap and self.status is not None:
+            self._voter_id = self.status.member_id
+        return self._voter_id if self.is_running else None
+
+    @property
+    def silence_s(self) -> float:
+        """For how long the member has been ended, has hung or has known of no leader."""
+        return 0.0 if self._connected_at is None else get_monotonic_time() - self._connected_at
+
+    def mark_promoted(self, member_id: str) -> None:
+        """A learner that has caught up from a snapshot votes at once, but may answer clients only 6 s later."""
+        self._voter_id, self._connected_at = member_id, self._connected_at if self.status else None
 
     @property
     def client(self) -> EtcdClient:
@@ -100,21 +121,19 @@ class EtcdProcess:
                 self._build_command(name, peer_urls, is_bootstrap),
                 stdin=subprocess.DEVNULL,
                 stderr=subprocess.PIPE,
-                # etcd refuses to start if a variable repeats a flag. More threads only add scheduling overhead.
-                env={key: value for key, value in os.environ.items() if not key.startswith("ETCD_")}
-                | {"GOMAXPROCS": "2"},
+                env=build_environment(os.environ),
                 umask=0o077,
                 preexec_fn=bind_to_parent,
             )
             assert self._process.stderr is not None
             os.set_blocking(self._process.stderr.fileno(), False)
-            self.is_voter, self._answered_at = is_bootstrap, get_monotonic_time()
+            self._is_bootstrap, self._answered_at = is_bootstrap, get_monotonic_time()
 
     def kill(self) -> None:
         """End the member at once. Its data is never read again, so it needs no clean shutdown."""
         if self._process is not None and self.is_running:
             self._process.kill()
-        self.status, self.is_voter = None, False
+        self.status, self._voter_id, self._is_bootstrap = None, None, False
 
     async def stop(self) -> None:
         """End the member and delete its data, which is mostly preallocated and never read again."""
@@ -129,7 +148,7 @@ class EtcdProcess:
             self._process = self._client = None
             await asyncio.to_thread(shutil.rmtree, self._directory, ignore_errors=True)
 
-    async def watch_member(self) -> None:
+    async def watch_member(self, is_urgent: Callable[[], bool], on_status: Callable[[], None]) -> None:
         """Keep `status` and `is_running` current, and end a member that has stopped answering."""
         while True:
             process = self._process
@@ -138,6 +157,8 @@ class EtcdProcess:
                     status = await self.client.get_status()
                     if process is self._process:
                         self.status, self._answered_at, self._failure = status, get_monotonic_time(), None
+                        self._connected_at = self._answered_at if status.leader_id else self._connected_at
+                        on_status()
                 exit_code, output = process.poll(), _read_output(process)
                 if exit_code not in (None, -signal.SIGKILL):
                     self._failed_at = get_monotonic_time()
@@ -146,14 +167,19 @@ class EtcdProcess:
                 elif exit_code is None and get_monotonic_time() - self._answered_at > UNRESPONSIVE_TIMEOUT_S:
                     logger.warning("etcd has not answered for %g s and is replaced", UNRESPONSIVE_TIMEOUT_S)
                     self.kill()
-            is_starting = self.is_running and self.status is None
-            await asyncio.sleep(STARTUP_STATUS_INTERVAL_S if is_starting else STATUS_INTERVAL_S)
+            for _ in range(round(STATUS_INTERVAL_S / URGENT_STATUS_INTERVAL_S)):
+                await asyncio.sleep(URGENT_STATUS_INTERVAL_S)
+                if self.is_running and (self.status is None or is_urgent()):
+                    break
 
     def _build_command(self, name: str, peer_urls: Mapping[str, str], is_bootstrap: bool) -> list[str]:
         settings, credentials = self._config.etcd, self._config.etcd_credentials
         options = {
             "name": name,
-            "data-dir": self._directory,
+            # No member opens the files of an earlier one, even if their deletion has failed. So a power loss cannot
+            # make one forget a vote or an entry, and an fsync would only delay the heartbeats.
+            "data-dir": self._directory / name,
+            "unsafe-no-fsync": "true",
             "listen-peer-urls": f"https://{settings.peer_listen_address}",
             "initial-advertise-peer-urls": peer_urls[name],
             "listen-client-urls": f"https://{settings.client_listen_address}",

@@ -3,10 +3,11 @@
 from collections.abc import Iterable, Sequence
 from typing import Any
 
-from padsum.formatting import format_ids
 from padsum.replication.machine import effects
 from padsum.replication.machine.context import Context, View
 from padsum.replication.machine.effects import AdvanceHead, Operation, SendAppend, WriteLog
+from padsum.replication.machine.handover import Handover
+from padsum.replication.machine.recovery import describe_disk_wait
 from padsum.replication.messages import BATCH_BLOB_BYTES, Append, Generation, Incarnation, Report
 from padsum.replication.records import Ballot, LogPosition, Record
 
@@ -16,7 +17,9 @@ DOWN_EXCLUSION_DELAY_S = 2.0
 SILENT_EXCLUSION_DELAY_S = 60.0
 # A commit has no timeout, as its blobs may be large. A replica counts as absent after this many failed appends.
 MAX_ATTEMPT_COUNT = 10
-CLIENT_RECONNECT_TIMEOUT_S = 5.0
+# The leader keeps the committed entries that its own disk lacks in memory. Beyond these limits, commits wait for it.
+MAX_UNSTORED_COUNT = 64
+MAX_UNSTORED_BYTES = 64 * 2**20
 
 
 class LeaderRole:
@@ -28,10 +31,12 @@ class LeaderRole:
         self.term = term
         self.head = head
         self.admissions: dict[Incarnation, LogPosition] = {}
+        self.handover = Handover(context)
         # This replica was the leader at some time after it had reached this probe.
         self.confirmed_probe = self._etcd_probe = context.probe
         self._has_log = False
         self._pending: list[tuple[Record[Any], tuple[bytes, ...]]] = []
+        self._unstored: list[tuple[Record[Any], tuple[bytes, ...]]] = []
         self._sequence = self._head_sequence = self._control_sequence = 0
         # For each process that is to be admitted: `_sequence` and a new probe, from when it was first heard.
         self._joins: dict[Incarnation, tuple[int, int]] = {}
@@ -41,6 +46,15 @@ class LeaderRole:
     @property
     def is_ready(self) -> bool:
         return self._head_sequence > 0
+
+    def has_unstored_entry(self, position: LogPosition) -> bool:
+        """Return whether that entry is committed, and not yet on this replica's disk."""
+        return any(record.position == position for record, _ in self._unstored)
+
+    def list_candidates(self, view: View) -> list[Report]:
+        """Return the other replicas that could lead."""
+        others = [report for report in self._get_voters(view) if report is not view.own]
+        return [report for report in others if report.is_candidate and report.local.has_space]
 
     def propose_entry(self, entry: Any, blobs: tuple[bytes, ...], commit_index: int) -> None:
         """`entry` follows the last pending one, or else `head`."""
@@ -54,6 +68,7 @@ class LeaderRole:
             self._etcd_probe = operation.probe
             if operation.records:
                 self.head, self._head_sequence = operation.head, operation.records[-1].ballot.sequence
+                self._unstored += self._pending[: len(operation.records)]
                 del self._pending[: len(operation.records)]
                 self._context.effects.append(effects.MarkCommitted(self.head))
                 self._attempt_counts.clear()
@@ -66,20 +81,19 @@ class LeaderRole:
         responsive_count = sum(self._attempt_counts.get(item.replica_id, 0) <= MAX_ATTEMPT_COUNT for item in voters)
         if view.own.term != self.term:
             return "a later term has started"
-        if local.etcd_member_id is None:
-            return "its etcd member has stopped"
+        if local.etcd_member_id is None and sum(bool(item.local.etcd_member_id) for item in members) < view.majority:
+            return "its etcd member has stopped, and no majority of the others runs"
         if not local.can_write(has_blobs=sum(report.local.has_space for report in voters) >= view.majority):
             return "its disk is full or failing"
         if responsive_count < view.majority and context.has_lasted("no majority", view.failure_timeout_s / 2):
             return "no majority of the coordinators answers"
-        successors = (report.local for report in voters if report.is_candidate and report.local.has_space)
-        has_fewer_clients = any(other.client_coverage > local.client_coverage for other in successors)
-        if has_fewer_clients and context.has_lasted("fewer clients", CLIENT_RECONNECT_TIMEOUT_S):
-            return "another coordinator reaches more hospitals"
         if not self._has_log:
             source_ids = tuple(report.replica_id for report in view.reports if report is not view.own)
             context.start_operation(WriteLog(self._generation.number, source_ids, self.head))
             return None
+        if self.is_ready:
+            self.handover.poll(view, self.list_candidates(view), self.head.index)
+        self._release_stored_records(view)
         self._advance_head(view, voters)
         for report in members:
             self._send_records(view, report)
@@ -96,13 +110,8 @@ class LeaderRole:
 
     def find_storage_problem(self, view: View, has_blobs: bool) -> str | None:
         voters = self._get_voters(view)
-        full_ids = [report.replica_id for report in voters if not report.local.can_write(has_blobs)]
-        if not full_ids or len(voters) - len(full_ids) >= view.majority:
-            return None
-        return (
-            f"waiting for disk space at {format_ids('coordinator', full_ids)}: {view.majority} coordinators must be "
-            "able to write; `padsum prune` deletes old aggregates"
-        )
+        full = [report for report in voters if not report.local.can_write(has_blobs)]
+        return describe_disk_wait(full, view.majority) if full and len(voters) - len(full) < view.majority else None
 
     def _get_ballot(self, sequence: int) -> Ballot:
         return Ballot(self._generation.number, self.term, sequence)
@@ -122,13 +131,28 @@ class LeaderRole:
         """Return whether each entry up to `sequence` has been proposed, and is committed or withdrawn."""
         return sequence < self._pending[0][0].ballot.sequence if self._pending else sequence <= self._sequence
 
+    def _release_stored_records(self, view: View) -> None:
+        own_sequence = self._get_acknowledged_sequence(view.own)
+        if stored := [record for record, _ in self._unstored if record.ballot.sequence <= own_sequence]:
+            del self._unstored[: len(stored)]
+            self._context.effects.append(effects.MarkCommitted(stored[-1].position))
+
+    def _get_commit_limit(self, view: View) -> int:
+        """Return the highest sequence that may be committed. The voters follow from this disk's control entries."""
+        own_sequence = self._get_acknowledged_sequence(view.own)
+        unstored_bytes = sum(len(blob) for _, blobs in self._unstored for blob in blobs)
+        if len(self._unstored) >= MAX_UNSTORED_COUNT or unstored_bytes >= MAX_UNSTORED_BYTES:
+            return own_sequence
+        is_awaited = own_sequence < self._control_sequence and not self._is_resolved(self._control_sequence)
+        return self._control_sequence - 1 if is_awaited else self._sequence
+
     def _advance_head(self, view: View, voters: Sequence[Report]) -> None:
-        """Commit all that a majority and this replica have stored, in one transaction."""
+        """Commit all that any majority has stored, in one transaction."""
         context = self._context
         if not context.is_idle(AdvanceHead.slot):
             return
         sequences = {report.replica_id: self._get_acknowledged_sequence(report) for report in voters}
-        sequence = min(_get_quorum_value(view, sequences.values()), self._get_acknowledged_sequence(view.own))
+        sequence = min(_get_quorum_value(view, sequences.values()), self._get_commit_limit(view))
         records = tuple(record for record, _ in self._pending if record.ballot.sequence <= sequence)
         has_blobs = any(blobs for _, blobs in self._pending)
         if self._pending and not records and (problem := self.find_storage_problem(view, has_blobs)):
@@ -141,13 +165,13 @@ class LeaderRole:
             context.start_operation(AdvanceHead(self.term, holder, head, records, replica_ids, context.probe))
 
     def _send_records(self, view: View, report: Report) -> None:
-        """Send the pending records that a replica lacks. It fetches the committed ones itself."""
+        """Send the records in memory that a replica lacks. It fetches the earlier ones itself."""
         context, acknowledged = self._context, self._get_acknowledged_sequence(report)
         if not (report.local.is_writable and context.is_idle(report.replica_id)):
             return
         records: tuple[Record[Any], ...] = ()
         blobs: tuple[bytes, ...] = ()
-        for record, record_blobs in self._pending:
+        for record, record_blobs in self._unstored + self._pending:
             if record.ballot.sequence > acknowledged:
                 if sum(map(len, blobs)) >= BATCH_BLOB_BYTES or not report.local.can_write(bool(record_blobs)):
                     break
@@ -157,7 +181,7 @@ class LeaderRole:
             if report is view.own:
                 context.start_operation(WriteLog(self._generation.number, (), parent, records, blobs))
                 return
-            if records[0] == self._pending[0][0]:
+            if self._pending and records[0].ballot <= self._pending[0][0].ballot <= records[-1].ballot:
                 self._attempt_counts[report.replica_id] = self._attempt_counts.get(report.replica_id, 0) + 1
             request = Append(records[-1].ballot, parent, records, blobs)
         elif acknowledged < self._head_sequence:

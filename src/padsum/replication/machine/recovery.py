@@ -40,6 +40,16 @@ def get_majority(replica_count: int) -> int:
     return replica_count // 2 + 1
 
 
+def describe_disk_wait(reports: Sequence[Report], majority: int) -> str:
+    """`reports` are those of the replicas that cannot write."""
+    full_ids = [report.replica_id for report in reports if not report.local.is_disk_stalled]
+    names = format_ids("coordinator", full_ids or [report.replica_id for report in reports])
+    need = f"{majority} coordinators must be able to write"
+    if full_ids:
+        return f"waiting for disk space at {names}: {need}; `padsum prune` deletes old aggregates"
+    return f"waiting for the stalled disk of {names}: {need}"
+
+
 def select_source(reports: Iterable[Report]) -> Report:
     """Return the replica with the newest log. Among equals, the lowest ID."""
     return max(reports, key=lambda report: (report.local.last_ballot, report.local.last.index, -report.replica_id))
@@ -69,8 +79,7 @@ def decide_recovery(
         return RecoveryWait(f"waiting for {absent}: {majority} of {len(replica_ids)} coordinators are needed")
     writable_ids = {report.replica_id for report in reports if report.local.is_writable}
     if len(writable_ids) < majority:
-        full = format_ids("coordinator", (report.replica_id for report in reports if not report.local.is_writable))
-        return RecoveryWait(f"waiting for disk space at {full}: {majority} coordinators must be able to write")
+        return RecoveryWait(describe_disk_wait([item for item in reports if not item.local.is_writable], majority))
     if is_forced:
         decision = decide_recovery(replica_ids, reports, evidence)
         return "forced" if isinstance(decision, RecoveryWait) else decision

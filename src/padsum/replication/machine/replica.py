@@ -1,5 +1,6 @@
 """The state machine of one replica. Nothing in it survives a restart, so a new process starts without a vote."""
 
+from functools import partial
 from typing import Any
 
 from msgspec import Struct
@@ -34,10 +35,11 @@ class CatchUp(Struct, frozen=True):
     is_installation: bool
 
 
-def _get_candidate_order(report: Report) -> tuple[bool, int, int, int]:
-    """Indexes are left out: followers differ by the entries in flight, and would not agree on the ranks."""
+def _get_candidate_order(etcd_leader_id: str | None, report: Report) -> tuple[bool, int, bool, int, int]:
+    """etcd's leader saves a round trip per commit. Indexes are left out: followers differ by the entries in flight."""
     local = report.local
-    return not local.has_space, -local.client_coverage, -local.last_ballot.term, report.replica_id
+    is_etcd_follower = local.etcd_member_id != etcd_leader_id
+    return not local.has_space, local.degradation, is_etcd_follower, -local.last_ballot.term, report.replica_id
 
 
 class ReplicaMachine:
@@ -53,6 +55,8 @@ class ReplicaMachine:
         self._append_sender_id = replica_id
         # The end of the log that this process had to copy before it could vote.
         self.join_index = 0
+        # A process that is about to stop takes no further term.
+        self.is_stopping = False
         self._incarnation = process_id, 0
         self._is_trusted = False
         self._generation: Generation | None = None
@@ -136,6 +140,7 @@ class ReplicaMachine:
         leader = self.find_leader(peers)
         leader_id = leader.replica_id if leader and leader.generation == self._generation else None
         is_stored = local.promised_generation >= self._min_generation or not local.is_writable
+        is_willing = not self.is_stopping and "resigned" not in context.timers
         own = Report(
             replica_id=self._replica_id,
             incarnation=self._incarnation,
@@ -144,7 +149,7 @@ class ReplicaMachine:
             generation=self._generation,
             term=self._term,
             leader_id=self._replica_id if self.leader else leader_id,
-            is_candidate=local.is_writable and local.etcd_member_id is not None and "resigned" not in context.timers,
+            is_candidate=is_willing and local.is_writable and local.etcd_member_id is not None,
             proposal=self.proposer.proposal if self.proposer else None,
             promise=self._promise,
             promised_generation=max(local.promised_generation, self._min_generation),
@@ -153,6 +158,8 @@ class ReplicaMachine:
             probe=context.probe if self.leader or self.proposer else 0,
             echoes=tuple([(report.incarnation, report.probe) for report in peers if report.probe]),
             admissions=tuple(self.leader.admissions.items()) if self.leader else (),
+            successor_id=self.leader.handover.successor_id if self.leader else None,
+            is_yielding=self.leader is not None and self.leader.handover.is_yielding,
             waiting_for=self._waiting_for,
         )
         majority, timeout_s = get_majority(len(self._replica_ids)), observation.failure_timeout_s
@@ -180,6 +187,8 @@ class ReplicaMachine:
             self._join_generation(view, leader, leader.generation)
         elif leader is None and self._generation is not None:
             self._run_campaign(view, self._generation)
+        elif leader and self._generation and leader.is_yielding and leader.successor_id == self._replica_id:
+            self.context.start_operation(AcquireTerm(leader.term + 1, self._incarnation, self._generation.base))
         if (catch_up := self._catch_up) is not None:
             source_ids = () if catch_up.source_id == self._replica_id else (catch_up.source_id,)
             self.context.start_operation(WriteLog(catch_up.generation.number, source_ids, catch_up.position))
@@ -236,9 +245,13 @@ class ReplicaMachine:
         reports = [report for report in view.reports if report.generation == generation and report.leader_id is None]
         excluded_ids = () if generation.basis == "forced" else view.own.local.excluded_id_sets[0]
         if view.own.is_candidate and sum(item.replica_id not in excluded_ids for item in reports) >= view.majority:
-            reports.sort(key=_get_candidate_order)
+            etcd_leader_id = view.own.local.etcd_leader_id
+            reports.sort(key=partial(_get_candidate_order, etcd_leader_id))
             rank = [report.replica_id for report in reports if report.is_candidate].index(self._replica_id)
-            if self.context.has_lasted(("leaderless", self._term), rank * CANDIDATE_SPACING_S):
+            # No term can be taken during an election in etcd, and its winner is the best candidate.
+            is_etcd_electing = all(report.local.etcd_member_id != etcd_leader_id for report in view.reports)
+            rank += 2 * (is_etcd_electing or etcd_leader_id is None)
+            if self.context.has_lasted(("leaderless", self._term, etcd_leader_id), rank * CANDIDATE_SPACING_S):
                 self.context.start_operation(AcquireTerm(self._term + 1, self._incarnation, generation.base))
 
     def _may_elect(self, view: View) -> bool:

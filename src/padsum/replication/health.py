@@ -1,0 +1,91 @@
+"""Finds what makes one replica clearly worse than another.
+
+Replicas are compared with each other and never with a constant: if all are slow, a change of leader only does harm.
+"""
+
+import dataclasses
+import statistics
+from collections import deque
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from padsum.clock import get_monotonic_time
+from padsum.replication.disk import Disk
+from padsum.replication.messages import Degradation, Fault, Health
+
+# A replica is clearly worse than another if it takes this many times as long.
+SLOWDOWN_FACTOR = 3.0
+# Smaller differences in write latency and in etcd's silence do not slow the commits down.
+MIN_WRITE_DELAY_S = 0.05
+MIN_ETCD_SILENCE_S = 1.5
+MIN_CLIENT_SHARE = 0.8
+WRITE_SAMPLE_COUNT = 7
+# The status names a fault once it has lasted this long.
+FAULT_DISPLAY_DELAY_S = 3.0
+
+
+class WriteTimer:
+    """Times the durable writes to `disk`, in the threads that make them."""
+
+    def __init__(self, disk: Disk) -> None:
+        self.disk = dataclasses.replace(
+            disk, write_durably=self._wrap(disk.write_durably), append_durably=self._wrap(disk.append_durably)
+        )
+        self._durations_s: deque[float] = deque(maxlen=WRITE_SAMPLE_COUNT)
+        self._start_times: list[float] = []
+
+    def get_latencies(self) -> tuple[float, float]:
+        """Return the median duration of the recent writes, and the longest one, those in progress included."""
+        durations_s, now = list(self._durations_s) or [0.0], get_monotonic_time()
+        return statistics.median_low(durations_s), max(*durations_s, now - min(list(self._start_times), default=now))
+
+    def _wrap(self, write: Callable[..., None]) -> Callable[..., None]:
+        def write_timed(*arguments: Any) -> None:
+            self._start_times.append(started_at := get_monotonic_time())
+            try:
+                write(*arguments)
+                self._durations_s.append(get_monotonic_time() - started_at)
+            finally:
+                self._start_times.remove(started_at)
+
+        return write_timed
+
+
+def find_fault(own: Health, others: Sequence[Health], min_client_count: int) -> tuple[Degradation, Fault | None]:
+    """Return the most harmful respect in which `own` is clearly worse than one of `others`."""
+    if not others:
+        return Degradation.NONE, None
+    max_client_count = max(other.client_count for other in others)
+    route = Fault("route", f"it reaches {own.client_count} hospitals, and another coordinator {max_client_count}")
+    if own.client_count < min_client_count <= max_client_count:
+        return Degradation.NO_ROUTE, route
+    if own.is_link_slow:
+        rates = own.transfer_bytes_per_s or 0, max(other.transfer_bytes_per_s or 0 for other in others)
+        own_rate, best_rate = (f"{rate * 8 / 1e6:.3g} Mbit/s" for rate in rates)
+        return Degradation.LINK, Fault("link", f"it transfers {own_rate}, and another coordinator {best_rate}")
+    if own.client_count + 1 < MIN_CLIENT_SHARE * max_client_count:
+        return Degradation.ROUTE, route
+    if own.etcd_silence_s > MIN_ETCD_SILENCE_S + SLOWDOWN_FACTOR * min(other.etcd_silence_s for other in others):
+        return Degradation.ETCD, Fault("etcd", "its etcd member has stopped, hangs or is cut off from the others")
+    # The other's longest write counts, so that disks which slow down together never look different.
+    best_s = min((other.max_write_latency_s for other in others if other.write_latency_s), default=None)
+    if best_s is not None and own.write_latency_s > MIN_WRITE_DELAY_S + SLOWDOWN_FACTOR * best_s:
+        detail = f"a write takes {own.write_latency_s * 1000:.0f} ms, and at another coordinator {best_s * 1000:.0f} ms"
+        return Degradation.DISK, Fault("disk", detail)
+    return Degradation.NONE, None
+
+
+class FaultTracker:
+    """`degradation` is the result of the latest comparison. `fault` is set once a degradation has lasted."""
+
+    def __init__(self) -> None:
+        self.degradation = Degradation.NONE
+        self.fault: Fault | None = None
+        self._healthy_at = get_monotonic_time()
+
+    def compare_replicas(self, own: Health, others: Sequence[Health], min_client_count: int) -> None:
+        self.degradation, fault = find_fault(own, others, min_client_count)
+        if fault is None:
+            self._healthy_at = get_monotonic_time()
+        has_lasted = own.is_link_slow or get_monotonic_time() - self._healthy_at >= FAULT_DISPLAY_DELAY_S
+        self.fault = fault if has_lasted else None
