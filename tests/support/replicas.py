@@ -94,11 +94,14 @@ class ReplicaCluster:
         self.saved_entries = []
         # Writes below these directories fail.
         self.full_directories = set()
+        # Writes below these directories take that much longer.
+        self.write_delays_s = {}
         self._tasks = {}
 
     def _write_unless_full(self, write, path, *arguments):
         if self.full_directories.intersection(path.parents):
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        time.sleep(sum(self.write_delays_s.get(parent, 0) for parent in path.parents))
         write(path, *arguments)
 
     def start(self, *replica_ids):

@@ -70,6 +70,7 @@ class LinkProbe:
     def __init__(self, peers: PeerSet, environment: Environment, get_traffic: Callable[[], tuple[int, int]]) -> None:
         self.number = self.measured_number = 0
         self.bytes_per_s: float | None = None
+        self.is_comparing = False
         self._peers, self._environment, self._get_traffic = peers, environment, get_traffic
         self._slow_count = 0
         self._measured_at = 0.0
@@ -97,8 +98,9 @@ class LinkProbe:
             self.bytes_per_s, is_limited = await self._measure_rate()
             self.measured_number, self._measured_at = number, get_monotonic_time()
             self._peers.broadcast_heartbeat()
-            if is_limited:
-                await self._changed.wait_until(self._is_peer_faster, PROBE_DURATION_S / 2)
+            self.is_comparing = True
+            await self._changed.wait_until(self._is_peer_faster, is_limited * PROBE_DURATION_S / 2)
+            self.is_comparing = False
             self._slow_count = self._slow_count + 1 if is_limited and self._is_peer_faster() else 0
             if 0 < self._slow_count < SLOW_PROBE_COUNT:
                 self.request_probe()

@@ -1,0 +1,62 @@
+"""What etcd takes from its machine: the environment, the disk, and the time that a new member needs."""
+
+import asyncio
+import re
+
+import psutil
+
+from tests.support.waiting import wait_until_async
+
+
+async def read_fsync_count(replica):
+    async with replica._etcd.client._session.get("/metrics") as response:
+        return int(re.search(r"etcd_disk_wal_fsync_duration_seconds_count (\d+)", await response.text())[1])
+
+
+async def test_etcd_inherits_no_proxy(cluster, monkeypatch):
+    await cluster.wait_until_healthy()
+    etcd = cluster.replicas[(await cluster.save_rounds(1))[1]]._etcd
+    monkeypatch.setenv("NO_PROXY", "127.0.0.1")
+    for name in ("HTTPS_PROXY", "https_proxy"):
+        monkeypatch.setenv(name, "http://127.0.0.1:9")
+    process = etcd._process
+
+    process.kill()
+    await wait_until_async(lambda: etcd._process not in (None, process), "the member was replaced")
+
+    assert not [name for name in psutil.Process(etcd._process.pid).environ() if "proxy" in name.lower()]
+
+
+async def test_commits_wait_for_no_fsync_of_etcd(cluster):
+    await cluster.wait_until_healthy()
+    leader = cluster.replicas[(await cluster.save_rounds(1))[0]]
+    fsync_count = await read_fsync_count(leader)
+
+    await cluster.save_rounds(3)
+
+    assert await read_fsync_count(leader) == fsync_count
+
+
+async def test_member_never_opens_files_that_could_not_be_deleted(cluster, monkeypatch):
+    await cluster.save_rounds(2)
+    await cluster.wait_until_healthy()
+    with monkeypatch.context() as patch:
+        patch.setattr("padsum.replication.etcd.process.shutil.rmtree", lambda *_, **__: None)
+        await cluster.stop()
+        for path in cluster.directory.glob("*/data/etcd/**/*.wal"):
+            path.write_bytes(b"torn by a power loss")
+        cluster.start()
+        await cluster.assert_no_loss()
+
+
+async def test_new_member_votes_before_it_answers_clients(cluster, monkeypatch):
+    await cluster.wait_until_healthy()
+    _, follower_id, _ = await cluster.save_rounds(1)
+    await cluster.stop(follower_id)
+    cluster.start(follower_id)
+    etcd = cluster.replicas[follower_id]._etcd
+    monkeypatch.setattr(etcd, "watch_member", lambda *_: asyncio.Event().wait())
+
+    await cluster.assert_no_loss()
+
+    assert etcd.status is None and etcd.voter_id is not None
