@@ -81,9 +81,9 @@ async def probe_links(monkeypatch, rates, get_busy_time=lambda: 0.0):
             for item in probes
         ]
 
-    peers = SimpleNamespace(get_health=get_health, get_live_peers=list, broadcast_heartbeat=lambda: None)
+    peers = SimpleNamespace(by_id={}, get_health=get_health, get_live_peers=list, broadcast_heartbeat=lambda: None)
     environment = Environment(get_busy_time=get_busy_time)
-    probes += [LinkProbe(peers, environment, lambda rate=rate: (rate * clock.now, 0)) for rate in rates]
+    probes += [LinkProbe(peers, environment, lambda rate=rate: (rate * clock.now,) * 2) for rate in rates]
     tasks = [asyncio.create_task(probe.run()) for probe in probes]
     probes[0].request_probe()
     while any(item.measured_number < probes[0].number or item.is_comparing for item in probes):

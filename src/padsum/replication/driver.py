@@ -191,11 +191,19 @@ class Driver(ABC, Generic[EntryT, StateT]):
             raise ReplicationError("this replica has left the generation")
         return partial(self._transactions.run_transaction, generation.proposal, timeout_s)
 
+    def _list_source_ids(self, operation: effects.WriteLog) -> list[int]:
+        """A long copy comes from a healthy follower if one can serve it, which spares the leader's link and cores."""
+        index, view = operation.parent.index, self._machine.view
+        is_long = operation.source_ids and index > self._store.head_state.index + self._store.segments.entry_count
+        followers = [report for report in view.reports if is_long and report is not view.own and not report.is_leader]
+        spare_ids = [item.replica_id for item in followers if item.is_voter and not item.local.degradation]
+        return list(dict.fromkeys([*spare_ids, *operation.source_ids]))
+
     async def _write_log(self, operation: effects.WriteLog) -> None:
         store, parent = self._store, operation.parent
         error: PadsumError = ReplicationError(f"no reachable coordinator has the log up to index={parent.index}")
         async with store.lock:
-            for source in map(self._peers.by_id.__getitem__, operation.source_ids):
+            for source in map(self._peers.by_id.__getitem__, self._list_source_ids(operation)):
                 try:
                     await copy_log(store, source, parent.index, parent.entry_hash, self._peers.fetch_blob)
                 except PadsumError as copy_error:

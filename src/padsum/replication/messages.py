@@ -235,10 +235,11 @@ class RunTransaction(Request, frozen=True):
     failure: list[dict[str, Any]]
 
 
-class Echo(Request, frozen=True):
-    """Filler for a link probe. The reply is `data`."""
+class ExchangeFiller(Request, frozen=True):
+    """For a link probe. The reply is `reply_size_bytes` of filler."""
 
     data: bytes
+    reply_size_bytes: Annotated[int, Meta(ge=0, le=2**24)]
 
 
 class ReplicationStatus(Struct, frozen=True, kw_only=True):

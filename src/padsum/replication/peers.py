@@ -36,13 +36,13 @@ logger = logging.getLogger(__name__)
 
 
 class Peer:
-    """Heartbeats have a connection of their own, so that they never queue behind a blob. So have link probes."""
+    """Heartbeats and each direction of a link probe have their own connections, so they never queue behind a blob."""
 
-    def __init__(self, replica_id: int, control: RpcClient, transfer: RpcClient, probe: RpcClient) -> None:
+    def __init__(self, replica_id: int, control: RpcClient, transfer: RpcClient, *probes: RpcClient) -> None:
         self.replica_id = replica_id
         self.control = control
         self.transfer = transfer
-        self.probe = probe
+        self.probes = probes
         self.heard_at = get_monotonic_time()
         self.is_suspected = False
         self.refusal_count = 0
@@ -70,7 +70,6 @@ class Peer:
         while self._timeouts:
             self._timeouts.popitem()[0].reschedule(0)
         self.transfer.close()
-        self.probe.close()
 
 
 class PeerSet:
@@ -97,7 +96,7 @@ class PeerSet:
         context = environment.create_client_context(config.credentials)
         for peer in config.peers:
             if (peer_id := peer.coordinator_id) != config.coordinator_id:
-                clients = (RpcClient(peer.address, context, Identity("coordinator", str(peer_id))) for _ in range(3))
+                clients = (RpcClient(peer.address, context, Identity("coordinator", str(peer_id))) for _ in range(4))
                 self.by_id[peer_id] = Peer(peer_id, *clients)
 
     def get_live_peers(self) -> list[Peer]:
@@ -179,7 +178,6 @@ class PeerSet:
             for peer in self.by_id.values():
                 peer.control.close()
                 peer.transfer.close()
-                peer.probe.close()
 
     def _get_listening_time(self) -> float:
         """Return the monotonic time, without a stall that `handle_tick` has not yet added to `heard_at`."""

@@ -1,11 +1,12 @@
 """Measures the transfer rate of every replica at the same time, when commits suggest that a link is slow.
 
-Each replica exchanges filler bytes with all its peers and counts all of its traffic meanwhile. A leader whose link
-is as fast as the others', but full of hospitals' traffic, so gets the same rate as an idle follower.
+Each replica sends filler to all its peers, fetches filler from them, and counts all of its traffic meanwhile. A leader
+whose link is as fast as the others', but full of hospitals' traffic, so gets the same rate as an idle follower.
 """
 
 import asyncio
 import contextlib
+import logging
 from collections import deque
 from collections.abc import Callable
 
@@ -13,13 +14,18 @@ from padsum.clock import get_monotonic_time
 from padsum.errors import PadsumError
 from padsum.replication.environment import Environment
 from padsum.replication.health import SLOWDOWN_FACTOR
-from padsum.replication.messages import Echo
-from padsum.replication.peers import TRANSFER_IDLE_TIMEOUT_S, Peer, PeerSet
+from padsum.replication.messages import ExchangeFiller
+from padsum.replication.peers import TRANSFER_IDLE_TIMEOUT_S, PeerSet
 from padsum.tasks import Notifier
+from padsum.transport.rpc import RpcClient
 
 PROBE_DURATION_S = 0.75
 CHUNK_COUNT = 64
-MAX_PENDING_CHUNK_COUNT = 16
+# The number of concurrent calls on a connection starts low, so that little is left in the queues of a slow link.
+MIN_CALL_COUNT = 4
+MAX_CALL_COUNT = 16
+# Buffers hide when sent bytes pass the link, so those of this period may all be passing during a probe.
+SEND_HISTORY_S = 30
 # A probe during which the process has run, or waited for a core, for this share of the time measures no link.
 MAX_BUSY_SHARE = 0.5
 SLOW_PROBE_COUNT = 2
@@ -33,6 +39,8 @@ MAX_UNPROBED_COMMIT_COUNT = 500
 # A token bucket limits the probes that find nothing.
 MAX_TOKEN_COUNT = 4
 TOKEN_INTERVAL_S = 20.0
+
+logger = logging.getLogger(__name__)
 
 
 class ProbeTrigger:
@@ -73,6 +81,8 @@ class LinkProbe:
         self.is_comparing = False
         self._peers, self._environment, self._get_traffic = peers, environment, get_traffic
         self._slow_count = 0
+        # (time, sent bytes), about once a second.
+        self._send_history = deque([(get_monotonic_time(), 0)], maxlen=SEND_HISTORY_S)
         self._measured_at = 0.0
         self._changed = Notifier()
 
@@ -88,6 +98,8 @@ class LinkProbe:
         self.number = max([self.number, *(health.probe_number for health in self._peers.get_health())])
         if self.is_slow and get_monotonic_time() > self._measured_at + SLOW_LINK_INTERVAL_S:
             self.request_probe()
+        if get_monotonic_time() >= self._send_history[-1][0] + 1:
+            self._send_history.append((get_monotonic_time(), self._get_traffic()[0]))
         self._changed.notify()
 
     async def run(self) -> None:
@@ -97,6 +109,7 @@ class LinkProbe:
             self._peers.broadcast_heartbeat()
             self.bytes_per_s, is_limited = await self._measure_rate()
             self.measured_number, self._measured_at = number, get_monotonic_time()
+            logger.info("link probe %d: bytes_per_s=%s", number, self.bytes_per_s and round(self.bytes_per_s))
             self._peers.broadcast_heartbeat()
             self.is_comparing = True
             await self._changed.wait_until(self._is_peer_faster, is_limited * PROBE_DURATION_S / 2)
@@ -104,6 +117,14 @@ class LinkProbe:
             self._slow_count = self._slow_count + 1 if is_limited and self._is_peer_faster() else 0
             if 0 < self._slow_count < SLOW_PROBE_COUNT:
                 self.request_probe()
+            if self.number == number:
+                # This discards the filler that is still queued.
+                self.close()
+
+    def close(self) -> None:
+        for peer in self._peers.by_id.values():
+            for client in peer.probes:
+                client.close()
 
     def _is_peer_faster(self) -> bool:
         min_rate = SLOWDOWN_FACTOR * (self.bytes_per_s or 0)
@@ -111,32 +132,46 @@ class LinkProbe:
         return any((health.transfer_bytes_per_s or 0) > min_rate for health in current)
 
     async def _measure_rate(self) -> tuple[float | None, bool]:
-        """Return the rate in the busier direction, and whether the link kept the probe from ending early."""
-        environment, started_at, start_bytes = self._environment, get_monotonic_time(), self._get_traffic()
-        busy_time, replied = environment.get_busy_time(), Notifier()
+        """Return the rate in the slower direction, and whether the link kept that direction from ending early."""
+        environment, started_at = self._environment, get_monotonic_time()
+        busy_time, chunk_bytes = environment.get_busy_time(), environment.probe_bytes // CHUNK_COUNT
+        (send_rate, is_send_limited), (receive_rate, is_receive_limited) = await asyncio.gather(
+            self._measure_direction(0, ExchangeFiller(bytes(chunk_bytes), 0)),
+            self._measure_direction(1, ExchangeFiller(b"", chunk_bytes)),
+        )
+        now, sent_bytes = get_monotonic_time(), self._get_traffic()[0]
+        earlier_rates = [(sent_bytes - count) / (now - time) for time, count in self._send_history if time < started_at]
+        rate, is_limited = min((max([send_rate, *earlier_rates]), is_send_limited), (receive_rate, is_receive_limited))
+        is_busy = environment.get_busy_time() - busy_time > MAX_BUSY_SHARE * (now - started_at)
+        if is_limited and (is_busy or now - started_at > 2 * PROBE_DURATION_S):
+            return None, False
+        return rate, is_limited and rate * PROBE_DURATION_S < environment.probe_bytes
+
+    async def _measure_direction(self, index: int, request: ExchangeFiller) -> tuple[float, bool]:
+        """`index` is 0 for sending and 1 for receiving. Return the rate, and whether the time ran out."""
+        started_at, start_bytes, replied = get_monotonic_time(), self._get_traffic()[index], Notifier()
+        clients = [peer.probes[index] for peer in self._peers.get_live_peers()]
+        calls: dict[RpcClient, list[asyncio.Task[None]]] = {client: [] for client in clients}
 
         def count_bytes() -> int:
-            return max(now - start for now, start in zip(self._get_traffic(), start_bytes, strict=True))
+            return self._get_traffic()[index] - start_bytes
 
-        async def exchange_chunks(peer: Peer, pending_count: list[int]) -> None:
-            """Each reply adds a concurrent call, so that little is left in the queues of a slow link."""
+        async def repeat_call(client: RpcClient) -> None:
             with contextlib.suppress(PadsumError):
                 while True:
-                    await peer.probe.transfer(chunk, bytes, TRANSFER_IDLE_TIMEOUT_S)
+                    await client.transfer(request, bytes, TRANSFER_IDLE_TIMEOUT_S)
                     replied.notify()
-                    if pending_count[0] < MAX_PENDING_CHUNK_COUNT:
-                        pending_count[0] += 1
-                        calls.append(asyncio.create_task(exchange_chunks(peer, pending_count)))
+                    if len(calls[client]) < MAX_CALL_COUNT:
+                        calls[client].append(asyncio.create_task(repeat_call(client)))
 
-        chunk = Echo(bytes(environment.probe_bytes // CHUNK_COUNT))
-        calls = [asyncio.create_task(exchange_chunks(peer, [1])) for peer in self._peers.get_live_peers()]
+        for client in clients:
+            calls[client] += [asyncio.create_task(repeat_call(client)) for _ in range(MIN_CALL_COUNT)]
         try:
-            await replied.wait_until(lambda: count_bytes() >= environment.probe_bytes, PROBE_DURATION_S)
+            await replied.wait_until(lambda: count_bytes() >= self._environment.probe_bytes, PROBE_DURATION_S)
         finally:
-            for call in calls:
-                call.cancel()
-        duration_s, is_limited = max(get_monotonic_time() - started_at, 1e-3), count_bytes() < environment.probe_bytes
-        is_busy = environment.get_busy_time() - busy_time > MAX_BUSY_SHARE * duration_s
-        if is_limited and (is_busy or duration_s > 2 * PROBE_DURATION_S):
-            return None, False
-        return count_bytes() / duration_s, is_limited
+            for client in clients:
+                for call in calls[client]:
+                    call.cancel()
+        return count_bytes() / max(
+            get_monotonic_time() - started_at, 1e-3
+        ), count_bytes() < self._environment.probe_bytes

@@ -16,7 +16,7 @@ from padsum.replication.machine.effects import EndTerm
 from padsum.replication.messages import (
     AddEtcdLearner,
     Append,
-    Echo,
+    ExchangeFiller,
     FetchRequest,
     Heartbeat,
     PromoteEtcdLearner,
@@ -37,7 +37,7 @@ CONFIRMATION_TIMEOUT_S = 2.0
 # A follower that lacks more committed entries than this may have a slow link.
 MAX_FOLLOWER_LAG = 16
 
-PeerRequest = Heartbeat | Echo | RunTransaction | FetchRequest | AddEtcdLearner | PromoteEtcdLearner
+PeerRequest = Heartbeat | ExchangeFiller | RunTransaction | FetchRequest | AddEtcdLearner | PromoteEtcdLearner
 
 logger = logging.getLogger(__name__)
 
@@ -93,6 +93,7 @@ class Replica(Driver[EntryT, StateT]):
                     await self._failure
         finally:
             self._is_running = False
+            self._link_probe.close()
             if self._leadership is not None:
                 self._execute_effect(EndTerm("the coordinator is stopping"))
             for task in self._tasks_by_slot.values():
@@ -170,8 +171,8 @@ class Replica(Driver[EntryT, StateT]):
                 self._machine.handle_append(peer_id, request)
                 self._advance_machine()
                 await self._polled.wait_until(lambda: self._machine.append is not request)
-            case Echo(data):
-                return data
+            case ExchangeFiller():
+                return bytes(request.reply_size_bytes)
             case RunTransaction():
                 return await self._transactions.relay_transaction(request)
             case AddEtcdLearner() | PromoteEtcdLearner():
