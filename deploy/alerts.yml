@@ -33,6 +33,11 @@ groups:
         for: 10m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} does not hold the latest rounds."}
+      - alert: PadsumReplicaDegraded
+        expr: padsum_replica_fault == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The {{ $labels.cause }} of {{ $labels.instance }} is clearly worse than the others'."}
       - alert: PadsumDiskFilling
         expr: predict_linear(padsum_disk_free_bytes[6h], 3 * 86400) < 0
         for: 1h

@@ -29,8 +29,23 @@ def test_rolling_restart_keeps_saved_rounds(cluster):
     after = cluster.wait_for_rounds()
     incarnations = {replica.incarnation for status in (before, after) for replica in status.replication.replicas}
     assert len(incarnations) == 6
+    assert after.abandoned_round_count == before.abandoned_round_count
     assert cluster.call_operator(lambda client: client.get_model(before.version_round_id)) == model
     assert "Nothing was changed" in run_padsum("recover", cluster.directory, "--yes").stdout
+
+
+def test_handover_moves_the_leadership_and_abandons_no_round(cluster):
+    before = wait_until_healthy(cluster)
+    leader_id = before.replication.leader_id
+    successor_id = (leader_id + 2) % 3
+
+    output = run_padsum("handover", cluster.directory, "--to", successor_id).stdout
+
+    assert output == f"coordinator-{successor_id} has succeeded coordinator-{leader_id}.\n"
+    after = cluster.wait_for_rounds()
+    assert (after.replication.leader_id, after.abandoned_round_count) == (successor_id, before.abandoned_round_count)
+    assert "already leads" in run_padsum("handover", cluster.directory, "--to", successor_id).stdout
+    assert "--to=7 is not among" in run_padsum("handover", cluster.directory, "--to", 7, expected_exit_code=2).stderr
 
 
 @pytest.mark.parametrize(

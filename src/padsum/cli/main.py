@@ -39,6 +39,7 @@ COMMANDS: tuple[tuple[str, str, str], ...] = (
     ("restore", "maintenance:restore_log", "Operate"),
     ("prune", "maintenance:prune_aggregates", "Operate"),
     ("restart", "maintenance:restart_coordinators", "Operate"),
+    ("handover", "maintenance:hand_over_leadership", "Operate"),
     ("move-coordinator", "maintenance:move_coordinator", "Operate"),
     ("recover", "maintenance:recover_log", "Operate"),
     # Use the model

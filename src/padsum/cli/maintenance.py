@@ -1,4 +1,4 @@
-"""`padsum backup`, `restore`, `prune`, `restart`, `move-coordinator` and `recover`."""
+"""`padsum backup`, `restore`, `prune`, `restart`, `handover`, `move-coordinator` and `recover`."""
 
 from pathlib import Path
 from typing import Annotated
@@ -77,6 +77,20 @@ def restart_coordinators(directory: OperatorArgument) -> None:
     from padsum.operations import maintenance
 
     call_coordinators(directory, lambda client: maintenance.restart_coordinators(client, typer.echo))
+
+
+def hand_over_leadership(
+    directory: OperatorArgument,
+    successor_id: Annotated[
+        int | None, typer.Option("--to", metavar="ID", help="The new leader's number. Default: the best follower.")
+    ] = None,
+) -> None:
+    """Make another coordinator the leader. The active rounds end first, so none is lost."""
+    from padsum.api.calls import call_coordinators
+    from padsum.operations import maintenance
+
+    old_id, new_id = call_coordinators(directory, lambda client: maintenance.hand_over_leadership(client, successor_id))
+    print(f"coordinator-{new_id} " + ("already leads." if new_id == old_id else f"has succeeded coordinator-{old_id}."))
 
 
 def move_coordinator(

@@ -1,4 +1,4 @@
-"""An operator's side of pruning, forced recovery and the rolling restart."""
+"""An operator's side of pruning, forced recovery, the handover and the rolling restart."""
 
 import asyncio
 import contextlib
@@ -6,10 +6,17 @@ from collections.abc import Callable
 from functools import partial
 
 from padsum.clock import get_monotonic_time
-from padsum.coordinator.maintenance_requests import ForceRecovery, PruneAggregates, RestartCoordinator
+from padsum.coordinator.maintenance_requests import (
+    ForceRecovery,
+    HandOverLeadership,
+    PruneAggregates,
+    RestartCoordinator,
+)
+from padsum.errors import ConfigError
 from padsum.operations.client import (
     LEADER_TIMEOUT_S,
     REQUEST_TIMEOUT_S,
+    CoordinatorsUnavailableError,
     OperatorClient,
     ReplicaStatuses,
     describe_problem,
@@ -51,6 +58,17 @@ async def force_recovery(client: OperatorClient) -> None:
     for replica_id in statuses:
         await client.coordinators[replica_id].call(ForceRecovery(), type(None), REQUEST_TIMEOUT_S)
     await _wait_until(client, describe_problem, FORCE_DURATION_S + REJOIN_TIMEOUT_S)
+
+
+async def hand_over_leadership(client: OperatorClient, successor_id: int | None) -> tuple[int, int]:
+    """Return the IDs of the former leader and of the new one. The request is not repeated: it is not idempotent."""
+    if successor_id is not None and successor_id not in client.coordinators:
+        raise ConfigError(f"--to={successor_id} is not among the coordinator IDs {sorted(client.coordinators)}")
+    statuses = await _wait_until(client, describe_problem, LEADER_TIMEOUT_S)
+    if (status := find_leader_status(statuses)) is None:
+        raise CoordinatorsUnavailableError("no coordinator leads")
+    leader = client.coordinators[status.coordinator_id]
+    return status.coordinator_id, await leader.transfer(HandOverLeadership(successor_id), int, REQUEST_TIMEOUT_S)
 
 
 async def restart_coordinators(

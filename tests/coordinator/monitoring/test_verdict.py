@@ -10,10 +10,12 @@ from padsum.coordinator.monitoring.links import LinkSummary, summarize_links
 from padsum.coordinator.monitoring.text import format_status
 from padsum.coordinator.monitoring.verdict import LeaderFindings, add_verdict
 from padsum.coordinator.status import SITE_STATES
+from padsum.dashboard.metrics import render_metrics
 from padsum.learning.job import JobSpec
 from padsum.learning.privacy.accounting import compute_epsilon
 from padsum.learning.progress import JobProgress, RejectedSums
 from padsum.protocol.key_messages import SERVER_WARNING_CAUSES, KeyProblemCause
+from padsum.replication.messages import Fault
 from padsum.scheduling.decisions import ExcludedHospital, Wait, WaitCause
 from tests.support.statuses import create_network, create_status
 
@@ -39,6 +41,24 @@ def test_decision_of_a_site_is_a_notice_until_it_prevents_rounds(state):
     cause = f"hospital_{state.replace(' ', '_')}"
     assert list_causes(create_status([state])) == ["healthy", cause]
     assert list_causes(create_status([state] * 9)) == ["critical", "hospitals", cause]
+
+
+@pytest.mark.parametrize(
+    ("changes", "cause"),
+    [
+        *(({"fault": Fault(cause, "figures")}, cause) for cause in ("disk", "link", "route", "etcd")),
+        ({"state": "disk stalled", "problem": "figures"}, "disk"),
+    ],
+)
+def test_degraded_coordinator_is_named_with_its_cause(changes, cause):
+    replication = create_status().replication
+    replicas = (replace(replication.replicas[0], **changes), *replication.replicas[1:])
+    status = add_verdict(create_status(replication=replace(replication, replicas=replicas)), LeaderFindings())
+
+    [problem] = status.health.problems
+    assert (problem.cause, problem.subject) == (f"coordinator_{cause}", "coordinator-0")
+    assert "figures" in format_status(status) and "prune" not in format_status(status)
+    assert (f'padsum_replica_fault{{cause="{cause}"}} 1' in render_metrics(status).decode()) == ("fault" in changes)
 
 
 def test_hospitals_with_the_same_problem_share_a_line():

@@ -33,6 +33,12 @@ from padsum.transport.pem import describe_expiry
 MAX_NAMED_HOSPITAL_COUNT = 20
 
 _LEVELS: dict[Severity, HealthLevel] = {"critical": "critical", "warning": "degraded", "notice": "healthy"}
+_COORDINATOR_FAULTS = {
+    "disk": ("a slow disk", "Check the disk, and what else writes to it."),
+    "link": ("a slow network link", "Check the link, and what else uses it."),
+    "route": ("no route to some hospitals", "Check the firewalls and routes between them."),
+    "etcd": ("a failed etcd member", "Check its log, and the firewalls of etcd's peer port."),
+}
 _HOSPITAL_DETAILS = {
     "hospital_faulty": "Have the site test the machine's memory.",
     "hospital_disconnected": "Have the site check that `padsum hospital` runs, then run `padsum doctor`.",
@@ -83,11 +89,19 @@ def _find_coordinator_problems(status: FederationStatus) -> Iterator[Problem]:
     for name, replica in replicas.items():
         if replica.state == "unreachable" and replica.problem:
             yield Problem("warning", "coordinator", f"{name} is unreachable", replica.problem, name)
+        elif replica.state == "disk stalled":
+            summary = f"{name} has a stalled disk: {replica.problem}"
+            yield Problem("warning", "coordinator_disk", summary, _COORDINATOR_FAULTS["disk"][1], name)
         elif replica.state not in ("leader", "follower") or replica.problem:
             summary = f"{name} has a full disk" if replica.state == "disk full" else f"{name} is {replica.state}"
             summary += f": {replica.problem}" if replica.problem else ""
             detail = "Run `padsum prune`." if replica.state == "disk full" else "Check its machine and its log."
             yield Problem("warning", "coordinator", summary, detail, name)
+        elif (fault := replica.fault) is not None:
+            subject, advice = _COORDINATOR_FAULTS[fault.cause]
+            yield Problem(
+                "warning", f"coordinator_{fault.cause}", f"{name} has {subject}: {fault.detail}", advice, name
+            )
         if replica.damaged_file_count:
             summary = f"{name}: {replica.damaged_file_count} damaged files await repair"
             yield Problem("warning", "damaged_files", summary, subject=name)
