@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import logging
 from abc import ABC, abstractmethod
+from collections.abc import Callable
 from functools import partial
 from typing import Any, Generic
 
@@ -47,6 +48,8 @@ class Driver(ABC, Generic[EntryT, StateT]):
     ) -> None:
         # The application's clients that reach this replica, and how many of them it needs for any work.
         self.client_count = self.min_client_count = 0
+        # The bytes that the application's other processes have sent and received on this machine's link.
+        self.get_worker_traffic_bytes: Callable[[], tuple[int, int]] = lambda: (0, 0)
         self._config, self._observer, self._environment = config, observer, environment
         replica_ids = frozenset(peer.coordinator_id for peer in config.peers)
         self._machine = ReplicaMachine(config.coordinator_id, replica_ids, environment.create_token())
@@ -83,7 +86,8 @@ class Driver(ABC, Generic[EntryT, StateT]):
         """Return why the application commits nothing although this replica leads."""
 
     def _get_traffic_bytes(self) -> tuple[int, int]:
-        return self._environment.get_traffic_bytes()
+        own, workers = self._environment.get_traffic_bytes(), self.get_worker_traffic_bytes()
+        return own[0] + workers[0], own[1] + workers[1]
 
     def _measure_health(self) -> Health:
         (write_latency_s, max_write_latency_s), probe = self._write_timer.get_latencies(), self._link_probe
