@@ -6,6 +6,7 @@ from padsum.events import MessageRefused, UpdateMasked
 from padsum.protocol.leader.timing import Timing
 from padsum.protocol.log import RoundAbandoned, RoundSaved
 from padsum.protocol.round_messages import Acknowledge, Close, Confirm, Manifests, Response, Unmask, Upload
+from padsum.scheduling.availability import AvailabilityTable, HospitalState
 from padsum.scheduling.settings import RoundSettings
 from tests.protocol.scripting import HOSPITAL_COUNT, Script
 
@@ -78,13 +79,19 @@ def test_hung_hospital_is_left_out_of_plans_until_it_answers():
         (0, None, 900, 225),
     ],
 )
-def test_plan_timeout_follows_uploads_interval_and_key_lifetime(
+def test_plan_timeout_follows_most_uploads_the_interval_and_key_lifetime(
     interval_s, upload_s, key_lifetime_s, expected_timeout_s
 ):
-    timing = Timing(RoundSettings(interval_s=interval_s))
+    availability = AvailabilityTable()
+    availability.set_members(ALL_IDS, 0.0)
+    availability.set_states(ALL_IDS, HospitalState.READY, 0.0)
+    timing = Timing(RoundSettings(interval_s=interval_s), availability)
     if upload_s is not None:
-        timing.record_upload(0, 1_500_000, upload_s)
-        timing.record_upload(0, 16_000, 0.1)
-    timeout_s = timing.choose_timeout(1_500_000, {0}, key_lifetime_s)
+        timing.record_open(ALL_IDS, 1_500_000, awaits_all=False)
+        timing.record_upload(0, 1_500_000, 600.0)
+        for hospital_id in ALL_IDS[1:]:
+            timing.record_upload(hospital_id, 1_500_000, upload_s)
+            timing.record_upload(hospital_id, 16_000, 0.1)
+    timeout_s = timing.choose_timeout(1_500_000, key_lifetime_s)
     assert timeout_s == expected_timeout_s
     assert timing.split_timeout(timeout_s)[0] > 1.5 * (upload_s or 0)

@@ -6,7 +6,8 @@ import pytest
 from padsum.masking.layout import Layout, compute_pad_bytes
 from padsum.masking.policy import create_policy
 from padsum.masking.task import Task
-from padsum.scheduling.decisions import RoundResult, Wait, WaitCause
+from padsum.scheduling.availability import HospitalState
+from padsum.scheduling.decisions import Overlap, RoundResult, Wait, WaitCause
 from padsum.scheduling.scheduler import Scheduler
 from padsum.scheduling.settings import RoundSettings
 from padsum.scheduling.stock import LinkStock
@@ -17,6 +18,8 @@ HOSPITAL_IDS = range(40)
 
 def create_scheduler(stock_bytes=1e7, **settings):
     scheduler = Scheduler(create_policy(40), RoundSettings(**{"interval_s": 0} | settings))
+    scheduler.availability.set_members(HOSPITAL_IDS, 0)
+    set_states(scheduler, 0)
     report_stock(scheduler, stock_bytes, now=0)
     return scheduler
 
@@ -33,8 +36,20 @@ def report_stock(scheduler, stock_bytes, now, rate=10_000.0, drawn_round_id=10**
         )
 
 
-def plan_layout(scheduler, now, live_ids=HOSPITAL_IDS, ready_ids=HOSPITAL_IDS, blocked_links=()):
-    decision = scheduler.plan_next_round(now, SIZER, SIZER, HOSPITAL_IDS, live_ids, ready_ids, blocked_links, False)
+def set_states(scheduler, now, live_ids=HOSPITAL_IDS, ready_ids=HOSPITAL_IDS):
+    live_ids = set(live_ids)
+    scheduler.availability.set_states(set(HOSPITAL_IDS) - live_ids, HospitalState.ABSENT, now)
+    scheduler.availability.set_states(live_ids - set(ready_ids), HospitalState.TRAINING, now)
+    scheduler.availability.set_states(live_ids & set(ready_ids), HospitalState.READY, now)
+
+
+def plan_round(scheduler, now, live_ids=HOSPITAL_IDS, ready_ids=HOSPITAL_IDS, narrow_sizer=SIZER, **options):
+    set_states(scheduler, now, live_ids, ready_ids)
+    return scheduler.plan_next_round(now, narrow_sizer, SIZER, **options)
+
+
+def plan_layout(scheduler, now, *id_sets, **options):
+    decision = plan_round(scheduler, now, *id_sets, **options)
     return decision if isinstance(decision, Wait) else decision.layout
 
 
@@ -113,7 +128,7 @@ def test_missing_hospitals_are_named():
     wait = plan_layout(create_scheduler(), 0, live_ids=range(38), ready_ids=range(13))
 
     assert "13 are ready and min_participants is 14" in wait.reason
-    assert "not reporting: hospitals 38, 39" in wait.reason
+    assert "disconnected or silent: hospitals 38, 39" in wait.reason
 
 
 def test_blocked_link_is_skipped_by_both_ends():
@@ -124,16 +139,6 @@ def test_blocked_link_is_skipped_by_both_ends():
     assert len(layout.contributor_ids) == 40
 
 
-def test_hospital_that_is_training_is_awaited_briefly_and_then_only_holds():
-    scheduler = create_scheduler()
-    ready_ids = set(HOSPITAL_IDS) - {7}
-
-    assert plan_layout(scheduler, 0, ready_ids=ready_ids).hospital_ids == (7,)
-    layout = plan_layout(scheduler, 1.5, ready_ids=ready_ids)
-    assert 7 in layout.holder_ids
-    assert 7 not in layout.contributor_ids
-
-
 def test_paced_rounds_keep_the_interval_and_spend_key_on_spares():
     scheduler = create_scheduler(interval_s=180)
 
@@ -142,30 +147,46 @@ def test_paced_rounds_keep_the_interval_and_spend_key_on_spares():
     assert (wait.cause, wait.retry_at) == (WaitCause.PACING, 180)
 
 
-def test_spares_follow_the_failures():
+def test_spares_ignore_one_burst_and_follow_lasting_failures():
     scheduler = create_scheduler()
-    for now in range(10):
+    for now in range(40):
         layout = run_round(scheduler, now)
-    assert layout.spare_count == 2
+    assert layout.spare_count == 1
 
-    run_round(scheduler, 10, failed_ids=range(9), saved=False)
-    assert run_round(scheduler, 11).spare_count == 10
+    run_round(scheduler, 40, failed_ids=range(14), saved=False)
+    assert run_round(scheduler, 41).spare_count <= 2
 
-    for now in range(12, 60):
+    for now in range(42, 48):
+        layout = run_round(scheduler, now, failed_ids=range(9), saved=layout.spare_count >= 9)
+    assert 9 <= layout.spare_count <= 10
+
+    for now in range(48, 90):
         layout = run_round(scheduler, now)
-    assert layout.spare_count == 2
+    assert layout.spare_count == 1
 
 
-def test_repeated_losses_back_off():
-    scheduler = create_scheduler()
+@pytest.mark.parametrize("interval_s", [0, 60])
+def test_first_lost_round_is_retried_at_once_and_further_ones_back_off(interval_s):
+    scheduler = create_scheduler(interval_s=interval_s)
     delays = []
-    for now in range(0, 400, 100):
+    for now in range(0, 1200, 100):
         run_round(scheduler, now, saved=False)
         report_stock(scheduler, 1e7, now)
         decision = plan_layout(scheduler, now)
         delays.append(0 if isinstance(decision, Layout) else decision.retry_at - now)
 
-    assert delays == [0, 0.25, 0.5, 1]
+    assert delays[0] == 0 < delays[1] < delays[2] / 2
+    assert delays[-1] == max(interval_s, 25)
+
+
+def test_no_history_of_failures_demands_more_key_than_the_links_hold():
+    scheduler = create_scheduler()
+    for now in range(0, 1000, 100):
+        run_round(scheduler, now, failed_ids=range(16), saved=False)
+    scheduler.usable_lifetime_s = 1.6
+    report_stock(scheduler, 16_000, now=1000)
+
+    assert plan_layout(scheduler, 1000).spare_count <= 4
 
 
 def test_result_of_an_earlier_leaders_round_is_ignored():
@@ -175,29 +196,21 @@ def test_result_of_an_earlier_leaders_round_is_ignored():
     assert isinstance(plan_layout(scheduler, 0), Layout)
 
 
-def test_round_that_may_miss_the_minimum_waits_longer_for_overdue_hospitals():
-    scheduler = create_scheduler()
-    run_round(scheduler, 0)
-    report_stock(scheduler, 1e7, now=3)
-    assert plan_layout(scheduler, 3, ready_ids=range(15)).cause is WaitCause.READINESS
-
-    report_stock(scheduler, 1e7, now=8)
-    assert len(plan_layout(scheduler, 8, ready_ids=range(15)).contributor_ids) == 15
-
-
 def test_hospitals_are_named_as_missing_only_some_time_after_a_saved_round():
     scheduler = create_scheduler()
     run_round(scheduler, 0)
 
-    assert plan_layout(scheduler, 0.1, live_ids=()).cause is WaitCause.READINESS
-    assert plan_layout(scheduler, 1.1, live_ids=()).cause is WaitCause.HOSPITALS
+    assert plan_layout(scheduler, 0.1, ready_ids=()).cause is WaitCause.READINESS
+    assert plan_layout(scheduler, 2.1, ready_ids=()).cause is WaitCause.HOSPITALS
 
 
 def test_lost_round_is_followed_only_by_new_reports():
     scheduler = create_scheduler()
     run_round(scheduler, 0, saved=False)
 
-    assert plan_layout(scheduler, 0.1).cause is WaitCause.HOSPITALS
+    assert isinstance(plan_layout(scheduler, 0.1), Wait)
+    report_stock(scheduler, 1e7, 0.1)
+    assert isinstance(plan_layout(scheduler, 0.1), Layout)
 
 
 def get_stock_bytes(scheduler):
@@ -219,22 +232,24 @@ def test_each_round_in_flight_has_its_own_reservation():
     assert get_stock_bytes(scheduler) == 8540
 
 
-@pytest.mark.parametrize("expects_overlap", [True, False])
-def test_rounds_overlap_only_if_both_have_more_spares(expects_overlap):
+@pytest.mark.parametrize(
+    ("rate", "expected_overlap", "expected_spare_counts"),
+    [(1e3, Overlap.NONE, range(6, 8)), (1.4e4, Overlap.TRAINING, range(6, 8)), (1e6, Overlap.UNMASKING, range(11, 18))],
+)
+def test_rounds_overlap_as_far_as_the_key_allows_and_then_have_more_spares(
+    rate, expected_overlap, expected_spare_counts
+):
     scheduler = create_scheduler()
-    reserve_round(scheduler, 1, plan_layout(scheduler, 0), 0)
-    scheduler.finish_round(1, RoundResult(True, tuple(HOSPITAL_IDS), tuple(range(5))), 2)
-    plan_layout(scheduler, 2)
-    layout = scheduler.plan_next_round(2, SIZER, SIZER, *[HOSPITAL_IDS] * 3, expects_overlap=expects_overlap).layout
-    reserve_round(scheduler, 2, layout, 2)
+    scheduler.availability.rows["training_s"] = 0.5
+    for round_id in range(30):
+        report_stock(scheduler, 1e7, round_id, rate)
+        planned = plan_round(scheduler, round_id)
+        reserve_round(scheduler, round_id, planned.layout, round_id)
+        failed_ids = tuple(range(10 if planned.overlap is Overlap.UNMASKING else 5))
+        scheduler.finish_round(round_id, RoundResult(True, tuple(HOSPITAL_IDS), failed_ids), round_id + 1)
 
-    decision = plan_layout(scheduler, 2.5)
-    if expects_overlap:
-        assert layout.spare_count == decision.spare_count == 11
-    else:
-        assert (layout.spare_count, decision.reason) == (6, "waiting for the end of the open round")
-    scheduler.end_round(2, 2.5)
-    assert plan_layout(scheduler, 2.5).spare_count == 6
+    assert planned.overlap is expected_overlap
+    assert planned.layout.spare_count in expected_spare_counts
 
 
 @pytest.mark.parametrize(
@@ -244,7 +259,7 @@ def test_worst_case_field_is_used_for_paced_rounds_with_plentiful_key(rate, inte
     scheduler = create_scheduler(interval_s=interval_s)
     report_stock(scheduler, 600 * rate, now=0, rate=rate)
 
-    planned = scheduler.plan_next_round(0, lambda *counts: SIZER(*counts) // 2, SIZER, *[HOSPITAL_IDS] * 3)
+    planned = plan_round(scheduler, 0, narrow_sizer=lambda *counts: SIZER(*counts) // 2)
 
     assert planned.is_wide == is_wide
 
@@ -255,7 +270,7 @@ def test_participant_minimum_follows_the_unlisted_contributors(unlisted_count, e
     for now in range(50):
         run_round(scheduler, now, failed_ids=range(unlisted_count))
 
-    assert scheduler.plan_next_round(50, SIZER, SIZER, *[HOSPITAL_IDS] * 3).min_participants == expected_minimum
+    assert plan_round(scheduler, 50).min_participants == expected_minimum
 
 
 def test_required_pad_size_follows_the_task_between_paced_rounds():
@@ -264,7 +279,7 @@ def test_required_pad_size_follows_the_task_between_paced_rounds():
     scheduler.end_round(1, 1)
     pad_bytes = scheduler.required_pad_bytes
 
-    wait = scheduler.plan_next_round(1, lambda *counts: 10 * SIZER(*counts), SIZER, *[HOSPITAL_IDS] * 3)
+    wait = plan_round(scheduler, 1, narrow_sizer=lambda *counts: 10 * SIZER(*counts))
 
     assert wait.cause is WaitCause.PACING
     assert scheduler.required_pad_bytes > 5 * pad_bytes

@@ -199,7 +199,7 @@ def test_key_that_expires_before_links_hold_a_round_is_named():
         simulation.run_until(lambda state, end_s=end_s: state.now >= end_s)
         assert simulation.last_wait.cause is WaitCause.KEY_SHORTAGE
         assert simulation.last_wait.is_key_expiring
-    assert "780 of them have stopped growing, at about 10.0 KB" in simulation.last_wait.reason
+    assert "780 of them hold at most about 10.0 KB" in simulation.last_wait.reason
     assert "key.lifetime_s" in simulation.last_wait.reason
 
 

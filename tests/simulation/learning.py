@@ -31,6 +31,10 @@ class TinyModel:
     def task(self):
         return EVALUATION_TASK if len(self.steps) % EVALUATION_PERIOD == EVALUATION_PERIOD - 1 else TRAINING_TASK
 
+    @property
+    def is_statistic_round(self):
+        return self.task is EVALUATION_TASK
+
     def serialize(self):
         return msgspec.msgpack.encode(self.steps)
 

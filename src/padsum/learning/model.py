@@ -113,6 +113,10 @@ class GlobalModel:
         is_known = self.progress.kind == "training" and quantizer.is_noise_shared
         return quantizer.get_sum_deviation(participant_count) if is_known else 0.0
 
+    @property
+    def is_statistic_round(self) -> bool:
+        return self.progress.kind != "training"
+
     def can_overlap(self, pending_count: int) -> bool:
         if self.job.clips_patients and pending_count * _ROUNDS_PER_PENDING_ROUND > self.job.rounds:
             return False

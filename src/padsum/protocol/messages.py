@@ -22,7 +22,7 @@ from padsum.protocol.round_messages import (
 from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT, MAX_ROUND_TIMEOUT_S
 
 NONCE_BYTES = 16
-MIN_HEARTBEAT_INTERVAL_S = 0.4
+MIN_HEARTBEAT_INTERVAL_S = 0.1
 Seconds = Annotated[float, msgspec.Meta(gt=0, le=2 * MAX_ROUND_TIMEOUT_S)]
 Duration = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
 # Why a hospital sends no update by its own administrator's decision. One that has left is no holder either.

@@ -33,6 +33,10 @@ class Model(Protocol):
     @property
     def is_finished(self) -> bool: ...
 
+    @property
+    def is_statistic_round(self) -> bool:
+        """Whether the next round measures the federation instead of training, and so should cover all of it."""
+
     def serialize(self) -> bytes: ...
 
     def plan_encoding(self, honest_count: int) -> bytes:

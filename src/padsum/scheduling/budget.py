@@ -6,8 +6,8 @@ from dataclasses import dataclass
 import numpy as np
 
 from padsum.masking.policy import Policy
+from padsum.scheduling.availability import SAMPLE_COUNT
 from padsum.scheduling.decisions import ExcludedHospital, Link, PadSizer
-from padsum.scheduling.failures import PRIOR_ROUND_COUNT
 from padsum.scheduling.network import Floats
 from padsum.scheduling.settings import RoundSettings
 from padsum.scheduling.simulation import PHASES, Dropouts, Environment, Simulation
@@ -93,7 +93,7 @@ def compute_budget(
         np.divide(simulation.stock_bytes, environment.rates, out=unused_s, where=rates > 0)
         return (initial_age_s + simulation.now - unused_s) * time_scale
 
-    warm_up_s = run_rounds(PRIOR_ROUND_COUNT if is_striped else 0)
+    warm_up_s = run_rounds(SAMPLE_COUNT if is_striped else 0)
     warm_up_count = len(simulation.rounds)
     round_count = max(SIMULATED_UPDATE_COUNT // count, MIN_STRIPED_ROUNDS if is_striped else 1)
     used_s = run_rounds(warm_up_count + min(round_count, MAX_STRIPED_ROUNDS if is_striped else MAX_GRAPH_ROUNDS))

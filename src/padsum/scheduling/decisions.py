@@ -1,7 +1,7 @@
 """The values that the scheduler exchanges with the leader."""
 
 from collections.abc import Callable
-from enum import StrEnum
+from enum import IntEnum, StrEnum
 
 import msgspec
 
@@ -37,12 +37,19 @@ class Wait(msgspec.Struct, frozen=True):
     is_endless: bool = False
 
 
+class Overlap(IntEnum):
+    NONE = 0  # hospitals train once the round has ended
+    TRAINING = 1  # they train right after their upload, and the successor may open once the holders have confirmed
+    UNMASKING = 2  # it may open once the list is selected, so that both rounds meet each other's failures
+
+
 class PlannedRound(msgspec.Struct, frozen=True):
     """A round to open now. `is_wide` means that it is paced and has the key for the worst-case field."""
 
     layout: Layout
     min_participants: int
     is_wide: bool
+    overlap: Overlap = Overlap.NONE
 
 
 class RoundResult(msgspec.Struct, frozen=True):

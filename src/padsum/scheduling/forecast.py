@@ -9,8 +9,6 @@ from padsum.scheduling.packing import SlackModel
 MIN_RATE, MAX_RATE = 1e-12, 1e18
 # A larger number of seconds per byte means that a dead link is needed.
 MAX_BYTE_TIME_S = 1e8
-# A period is valued at contributors ** PARTICIPATION_EXPONENT per second; 1 would wait only for the fastest sender.
-PARTICIPATION_EXPONENT = 2.0
 # A hub belongs to a region if its links into it have this fraction of the rate of the region's own links.
 REGION_RATE_FRACTION = 0.4
 MAX_REGION_COUNT = 6
@@ -74,11 +72,18 @@ class FluidModel:
         self._holder_count = holder_count
 
     def predict_periods(
-        self, share_counts: Indexes, pad_sizes: Floats, slack: SlackModel, min_count: int, min_period_s: float
+        self,
+        share_counts: Indexes,
+        pad_sizes: Floats,
+        slack: SlackModel,
+        min_count: int,
+        min_period_s: float,
+        size_exponent: float,
     ) -> tuple[Floats, Floats]:
         """Return for each share count the best period, and the fraction of the rounds that each sender then joins.
 
         At least `min_count` senders join every round. The period is infinite if they or the slack need dead links.
+        A period is valued at contributors ** `size_exponent` per second; 1 would wait only for the fastest sender.
         """
         own_times_s = self._byte_times_s[:, 2 * share_counts].T
         sorted_times_s = np.sort(own_times_s, axis=1)
@@ -90,7 +95,8 @@ class FluidModel:
         # At the time of the k-th fastest sender, the faster ones join every round and the slower ones some rounds.
         slower_sums = np.cumsum(1 / times_s[:, ::-1], axis=1)[:, ::-1]
         counts = np.arange(times_s.shape[1]) + times_s * slower_sums
-        values = counts**PARTICIPATION_EXPONENT / np.maximum(times_s * pad_sizes[:, None], min_period_s)
+        values = size_exponent * np.log(counts) - np.log(np.maximum(times_s * pad_sizes[:, None], min_period_s))
+        values[:, 1:][times_s[:, 1:] >= MAX_BYTE_TIME_S] = -np.inf
         best_times_s = times_s[np.arange(len(times_s)), values.argmax(axis=1)]
         periods_s = np.where(best_times_s < MAX_BYTE_TIME_S, best_times_s * pad_sizes, np.inf)
         return periods_s, np.minimum(best_times_s[:, None] / own_times_s, 1)

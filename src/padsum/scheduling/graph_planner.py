@@ -37,7 +37,7 @@ class GraphPlanner:
         for hospital_id in layout.contributor_ids:
             del self._exclusion_counts[hospital_id]
 
-    def propose_round(self, network: Network, sizer: PadSizer, min_cycle_s: float) -> Proposal:
+    def propose_round(self, network: Network, sizer: PadSizer, min_cycle_s: float, is_census: bool) -> Proposal:
         ready = np.flatnonzero(network.is_ready)
         hospital_ids = network.hospital_ids[ready]
         pad_bytes = add_reserve(sizer(len(ready), 0, 1))

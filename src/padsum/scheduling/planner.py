@@ -40,10 +40,11 @@ class Proposal:
 
 
 class Planner(Protocol):
-    def propose_round(self, network: Network, sizer: PadSizer, min_cycle_s: float) -> Proposal:
+    def propose_round(self, network: Network, sizer: PadSizer, min_cycle_s: float, is_census: bool) -> Proposal:
         """Return the best round whose key the links will hold within LOOKAHEAD_ROTATIONS.
 
         The hospitals allow a round every `min_cycle_s`, so a round that key allows more often is no better.
+        With `is_census`, the best round is the one that leaves out the fewest ready hospitals.
         """
 
     def record_open(self, layout: Layout, ready_ids: Collection[int]) -> None: ...

@@ -1,201 +1,137 @@
-"""Whether to wait for hospitals that are training or reconnecting (journal/readiness.md).
+"""Which hospitals a round waits for, and which of the ready ones it invites (journal/quorum-scheduler.md).
 
-Two rules apply. A *quorum* bounds the rounds that a hospital misses after a failure: every round adds failures, so
-rounds that never wait become ever smaller. Above the quorum, a round waits if the updates gained are worth the time.
+A round opens once its *quorum* is ready, which is a share of the roster. Below the quorum it waits for hospitals that
+are connected and training, and until a deadline also for those that have just failed: every round adds failures, so
+rounds that never wait become ever smaller. Above the quorum it waits only if the updates gained are worth the time.
 """
 
 import math
-from collections import defaultdict, deque
-from collections.abc import Collection, Set
 from dataclasses import dataclass
-from statistics import median, median_low
 
 import numpy as np
+from numpy.typing import NDArray
 
-from padsum.scheduling.network import Floats
+from padsum.scheduling.availability import SAMPLE_COUNT, AvailabilityTable, HospitalState
+from padsum.scheduling.network import Mask
+from padsum.scheduling.settings import MAX_ROUND_TIMEOUT_S, RoundSettings
 
-# A wait is valued at contributors ** WAITING_EXPONENT per second of the cycle; 1 would count only updates.
-WAITING_EXPONENT = 1.2
-# Key accumulates during a wait. While key is the limit, later rounds therefore make up for most of a delay, up to a
-# gap of MAX_GAP_CYCLES.
-KEY_LIMITED_TIME_COST = 0.1
-MAX_GAP_CYCLES = 2.0
-# Every hospital downloads and applies each aggregate, however few updates it holds.
-ROUND_COST_S_PER_HOSPITAL = 0.004
-MAX_MISSED_ROUND_COUNT = 4
-# A quorum is valued at participants ** SIZE_EXPONENT per second. 1 would count updates; 2 would count the sum's
+# Wherever UP_FRACTION of the roster is connected, the lists average at least LISTED_FRACTION of it.
+LISTED_FRACTION = 0.71
+UP_FRACTION = 0.8
+# A round is valued at participants ** SIZE_EXPONENT per second. 1 would count updates; 2 would count the sum's
 # signal-to-noise ratio, since its privacy noise does not depend on its size.
-SIZE_EXPONENT = 1.6
-# Dropouts leave some key on their links.
-KEY_UTILIZATION = 0.95
-# Without dropouts, the quorum omits only the slowest hospitals.
-SLOW_HOSPITAL_FRACTION = 0.01
-# Rounds are at least this fraction of their mean interval apart. A burst would be followed by a long gap.
-MIN_SPACING_FRACTION = 0.6
-PRIOR_DELAY_S = 0.5
-PRIOR_RECOVERY_S = 1.0
-# A new leader has no cycle to compare a delay with. It gives the hospitals time to connect.
-FIRST_CYCLE_S = 10.0
-AVERAGING_WEIGHT = 0.2
-# A longer outage says nothing about how soon the next failed hospital returns.
-MAX_RECOVERY_DELAY_S = 5.0
-MIN_GRACE_S = 0.25
-# Overdue hospitals get longer if the round may miss the minimum, or would shrink to this fraction of the last one.
-MIN_SIZE_FRACTION = 0.7
-UNSAFE_GRACE_S = 5.0
+SIZE_EXPONENT = 2.0
+# Whatever has taken this multiple of its measured duration is overdue.
+OVERDUE_FACTOR = 2.0
+
+States = NDArray[np.uint8]
 
 
 @dataclass(frozen=True)
-class Pace:
-    """What the hospitals allow, whatever the key: rounds `min_cycle_s` apart, each of `quorum` contributors."""
+class Delay:
+    """Wait for the hospitals in `is_awaited`, until `ends_at` at the latest. Decide again at `retry_at`."""
 
-    min_cycle_s: float = 0.0
-    quorum: int = 0
-    needs_overlap: bool = False  # a round takes longer than the dropouts need between two rounds
-
-
-@dataclass
-class _Absence:
-    """`started_at` is the end of the round `round_id`, which is an estimate while that round is in flight."""
-
-    started_at: float
-    round_id: int | None = None
-    is_failure: bool = False
+    is_awaited: Mask
+    retry_at: float
+    ends_at: float
+    required_count: int
 
 
-class ReadinessTracker:
-    """Learns how long each hospital takes from the end of a round until it is ready again. That may be negative."""
+class Quorum:
+    def __init__(self, table: AvailabilityTable, settings: RoundSettings) -> None:
+        # The moving average of the time between two openings. Before the first, hospitals get that long to connect.
+        self.cycle_s = settings.interval_s + 1.0
+        # The share of the roster that must be ready. It rises while the lists are shorter than LISTED_FRACTION.
+        self.ready_fraction = UP_FRACTION
+        self.required_count = 0
+        self._table = table
+        self._settings = settings
+        self._opened_at = -math.inf
+        # Since when the next round, and the last one, could have opened with `min_participants`.
+        self._possible_since = self._last_possible_since = math.inf
 
-    def __init__(self) -> None:
-        self.pace = Pace()
-        # From the opening of a round until its dropouts are ready again.
-        self.absence_s = 0.0
-        self._absences: dict[int, _Absence] = {}
-        self._training_delays: defaultdict[int, deque[float]] = defaultdict(lambda: deque(maxlen=2))
-        self._recovery_delays: deque[float] = deque(maxlen=32)
-        self._active_round_ids: set[int] = set()
-        self._round_s = 0.0
-        self._key_cycle_s, self._contributor_count = 0.0, 0
-        self._dropout_counts: deque[int] = deque(maxlen=16)
-        self._opening_times: deque[float] = deque(maxlen=12)
-        self._observed_at = -math.inf
+    @property
+    def grace_s(self) -> float:
+        """How long a round that could open waits for failed hospitals."""
+        return max(OVERDUE_FACTOR * (self.cycle_s - self._settings.interval_s), self._settings.slack_s)
 
-    def record_open(self, round_id: int, contributor_ids: Collection[int], key_cycle_s: float, now: float) -> None:
-        self._key_cycle_s, self._contributor_count = key_cycle_s, len(contributor_ids)
-        self._opening_times.append(now)
-        self._active_round_ids.add(round_id)
-        for hospital_id in contributor_ids:
-            self._absences[hospital_id] = _Absence(now + self._round_s, round_id)
+    def get_deadline(self, awaits_all: bool) -> float:
+        """Return when the wait for failed hospitals ends or, with `awaits_all`, that for all hospitals."""
+        if not awaits_all:
+            return self._possible_since + self.grace_s
+        turnaround_s = self._table.get_turnarounds()[self._table.rows["state"] > HospitalState.ABSENT].max(initial=0)
+        timeout_s = max(self._settings.timeout_s, self._settings.interval_s, OVERDUE_FACTOR * float(turnaround_s))
+        return self._possible_since + min(timeout_s, MAX_ROUND_TIMEOUT_S)
 
-    def record_end(self, round_id: int, duration_s: float, now: float) -> None:
-        self._active_round_ids.discard(round_id)
-        self._round_s += (AVERAGING_WEIGHT if self._round_s else 1) * (duration_s - self._round_s)
-        for absence in self._absences.values():
-            if absence.round_id == round_id:
-                absence.started_at = now
+    def restart_deadline(self) -> None:
+        """Call this while no round is possible. The hospitals that are ready first then await the others."""
+        self._possible_since = math.inf
 
-    def record_failures(self, failed_ids: Set[int]) -> None:
-        """Record one round's failures. An absence counts once, however many rounds it affects."""
-        self._dropout_counts.append(0)
-        for hospital_id in failed_ids:
-            absence = self._absences.get(hospital_id, _Absence(0))
-            self._dropout_counts[-1] += not absence.is_failure
-            absence.is_failure = True
+    def record_open(self, now: float) -> None:
+        if math.isfinite(self._opened_at):
+            # A longer interval is an outage or a pause of the job.
+            cycle_s = min(now - self._opened_at, self.cycle_s + self.grace_s)
+            self.cycle_s += (max(cycle_s, self._settings.interval_s) - self.cycle_s) / SAMPLE_COUNT
+        self._opened_at, self._last_possible_since, self._possible_since = now, self._possible_since, math.inf
 
-    def observe_ready(self, member_ids: Set[int], ready_ids: Set[int], now: float) -> None:
-        for hospital_id in self._absences.keys() - member_ids:
-            del self._absences[hospital_id]
-        for hospital_id in self._absences.keys() & ready_ids:
-            absence = self._absences.pop(hospital_id)
-            delays = self._recovery_delays if absence.is_failure else self._training_delays[hospital_id]
-            # Nothing is observed while the leader cannot open a round. Taking `now` would overstate the delay, so that
-            # the hospital would never be awaited, and the estimate would never be corrected.
-            delays.append((self._observed_at + now) / 2 - absence.started_at)
-        for hospital_id in member_ids - ready_ids - self._absences.keys():
-            self._absences[hospital_id] = _Absence(now)
-        self._observed_at = now
+    def record_loss(self) -> None:
+        """The round that replaces a lost one keeps its deadline."""
+        self._possible_since = min(self._possible_since, self._last_possible_since)
 
-    def choose_delay(
-        self, ready_count: int, live_count: int, safe_count: int, min_cycle_s: float, is_key_limited: bool, now: float
-    ) -> tuple[float, tuple[int, ...]]:
-        """Return the best time to wait, and the hospitals that it is expected to add.
+    def record_list(self, participant_count: int) -> None:
+        states = self._table.rows["state"]
+        shortfall = LISTED_FRACTION - participant_count / max(_count_roster(states), 1)
+        self.ready_fraction = min(max(self.ready_fraction + shortfall / SAMPLE_COUNT, LISTED_FRACTION), UP_FRACTION)
 
-        A round of fewer than `safe_count` contributors may miss the minimum. Rounds are at least `min_cycle_s` apart.
+    def choose_delay(self, states: States, safe_count: int, awaits_all: bool, now: float) -> Delay | None:
+        """Return what to wait for, or None. A round of fewer than `safe_count` contributors may miss the minimum."""
+        self._possible_since = min(self._possible_since, now)
+        rows, deadline = self._table.rows, self.get_deadline(awaits_all=False)
+        ready_count = int(np.count_nonzero(states == HospitalState.READY))
+        is_absent = states == HospitalState.ABSENT
+        is_connected = (states == HospitalState.TRAINING) | (states == HospitalState.BUSY)
+        # A hospital that has been missing for several grace periods costs no further ones.
+        missing_since = np.where(is_absent, rows["failed_at"], rows["expected_at"])
+        awaited_until = np.minimum(missing_since + OVERDUE_FACTOR**2 * self.grace_s, deadline)
+        overdue_at = rows["expected_at"] + (OVERDUE_FACTOR - 1) * self._table.get_turnarounds()
+        if awaits_all:
+            overdue_at = np.full_like(overdue_at, self.get_deadline(awaits_all=True))
+        awaited_until = np.where(is_connected, np.maximum(awaited_until, overdue_at), awaited_until)
+        is_awaited = (is_absent | is_connected) & (now < awaited_until)
+        expected_count = ready_count + int(np.count_nonzero(is_awaited))
+        quorum = math.ceil(self.ready_fraction * min(_count_roster(states), expected_count / UP_FRACTION))
+        self.required_count = expected_count if awaits_all else min(max(quorum, safe_count), expected_count)
+        if ready_count < self.required_count:
+            ends_at = awaited_until[is_awaited]
+            return Delay(is_awaited, float(ends_at.min()), float(ends_at.max()), self.required_count)
+
+        # A hospital that is late by some time is expected after as much again.
+        delays_s = np.where(is_awaited, np.abs(rows["expected_at"] - now), np.inf)
+        sorted_delays_s = np.append(0, np.sort(delays_s[delays_s <= deadline - now]))
+        values = (ready_count + np.arange(len(sorted_delays_s))) ** SIZE_EXPONENT / (self.cycle_s + sorted_delays_s)
+        if not (gained_count := int(values.argmax())):
+            return None
+        delay_s = float(sorted_delays_s[gained_count])
+        return Delay(delays_s <= delay_s, now + delay_s, deadline, ready_count + gained_count)
+
+    def select_contributors(self, is_ready: Mask, usual_upload_s: float, max_upload_s: float, now: float) -> Mask:
+        """Return the ready hospitals to invite. A round lasts as long as its slowest upload.
+
+        An upload that takes more than `usual_upload_s` is therefore requested only if the quorum needs it, or if the
+        hospital would otherwise be in less than half of the rounds, and contribute less than half as often as its own
+        times allow. Faster ones then join it. One that takes more than `max_upload_s` is not awaited, and is
+        requested only to measure it again.
         """
-        recoveries_s = sorted(delay_s for delay_s in self._recovery_delays if delay_s <= MAX_RECOVERY_DELAY_S)
-        recoveries_s = recoveries_s or [PRIOR_RECOVERY_S]
-        recovery_s = recoveries_s[3 * len(recoveries_s) // 4]
-        safe_count = max(safe_count, int(MIN_SIZE_FRACTION * min(live_count, self._contributor_count or live_count)))
-        arrivals = self._predict_arrivals(recovery_s, UNSAFE_GRACE_S if ready_count < safe_count else MIN_GRACE_S, now)
-        self.pace, spacing_s = self._choose_pace(
-            ready_count, [hospital_id for _, hospital_id in arrivals], recoveries_s
-        )
-        delays_s = np.array([0.0] + [delay_s for delay_s, _ in arrivals])
-        counts = ready_count + np.arange(len(delays_s))
-        time_cost = KEY_LIMITED_TIME_COST if is_key_limited else 1
-        intervals_s = np.diff([*self._opening_times, now])
-        # The longest interval may be an outage or a pause of the job.
-        cycle_s = float(np.sort(intervals_s)[:-1].mean()) if len(intervals_s) > 1 else FIRST_CYCLE_S
-        cycle_s, elapsed_s = max(cycle_s, min_cycle_s, self._key_cycle_s, 1e-3), float(intervals_s[-1:].sum())
-        costs_s = np.maximum(time_cost * delays_s, delays_s - max(MAX_GAP_CYCLES * cycle_s - elapsed_s, 0))
-        values = counts**WAITING_EXPONENT / (cycle_s + costs_s)
-        values[counts < min(max(self.pace.quorum, safe_count), counts[-1])] = 0
-        best = int(np.argmax(values))
-        if not best and elapsed_s < spacing_s:
-            return spacing_s - elapsed_s, tuple(sorted(hospital_id for _, hospital_id in arrivals))
-        return float(delays_s[best]), tuple(sorted(hospital_id for _, hospital_id in arrivals[:best]))
-
-    def _choose_pace(self, ready_count: int, expected_ids: list[int], recoveries_s: list[float]) -> tuple[Pace, float]:
-        """Return the pace, and the least time between two rounds while hospitals are absent."""
-        # A hospital that always trains much longer than the others is not part of the quorum.
-        typical_s = median([self._get_training_delay(i) for i in self._training_delays] or [0])
-        max_training_s = 2 * max(typical_s, MIN_GRACE_S)
-        hospital_count = ready_count + sum(self._get_training_delay(i) <= max_training_s for i in expected_ids)
-        dropout_count = median_low(self._dropout_counts or [0])
-        if not dropout_count:
-            self.absence_s = 0.0
-            quorum = hospital_count - int(SLOW_HOSPITAL_FRACTION * hospital_count)
-            return Pace(self._round_s / 2, quorum, needs_overlap=self._round_s > 0), 0.0
-        absences_s = np.maximum(self._round_s + np.array(recoveries_s), 0)
-        min_cycle_s = max(self._key_cycle_s / KEY_UTILIZATION, self._round_s / 2)
-        absent_count, cycle_s = choose_absent_count(hospital_count, dropout_count, absences_s, min_cycle_s)
-        self.absence_s = float(absences_s[3 * len(absences_s) // 4])
-        pace = Pace(max(cycle_s, self._round_s / 2), hospital_count - absent_count, self._round_s > cycle_s)
-        return pace, MIN_SPACING_FRACTION * cycle_s * (absent_count > dropout_count)
-
-    def _get_training_delay(self, hospital_id: int) -> float:
-        return min(self._training_delays[hospital_id], default=PRIOR_DELAY_S)
-
-    def _predict_arrivals(self, recovery_s: float, grace_s: float, now: float) -> list[tuple[float, int]]:
-        """Return (seconds until ready, hospital ID), sorted. A hospital that is long overdue is not expected."""
-        arrivals = []
-        for hospital_id, absence in self._absences.items():
-            delay_s = self._get_training_delay(hospital_id)
-            if absence.is_failure:
-                delay_s = max(delay_s, recovery_s)
-            overdue_s = now - absence.started_at - delay_s
-            # A hospital that trained ahead of a round's end may not do so every time.
-            is_in_round = absence.round_id in self._active_round_ids
-            if is_in_round or now < absence.started_at + 1.5 * max(delay_s, MIN_GRACE_S) + grace_s:
-                # The longer a hospital is overdue, the longer it is likely to take.
-                arrivals.append((max(-overdue_s, overdue_s / 2, 0.005), hospital_id))
-        return sorted(arrivals)
+        rows, uploads_s = self._table.rows, self._table.get_upload_times()
+        own_cycles_s = rows["training_s"] + uploads_s
+        is_due = is_ready & (now + usual_upload_s >= rows["invited_at"] + 2 * own_cycles_s)
+        is_due &= rows["invited_at"] < self._opened_at
+        quorum_s = np.sort(uploads_s[is_ready])[: self.required_count].max(initial=usual_upload_s)
+        window_s = uploads_s[is_due & (uploads_s <= max_upload_s)].max(initial=quorum_s)
+        is_invited: Mask = is_due | (is_ready & (uploads_s <= window_s))
+        return is_invited
 
 
-def choose_absent_count(
-    hospital_count: int, dropout_count: int, absences_s: Floats, min_cycle_s: float
-) -> tuple[int, float]:
-    """Return how many earlier dropouts a round should open without, and the time between such rounds.
-
-    `absences_s` are sorted samples of the time from a round's opening until one of its dropouts is ready again. A round
-    that opens without j * dropout_count + k hospitals awaits all but the k slowest dropouts of the (j + 1)-th last one.
-    """
-    absent_counts = np.arange(dropout_count, MAX_MISSED_ROUND_COUNT * dropout_count + 1)
-    missed_counts, slow_counts = np.divmod(absent_counts, dropout_count)
-    quantiles = (dropout_count - slow_counts) / (dropout_count + 1)
-    cycles_s = np.interp(quantiles, np.linspace(0, 1, len(absences_s)), absences_s) / (missed_counts + 1)
-    # Half of a round's own dropouts fail before they upload.
-    listed_counts = np.maximum(hospital_count - absent_counts - dropout_count / 2, 0)
-    costs_s = np.maximum(cycles_s, min_cycle_s) + ROUND_COST_S_PER_HOSPITAL * hospital_count
-    best = np.argmax(listed_counts**SIZE_EXPONENT / costs_s)
-    return int(absent_counts[best]), float(cycles_s[best])
+def _count_roster(states: States) -> int:
+    """Return the number of hospitals that would contribute if they could."""
+    return int(np.count_nonzero((states != HospitalState.REMOVED) & (states != HospitalState.ABSTAINING)))

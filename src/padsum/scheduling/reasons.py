@@ -1,33 +1,51 @@
 """Tells an operator why no round opens, and why a hospital is in none."""
 
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 
 from padsum.formatting import MAX_NAMED_COUNT, format_bytes, format_ids, format_names
 from padsum.masking.layout import Layout
 from padsum.masking.policy import Policy
+from padsum.scheduling.availability import HospitalState, get_ids
 from padsum.scheduling.decisions import ExcludedHospital, Link, Wait, WaitCause
 from padsum.scheduling.failures import FailureHistory
 from padsum.scheduling.forecast import select_connected_hubs
-from padsum.scheduling.network import STOCK_HORIZON_S, Network
+from padsum.scheduling.network import STOCK_HORIZON_S, Mask, Network
 from padsum.scheduling.planner import Proposal
-from padsum.scheduling.striped_planner import choose_largest_shape
+from padsum.scheduling.readiness import Delay, States
+from padsum.scheduling.striped_planner import list_shapes
 
 # An unpaced wait for key that is longer than this is reported as a shortage.
 SHORTAGE_PERIOD_S = 60.0
 
 
-def explain_missing_hospitals(
-    ready_count: int, min_count: int, absent_ids: Collection[int], training_ids: Collection[int], retry_at: float
-) -> Wait:
+def explain_missing_hospitals(states: States, min_count: int, retry_at: float) -> Wait:
+    ready_count = np.count_nonzero(states == HospitalState.READY)
+    is_missing = (states != HospitalState.READY) & (states != HospitalState.REMOVED)
     reason = f"waiting for hospitals: {ready_count} are ready and min_participants is {min_count}"
-    if absent_ids:
-        reason += f"; not connected or not reporting: {format_ids('hospital', absent_ids)}"
-    if training_ids:
-        reason += f"; no update yet: {format_ids('hospital', training_ids)}"
-    return Wait(reason, WaitCause.HOSPITALS, retry_at, hospital_ids=tuple(sorted({*absent_ids, *training_ids})))
+    return Wait(reason + _describe_states(states, is_missing), WaitCause.HOSPITALS, retry_at, (), get_ids(is_missing))
+
+
+def explain_delay(states: States, delay: Delay, now: float, max_retry_at: float) -> Wait:
+    reason = (
+        f"waiting for more hospitals: {np.count_nonzero(states == HospitalState.READY)} are ready, and the round opens "
+        f"with {delay.required_count} or after {max(delay.ends_at - now, 0):.1f} s at the latest"
+    )
+    reason += _describe_states(states, delay.is_awaited)
+    return Wait(reason, WaitCause.READINESS, min(delay.retry_at, max_retry_at), (), get_ids(delay.is_awaited))
+
+
+def _describe_states(states: States, is_named: Mask) -> str:
+    descriptions = {
+        HospitalState.ABSENT: "disconnected or silent",
+        HospitalState.BUSY: "catching up, uploading or not reporting its key",
+        HospitalState.TRAINING: "no update yet",
+        HospitalState.ABSTAINING: "sending no updates",
+    }
+    groups = ((text, get_ids(is_named & (states == state))) for state, text in descriptions.items())
+    return "".join(f"; {text}: {format_ids('hospital', ids)}" for text, ids in groups if ids)
 
 
 def explain_missing_key(network: Network, proposal: Proposal, interval_s: float, retry_at: float) -> Wait:
@@ -55,7 +73,7 @@ def explain_missing_key(network: Network, proposal: Proposal, interval_s: float,
     is_key_expiring = is_shortage and len(full_sizes) > 0
     if is_key_expiring:
         reason += (
-            f"; {len(full_sizes)} of them have stopped growing, at about {format_bytes(float(np.median(full_sizes)))}. "
+            f"; {len(full_sizes)} of them hold at most about {format_bytes(float(np.median(full_sizes)))}. "
             "Unless their devices have stopped, their key expires too early: raise key.lifetime_s, "
             "or lower rounds.timeout_s or job.coordinate_fraction"
         )
@@ -80,10 +98,11 @@ def find_excluded_hospitals(
     The planner avoids stripe counts that would slow all others. A hospital that is in none of `recent_layouts` is
     therefore returned too, with the links that it lacks for the least demanding of them.
     """
-    holder_count, _, max_stripe_count = choose_largest_shape(network, network.hub_count, policy, failures)
-    if max_stripe_count < 1:
+    shapes = list_shapes(network.hub_count, policy, failures)
+    if not len(shapes.share_counts):
         return []
-    stripe_counts = np.arange(1, max_stripe_count + 1)
+    is_viable = 2 * shapes.yields >= shapes.yields.max()
+    stripe_counts, share_counts = shapes.stripe_counts[is_viable], shapes.share_counts[is_viable]
     # A link without a report is not known to be unusable.
     stock_bytes = np.where(network.is_reported, network.project_stock(STOCK_HORIZON_S), np.inf)
     can_hold = select_connected_hubs((stock_bytes > 0) & ~np.eye(len(stock_bytes), network.hub_count, dtype=bool))
@@ -91,7 +110,7 @@ def find_excluded_hospitals(
     usable_counts = np.array([(stock_bytes >= vector_bytes / count).sum(axis=1) for count in stripe_counts])
     included_ids = {hospital_id for layout in recent_layouts for hospital_id in layout.contributor_ids}
     share_count = min((len(layout.holder_ids) - layout.skip_limit for layout in recent_layouts), default=0)
-    missing_counts = (stripe_counts + holder_count - max_stripe_count)[:, None] - usable_counts
+    missing_counts = share_counts[:, None] - usable_counts
     is_omitted = (missing_counts.min(axis=0) <= 0) & ~np.isin(network.hospital_ids, list(included_ids))
     missing_counts = np.where(is_omitted, np.maximum(missing_counts, share_count - usable_counts), missing_counts)
     excluded = []

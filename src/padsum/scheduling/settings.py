@@ -50,6 +50,11 @@ class RoundSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             )
 
     @property
+    def slack_s(self) -> float:
+        """How long paced rounds wait for slow or failed sites, since their time is free and their key is not."""
+        return min(self.interval_s / 10, self.timeout_s / 4)
+
+    @property
     def stock_lifetime_s(self) -> float:
         """The remaining lifetime above which key counts as stock for a plan with `timeout_s`."""
         return self.timeout_s * STOCK_LIFETIME_FACTOR

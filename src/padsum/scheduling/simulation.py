@@ -9,6 +9,7 @@ from padsum.masking.field import MAX_PRIME
 from padsum.masking.layout import Layout
 from padsum.masking.policy import Policy
 from padsum.masking.spanning import SpanningRule
+from padsum.scheduling.availability import HospitalState
 from padsum.scheduling.decisions import PadSizer, PlannedRound, RoundResult, Wait
 from padsum.scheduling.failures import get_max_spare_count
 from padsum.scheduling.network import Floats, Mask, list_pads
@@ -71,6 +72,7 @@ class Simulation:
     def __post_init__(self) -> None:
         count = len(self.environment.rates)
         self.scheduler = Scheduler(self.policy, self.settings)
+        self.scheduler.availability.set_members(range(count), self.now)
         self.rates = self.environment.rates.copy()
         self._generator = np.random.default_rng(self.seed)
         self._failure_ranks = self._generator.permutation(count) + 1.0
@@ -83,15 +85,11 @@ class Simulation:
         self._reported_at = -np.inf
 
     def run_until(self, is_done: Callable[["Simulation"], bool]) -> None:
-        hospital_ids = range(len(self.rates))
         while not is_done(self):
             is_live = self.live_at <= self.now
             self._report_stock(is_live)
-            live_ids = np.flatnonzero(is_live).tolist()
-            ready_ids = np.flatnonzero(is_live & (self._ready_at <= self.now)).tolist()
-            decision = self.scheduler.plan_next_round(
-                self.now, self.sizer, self.sizer, hospital_ids, live_ids, ready_ids, expects_overlap=False
-            )
+            self._update_states()
+            decision = self.scheduler.plan_next_round(self.now, self.sizer, self.sizer)
             if isinstance(decision, PlannedRound):
                 self._run_round(decision)
                 continue
@@ -100,6 +98,15 @@ class Simulation:
             next_at = float(events[events > self.now].min(initial=decision.retry_at))
             idle_s = self.now - (self.rounds[-1].opened_at if self.rounds else 0)
             self._advance_time(max(next_at - self.now, self.environment.min_step_s * max(idle_s, 1)))
+
+    def _update_states(self) -> None:
+        is_live, is_ready = self.live_at <= self.now, self._ready_at <= self.now
+        for state, is_selected in (
+            (HospitalState.ABSENT, ~is_live),
+            (HospitalState.TRAINING, is_live & ~is_ready),
+            (HospitalState.READY, is_live & is_ready),
+        ):
+            self.scheduler.availability.set_states(np.flatnonzero(is_selected), state, self.now)
 
     def _advance_time(self, duration_s: float) -> None:
         self.now += duration_s

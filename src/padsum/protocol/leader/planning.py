@@ -6,6 +6,7 @@ from collections.abc import Set
 from functools import partial
 
 import msgspec
+import numpy as np
 
 from padsum.masking.layout import compute_pad_bytes
 from padsum.masking.policy import Policy
@@ -18,10 +19,11 @@ from padsum.protocol.leader.widths import WidthController
 from padsum.protocol.messages import StockReport
 from padsum.protocol.model import Model
 from padsum.protocol.stock_reports import decode_stock_report
-from padsum.scheduling.decisions import Wait, WaitCause
+from padsum.scheduling.availability import HospitalState
+from padsum.scheduling.decisions import Overlap, Wait, WaitCause
 from padsum.scheduling.scheduler import Scheduler
 
-DECISION_INTERVAL_S_PER_HOSPITAL = 1e-4
+DECISION_INTERVAL_S_PER_HOSPITAL = 1e-5
 
 
 class RoundPlanner:
@@ -30,7 +32,8 @@ class RoundPlanner:
     ) -> None:
         self.widths = WidthController()
         self.next_decision_at = -math.inf
-        self.expects_overlap = False
+        # Of the last plan.
+        self.overlap = Overlap.NONE
         self._term = term
         self._min_participants = policy.min_participants
         # The policy of the last plan, whose `min_participants` may exceed the federation's.
@@ -56,18 +59,21 @@ class RoundPlanner:
         sessions, timing = self._sessions, self._timing
         self.next_decision_at = now + DECISION_INTERVAL_S_PER_HOSPITAL * len(sessions.member_ids)
         usable_ids = self._health.select_usable_ids(live_ids, self._min_participants, now)
-        ready_ids = sessions.select_ready_ids(usable_ids, model.task.task_id, timing.transferring_ids)
-        task = self._narrow_task(model, len(ready_ids))
-        self.expects_overlap = timing.should_overlap()
-        decision = self._scheduler.plan_next_round(
+        scheduler = self._scheduler
+        ready_count = int(np.count_nonzero(scheduler.availability.rows["state"] == HospitalState.READY))
+        task = self._narrow_task(model, ready_count)
+        scheduler.usable_lifetime_s = max(sessions.get_key_lifetime() - sessions.stock_lifetime_s, 0)
+        scheduler.usual_upload_s, scheduler.max_upload_s = (
+            timing.get_usual_upload_time(),
+            timing.split_timeout(timeout_s)[0],
+        )
+        decision = scheduler.plan_next_round(
             now,
             partial(compute_pad_bytes, task),
             partial(compute_pad_bytes, model.task),
-            sessions.member_ids,
-            usable_ids,
-            ready_ids,
             self._health.get_blocked_links(now),
-            expects_overlap=self.expects_overlap,
+            excluded_ids=live_ids - usable_ids,
+            awaits_all=model.is_statistic_round,
         )
         timing.key_period_s = self._scheduler.period_s
         if isinstance(decision, Wait):
@@ -75,6 +81,7 @@ class RoundPlanner:
             if decision.cause == WaitCause.KEY_SHORTAGE:
                 self.widths.record_key_shortage(model.task)
             return decision
+        self.overlap = decision.overlap
         self._policy = msgspec.structs.replace(self._policy, min_participants=decision.min_participants)
         return create_planned_round(
             round_id=round_id,

@@ -7,6 +7,7 @@ from collections.abc import Container, Iterable
 from dataclasses import dataclass
 
 from padsum.protocol.errors import ProtocolError
+from padsum.protocol.leader.latency import MIN_SLACK_S
 from padsum.protocol.log import LogState
 from padsum.protocol.messages import (
     MIN_HEARTBEAT_INTERVAL_S,
@@ -18,12 +19,12 @@ from padsum.protocol.messages import (
 from padsum.protocol.plan import RoundPlan
 from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT, RoundSettings
 
-MAX_HEARTBEATS_PER_S = 400
-# A hospital is not planned for after this many heartbeat intervals of silence.
+# The leader's budget for heartbeats, and again for stock reports.
+MAX_MESSAGES_PER_S = 400
+# A stock report costs requests to the key devices.
+MIN_REPORT_INTERVAL_S = 0.4
+# Whatever has been measured, a hospital is silent after this many report intervals of unpaced rounds.
 MAX_SILENT_INTERVALS = 8
-# Paced rounds need few stock reports, each of which costs requests to the key devices.
-STOCK_REPORTS_PER_ROUND = 30
-MAX_STOCK_REPORT_INTERVAL_S = 5.0
 DUPLICATE_NOTICE_S = 30.0
 
 
@@ -50,7 +51,6 @@ class Session:
     upload_request: UploadRequest | None = None
     # The last round that ended while its response was outstanding.
     overdue_round_id: int = 0
-    receiving_until: float = -math.inf
     duplicate_seen_at: float | None = None
 
     def has_duplicate(self, now: float) -> bool:
@@ -68,6 +68,8 @@ class Sessions:
         # By hospital ID: the boot nonce of the process that reported last, and its count of expired bytes.
         self._expiry_reports: dict[int, tuple[bytes, int]] = {}
         self._unwelcomed_hellos: dict[int, Hello] = {}
+        self._receiving_until: dict[int, float] = {}
+        self._key_lifetime_s: float | None = None
         self._ended_round_ids = deque([0] * (MAX_ACTIVE_ROUND_COUNT + 1), maxlen=MAX_ACTIVE_ROUND_COUNT + 1)
         self.set_roster(state)
 
@@ -81,10 +83,12 @@ class Sessions:
         self.member_ids = sorted(self.roster.hospital_ids)
         for hospital_id in self._sessions.keys() - self.roster.hospital_ids:
             self.remove_session(hospital_id)
-        self.heartbeat_interval_s = max(MIN_HEARTBEAT_INTERVAL_S, len(self.member_ids) / MAX_HEARTBEATS_PER_S)
-        self.max_silence_s = MAX_SILENT_INTERVALS * self.heartbeat_interval_s
-        paced_interval_s = min(self._settings.interval_s / STOCK_REPORTS_PER_ROUND, MAX_STOCK_REPORT_INTERVAL_S)
-        self.report_interval_s = max(self.heartbeat_interval_s, paced_interval_s)
+        budget_s, slack_s = len(self.member_ids) / MAX_MESSAGES_PER_S, self._settings.slack_s
+        self.max_silence_s = MAX_SILENT_INTERVALS * max(MIN_REPORT_INTERVAL_S, budget_s)
+        # Paced rounds wait for `slack_s` anyway, so they need to notice a silence no sooner.
+        paced_s = min(slack_s / MAX_SILENT_INTERVALS, MIN_REPORT_INTERVAL_S)
+        self.heartbeat_interval_s = max(MIN_HEARTBEAT_INTERVAL_S, budget_s, paced_s)
+        self.report_interval_s = max(MIN_REPORT_INTERVAL_S, budget_s, slack_s / 2)
 
     def get_session(self, hospital_id: int) -> Session | None:
         return self._sessions.get(hospital_id)
@@ -101,9 +105,14 @@ class Sessions:
     def add_session(self, hospital_id: int, hello: Hello, now: float) -> None:
         self._sessions[hospital_id] = Session(hello, now, hello.model_digest, hello.roster_version, {*hello.round_ids})
         self._unwelcomed_hellos[hospital_id] = hello
+        if self._key_lifetime_s is not None:
+            self._key_lifetime_s = min(self._key_lifetime_s, hello.key_lifetime_s)
 
     def record_heartbeat(self, hospital_id: int, heartbeat: Heartbeat, now: float) -> None:
-        self._sessions[hospital_id].receiving_until = now + 2 * self.heartbeat_interval_s * heartbeat.is_receiving
+        if heartbeat.is_receiving:
+            self._receiving_until[hospital_id] = now + 2 * self.heartbeat_interval_s + MIN_SLACK_S
+        else:
+            self._receiving_until.pop(hospital_id, None)
 
     def record_expired_key(self, hospital_id: int, expired_bytes: int) -> None:
         """`expired_bytes` counts from the start of the hospital's process. The total never decreases."""
@@ -114,13 +123,16 @@ class Sessions:
 
     def remove_session(self, hospital_id: int) -> bool:
         self._unwelcomed_hellos.pop(hospital_id, None)
+        self._receiving_until.pop(hospital_id, None)
+        self._key_lifetime_s = None
         return self._sessions.pop(hospital_id, None) is not None
 
     def get_welcomed_ids(self) -> list[int]:
         return [hospital_id for hospital_id, session in self._sessions.items() if session.is_welcomed]
 
     def get_receiving_ids(self, now: float) -> set[int]:
-        return {hospital_id for hospital_id, session in self._sessions.items() if now < session.receiving_until}
+        self._receiving_until = {key: until for key, until in self._receiving_until.items() if now < until}
+        return set(self._receiving_until)
 
     def get_pending_hellos(self) -> list[tuple[int, Hello]]:
         return list(self._unwelcomed_hellos.items())
@@ -129,7 +141,11 @@ class Sessions:
         return {hospital_id: self._sessions[hospital_id].hello.boot_nonce for hospital_id in sorted(hospital_ids)}
 
     def get_key_lifetime(self) -> float:
-        return min((session.hello.key_lifetime_s for session in self._sessions.values()), default=math.inf)
+        if self._key_lifetime_s is None:
+            self._key_lifetime_s = min(
+                (item.hello.key_lifetime_s for item in self._sessions.values()), default=math.inf
+            )
+        return self._key_lifetime_s
 
     def get_training_duration(self, hospital_ids: Iterable[int]) -> float:
         statuses = (self._sessions[hospital_id].status for hospital_id in hospital_ids)
@@ -158,32 +174,9 @@ class Sessions:
     def select_planned_ids(self, plan: RoundPlan) -> list[int]:
         return [hospital_id for hospital_id in sorted(plan.layout.member_ids) if self.has_plan(hospital_id, plan)]
 
-    def get_live_ids(self, silent_ids: Container[int]) -> set[int]:
-        """A hospital that paused during a round is not live until it has seen that round end.
-
-        No hospital is live while it is more than MAX_ACTIVE_ROUND_COUNT rounds behind.
-        """
-        min_round_id = self._ended_round_ids[0]
-        return {
-            hospital_id
-            for hospital_id, session in self._sessions.items()
-            if (status := session.status) is not None
-            and min_round_id <= status.ended_round_id >= session.overdue_round_id
-            and hospital_id not in silent_ids
-            and status.abstention != "left"
-        }
-
-    def select_ready_ids(self, live_ids: Iterable[int], task_id: str, transferring_ids: Container[int]) -> set[int]:
-        """Return the hospitals that have an unclaimed update, and are not still uploading their last one."""
-        return {
-            hospital_id
-            for hospital_id in live_ids
-            if (status := (session := self._sessions[hospital_id]).status) is not None
-            and status.is_ready
-            and status.task_id == task_id
-            and status.plan_round_id >= session.contributor_round_id
-            and (session.upload_request is None or hospital_id not in transferring_ids)
-        }
+    def is_up_to_date(self, session: Session, status: Status) -> bool:
+        """A hospital must have seen the end of a round that it left unanswered, and of all but the latest rounds."""
+        return self._ended_round_ids[0] <= status.ended_round_id >= session.overdue_round_id
 
     def select_lagging_ids(self, hospital_ids: Iterable[int], round_id: int) -> set[int]:
         """Return those of `hospital_ids` that are connected and have not reported the end of `round_id`."""

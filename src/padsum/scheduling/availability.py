@@ -1,0 +1,130 @@
+"""The one table of each hospital's availability (journal/quorum-scheduler.md)."""
+
+from collections import deque
+from collections.abc import Collection
+from enum import IntEnum
+from statistics import median
+
+import numpy as np
+
+from padsum.scheduling.network import Floats, Indexes, Mask
+
+# Every measured duration is summarized from this many recent samples, or averaged with the reciprocal as its weight.
+SAMPLE_COUNT = 10
+
+
+class HospitalState(IntEnum):
+    """From ABSTAINING on, a hospital can hold pads."""
+
+    REMOVED = 0  # not in the roster, or has left
+    ABSENT = 1  # disconnected or silent
+    BUSY = 2  # connected, but catching up or still sending an earlier upload
+    ABSTAINING = 3  # will send no update
+    TRAINING = 4
+    READY = 5
+
+
+ROW = np.dtype(
+    [
+        ("state", "u1"),
+        # NaN unless it has been ABSENT, or a plan has claimed its update, since it was last READY.
+        ("failed_at", "<f8"),
+        ("claimed_at", "<f8"),
+        # When it should be READY. Infinite if nothing is known.
+        ("expected_at", "<f8"),
+        # The opening of the last round that asked it for an update.
+        ("invited_at", "<f8"),
+        # As the hospital reports it.
+        ("training_s", "<f4"),
+        # The latest and the previous time from the opening of a round until it was READY again, and until its upload
+        # had arrived. NaN before the first. A failure in between discards the sample.
+        ("turnarounds_s", "<f4", 2),
+        ("uploads_s", "<f4", 2),
+        # The moving average over the rounds of which it was a member.
+        ("failure_rate", "<f4"),
+    ]
+)
+_NEW_ROW = np.array((HospitalState.REMOVED, np.nan, np.nan, np.inf, -np.inf, 0, np.nan, np.nan, 0), ROW)
+
+
+def to_indexes(hospital_ids: Collection[int]) -> Indexes:
+    return hospital_ids if isinstance(hospital_ids, np.ndarray) else np.fromiter(hospital_ids, np.intp)
+
+
+def get_ids(is_selected: Mask) -> tuple[int, ...]:
+    return tuple(np.flatnonzero(is_selected).tolist())
+
+
+class AvailabilityTable:
+    """`rows` is indexed by hospital ID. It changes on events only, so that no decision loops over the hospitals."""
+
+    def __init__(self) -> None:
+        self.rows = np.zeros(0, ROW)
+        self.member_ids: tuple[int, ...] = ()
+        # From a failure until READY, for all hospitals together.
+        self.outages_s: deque[float] = deque(maxlen=SAMPLE_COUNT)
+
+    def set_members(self, member_ids: Collection[int], now: float) -> None:
+        """Call this at the start, and after a change of the roster or job. All members are then expected soon."""
+        new_ids = to_indexes(set(member_ids).difference(self.member_ids))
+        added_count = max(max(member_ids, default=-1) + 1 - len(self.rows), 0)
+        self.rows = np.append(self.rows, np.repeat(_NEW_ROW, added_count))
+        self.rows[to_indexes(set(self.member_ids).difference(member_ids))] = _NEW_ROW
+        self.rows["state"][new_ids], self.rows["failed_at"][new_ids] = HospitalState.ABSENT, now
+        self.member_ids = tuple(sorted(member_ids))
+        is_expected = self.rows["state"] > HospitalState.ABSENT
+        is_expected[new_ids] = True
+        self.rows["expected_at"][is_expected] = now + self.rows["training_s"][is_expected]
+        self.rows["claimed_at"] = np.nan
+
+    def set_states(self, hospital_ids: Collection[int], state: HospitalState, now: float) -> None:
+        rows, ids = self.rows, to_indexes(hospital_ids)
+        ids = ids[rows["state"][ids] != state]
+        if not len(ids):
+            return
+        previous_states, failed_at = rows["state"][ids], rows["failed_at"][ids]
+        rows["state"][ids] = state
+        if state is HospitalState.READY:
+            # The first connection to this leader ends no outage.
+            outages_s = (now - failed_at)[np.isfinite(failed_at) & np.isfinite(rows["invited_at"][ids])]
+            self.outages_s.extend(outages_s.tolist())
+            ids_with_sample = ids[np.isnan(failed_at) & np.isfinite(rows["claimed_at"][ids])]
+            _add_samples(rows["turnarounds_s"], ids_with_sample, now - rows["claimed_at"][ids_with_sample])
+            rows["failed_at"][ids] = rows["claimed_at"][ids] = np.nan
+        elif state is HospitalState.ABSENT:
+            rows["failed_at"][ids] = failed_at = np.fmin(failed_at, now)
+            rows["expected_at"][ids] = failed_at + median(self.outages_s or [np.inf])
+        else:
+            ids = ids[(previous_states != HospitalState.BUSY) & (previous_states != HospitalState.TRAINING)]
+            rows["expected_at"][ids] = now + rows["training_s"][ids]
+
+    def record_open(self, contributor_ids: Collection[int], now: float) -> None:
+        rows, ids = self.rows, to_indexes(contributor_ids)
+        rows["state"][ids], rows["claimed_at"][ids], rows["invited_at"][ids] = HospitalState.TRAINING, now, now
+        rows["expected_at"][ids] = now + self.get_turnarounds()[ids]
+
+    def record_upload(self, hospital_id: int, duration_s: float) -> None:
+        if np.isnan(self.rows["failed_at"][hospital_id]):
+            _add_samples(self.rows["uploads_s"], hospital_id, duration_s)
+
+    def record_failures(self, member_ids: Collection[int], failed_ids: Collection[int], weight: float) -> None:
+        ids, rates = to_indexes(member_ids), self.rows["failure_rate"]
+        rates[ids] += weight * (np.isin(ids, to_indexes(failed_ids)) - rates[ids])
+
+    def clear_uploads(self) -> None:
+        self.rows["uploads_s"] = np.nan
+
+    def get_turnarounds(self) -> Floats:
+        """Return each hospital's usual time from one update to the next. One slow sample does not count."""
+        turnarounds_s: Floats = np.fmax(np.fmin(*self.rows["turnarounds_s"].T), self.rows["training_s"])
+        return turnarounds_s
+
+    def get_upload_times(self) -> Floats:
+        """Return each hospital's usual upload time, or 0 if it is unknown. One slow sample does not count."""
+        uploads_s: Floats = np.fmax(np.fmin(*self.rows["uploads_s"].T), 0)
+        return uploads_s
+
+
+def _add_samples(samples: Floats, ids: Indexes | int, values: Floats | float) -> None:
+    samples[ids, 1] = samples[ids, 0]
+    samples[ids, 0] = values
