@@ -1,9 +1,10 @@
+import contextlib
 import os
 
 import pytest
 
 from padsum.errors import PadsumError
-from padsum.storage import append_durably, lock_directory, write_durably, write_verifiable_files
+from padsum.storage import append_durably, lock_directory, rewrite_durably, write_durably, write_verifiable_files
 
 
 def test_failed_write_keeps_the_old_content_and_no_temporary_file(tmp_path, monkeypatch):
@@ -47,3 +48,24 @@ def test_verifiable_files_are_private_and_replace_torn_ones(tmp_path):
     write_verifiable_files(files)
     assert {path: path.read_bytes() for path in tmp_path.iterdir()} == files
     assert {path.stat().st_mode & 0o777 for path in files} == {0o600}
+
+
+@pytest.mark.parametrize("failing_name", [None, "fdatasync", "link", "replace", "fsync"])
+def test_rewritten_file_is_whole_after_a_failure_at_any_step(tmp_path, monkeypatch, failing_name):
+    def fail(*arguments):
+        raise OSError("the disk has failed")
+
+    path, contents = tmp_path / "state", [bytes([size]) * size for size in (90, 80, 70, 9, 100, 1, 50)]
+    for index, content in enumerate(contents):
+        with monkeypatch.context() as patch, contextlib.suppress(OSError):
+            if failing_name and index == 3:
+                patch.setattr(os, failing_name, fail)
+            rewrite_durably(path, content)
+        is_lost = index == 3 and failing_name in ("fdatasync", "replace")
+        assert path.read_bytes() == contents[index - is_lost]
+        assert (path.stat().st_nlink, path.stat().st_mode & 0o777) == (
+            1 + (is_lost and failing_name == "replace"),
+            0o600,
+        )
+    with lock_directory(tmp_path):
+        assert list(tmp_path.iterdir()) == [path]

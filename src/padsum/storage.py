@@ -7,7 +7,7 @@ import os
 import shutil
 import tempfile
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from padsum.errors import PadsumError
@@ -48,6 +48,25 @@ def write_durably(path: Path, data: bytes) -> None:
         Path(temporary_name).unlink(missing_ok=True)
         raise
     sync_directory(path.parent)
+
+
+def rewrite_durably(path: Path, data: bytes) -> None:
+    """Like `write_durably`, for a file that one thread rewrites in every round. Two inodes take turns.
+
+    Allocating an inode for each write took an eighth of a hospital's CPU time (journal/round-cpu.md).
+    """
+    spare_path, kept_path = (f"{path.parent}/{TEMPORARY_PREFIX}{path.name}.{n}{TEMPORARY_SUFFIX}" for n in (0, 1))
+    with open(os.open(spare_path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+        file.write(data)
+        file.truncate()
+        os.fdatasync(file.fileno())
+    with suppress(OSError):  # Without this link, the next write allocates an inode.
+        os.link(path, kept_path)
+    os.replace(spare_path, path)
+    sync_directory(path.parent)
+    # Only now may the old content be overwritten.
+    with suppress(OSError):
+        os.replace(kept_path, spare_path)
 
 
 def write_verifiable_files(files: Mapping[Path, bytes]) -> None:

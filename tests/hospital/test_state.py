@@ -25,6 +25,6 @@ def test_truncated_file_counts_as_an_empty_disk(tmp_path):
 
 
 def test_unknown_format_version_is_refused(tmp_path):
-    (tmp_path / STATE_FILE_NAME).write_bytes(msgspec.msgpack.encode({"format_version": 3, "state": []}))
-    with pytest.raises(PadsumError, match="format_version=3"):
+    (tmp_path / STATE_FILE_NAME).write_bytes(msgspec.msgpack.encode({"format_version": 2, "state": []}))
+    with pytest.raises(PadsumError, match="format_version=2"):
         read_state(tmp_path)

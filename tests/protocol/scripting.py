@@ -51,6 +51,9 @@ class Encoder(learning.Contributor):
 class Script:
     """While `is_delayed(hospital_id, item)` holds, that message stays in transit. A commit has no hospital ID."""
 
+    hospital_count, hub_count, policy, model_type = HOSPITAL_COUNT, HOSPITAL_COUNT, POLICY, TrainingModel
+    encoder_type, load_model = Encoder, staticmethod(load_model)
+
     def __init__(self, **settings):
         self.now = 0.0
         self.settings = RoundSettings(**{"interval_s": 0.0} | settings)
@@ -58,20 +61,22 @@ class Script:
         self.alter_message = lambda hospital_id, message: message
         # The hospitals from which bytes of an incomplete message arrive.
         self.sending_ids = set()
-        self.connected_ids = set(range(HOSPITAL_COUNT))
+        self.connected_ids = set(range(self.hospital_count))
         self.entries, self.events, self.masked_sums = [], [], {}
         # `updates` is by (round ID, hospital ID).
         self.updates, self.voided_round_ids = {}, Counter()
         self._generator, self._key_copies, self._in_transit = random.Random(1), {}, deque()
-        self._encoder = Encoder(self._generator, None, None)
-        signers = [Signer(bytes([key + 1]) * 32) for key in range(HOSPITAL_COUNT)]
+        self._encoder = self.encoder_type(self._generator, None, None)
+        signers = [Signer(b"%32d" % key) for key in range(self.hospital_count)]
         members = tuple(Member(key, f"hospital-{key}", signer.public_key) for key, signer in enumerate(signers))
-        roster = sign_roster(Roster("test", 1, members, (), HOSPITAL_COUNT), AUTHORITY)
+        roster = sign_roster(Roster("test", 1, members, (), self.hospital_count), AUTHORITY)
         self.hospitals = [
             Hospital(
-                HospitalIdentity(key, bytes([key]) * 16, signer, AUTHORITY.public_key, POLICY),
+                HospitalIdentity(
+                    key, b"%16d" % key, signer, AUTHORITY.public_key, self.policy, has_higher_peers=key < self.hub_count
+                ),
                 roster,
-                Versions(effects.DurableState(), load_model),
+                Versions(effects.DurableState(), self.load_model),
                 Updates(self._encoder, max_staleness_s=600.0),
                 lambda: self.now,
             )
@@ -79,15 +84,15 @@ class Script:
         ]
         self.state, self.term, self.leader = log.LogState(), 0, None
         self._append_entry(log.RosterChanged(roster))
-        self._append_entry(log.JobChanged("running", TrainingModel().digest, is_new_job=True))
+        self._append_entry(log.JobChanged("running", self.model_type().digest, is_new_job=True))
         self.replace_leader()
 
     def replace_leader(self):
         """Start the next term. Everything in transit is lost."""
-        history = self.leader.history if self.leader else ModelHistory(TrainingModel())
+        history = self.leader.history if self.leader else ModelHistory(self.model_type())
         self.term += 1
         self._in_transit.clear()
-        self.leader = Leader(self.term, self.state, history, self.masked_sums, POLICY, self.settings, self.now)
+        self.leader = Leader(self.term, self.state, history, self.masked_sums, self.policy, self.settings, self.now)
         for hospital_id in sorted(self.connected_ids):
             self.connect_hospital(hospital_id)
 
@@ -119,6 +124,9 @@ class Script:
     def get_bodies(self, body_type):
         return {entry.body.round_id: entry.body for entry in self.entries if isinstance(entry.body, body_type)}
 
+    def read_stock(self, hospital_id, peer_ids):
+        return LinkStock([1e8] * len(peer_ids), [1e7] * len(peer_ids))
+
     def get_in_transit(self, hospital_id, message_type):
         return [item for key, item in self._in_transit if key == hospital_id and isinstance(item, message_type)]
 
@@ -147,7 +155,7 @@ class Script:
                 self._in_transit.append((hospital_id, item))
             else:
                 self._deliver_item(hospital_id, item)
-        for hospital_id in range(HOSPITAL_COUNT):
+        for hospital_id in range(self.hospital_count):
             self._poll_hospital(hospital_id)
         self.leader.handle_traffic({}, self.sending_ids, self.now)
         for effect in self.leader.poll(self.now):
@@ -197,7 +205,7 @@ class Script:
                 case effects.Compute(model):
                     hospital.handle_contribution(self._encoder.compute(model))
                 case effects.ReportStock(peer_ids=peer_ids):
-                    hospital.handle_stock(effect, LinkStock([1e8] * len(peer_ids), [1e7] * len(peer_ids)))
+                    hospital.handle_stock(effect, self.read_stock(hospital_id, peer_ids))
                 case effects.DrawPads(peer_ids=peer_ids, size_bytes=size_bytes):
                     key_ids = {peer_id: self._generator.randbytes(16) for peer_id in peer_ids}
                     self._key_copies |= {key_id: self._generator.randbytes(size_bytes) for key_id in key_ids.values()}
@@ -209,5 +217,6 @@ class Script:
 
     def _deliver_pads(self, hospital_id, request, key_ids):
         expires_at = self.now + 900
-        pads = {key: Pad(key_id, bytearray(self._key_copies[key_id]), expires_at) for key, key_id in key_ids.items()}
+        read_copy = self._key_copies.pop if isinstance(request, effects.FetchPads) else self._key_copies.get
+        pads = {key: Pad(key_id, bytearray(read_copy(key_id)), expires_at) for key, key_id in key_ids.items()}
         self.hospitals[hospital_id].handle_pads(request, pads)

@@ -9,10 +9,11 @@ import msgspec
 from padsum.config.nodes import ROSTER_FILE_NAME
 from padsum.errors import check_format_version
 from padsum.protocol.hospital.effects import DurableState
+from padsum.protocol.log import Entry
 from padsum.protocol.roster import SignedRoster
 from padsum.storage import write_durably
 
-STATE_FORMAT_VERSION = 2  # Version 1 has no bitmaps of IDs.
+STATE_FORMAT_VERSION = 1
 STATE_FILE_NAME = "version.msgpack"
 
 FileWriter = Callable[[Path, bytes], None]
@@ -23,6 +24,8 @@ logger = logging.getLogger(__name__)
 class _StateFile(msgspec.Struct):
     format_version: int
     state: msgspec.Raw
+    # Outside `state`, so that release 0.2, which cannot decode this entry, still finds the version after a downgrade.
+    witness: msgspec.Raw = msgspec.Raw(b"\xc0")
 
 
 def read_state(data_directory: Path) -> DurableState:
@@ -30,9 +33,9 @@ def read_state(data_directory: Path) -> DurableState:
     path = data_directory / STATE_FILE_NAME
     try:
         file = msgspec.msgpack.decode(path.read_bytes(), type=_StateFile)
-        if file.format_version != 1:
-            check_format_version(path, file.format_version, STATE_FORMAT_VERSION)
-        return msgspec.msgpack.decode(file.state, type=DurableState)
+        check_format_version(path, file.format_version, STATE_FORMAT_VERSION)
+        state = msgspec.msgpack.decode(file.state, type=DurableState)
+        return DurableState(state.version, msgspec.msgpack.decode(file.witness, type=Entry | None) or state.witness)
     except FileNotFoundError:
         return DurableState()
     except (msgspec.DecodeError, ValueError) as error:
@@ -41,8 +44,8 @@ def read_state(data_directory: Path) -> DurableState:
 
 
 def write_state(data_directory: Path, state: DurableState, write_file: FileWriter = write_durably) -> None:
-    content = msgspec.msgpack.encode({"format_version": STATE_FORMAT_VERSION, "state": state})
-    write_file(data_directory / STATE_FILE_NAME, content)
+    content = {"format_version": STATE_FORMAT_VERSION, "state": DurableState(state.version), "witness": state.witness}
+    write_file(data_directory / STATE_FILE_NAME, msgspec.msgpack.encode(content))
 
 
 def write_roster(data_directory: Path, signed_roster: SignedRoster, write_file: FileWriter = write_durably) -> None:
