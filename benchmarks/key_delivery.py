@@ -22,6 +22,7 @@ from padsum.config.federation import Federation
 from padsum.config.keys import KeySupply, has_link
 from padsum.config.nodes import load_hospital_config, load_key_server_config
 from padsum.key_server.daemon import run_key_server
+from padsum.keys import endpoint, socket_endpoint
 from padsum.keys.client import KeyClient
 from padsum.launcher.daemon import configure_allocator, raise_open_file_limit
 from padsum.operations.ports import PortAllocator
@@ -118,6 +119,8 @@ def main() -> None:
     arguments = parser.parse_args()
     raise_open_file_limit()
     configure_allocator()
+    # One process takes minutes for the handshakes of 1,000 hospitals, during which the first ones would time out.
+    endpoint.KEEPALIVE_TIMEOUT_S = socket_endpoint.KEEPALIVE_TIMEOUT_S = 3600.0  # type: ignore[attr-defined]
     supply = KeySupply(rate_bytes_per_s=1e6, initial_age_s=100, hub_count=arguments.hubs, shard_by=arguments.shard_by)
     federation = Federation(hospital_count=arguments.hospitals, key_server_count=arguments.key_servers, key=supply)
     with tempfile.TemporaryDirectory() as temporary_directory, PortAllocator() as allocator:
