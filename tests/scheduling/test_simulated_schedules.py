@@ -1,5 +1,6 @@
 """Whole schedules in simulated time. The simulation raises if a round takes key that a link does not hold."""
 
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
@@ -10,7 +11,7 @@ from padsum.masking.policy import create_policy
 from padsum.masking.task import Task
 from padsum.scheduling.decisions import WaitCause
 from padsum.scheduling.settings import RoundSettings
-from padsum.scheduling.simulation import Dropouts, Environment, Simulation
+from padsum.scheduling.simulation import Dropouts, Environment, Outages, Simulation
 
 FIVE_DROPOUTS = (Dropouts(5),)
 
@@ -285,3 +286,15 @@ def test_faster_regions_or_sites_do_not_slow_a_uniform_network(region_count, sit
     )
 
     assert after >= 0.96 * before
+
+
+def test_pool_per_direction_costs_little_on_uneven_links_with_outages():
+    environment = Environment(create_rates(sigma=0.6, dead_count=78), outages=Outages(0.09, 8), min_step_s=0.26)
+    shared, split = (simulate(replace(environment, has_split_pools=is_split), 120) for is_split in (False, True))
+    assert get_updates_per_hour(split) > 0.92 * get_updates_per_hour(shared)
+    assert count_inclusions(split).min() > 0.5 * len(split.rounds)
+
+
+def test_graph_scheme_draws_only_what_the_sending_direction_holds():
+    simulation = simulate(Environment(create_rates(12), has_split_pools=True), 200, scheme="graph")
+    assert len(simulation.rounds) >= 4

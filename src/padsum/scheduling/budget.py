@@ -90,7 +90,7 @@ def compute_budget(
         """Return the seconds of each link's key that the first `round_count` rounds have used."""
         simulation.run_until(lambda _: len(simulation.rounds) >= round_count or simulation.now > MAX_SIMULATED_PERIODS)
         unused_s = np.full_like(rates, initial_age_s + simulation.now)
-        np.divide(simulation.stock_bytes, environment.rates, out=unused_s, where=rates > 0)
+        np.divide(simulation.pool_bytes, environment.rates, out=unused_s, where=rates > 0)
         return (initial_age_s + simulation.now - unused_s) * time_scale
 
     warm_up_s = run_rounds(SAMPLE_COUNT if is_striped else 0)

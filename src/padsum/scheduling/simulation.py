@@ -33,6 +33,14 @@ class Dropouts:
 
 
 @dataclass(frozen=True)
+class Outages:
+    """Hospitals fail by the clock, one at a time and evenly spaced, so that each is down for `time_fraction`."""
+
+    time_fraction: float
+    duration_s: float
+
+
+@dataclass(frozen=True)
 class Environment:
     """`rates` is the symmetric matrix of key bytes per second, with a zero diagonal."""
 
@@ -43,6 +51,9 @@ class Environment:
     round_s: float = 0.3
     report_interval_s: float = 0.25
     dropouts: tuple[Dropouts, ...] = ()
+    outages: Outages | None = None
+    # A pool per direction at half of the link's rate, as standard devices may have.
+    has_split_pools: bool = False
     hub_count: int | None = None
     min_step_s: float = 0.01  # multiplied by the seconds since the last round, if that is more than one
 
@@ -77,8 +88,13 @@ class Simulation:
         self._generator = np.random.default_rng(self.seed)
         self._failure_ranks = self._generator.permutation(count) + 1.0
         self._usable_lifetime_s = max(self.environment.lifetime_s - self.settings.stock_lifetime_s, 0)
-        self._capacities = self.rates * self._usable_lifetime_s
-        self.stock_bytes = self.rates * min(self.environment.initial_age_s, self._usable_lifetime_s)
+        # The pool from each row's hospital to each column's. Both directions of a shared pool hold the same value.
+        self._pool_fraction = 0.5 if self.environment.has_split_pools else 1.0
+        self._capacities = self._pool_fraction * self.rates * self._usable_lifetime_s
+        self.pool_bytes = np.minimum(
+            self._pool_fraction * self.rates * self.environment.initial_age_s, self._capacities
+        )
+        self._outage_at = 0.0 if self.environment.outages else np.inf
         self.live_at = np.zeros(count)
         self._training_s = np.broadcast_to(self.environment.training_s, count)
         self._ready_at = np.zeros(count)
@@ -86,6 +102,7 @@ class Simulation:
 
     def run_until(self, is_done: Callable[["Simulation"], bool]) -> None:
         while not is_done(self):
+            self._start_outages(self.now)
             is_live = self.live_at <= self.now
             self._report_stock(is_live)
             self._update_states()
@@ -110,20 +127,34 @@ class Simulation:
 
     def _advance_time(self, duration_s: float) -> None:
         self.now += duration_s
-        self.stock_bytes = np.minimum(self.stock_bytes + self.rates * duration_s, self._capacities)
+        generated_bytes = self.rates * (self._pool_fraction * duration_s)
+        self.pool_bytes = np.minimum(self.pool_bytes + generated_bytes, self._capacities)
+
+    def _start_outages(self, until: float) -> list[int]:
+        """Return the hospitals whose outage starts by `until`."""
+        hospital_ids = []
+        while (outages := self.environment.outages) and self._outage_at <= until:
+            hospital_ids.append(int(self._generator.choice(np.flatnonzero(self.live_at <= self._outage_at))))
+            self.live_at[hospital_ids[-1]] = self._outage_at + outages.duration_s
+            self._outage_at += outages.duration_s / (outages.time_fraction * len(self.live_at))
+        return hospital_ids
 
     def _report_stock(self, is_live: Mask) -> None:
         is_due = self.now >= self._reported_at + self.environment.report_interval_s
         for hospital_id in np.flatnonzero(is_live & (is_due | (self.live_at > self._reported_at))).tolist():
             is_hub = hospital_id < (self.environment.hub_count or len(is_live))
             peers = np.arange(hospital_id + 1, len(is_live) * is_hub)
-            stock = LinkStock(self.stock_bytes[hospital_id, peers], self.rates[hospital_id, peers])
+            stock = LinkStock(self.pool_bytes[hospital_id, peers], self.rates[hospital_id, peers])
+            if self.environment.has_split_pools:
+                total_bytes = stock.stock_bytes + self.pool_bytes[peers, hospital_id]
+                stock = stock._replace(stock_bytes=total_bytes, outgoing_bytes=stock.stock_bytes)
             self.scheduler.observe_stock(hospital_id, peers, stock, self.now, len(self.rounds))
         if is_due:
             self._reported_at = self.now
 
     def _draw_failure_phases(self, layout: Layout) -> dict[int, int]:
-        phases: dict[int, int] = {}
+        failing_ids = layout.member_ids.intersection(self._start_outages(self.now + self.environment.round_s))
+        phases = {hospital_id: int(self._generator.choice(PHASES)) for hospital_id in sorted(failing_ids)}
         for dropouts in self.environment.dropouts:
             candidates = np.array(sorted(layout.member_ids - phases.keys()))
             weights = self._failure_ranks[candidates] ** -dropouts.zipf_exponent
@@ -141,11 +172,11 @@ class Simulation:
         self.scheduler.reserve_round(round_id, layout, pad_bytes, self.now)
         pad_sizes = np.zeros_like(self.rates)
         pad_sizes[list_pads(layout)] = pad_bytes
-        if (pad_sizes + pad_sizes.T > self.stock_bytes).any():
+        if (self._get_debits(pad_sizes) > self.pool_bytes).any():
             raise RuntimeError(f"the round at now={self.now} needs more key than a link holds")
         phases = self._draw_failure_phases(layout)
         pad_sizes[[hospital_id for hospital_id, phase in phases.items() if phase == BEFORE_KEY_FETCH]] = 0
-        self.stock_bytes -= pad_sizes + pad_sizes.T
+        self.pool_bytes -= self._get_debits(pad_sizes)
 
         listed_ids = tuple(i for i in layout.contributor_ids if phases.get(i, DURING_UNMASK) >= AFTER_UPLOAD)
         if layout.scheme == "graph":
@@ -160,6 +191,9 @@ class Simulation:
         self._ready_at[contributors] = np.maximum(self.live_at, self.now)[contributors] + self._training_s[contributors]
         self._reported_at = -np.inf
         self.scheduler.finish_round(round_id, RoundResult(saved, listed_ids, failed_holder_ids), self.now)
+
+    def _get_debits(self, pad_sizes: Floats) -> Floats:
+        return pad_sizes if self.environment.has_split_pools else pad_sizes + pad_sizes.T
 
     def _can_unmask(self, layout: Layout, listed_ids: tuple[int, ...], failed_holder_ids: tuple[int, ...]) -> bool:
         threshold = self.policy.collusion_threshold
