@@ -114,7 +114,7 @@ def run_narrow_round(scheme, total):
 @pytest.mark.parametrize("scheme_name", ["striped", "graph"])
 @pytest.mark.parametrize(
     ("length", "prime", "wrap_capacity"),
-    [(9, 17, 8), (4096, 17, 1), (4097, 251, 64), (20_001, 509, 20), (20_001, 521, 3), (300_001, 71, 16)],
+    [(9, 17, 8), (4095, 17, 1), (4096, 17, 1), (4097, 251, 64), (20_001, 509, 20), (20_001, 521, 3), (300_001, 71, 16)],
 )
 def test_narrow_sum_is_exact_up_to_the_wrap_capacity_and_refused_beyond(scheme_name, length, prime, wrap_capacity):
     rng, scheme = np.random.default_rng(length), create_narrow_scheme(scheme_name, length, prime, wrap_capacity)

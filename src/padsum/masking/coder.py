@@ -104,9 +104,8 @@ class RoundCoder:
     def verify_upload(self, sender_id: int, skipped_ids: Collection[int], pad_tags: bytes, upload: Segmented) -> None:
         """Raise TagError unless the upload's tags are those of stripes with zero tags under pads with `pad_tags`."""
         for index, (field, tags) in enumerate(zip(self._fields, self._decode_tags(pad_tags), strict=True)):
-            stripe_tags = np.zeros((self.scheme.stripe_count, tags.shape[1]), field.dtype)
-            expected_tags, _ = self.scheme.mask_stripes(field, sender_id, stripe_tags, tags, skipped_ids)
-            if not np.array_equal(self.compute_segment_tags(index, upload[index]), expected_tags):
+            upload_tags = self.compute_segment_tags(index, upload[index])
+            if not self.scheme.are_upload_tags_valid(field, sender_id, skipped_ids, tags, upload_tags):
                 raise TagError("the symbols do not match the tags of the pads")
 
     def compute_response(

@@ -67,8 +67,10 @@ class Field:
         if values.dtype.kind not in "iu":
             raise FieldError(f"dtype={values.dtype} is not an integer type")
         flat, symbols = values.reshape(-1), np.empty(values.size, self.dtype)
+        # The narrowest type that holds the prime is the fastest. An overflow in `reduce` wraps around and cancels.
+        block_type = np.promote_types(values.dtype, np.min_scalar_type(-self.prime))
         for start in range(0, values.size, BLOCK_ELEMENTS):
-            block = flat[start : start + BLOCK_ELEMENTS].astype(np.promote_types(values.dtype, np.int32), copy=False)
+            block = flat[start : start + BLOCK_ELEMENTS].astype(block_type, copy=False)
             symbols[start : start + BLOCK_ELEMENTS] = self.reduce(block)
         return symbols.reshape(values.shape)
 
@@ -105,6 +107,10 @@ class Field:
                 product += addend
             addend = self.reduce_floats(product)
         return product
+
+    def is_product_exact(self, term_count: int) -> bool:
+        """Return whether `float_dtype` holds a sum of `term_count` products of magnitudes up to the prime."""
+        return term_count * self.prime**2 <= _EXACT_FLOAT_LIMITS[np.dtype(self.float_dtype).itemsize]
 
     def get_encoded_size(self, symbol_count: int) -> int:
         """Return the length in bytes of `encode`'s result."""

@@ -111,6 +111,11 @@ class GraphScheme:
             response += pad
         return field.reduce(response)
 
+    def are_upload_tags_valid(
+        self, field: Field, sender_id: int, skipped_ids: Collection[int], pad_tags: Symbols, upload_tags: Symbols
+    ) -> bool:
+        return len(upload_tags) == 0
+
     def compute_response_tags(self, field: Field, skips_by_participant: Skips, pad_tags: Symbols) -> Symbols:
         totals = np.zeros((len(self.holder_ids), pad_tags.shape[1]), np.int64)
         edges = (

@@ -2,6 +2,7 @@
 
 import hashlib
 import math
+from itertools import product
 
 import numpy as np
 
@@ -36,16 +37,19 @@ class LinearHash:
     def hash_rows(self, rows: IntegerVector) -> Symbols:
         """Return the hash of each row of a matrix."""
         field, width, output_length = self._field, self._width, self._row_weights.shape[1]
-        hashes = np.zeros((len(rows), output_length), np.int64)
-        step = min(
-            max(1, _BLOCK_BYTES // (self._column_weights.itemsize * width * max(len(rows), 1))), len(self._row_weights)
-        )
-        buffer = np.empty(len(rows) * step * width, field.float_dtype)
-        for start in range(0, len(self._row_weights), step):
-            weights, values = self._row_weights[start : start + step], rows[:, start * width : (start + step) * width]
-            block = buffer[: len(rows) * len(weights) * width].reshape(len(rows), len(weights) * width)
+        height, weights = len(self._row_weights), self._column_weights
+        is_exact = field.is_product_exact(width)
+        line_count = max(1, _BLOCK_BYTES // (weights.itemsize * width))
+        # A block is some whole rows, or some lines of one row's matrix.
+        row_step, line_step = max(1, min(line_count // height, len(rows))), min(line_count, height)
+        buffer = np.empty((row_step, line_step * width), field.float_dtype)
+        products = np.empty((len(rows), height, output_length), field.float_dtype)
+        for first_row, first_line in product(range(0, len(rows), row_step), range(0, height, line_step)):
+            target = products[first_row : first_row + row_step, first_line : first_line + line_step]
+            values = rows[first_row : first_row + row_step, first_line * width : (first_line + line_step) * width]
+            block = buffer[: len(target), : target.shape[1] * width]
             block[:, : values.shape[1]], block[:, values.shape[1] :] = values, 0
-            products = field.multiply_matrices(block.reshape(-1, width), self._column_weights).astype(np.int64)
-            hashes += np.einsum("rhk,hk->rk", products.reshape(len(rows), *weights.shape), weights)
+            lines = block.reshape(-1, width)
+            target[:] = (lines @ weights if is_exact else field.multiply_matrices(lines, weights)).reshape(target.shape)
         buffer.fill(0)
-        return field.reduce(hashes)
+        return field.reduce(np.einsum("rhk,hk->rk", field.reduce_floats(products).astype(np.int64), self._row_weights))

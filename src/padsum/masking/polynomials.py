@@ -50,6 +50,15 @@ def build_lagrange_matrix(field: Field, source_points: Sequence[int], target_poi
     return field.reduce_floats(matrix)
 
 
+def build_lagrange_rows(field: Field, source_points: Symbols, target_points: Symbols) -> Floats:
+    """Return in row i the weights from the values at the row `source_points[i]` to the value at `target_points[i]`."""
+    sources = source_points.T[:, :, None]
+    differences = source_points - sources
+    numerators = np.where(differences == 0, 1, target_points[:, None] - sources)
+    factors = field.reduce_floats(numerators * _invert_differences(field, differences))
+    return _multiply_rows(factors, field).reshape(source_points.shape)
+
+
 def build_power_matrix(field: Field, points: Sequence[int], power_count: int) -> Floats:
     """Return the matrix whose entry (k, j) is points[j] ** k, by doubling the number of rows in each step."""
     powers = np.ones((1, len(points)))

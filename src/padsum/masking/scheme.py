@@ -67,6 +67,11 @@ class Scheme(Protocol):
         `pad_sum` adds the pads of `get_sender_ids`. `retained` is required if the holder is listed, and else ignored.
         """
 
+    def are_upload_tags_valid(
+        self, field: Field, sender_id: int, skipped_ids: Collection[int], pad_tags: Symbols, upload_tags: Symbols
+    ) -> bool:
+        """Return whether `mask_stripes` makes `upload_tags` from stripes of zeros and the pads `pad_tags`."""
+
     def compute_response_tags(self, field: Field, skips_by_participant: Skips, pad_tags: Symbols) -> Symbols:
         """Return every holder's response if all stripes are zero. `pad_tags` stacks the participants' pads."""
 

@@ -16,7 +16,12 @@ from numpy.typing import NDArray
 from padsum.masking import selection
 from padsum.masking.errors import SchemeError
 from padsum.masking.field import BLOCK_ELEMENTS, Field, Floats, Symbols
-from padsum.masking.polynomials import build_coefficient_matrix, build_lagrange_matrix, build_power_matrix
+from padsum.masking.polynomials import (
+    build_coefficient_matrix,
+    build_lagrange_matrix,
+    build_lagrange_rows,
+    build_power_matrix,
+)
 from padsum.masking.scheme import MAX_PARTICIPANT_COUNT, Groups, Skips, check_layout, check_shape
 from padsum.masking.segments import VectorFormat
 from padsum.masking.spanning import SpanningRule
@@ -37,7 +42,20 @@ def _build_stripe_powers(field: Field, holder_count: int, lowest_power: int, str
     return build_power_matrix(field, range(holder_count), lowest_power + stripe_count)[lowest_power:].T
 
 
-@lru_cache(maxsize=512)
+@lru_cache(maxsize=256)
+def _build_parity_checks(field: Field, holder_count: int, term_count: int, omitted_point: int) -> Floats:
+    """Return the matrix that is zero on the values of polynomials with `term_count` terms. Row j checks the point j.
+
+    It predicts each value from the first `term_count` others than `omitted_point`, which is at most `term_count`.
+    """
+    anchors = [point for point in range(term_count + 1) if point != omitted_point]
+    targets = [omitted_point, *range(term_count + 1, holder_count)]
+    matrix = np.zeros((holder_count, holder_count), field.float_dtype)
+    matrix[np.ix_(targets, anchors)], matrix[targets, targets] = build_lagrange_matrix(field, anchors, targets), -1
+    return matrix
+
+
+@lru_cache(maxsize=64)
 def _build_encoder(field: Field, points: _SenderPoints, stripe_count: int) -> Floats:
     """Return the matrix from the stripes and the implicit recipients' pads to the uploaded shares and the own share."""
     anchors, targets = [*points.implicit, *points.skipped], [*points.uploaded, *points.own]
@@ -150,16 +168,34 @@ class StripedScheme:
         check_shape("retained", retained, (1, len(pad_sum)))
         return field.reduce(retained[0] - pad_sum)
 
+    def are_upload_tags_valid(
+        self, field: Field, sender_id: int, skipped_ids: Collection[int], pad_tags: Symbols, upload_tags: Symbols
+    ) -> bool:
+        """Without stripes, the shares lie on a polynomial of T + S terms. That check does not depend on the skips."""
+        points, holder_count = self._assign_points(sender_id, skipped_ids), len(self.holder_ids)
+        term_count = self.collusion_threshold + self.skip_limit
+        recipient_shares = np.negative(pad_tags, dtype=field.float_dtype)
+        recipient_shares[len(points.implicit) :] += upload_tags
+        shares = np.zeros((holder_count, pad_tags.shape[1]), field.float_dtype)
+        shares[list(points.implicit + points.uploaded)] = recipient_shares
+        checks = _build_parity_checks(field, holder_count, term_count, min((*points.own, term_count)))
+        residuals = field.multiply_matrices(checks, shares)
+        residuals[list(points.own)] = 0
+        return not residuals.any()
+
     def compute_response_tags(self, field: Field, skips_by_participant: Skips, pad_tags: Symbols) -> Symbols:
-        totals, remaining = np.zeros((len(self.holder_ids), pad_tags.shape[1]), np.int64), pad_tags.astype(np.int64)
-        for sender_id, skipped_ids in skips_by_participant.items():
-            points = self._assign_points(sender_id, skipped_ids)
-            recipients = np.array(points.implicit + points.uploaded)
-            tags, remaining = remaining[: len(recipients)], remaining[len(recipients) :]
-            totals[recipients] -= tags
-            if points.own:
-                weights = _build_encoder(field, points, self.stripe_count)[-1, self.stripe_count :]
-                totals[points.own] += weights.astype(np.int64) @ tags[: len(weights)]
+        has_pad = self.build_pad_matrix(skips_by_participant)
+        tags = np.zeros((*has_pad.shape, pad_tags.shape[1]), pad_tags.dtype)
+        tags[has_pad] = pad_tags
+        totals = -tags.sum(axis=0, dtype=np.int64)
+        # A listed holder adds its own share, which follows from its implicit and skipped points.
+        rows = [row for row, sender_id in enumerate(skips_by_participant) if sender_id in self._points]
+        if rows:
+            points = [self._assign_points(*item) for item in skips_by_participant.items() if item[0] in self._points]
+            anchors = np.array([item.implicit + item.skipped for item in points])
+            own_points = np.array([item.own[0] for item in points])
+            weights = build_lagrange_rows(field, anchors, own_points).astype(np.int64)
+            totals[own_points] -= np.einsum("ra,rak->rk", weights, tags[np.array(rows)[:, None], anchors])
         return field.reduce(totals)
 
     def can_unmask(self, participant_ids: Collection[int], responder_ids: Collection[int]) -> bool:
@@ -212,7 +248,7 @@ class StripedScheme:
         self._check_skips(sender_id, skipped_ids)
         skipped = tuple(self._points[holder_id] for holder_id in skipped_ids)
         own = (self._points[sender_id],) if sender_id in self._points else ()
-        recipients = list(range(len(self.holder_ids)))
+        recipients = list(self._points.values())
         for point in sorted(skipped + own, reverse=True):
             del recipients[point]
         implicit_count = self.collusion_threshold + self.skip_limit - len(skipped)

@@ -1,8 +1,9 @@
 """Reed-Solomon syndromes, which restore the few values of a sum that wrap around a narrow field.
 
 Value i is in block i % block_count, so neighboring large values fall into different blocks. Syndrome k of a block is
-the sum of value * (row + 1) ** k in CHECK_FIELD. Syndromes add, and 2 * wrap_capacity of them determine up to
-wrap_capacity wrong values of any size.
+the sum of value * LOCATOR_BASE ** (row * k) in CHECK_FIELD. Syndromes add, and 2 * wrap_capacity of them determine up
+to wrap_capacity wrong values of any size. They are the first terms of a Fourier transform, so one Cooley-Tukey step
+saves three quarters of the products.
 """
 
 from functools import lru_cache
@@ -15,9 +16,13 @@ from padsum.masking.field import Floats, Symbols, find_next_prime
 from padsum.masking.polynomials import build_power_matrix
 from padsum.masking.task import IntegerVector
 
-MAX_BLOCK_LENGTH = 4096
+MAX_BLOCK_LENGTH = 4095
+# Its multiplicative order is MAX_BLOCK_LENGTH, since 17 generates the 16 * 4095 units of CHECK_FIELD.
+LOCATOR_BASE = pow(17, 16, CHECK_FIELD.prime)
 MAX_WRAP_CAPACITY = 64
 _BLOCKS_PER_BATCH = 64
+_RADIX = 9
+_STRIDE = MAX_BLOCK_LENGTH // _RADIX
 
 
 def count_blocks(length: int) -> int:
@@ -25,27 +30,55 @@ def count_blocks(length: int) -> int:
     return 1 if length <= MAX_BLOCK_LENGTH else find_next_prime(-(-length // MAX_BLOCK_LENGTH))
 
 
+@lru_cache(maxsize=1)
+def _build_locators() -> Floats:
+    return build_power_matrix(CHECK_FIELD, [LOCATOR_BASE], MAX_BLOCK_LENGTH)[:, 0]
+
+
+def _raise_base(left: NDArray[np.intp], right: NDArray[np.intp]) -> Floats:
+    """Return LOCATOR_BASE to the power of each product of an element of `left` and one of `right`."""
+    powers: Floats = _build_locators()[np.multiply.outer(left, right) % MAX_BLOCK_LENGTH]
+    return powers
+
+
 @lru_cache(maxsize=2)
 def _build_parity_matrix(length: int) -> Floats:
-    locators = range(1, -(-length // count_blocks(length)) + 1)
-    return build_power_matrix(CHECK_FIELD, locators, 2 * MAX_WRAP_CAPACITY)
+    return _raise_base(np.arange(MAX_WRAP_CAPACITY + 1), np.arange(-(-length // count_blocks(length))))
+
+
+@lru_cache(maxsize=1)
+def _build_stages() -> tuple[Floats, Floats]:
+    """With row = high * _STRIDE + low and k = j * _RADIX + c, return the factors by (c, high) and by (c, j, low)."""
+    digits, exponents = np.arange(_RADIX), np.arange(2 * MAX_WRAP_CAPACITY + -2 * MAX_WRAP_CAPACITY % _RADIX)
+    return _raise_base(digits, _STRIDE * digits), _raise_base(exponents.reshape(-1, _RADIX).T, np.arange(_STRIDE))
 
 
 def compute_syndromes(values: IntegerVector, wrap_capacity: int) -> Symbols:
     """Return a matrix of 2 * `wrap_capacity` rows, with one column per block."""
-    block_count = count_blocks(len(values))
-    syndromes = np.empty((2 * wrap_capacity, block_count), CHECK_FIELD.dtype)
+    block_count, count = count_blocks(len(values)), 2 * wrap_capacity
+    syndromes = np.empty((count, block_count), CHECK_FIELD.dtype)
     if not wrap_capacity:
         return syndromes
-    parity_matrix = _build_parity_matrix(len(values))[: len(syndromes)]
+    row_count = -(-len(values) // block_count)
+    high_count, low_count = -(-row_count // _STRIDE), min(row_count, _STRIDE)
+    first_stage, second_stage = _build_stages()
+    first_stage, second_stage = (
+        first_stage[:count, :high_count],
+        second_stage[:count, : -(-count // _RADIX), :low_count],
+    )
     full_rows = values[: len(values) - len(values) % block_count].reshape(-1, block_count)
     for start in range(0, block_count, _BLOCKS_PER_BATCH):
         columns = slice(start, min(start + _BLOCKS_PER_BATCH, block_count))
-        blocks = np.zeros((parity_matrix.shape[1], columns.stop - start))
-        blocks[: len(full_rows)] = full_rows[:, columns]
+        blocks = np.empty((high_count * low_count, columns.stop - start))
+        blocks[: len(full_rows)], blocks[len(full_rows) :] = full_rows[:, columns], 0
         last_row = values[full_rows.size :][columns]
-        blocks[-1, : len(last_row)] = last_row
-        syndromes[:, columns] = CHECK_FIELD.multiply_matrices(parity_matrix, blocks)
+        blocks[row_count - 1, : len(last_row)] = last_row
+        terms = first_stage @ blocks.reshape(high_count, -1)
+        # Both stages multiply a magnitude by less than 2 ** 44, so single bytes stay exact without a reduction.
+        if values.itemsize > 1:
+            CHECK_FIELD.reduce_floats(terms)
+        products = CHECK_FIELD.reduce_floats(second_stage @ terms.reshape(len(terms), low_count, -1))
+        syndromes[:, columns] = products.transpose(1, 0, 2).reshape(-1, blocks.shape[1])[:count]
     return syndromes
 
 
@@ -60,7 +93,7 @@ def correct_wraps(total: NDArray[np.int32], syndromes: Symbols, prime: int) -> N
     for start in range(0, len(wrapped_blocks), _BLOCKS_PER_BATCH):
         blocks = wrapped_blocks[start : start + _BLOCKS_PER_BATCH]
         locator, evaluator = _solve_key_equation(residuals[blocks])
-        # With the powers reversed, each polynomial is evaluated at 1 / (row + 1), up to a common factor.
+        # With the powers reversed, each polynomial is evaluated at the inverse locators, up to a common factor.
         powers = _build_parity_matrix(len(total))[: wrap_capacity + 1]
         is_root = CHECK_FIELD.multiply_matrices(locator[:, ::-1].astype(np.float64), powers) == 0
         batch_indexes, rows = np.divmod(np.flatnonzero(is_root), is_root.shape[1])
