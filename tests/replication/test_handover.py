@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+from unittest.mock import Mock
 
 import pytest
 
@@ -42,10 +43,12 @@ async def test_handover_waits_for_the_active_round_and_carries_the_memory(cluste
     request = asyncio.create_task(leader.handle_operator_request(HandOverLeadership(successor_id)))
     await wait_until_async(lambda: leadership.is_handing_over, "the handover began")
     assert (await cluster.save_rounds(2))[0] == leader_id
-    leadership.has_active_rounds, leader.memory.export_memory = False, lambda: b"the latest stock"
+    with leader.memory.attach_leader(Mock(export_memory=lambda _: b"the latest stock")):
+        leadership.has_active_rounds = False
+        assert await request == successor_id
 
-    assert await request == successor_id
-    assert cluster.replicas[successor_id].memory.get_memory()[0] == b"the latest stock"
+    with cluster.replicas[successor_id].memory.attach_leader(successor := Mock()):
+        assert successor.import_memory.call_args.args[0] == b"the latest stock"
     await cluster.assert_no_loss()
     assert cluster.saved_entries[-1].term == leadership.term + 1
 

@@ -136,7 +136,8 @@ class Coordinator:
             )
             self.hospitals.set_term(term)
             try:
-                await term.run()
+                with self.replica.memory.attach_leader(leader):
+                    await term.run()
             finally:
                 self.hospitals.set_term(None)
                 self._models.put_history(leader.history, leader.state.version.entry_index)

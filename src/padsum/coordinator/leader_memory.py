@@ -5,9 +5,12 @@ It only affects scheduling. A successor that lacks it learns the same from the h
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+import logging
+from collections.abc import Iterator
 
 from padsum.clock import get_monotonic_time
+from padsum.errors import PadsumError
+from padsum.protocol.leader.machine import Leader
 from padsum.replication.messages import Request
 from padsum.replication.peers import PeerSet
 
@@ -16,31 +19,42 @@ MIN_INTERVAL_S = 2.0
 MAX_BYTES_PER_S = 20_000
 SEND_TIMEOUT_S = 1.0
 
+logger = logging.getLogger(__name__)
+
 
 class ShareMemory(Request, frozen=True):
     data: bytes
 
 
 class LeaderMemory:
-    """`export_memory` is set while this coordinator leads."""
-
     def __init__(self, peers: PeerSet) -> None:
-        self.export_memory: Callable[[], bytes] | None = None
+        self._leader: Leader | None = None
         self._peers = peers
         self._latest: tuple[bytes, float] | None = None
 
-    def get_memory(self) -> tuple[bytes, float] | None:
-        """Return the latest leader's memory and its age in seconds."""
-        return self._latest and (self._latest[0], get_monotonic_time() - self._latest[1])
+    @contextlib.contextmanager
+    def attach_leader(self, leader: Leader) -> Iterator[None]:
+        """Give `leader` the memory of its predecessor, and share its own until the block ends."""
+        if self._latest is not None:
+            (data, received_at), now = self._latest, get_monotonic_time()
+            try:
+                leader.import_memory(data, now - received_at, now)
+            except PadsumError as error:
+                logger.warning("the previous leader's memory is ignored: %s", error)
+        self._leader = leader
+        try:
+            yield
+        finally:
+            self._leader = None
 
     async def store_memory(self, request: ShareMemory) -> None:
         self._latest = request.data, get_monotonic_time()
 
     async def send_memory(self, *replica_ids: int) -> int:
         """Return the size of the memory, once those replicas have it or after SEND_TIMEOUT_S."""
-        if self.export_memory is None:
+        if self._leader is None:
             return 0
-        await self.store_memory(request := ShareMemory(self.export_memory()))
+        await self.store_memory(request := ShareMemory(self._leader.export_memory(get_monotonic_time())))
         calls = [self._peers.by_id[key].call(request, type(None)) for key in replica_ids]
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(SEND_TIMEOUT_S):

@@ -81,11 +81,10 @@ class FaultTracker:
     def __init__(self) -> None:
         self.degradation = Degradation.NONE
         self.fault: Fault | None = None
-        self._healthy_at = get_monotonic_time()
+        self._degraded_s = 0.0
 
-    def compare_replicas(self, own: Health, others: Sequence[Health], min_client_count: int) -> None:
+    def compare_replicas(self, own: Health, others: Sequence[Health], min_client_count: int, tick_s: float) -> None:
+        """Ticks are counted instead of seconds, so that a pause of this process shows no fault."""
         self.degradation, fault = find_fault(own, others, min_client_count)
-        if fault is None:
-            self._healthy_at = get_monotonic_time()
-        has_lasted = own.is_link_slow or get_monotonic_time() - self._healthy_at >= FAULT_DISPLAY_DELAY_S
-        self.fault = fault if has_lasted else None
+        self._degraded_s = 0.0 if fault is None else self._degraded_s + tick_s
+        self.fault = fault if own.is_link_slow or self._degraded_s >= FAULT_DISPLAY_DELAY_S else None

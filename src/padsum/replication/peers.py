@@ -1,6 +1,7 @@
 """Connections to the other replicas, and failure detection from the heartbeats that all replicas exchange."""
 
 import asyncio
+import contextlib
 import logging
 from collections import deque
 from collections.abc import Callable, Iterable
@@ -11,7 +12,7 @@ from padsum.config.nodes import CoordinatorConfig
 from padsum.errors import PadsumError
 from padsum.replication.environment import Environment
 from padsum.replication.errors import ReplicationError
-from padsum.replication.messages import Health, Heartbeat, Report
+from padsum.replication.messages import ExchangeFiller, Health, Heartbeat, Report
 from padsum.replication.transfer import fetch_blob
 from padsum.tasks import Notifier
 from padsum.transport.rpc import RpcClient, RpcUnavailableError
@@ -30,6 +31,7 @@ BLOB_BYTES_PER_TIMEOUT_S = 3e6
 HANDSHAKE_STALL_COUNT = 20
 # A transfer may take any time, as long as its peer sends a byte this often.
 TRANSFER_IDLE_TIMEOUT_S = 45.0
+TRANSFER_KEEPALIVE_INTERVAL_S = 2.0
 
 Reply = TypeVar("Reply")
 logger = logging.getLogger(__name__)
@@ -45,6 +47,10 @@ class Peer:
         self.probes = probes
         self.heard_at = get_monotonic_time()
         self.is_suspected = False
+        self.suspect_timeout_s = MIN_FAILURE_TIMEOUT_S
+        # (time, duration) of the recent heartbeats, and the last time at which the peer counted as failed.
+        self.round_trips: deque[tuple[float, float]] = deque()
+        self.failed_at = 0.0
         self.refusal_count = 0
         self.last_error: str | None = None
         self._timeouts: dict[asyncio.Timeout, None] = {}
@@ -86,12 +92,10 @@ class PeerSet:
         self.heartbeats: dict[int, Heartbeat] = {}
         self.stall_s = 0.0
         self.failure_timeout_s = MIN_FAILURE_TIMEOUT_S
-        self._suspect_timeout_s = MIN_FAILURE_TIMEOUT_S
         self._environment, self._blob_sizes, self._on_change = environment, blob_sizes, on_change
         self._broadcast_count = 0
         self._broadcast = Notifier()
         self._stalls: deque[tuple[float, float]] = deque()
-        self._round_trips: deque[tuple[float, float]] = deque()
         self._tick_at = get_monotonic_time()
         context = environment.create_client_context(config.credentials)
         for peer in config.peers:
@@ -101,8 +105,11 @@ class PeerSet:
 
     def get_live_peers(self) -> list[Peer]:
         peers = [peer for peer in self.by_id.values() if peer.replica_id in self.heartbeats and not peer.is_down]
-        timeouts_s = self.failure_timeout_s, self._suspect_timeout_s
-        return [peer for peer in peers if self.get_silence_s(peer) < timeouts_s[peer.is_suspected]]
+        return [
+            peer
+            for peer in peers
+            if self.get_silence_s(peer) < (peer.suspect_timeout_s if peer.is_suspected else self.failure_timeout_s)
+        ]
 
     def get_silence_s(self, peer: Peer) -> float:
         return self._get_listening_time() - peer.heard_at
@@ -154,14 +161,13 @@ class PeerSet:
         timeout_s = STALL_FACTOR * max([self.stall_s, *(heartbeat.stall_s for heartbeat in recent)])
         blob_time_s = max(self._blob_sizes) / BLOB_BYTES_PER_TIMEOUT_S
         self.failure_timeout_s = min(max(timeout_s, blob_time_s, MIN_FAILURE_TIMEOUT_S), MAX_FAILURE_TIMEOUT_S)
-        # On a lossy or congested link, retransmissions delay the heartbeats of both processes.
-        delay_s = STALL_FACTOR * _get_recent_maximum(self._round_trips, now)
-        self._suspect_timeout_s = min(
-            max(timeout_s, blob_time_s, delay_s, MIN_SUSPECT_TIMEOUT_S), self.failure_timeout_s
-        )
         live_peers = self.get_live_peers()
         for peer in self.by_id.values():
+            # On a lossy or congested link, retransmissions delay the heartbeats of both processes.
+            delay_s = max(timeout_s, blob_time_s, STALL_FACTOR * _get_recent_maximum(peer.round_trips, now))
+            peer.suspect_timeout_s = min(max(delay_s, MIN_SUSPECT_TIMEOUT_S), self.failure_timeout_s)
             if peer not in live_peers:
+                peer.failed_at = now
                 peer.abort_transfers()
         self._on_change()
 
@@ -170,6 +176,7 @@ class PeerSet:
             async with asyncio.TaskGroup() as tasks:
                 for peer in self.by_id.values():
                     tasks.create_task(self._exchange_heartbeats(peer, build_heartbeat))
+                    tasks.create_task(self._keep_transfer_connection(peer))
                 while True:
                     busy_time = self._environment.get_busy_time()
                     await asyncio.sleep(self._environment.tick_s)
@@ -183,6 +190,14 @@ class PeerSet:
         """Return the monotonic time, without a stall that `handle_tick` has not yet added to `heard_at`."""
         return min(get_monotonic_time(), self._tick_at + self._environment.tick_s)
 
+    async def _keep_transfer_connection(self, peer: Peer) -> None:
+        """Otherwise a new leader's first commit waits for a handshake, or for a connection that a firewall dropped."""
+        while True:
+            with contextlib.suppress(PadsumError):
+                if peer in self.get_live_peers():
+                    await peer.call(ExchangeFiller(b"", 0), bytes)
+            await asyncio.sleep(TRANSFER_KEEPALIVE_INTERVAL_S)
+
     async def _exchange_heartbeats(self, peer: Peer, build_heartbeat: Callable[[], Heartbeat]) -> None:
         while True:
             broadcast_count, started_at = self._broadcast_count, get_monotonic_time()
@@ -190,7 +205,8 @@ class PeerSet:
             timeout_s = min(max(self.failure_timeout_s, HANDSHAKE_STALL_COUNT * self.stall_s), MAX_FAILURE_TIMEOUT_S)
             try:
                 reply = await peer.control.call(build_heartbeat(), Heartbeat, timeout_s)
-                self._round_trips.append((now := get_monotonic_time(), now - started_at))
+                if started_at > peer.failed_at:
+                    peer.round_trips.append((now := get_monotonic_time(), now - started_at))
                 self.receive_heartbeat(peer.replica_id, reply)
             except RpcUnavailableError as error:
                 peer.last_error = str(error)

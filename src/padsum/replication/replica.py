@@ -190,7 +190,9 @@ class Replica(Driver[EntryT, StateT]):
         while True:
             await asyncio.sleep(tick_s)
             machine, previous_cause = self._machine, self.fault
-            self._faults.compare_replicas(self._measure_health(), self._peers.get_health(), self.min_client_count)
+            self._faults.compare_replicas(
+                self._measure_health(), self._peers.get_health(), self.min_client_count, tick_s
+            )
             if (fault := self._faults.fault) is not None and fault.cause != previous_cause:
                 logger.warning("this coordinator's %s is at fault: %s", fault.cause, fault.detail)
             leader = machine.find_leader(machine.view.reports) or machine.view.own
