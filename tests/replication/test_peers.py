@@ -6,6 +6,7 @@ from padsum.config.nodes import load_coordinator_config
 from padsum.operations.provision import provision_federation
 from padsum.replication import peers
 from padsum.replication.environment import Environment
+from padsum.replication.messages import Heartbeat, LocalState, ReplicaStatus, Report
 
 
 @pytest.mark.parametrize(
@@ -26,3 +27,27 @@ def test_load_and_large_blobs_raise_failure_timeout_and_pause_does_not(
 
     assert peer_set.failure_timeout_s == expected_timeout_s
     assert now + 8.0 - peer_set.by_id[1].heard_at == pytest.approx(Environment.tick_s)
+
+
+@pytest.mark.parametrize(
+    ("is_deposed", "round_trip_s", "is_live"), [(False, 0.01, True), (True, 0.01, False), (True, 0.5, True)]
+)
+def test_short_silence_is_a_failure_only_if_etcd_agrees_and_the_link_is_not_lossy(
+    tmp_path, monkeypatch, is_deposed, round_trip_s, is_live
+):
+    provision_federation(Federation(hospital_count=11), tmp_path)
+    now = 0.0
+    monkeypatch.setattr(peers, "get_monotonic_time", lambda: now)
+    peer_set = peers.PeerSet(load_coordinator_config(tmp_path / "coordinator-0"), Environment(), [0], lambda: None)
+    report = Report(replica_id=1, incarnation=("", 0), local=LocalState(etcd_member_id="1"))
+    heartbeat = Heartbeat(report, 0, 0.0, 0, ReplicaStatus(coordinator_id=1, state="leader"))
+    peer_set.receive_heartbeat(1, heartbeat)
+    peer_set.by_id[1].round_trips.append((now, round_trip_s))
+    peer_set.suspect_peer("1" if is_deposed else "2")
+
+    for _ in range(10):
+        peer_set.handle_tick(now := now + Environment.tick_s, 0.0)
+
+    assert bool(peer_set.get_reports()) == is_live
+    peer_set.receive_heartbeat(1, heartbeat)
+    assert peer_set.get_reports() and not peer_set.by_id[1].is_suspected
