@@ -2,7 +2,6 @@ import shutil
 
 import pytest
 
-from padsum.coordinator.maintenance_requests import PruneAggregates
 from padsum.replication import scrubber
 from tests.support.waiting import wait_until_async
 
@@ -49,8 +48,7 @@ async def test_prune_keeps_checkpoint_and_later_aggregates(cluster):
     await cluster.stop(follower_id)
     cluster.wipe_disk(follower_id)
 
-    request = PruneAggregates(entries[4].body.round_id)
-    assert await cluster.replicas[leader_id].handle_operator_request(request) == entries[2].body.round_id
+    assert await cluster.prune_aggregates(leader_id, entries[4].body.round_id) == entries[2].body.round_id
 
     pruned_paths = [
         cluster.get_blob_path(key, entry.body.aggregate_digest) for key in range(3) for entry in entries[:2]
@@ -84,7 +82,7 @@ async def test_prune_frees_space_at_replica_that_cannot_catch_up(cluster, monkey
     leader_id, *_ = await cluster.save_rounds(2, has_checkpoint=True)
     assert cluster.replicas[full_id].state.index < cluster.saved_entries[-1].index
 
-    await cluster.replicas[leader_id].handle_operator_request(PruneAggregates(cluster.saved_entries[-1].body.round_id))
+    await cluster.prune_aggregates(leader_id, cluster.saved_entries[-1].body.round_id)
 
     del cluster.saved_entries[:-1]
     await cluster.assert_no_loss()

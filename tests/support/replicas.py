@@ -10,8 +10,10 @@ from functools import partial
 from padsum import storage
 from padsum.config.federation import Federation
 from padsum.config.nodes import load_coordinator_config
-from padsum.coordinator.maintenance_requests import MaintenanceRequest
+from padsum.coordinator.archive import Archive
+from padsum.coordinator.maintenance_requests import MaintenanceRequest, PruneAggregates
 from padsum.coordinator.replica import RoundReplica
+from padsum.coordinator.retention import prune_aggregates
 from padsum.masking.layout import Layout
 from padsum.masking.policy import Policy
 from padsum.masking.task import Task
@@ -71,9 +73,14 @@ async def save_round(replica, leadership, size_bytes=2000, has_checkpoint=False)
 
 
 async def serve_replica(replica, config):
+    async def handle_request(request):
+        if isinstance(request, PruneAggregates):
+            return await prune_aggregates(replica, Archive(replica, config.data_directory), request.before_round_id)
+        return await replica.handle_operator_request(request)
+
     async def handle_connection(connection):
         if connection.peer.role == "operator":
-            await serve_requests(connection, MaintenanceRequest, replica.handle_operator_request)
+            await serve_requests(connection, MaintenanceRequest | PruneAggregates, handle_request)
         else:
             await replica.serve_peer(connection)
 
@@ -113,6 +120,12 @@ class ReplicaCluster:
             self.events[key] = EventList()
             self.replicas[key] = RoundReplica(self.configs[key], self.events[key], Environment(disk=disk))
             self._tasks[key] = asyncio.create_task(serve_replica(self.replicas[key], self.configs[key]))
+
+    async def prune_aggregates(self, leader_id, before_round_id):
+        replica = self.replicas[leader_id]
+        return await prune_aggregates(
+            replica, Archive(replica, self.configs[leader_id].data_directory), before_round_id
+        )
 
     async def stop(self, *replica_ids):
         """Stop the replicas without notice to their peers, and raise what any of them has raised."""

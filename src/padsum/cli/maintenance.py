@@ -62,7 +62,9 @@ def prune_aggregates(
 
     if not yes:
         typer.confirm(
-            f"Aggregates and models before round {before_round} will exist only in backups. Prune?", abort=True
+            f"Aggregates and models before round {before_round}, except each job's last, will exist only in backups. "
+            "Prune?",
+            abort=True,
         )
     oldest_round_id = call_coordinators(directory, lambda client: maintenance.prune_aggregates(client, before_round))
     if oldest_round_id:

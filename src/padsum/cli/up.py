@@ -12,7 +12,7 @@ def start_federation(directory: FederationArgument) -> None:
     import time
 
     from padsum.config.nodes import find_federation_directory
-    from padsum.dashboard.server import get_dashboard_url
+    from padsum.dashboard.server import format_dashboard_urls
     from padsum.launcher.cluster import LOG_DIRECTORY_NAME, LocalCluster, check_local_servers
     from padsum.launcher.supervisor import Supervisor, interrupt_on_termination
     from padsum.operations.transaction import complete_transaction
@@ -25,7 +25,7 @@ def start_federation(directory: FederationArgument) -> None:
         cluster.start()
         typer.echo(f"Started {len(cluster.nodes)} nodes. Logs: {directory / LOG_DIRECTORY_NAME}")
         typer.echo(f"Watch it with: padsum status {directory} --watch. Stop it with Ctrl-C.")
-        typer.echo(f"Dashboard: {get_dashboard_url(cluster.load_operator_config())}")
+        typer.echo(format_dashboard_urls(cluster.load_operator_config()))
         supervisor = Supervisor(cluster, typer.echo)
         while True:
             time.sleep(POLL_INTERVAL_S)

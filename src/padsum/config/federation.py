@@ -95,6 +95,7 @@ class Federation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     read_only_operators: tuple[Label, ...] = ()
     certificate_lifetime_days: Annotated[float, Meta(gt=0, le=3650)] = 365.0
     retention_days: RetentionDays | None = None
+    audit_retention_days: RetentionDays | None = None
     max_staleness_s: Duration = DEFAULT_MAX_STALENESS_S
     policy: PolicySpec = PolicySpec()
     rounds: RoundSettings = RoundSettings()

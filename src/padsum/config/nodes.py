@@ -77,6 +77,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     authority_public_key: Annotated[bytes, Meta(min_length=32, max_length=32)]
     data_directory: Path
     audit_directory: Path
+    audit_retention_days: RetentionDays | None = None
 
     @property
     def identity(self) -> Identity:

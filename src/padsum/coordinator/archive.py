@@ -52,6 +52,8 @@ class Archive:
         if job_number is not None and not 1 <= job_number <= len(jobs):
             raise PadsumError(f"job_number={job_number} is outside 1..{len(jobs)}")
         job = jobs[-1 if job_number is None else job_number - 1]
+        if job.archived_digest:
+            return StoredModel(job.last_round_id or 0, await self._log.read_blob(job.archived_digest))
         return StoredModel(job.last_round_id or 0, await self._rebuild_model(job.version_index, f"job {job.number}"))
 
     async def get_progress(self, job_number: int | None = None) -> JobProgress:

@@ -18,7 +18,7 @@ from padsum.errors import PadsumError
 from padsum.learning.model import GlobalModel, load_model
 from padsum.learning.progress import JobProgress
 from padsum.protocol.history import ModelHistory
-from padsum.protocol.log import Entry, JobChanged, RoundAbandoned, RoundSaved
+from padsum.protocol.log import Entry, JobArchived, JobChanged, RoundAbandoned, RoundSaved
 from padsum.storage import FileWriter, write_durably
 
 FORMAT_VERSION = 2
@@ -74,7 +74,12 @@ class JobIndex:
             await asyncio.to_thread(self._write_file, self._path, msgspec.json.encode(self._content))
 
     async def _read_settings(self, job: JobInfo) -> JobInfo:
-        if job.name is None and (progress := await self._load_progress(job.settings_digest, job.settings_index)):
+        source = (
+            (job.archived_digest, self._log.state.index)
+            if job.archived_digest
+            else (job.settings_digest, job.settings_index)
+        )
+        if job.name is None and (progress := await self._load_progress(*source)):
             return replace(job, name=progress.job.name, job_id=progress.job_id, planned_round_count=progress.job.rounds)
         return job
 
@@ -122,6 +127,8 @@ def _apply_entry(jobs: list[JobInfo], entry: Entry) -> None:
                 version_index=entry.index,
             )
         )
+    elif isinstance(body, JobArchived):
+        jobs[body.job_number - 1] = replace(jobs[body.job_number - 1], archived_digest=body.model_digest)
     elif isinstance(body, RoundSaved) and jobs:
         job = jobs[-1]
         jobs[-1] = replace(

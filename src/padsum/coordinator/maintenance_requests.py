@@ -19,6 +19,12 @@ class PruneAggregates(Request, frozen=True):
     before_round_id: int
 
 
+class FreeDiskSpace(Request, frozen=True):
+    """A replica with a full disk deletes what PruneAggregates would release, so that this can be committed."""
+
+    before_round_id: int
+
+
 class RestartCoordinator(Request, frozen=True):
     """Makes `RoundReplica.run` raise RestartRequestedError. A leader first hands over."""
 
@@ -33,12 +39,12 @@ class ForceRecovery(Request, frozen=True):
     """Permits the receiver, for a short time, to start a generation that may lack committed entries."""
 
 
+RetentionRequest = PruneAggregates | FreeDiskSpace
 MaintenanceRequest = (
     GetReplicationStatus
     | GetLogPosition
     | FetchRecords
     | FetchBlob
-    | PruneAggregates
     | RestartCoordinator
     | HandOverLeadership
     | ForceRecovery

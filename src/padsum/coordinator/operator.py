@@ -14,6 +14,7 @@ from padsum.coordinator.models import ModelStore
 from padsum.coordinator.monitoring.builder import StatusBuilder
 from padsum.coordinator.preflight import check_restart
 from padsum.coordinator.replica import RoundReplica
+from padsum.coordinator.retention import plan_prune, prune_aggregates
 from padsum.coordinator.rosters import LatestRoster
 from padsum.coordinator.status import FederationStatus
 from padsum.coordinator.term import LeaderTerm
@@ -24,7 +25,7 @@ from padsum.protocol.log import JobChanged, RosterChanged
 from padsum.protocol.operators import compute_key_digest, is_read_only
 from padsum.protocol.roster import SignedRoster, verify_roster
 from padsum.replication import messages
-from padsum.replication.errors import LeadershipLostError, StorageUnavailableError
+from padsum.replication.errors import LeadershipLostError, ReplicationError, StorageUnavailableError
 from padsum.storage import FileWriter, write_durably
 from padsum.transport.connection import Connection
 from padsum.transport.rpc import AccessDeniedError, NotLeaderError, serve_requests
@@ -43,6 +44,7 @@ OperatorRequest = (
     | requests.OfferRoster
     | requests.LeaderRequest
     | maintenance_requests.MaintenanceRequest
+    | maintenance_requests.RetentionRequest
 )
 # What a read-only operator may send. It suffices for a backup.
 ReadRequest = (
@@ -117,6 +119,8 @@ class OperatorService:
         await serve_requests(connection, OperatorRequest, handle_authorized)
 
     async def get_status(self, include_links: bool) -> FederationStatus:
+        with contextlib.suppress(ReplicationError):
+            await self.status_builder.recent_rounds.read_new_entries()
         # A deposed leader must not present its outdated figures as the leader's.
         term = self._get_term() if await self._replica.confirm_leadership() else None
         return self.status_builder.build_status(term, include_links)
@@ -142,11 +146,14 @@ class OperatorService:
                 return None
             case maintenance_requests.RestartCoordinator():
                 await check_restart(self._config)
-            case maintenance_requests.PruneAggregates():
-                # The names of earlier jobs are in models that the prune deletes.
-                with contextlib.suppress(OSError, PadsumError):
-                    await self.archive.job_index.save_file(min_entry_count=1)
+            case maintenance_requests.FreeDiskSpace(before_round_id):
+                await self._replica.wait_until_running()
+                if (prune := await plan_prune(self._replica, self.archive, before_round_id)) is not None:
+                    self._replica.release_blobs_if_full(prune.checkpoint_index)
+                return None
         try:
+            if isinstance(request, maintenance_requests.PruneAggregates):
+                return await prune_aggregates(self._replica, self.archive, request.before_round_id)
             return await self._replica.handle_operator_request(request)
         except LeadershipLostError as error:
             # Every maintenance request is idempotent, so the next leader may get it again.

@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator import maintenance_requests as requests
 from padsum.coordinator.leader_memory import LeaderMemory, ShareMemory
-from padsum.coordinator.log_reader import iterate_entries_backwards
 from padsum.coordinator.remaining_log import RemainingLog
 from padsum.coordinator.requests import JobInfo, LogSummary
 from padsum.coordinator.round_log import RoundLogFormat
@@ -128,7 +127,7 @@ class RoundReplica(Replica[Entry, LogState]):
     async def wait_for_leadership(self) -> RoundLeadership:
         """Return once this replica leads and `state` includes all earlier terms."""
         await self._polled.wait_until(lambda: self._leadership is not None and self._leadership.is_ready)
-        return self._get_term()
+        return self.get_round_leadership()
 
     async def serve_peer(
         self, connection: Connection, other_handlers: Mapping[type, Callable[[Any], Awaitable[object]]] | None = None
@@ -200,13 +199,10 @@ class RoundReplica(Replica[Entry, LogState]):
                 is_unconfirmed_leader = status.leader_id == status.coordinator_id and not is_confirmed
                 return replace(status, leader_id=None) if is_unconfirmed_leader else status
             case requests.GetLogPosition(index):
-                await self._get_term().confirm_term()
+                await self.get_round_leadership().confirm_term()
                 return await self.get_log_position(index)
             case FetchRecords() | FetchBlob():
                 return await serve_fetch(self._store, request)
-            case requests.PruneAggregates(before_round_id):
-                await self._prune_aggregates(before_round_id)
-                return self.state.pruned_round_id
             case requests.HandOverLeadership(successor_id):
                 return await self.hand_over(successor_id, OPERATOR_DRAIN_TIMEOUT_S)
             case requests.RestartCoordinator():
@@ -246,7 +242,7 @@ class RoundReplica(Replica[Entry, LogState]):
         is_voter = status.own_replica.state in ("leader", "follower")
         return is_voter and "joining" in states and voter_count < self._machine.view.majority
 
-    def _get_term(self) -> RoundLeadership:
+    def get_round_leadership(self) -> RoundLeadership:
         if self._term is None or self._term.is_lost:
             self._term = RoundLeadership(self._get_leadership(), self._witnesses, self._create_entry)
         return self._term
@@ -263,22 +259,16 @@ class RoundReplica(Replica[Entry, LogState]):
             raise ReplicationError(f"index={index} is past the end of the log, {self.state.index}")
         return LogPosition(index, entries[0].entry_hash)
 
-    async def _prune_aggregates(self, before_round_id: int) -> None:
-        """Prune up to the latest checkpoint that is not after `before_round_id`."""
-        leadership, state = self._get_term(), self.state
-        async for entry in iterate_entries_backwards(self, state.pruned_index + 1, state.checkpoint.entry_index):
-            if entry.index <= self.state.pruned_index:  # A concurrent request has pruned further.
-                return
-            body = entry.body
-            if isinstance(body, log.RoundSaved) and body.has_checkpoint and body.round_id <= before_round_id:
-                await leadership.commit(log.AggregatesPruned(entry.index, body.round_id))
-                return
+    def release_blobs_if_full(self, checkpoint_index: int) -> None:
+        """Replicas with space keep their copies, and return them if the prune is never committed."""
+        if not self._store.has_space:
+            self._store.set_leader_pruned_index(checkpoint_index)
 
     async def _drain_rounds(self) -> None:
         """A handover waits for the active rounds, because a change of leader costs an open round its key."""
         while True:
             await self._polled.wait_until(lambda: self._leadership and self._leadership.successor_id is not None)
-            await self._drain_term(self._get_leadership(), self._get_term())
+            await self._drain_term(self._get_leadership(), self.get_round_leadership())
 
     async def _drain_term(self, leadership: Leadership[Entry, LogState], term: RoundLeadership) -> None:
         logger.warning("handing the leadership over to coordinator-%s", leadership.successor_id)

@@ -138,7 +138,7 @@ class JobInfo(msgspec.Struct, frozen=True):
 
     `name`, `job_id` and `planned_round_count` are None if pruned before they were indexed.
     The entry `settings_index` is the job's last change, with the model `settings_digest`; `version_index` is that of
-    its last model.
+    its last model, which is also the blob `archived_digest` once a prune has passed it.
     """
 
     number: int
@@ -153,6 +153,7 @@ class JobInfo(msgspec.Struct, frozen=True):
     settings_index: int = 0
     settings_digest: bytes = b""
     version_index: int = 0
+    archived_digest: bytes = b""
 
     @property
     def is_finished(self) -> bool:

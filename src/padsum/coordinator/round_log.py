@@ -31,6 +31,9 @@ class RoundLogFormat:
     def is_transient(self, entry: Entry) -> bool:
         return isinstance(entry.body, log.RoundClosed)
 
+    def is_permanent(self, entry: Entry) -> bool:
+        return isinstance(entry.body, log.JobArchived)
+
     def get_active_entries(self, state: LogState) -> Sequence[Entry]:
         return state.closed_entries
 

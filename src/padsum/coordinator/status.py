@@ -38,7 +38,7 @@ class Verdict(msgspec.Struct, frozen=True):
 
 
 class HospitalStatus(msgspec.Struct, frozen=True):
-    """`state` is ready, training, catching up, idle, silent, left out, disconnected or one of SITE_STATES.
+    """`state` is ready, training, catching up, idle, silent, left out, disconnected, outdated or one of SITE_STATES.
 
     `remaining_epsilon` is the epsilon of the largest job that its lifetime budget still covers. It is None if the
     hospital has no limit or no session.
@@ -94,6 +94,10 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
     certificate_expires_at: datetime
     # The time since the last saved round or job change.
     version_age_s: float | None = None
+    # The time since the last saved round or the job's start.
+    model_age_s: float | None = None
+    # By node name: when the certificate expires that it has last presented to this coordinator.
+    member_expiry_times: dict[str, datetime] = {}
     job: JobProgress | None = None
     # The job's patient-level epsilon so far, or None without privacy.
     epsilon: float | None = None

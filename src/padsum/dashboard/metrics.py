@@ -81,7 +81,7 @@ def _collect_leader_metrics(status: FederationStatus) -> Iterator[Metric]:
     is_running = status.job_state == "running"
     yield _create_gauge("job_running", "1 while a job is running and has rounds left.", is_running)
     yield _create_labelled_gauge("waiting", "1 for what the next round waits for.", "cause", {status.waiting_cause: 1})
-    yield _create_counter("key_expired_bytes", "Expired key that this leader knows of.", status.expired_key_bytes)
+    yield _create_counter("key_expired_bytes", "Expired key that the hospitals have counted.", status.expired_key_bytes)
     states = Counter(hospital.state for hospital in status.hospitals)
     yield _create_labelled_gauge("hospitals", "Hospitals in each state.", "state", states)
     yield _create_labelled_gauge(
@@ -89,6 +89,12 @@ def _collect_leader_metrics(status: FederationStatus) -> Iterator[Metric]:
         "Round IDs between the current version and the last one that lists this hospital.",
         "hospital",
         {item.name: status.version_round_id - (item.last_included_round_id or 0) for item in status.hospitals},
+    )
+    yield _create_labelled_gauge(
+        "member_certificate_expiry_timestamp_seconds",
+        "Expiry of the certificate that this node has last presented to the leader.",
+        "node",
+        {name: expires_at.timestamp() for name, expires_at in status.member_expiry_times.items()},
     )
     yield _create_gauge("links_quarantined", "Links that are corrupt or deliver no key.", len(status.link_problems))
     yield _create_labelled_gauge(

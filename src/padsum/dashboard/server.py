@@ -41,6 +41,14 @@ def get_dashboard_url(config: OperatorConfig, coordinator_id: int | None = None)
     return f"{format_dashboard_url(address)}#token={config.load_dashboard_token()}"
 
 
+def format_dashboard_urls(config: OperatorConfig) -> str:
+    """Return one line per coordinator, because any of them may be the one that fails."""
+    return "\n".join(
+        f"{'' if index else 'Dashboard:':<11}{get_dashboard_url(config, coordinator_id)}"
+        for index, coordinator_id in enumerate(sorted(config.dashboard_addresses))
+    )
+
+
 def create_application(
     config: CoordinatorConfig, snapshots: SnapshotSource, directory: DashboardDirectory, operators: OperatorService
 ) -> web.Application:

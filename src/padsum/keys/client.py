@@ -15,6 +15,7 @@ from padsum.config.keys import KeyDevice, KeySettings
 from padsum.keys.batch import BatchSource
 from padsum.keys.device import get_call_path
 from padsum.keys.endpoint import Endpoint, is_task_running
+from padsum.keys.expiry_total import ExpiryTotal
 from padsum.keys.health import HealthTests
 from padsum.keys.link import BufferedLink
 from padsum.keys.repeat_guard import RepeatGuard
@@ -76,7 +77,7 @@ class KeyClient:
         self._buffered_links: dict[int, BufferedLink] = {}
         self._roster_tasks: dict[Endpoint, asyncio.Task[object]] = {}
         # Key that expired on the links named in `get_stock` calls. For a standard-only device: in the buffers.
-        self._expired_bytes = 0
+        self._expiry_total = ExpiryTotal(data_directory)
 
     @property
     def stock_lifetime_s(self) -> float:
@@ -96,6 +97,11 @@ class KeyClient:
 
     async def run(self, send: Callable[[KeyReport], object], is_connected: Callable[[], bool]) -> None:
         """Fill the buffers, and pass reports for the leader to `send` while `is_connected()`, until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._expiry_total.run())
+            await self._poll_sources(send, is_connected)
+
+    async def _poll_sources(self, send: Callable[[KeyReport], object], is_connected: Callable[[], bool]) -> None:
         report_at, had_problems, was_connected = -math.inf, False, False
         read_warnings_at = -math.inf
         while True:
@@ -175,14 +181,14 @@ class KeyClient:
                 indexes = np.array(group)
                 stock_bytes[indexes], rates[indexes] = stock.stock_bytes, stock.rates
                 outgoing_bytes[indexes] = np.nan if stock.outgoing_bytes is None else stock.outgoing_bytes
-                self._expired_bytes += stock.expired_bytes
+                self._expiry_total.expired_bytes += stock.expired_bytes
         self._push_roster()
         indexes = np.asarray(peer_ids, np.intp)
         failed_ids = [key for source, ids in self._peer_ids_by_source.items() for key in source.list_failed_peers(ids)]
         return LinkStock(
             stock_bytes[indexes],
             rates[indexes],
-            self._expired_bytes,
+            self._expiry_total.expired_bytes,
             tuple(sorted(failed_ids)),
             outgoing_bytes[indexes] if self._buffered_links else None,
         )

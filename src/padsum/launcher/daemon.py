@@ -14,6 +14,7 @@ import uvloop
 
 from padsum.config.nodes import HospitalConfig, NodeConfig, check_secret_permissions, read_latest_roster
 from padsum.errors import ConfigError, PadsumError
+from padsum.launcher.audit_retention import delete_old_audit_files
 from padsum.launcher.logs import configure_logging
 from padsum.operations.limits import check_limits, pin_limits
 from padsum.operations.renewal import ValidityPeriodError, check_credentials
@@ -21,7 +22,7 @@ from padsum.transport.pem import describe_expiry
 from padsum.transport.sessions import revoke_keys
 
 OPEN_FILE_LIMIT = 65536
-CERTIFICATE_CHECK_INTERVAL_S = 3600.0
+MAINTENANCE_INTERVAL_S = 3600.0
 HEAP_TRIM_INTERVAL_S = 60.0
 # The option numbers of glibc's mallopt, each with the highest value that glibc would choose by itself.
 _MALLOC_OPTIONS = {"M_TRIM_THRESHOLD": (-1, 64 * 2**20), "M_MMAP_THRESHOLD": (-3, 32 * 2**20)}
@@ -79,7 +80,7 @@ def run_node(config: NodeConfig, serve: Callable[[], Coroutine[Any, Any, object]
     async def serve_and_watch() -> None:
         if limits_warning:
             logger.warning(limits_warning)
-        watcher = asyncio.create_task(_watch_credentials(config))
+        watcher = asyncio.create_task(_maintain_bundle(config))
         try:
             await serve()
         finally:
@@ -88,7 +89,7 @@ def run_node(config: NodeConfig, serve: Callable[[], Coroutine[Any, Any, object]
     run_daemon(config.name, serve_and_watch, log_level)
 
 
-async def _watch_credentials(config: NodeConfig) -> None:
+async def _maintain_bundle(config: NodeConfig) -> None:
     while True:
         try:
             expires_at = check_credentials(config)
@@ -96,7 +97,9 @@ async def _watch_credentials(config: NodeConfig) -> None:
                 logger.warning(warning, extra={"expires_at": expires_at.isoformat()})
         except ConfigError as error:
             logger.error("%s", error)
-        await asyncio.sleep(CERTIFICATE_CHECK_INTERVAL_S)
+        if config.audit_retention_days is not None:
+            await asyncio.to_thread(delete_old_audit_files, config.audit_directory, config.audit_retention_days)
+        await asyncio.sleep(MAINTENANCE_INTERVAL_S)
 
 
 async def _serve_until_signal(serve: Callable[[], Coroutine[Any, Any, object]]) -> None:

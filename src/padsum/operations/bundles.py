@@ -54,6 +54,7 @@ class _CommonFields(TypedDict):
     authority_public_key: bytes
     data_directory: Path
     audit_directory: Path
+    audit_retention_days: float | None
 
 
 def create_node_keys(request_path: Path | None = None) -> NodeKeys:
@@ -204,6 +205,7 @@ def _build_common_fields(authority: Authority, signed_roster: SignedRoster, node
         authority_public_key=authority.signer.public_key,
         data_directory=bundle_directory / "data",
         audit_directory=bundle_directory / "audit",
+        audit_retention_days=authority.federation.audit_retention_days,
     )
 
 

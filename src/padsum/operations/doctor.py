@@ -1,4 +1,4 @@
-"""Checks of one bundle before its daemon starts. No check draws key or changes the node's data."""
+"""Checks of one bundle before its daemon starts. No check changes the node's data."""
 
 import asyncio
 import shutil

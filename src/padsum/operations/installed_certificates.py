@@ -4,12 +4,12 @@ import asyncio
 import contextlib
 from datetime import datetime
 
-from padsum.config.nodes import TLS_DIRECTORY_NAME, AggregatorConfig, HospitalConfig, NodeConfig, OperatorConfig
+from padsum.config.nodes import TLS_DIRECTORY_NAME, NodeConfig, OperatorConfig
 from padsum.coordinator.requests import GetPeerExpiryTimes
 from padsum.errors import PadsumError
 from padsum.operations.authority import Authority
 from padsum.operations.client import STATUS_TIMEOUT_S, OperatorClient
-from padsum.operations.probes import probe_coordinators
+from padsum.operations.probes import DialingConfig, probe_coordinators
 from padsum.transport.connection import connect
 from padsum.transport.pem import describe_expiry, format_time
 from padsum.transport.sessions import get_peer_expiry_times
@@ -18,11 +18,7 @@ from padsum.transport.tls import Identity, create_client_context
 
 async def present_certificates(configs: list[NodeConfig]) -> None:
     """Show newly installed certificates to the coordinators, because a daemon's next handshake may be weeks away."""
-    probes = [
-        probe_coordinators(config)
-        for config in configs
-        if isinstance(config, HospitalConfig | AggregatorConfig | OperatorConfig)
-    ]
+    probes = [probe_coordinators(config) for config in configs if isinstance(config, DialingConfig)]
     with contextlib.suppress(TimeoutError):
         await asyncio.wait_for(asyncio.gather(*probes), STATUS_TIMEOUT_S)
 

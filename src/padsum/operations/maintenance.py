@@ -8,6 +8,7 @@ from functools import partial
 from padsum.clock import get_monotonic_time
 from padsum.coordinator.maintenance_requests import (
     ForceRecovery,
+    FreeDiskSpace,
     HandOverLeadership,
     PruneAggregates,
     RestartCoordinator,
@@ -33,6 +34,14 @@ POLL_INTERVAL_S = 0.2
 
 async def prune_aggregates(client: OperatorClient, before_round_id: int) -> int:
     """Return the ID of the oldest round whose aggregate stays, or 0 if nothing has ever been pruned."""
+    statuses = await client.get_replica_statuses()
+    if describe_problem(statuses) and any(status.own_replica.state == "disk full" for status in statuses.values()):
+        await client.call_all(FreeDiskSpace(before_round_id), type(None), timeout_s=REQUEST_TIMEOUT_S)
+        await _wait_until(
+            client,
+            lambda statuses: None if find_leader_status(statuses) else describe_problem(statuses),
+            REJOIN_TIMEOUT_S,
+        )
     return await client.call_leader(PruneAggregates(before_round_id), int)
 
 

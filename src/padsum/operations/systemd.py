@@ -60,6 +60,8 @@ RestartSec=2
 # Exit code 2 is a wrong configuration, which a restart cannot repair.
 RestartPreventExitStatus=2
 KillMode=mixed
+# A server first lets the open rounds end.
+TimeoutStopSec=90
 LimitNOFILE=65536
 # Pads exist only in memory: neither a core dump nor swap may write them to disk.
 LimitCORE=0

@@ -119,8 +119,15 @@ class AggregatesPruned(BaseBody, frozen=True):
     checkpoint_round_id: int
 
 
+class JobArchived(BaseBody, frozen=True):
+    """The blob `model_digest` is the last model of an earlier job. No prune releases it."""
+
+    job_number: int
+    model_digest: bytes
+
+
 RoundBody = RoundsReserved | RoundOpened | RoundClosed | RoundSaved | RoundAbandoned
-ReplicationBody = LogRecovered | TermStarted | VotersChanged | AggregatesPruned
+ReplicationBody = LogRecovered | TermStarted | VotersChanged | AggregatesPruned | JobArchived
 Body = RoundBody | JobChanged | RosterChanged | ReplicationBody
 
 
@@ -219,7 +226,7 @@ def get_blob_digests(body: Body) -> tuple[bytes, ...]:
             return (body.masked_sum_digest,)
         case RoundSaved():
             return (body.aggregate_digest, body.model_digest) if body.has_checkpoint else (body.aggregate_digest,)
-        case JobChanged():
+        case JobChanged() | JobArchived():
             return (body.model_digest,)
         case _:
             return ()
@@ -289,7 +296,7 @@ def apply_body(state: LogState, entry: Entry) -> LogState:
             return replace(state, signed_roster=signed_roster, witness_entry=witness_entry)
         case LogRecovered():
             return _apply_recovery(state, entry, body)
-        case TermStarted() | VotersChanged():
+        case TermStarted() | VotersChanged() | JobArchived():
             return state
         case AggregatesPruned(checkpoint_index, checkpoint_round_id):
             if not state.pruned_index <= checkpoint_index <= state.checkpoint.entry_index:

@@ -275,6 +275,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
             etcd_version=etcd.version,
             damaged_file_count=len(store.damaged_blobs) + len(store.damaged_segments),
             incarnation=own.incarnation[0],
+            duplicated_ids=self._peers.list_duplicated_ids(),
             problem=store.write_error or etcd.failure,
             health=self._measure_health(),
             fault=self._faults.fault,

@@ -164,6 +164,8 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     problem: str | None = None
     health: Health = Health()
     fault: Fault | None = None
+    # The replicas of which it hears two processes.
+    duplicated_ids: tuple[int, ...] = ()
 
 
 class Heartbeat(Request, frozen=True):

@@ -32,6 +32,7 @@ HANDSHAKE_STALL_COUNT = 20
 # A transfer may take any time, as long as its peer sends a byte this often.
 TRANSFER_IDLE_TIMEOUT_S = 45.0
 TRANSFER_KEEPALIVE_INTERVAL_S = 2.0
+PROCESS_CHANGE_COUNT = 8
 
 Reply = TypeVar("Reply")
 logger = logging.getLogger(__name__)
@@ -53,6 +54,8 @@ class Peer:
         self.failed_at = 0.0
         self.refusal_count = 0
         self.last_error: str | None = None
+        # When its heartbeats last came from another process than the previous one, and from which.
+        self.process_changes: deque[tuple[float, str]] = deque(maxlen=PROCESS_CHANGE_COUNT)
         self._timeouts: dict[asyncio.Timeout, None] = {}
 
     @property
@@ -128,6 +131,17 @@ class PeerSet:
     def get_down_ids(self) -> frozenset[int]:
         return frozenset([peer.replica_id for peer in self.by_id.values() if peer.is_down])
 
+    def list_duplicated_ids(self) -> tuple[int, ...]:
+        """Restarts give a new incarnation each time, whereas the heartbeats of two running copies alternate."""
+        min_changed_at = get_monotonic_time() - MAX_FAILURE_TIMEOUT_S
+        return tuple(
+            peer.replica_id
+            for peer in self.by_id.values()
+            if len(changes := peer.process_changes) == PROCESS_CHANGE_COUNT
+            and changes[-1][0] > min_changed_at
+            and len({incarnation for _, incarnation in changes}) <= PROCESS_CHANGE_COUNT // 2
+        )
+
     async def fetch_blob(self, digest: bytes) -> bytes | None:
         return await fetch_blob(self.get_live_peers(), digest)
 
@@ -138,6 +152,7 @@ class PeerSet:
         if has_restarted := previous.status.incarnation != heartbeat.status.incarnation:
             # After a power loss the old connection is half open, and a quick restart never looks like a failure.
             peer.abort_transfers()
+            peer.process_changes.append((get_monotonic_time(), heartbeat.status.incarnation))
         if has_restarted or previous.sequence <= heartbeat.sequence:
             self.heartbeats[peer_id] = heartbeat
         peer.heard_at, peer.refusal_count, peer.last_error = self._get_listening_time(), 0, None

@@ -27,13 +27,12 @@ async def delete_pruned_blobs(store: AnyStore) -> None:
 
 async def _delete_batch(store: AnyStore, end_index: int) -> None:
     """Delete the blobs of the entries before `end_index`, except those that a kept entry names too."""
-    digests = {
-        digest
-        async for entry in store.iterate_entries(store.progress.pruned_index, end_index)
-        if not store.log_format.is_transient(entry)
-        for digest in store.log_format.get_blob_digests(entry)
-    }
-    scanned_index = store.pruned_index
+    digests, scanned_index = set[bytes](), end_index
+    async for entry in store.iterate_entries(store.progress.pruned_index, end_index):
+        if store.log_format.is_permanent(entry):
+            digests.difference_update(store.log_format.get_blob_digests(entry))
+        elif not store.log_format.is_transient(entry):
+            digests.update(store.log_format.get_blob_digests(entry))
 
     async def keep_named_blobs() -> None:
         nonlocal scanned_index

@@ -50,6 +50,9 @@ class LogFormat(Protocol[EntryT, StateT]):
     def is_transient(self, entry: EntryT) -> bool:
         """Return whether the blobs of `entry` are needed only while it is among `get_active_entries`."""
 
+    def is_permanent(self, entry: EntryT) -> bool:
+        """Return whether the blobs of `entry` stay needed before `pruned_index` too."""
+
     def get_active_entries(self, state: StateT) -> Sequence[EntryT]: ...
 
     def get_excluded_ids(self, entry: EntryT) -> tuple[int, ...] | None:

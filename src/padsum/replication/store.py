@@ -117,7 +117,8 @@ class ReplicaStore(Generic[EntryT, StateT]):
         """Return the blobs of `entry` that this replica must hold."""
         log_format = self.log_format
         is_active = entry.index > self.state.index or entry in log_format.get_active_entries(self.state)
-        is_released = not is_active and (log_format.is_transient(entry) or entry.index < self.pruned_index)
+        is_pruned = entry.index < self.pruned_index and not log_format.is_permanent(entry)
+        is_released = not is_active and (log_format.is_transient(entry) or is_pruned)
         return () if is_released else log_format.get_blob_digests(entry)
 
     def list_blob_digests(self, records: Sequence[Record[EntryT]]) -> tuple[bytes, ...]:

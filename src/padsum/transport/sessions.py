@@ -16,6 +16,7 @@ from padsum.protocol.operators import OPERATOR_NAME_PREFIX, compute_key_digest, 
 _revoked_keys: set[bytes] = set()
 _open_sessions: WeakSet["Session"] = WeakSet()
 _expiry_times: dict[str, datetime] = {}
+_protocol_versions: dict[str, int] = {}
 
 
 class Session(ssl.SSLObject):
@@ -56,3 +57,12 @@ def record_peer_expiry_time(peer_name: str, expires_at: datetime) -> None:
 def get_peer_expiry_times() -> dict[str, datetime]:
     """Return, by common name, when the certificate of each peer's latest handshake expires."""
     return dict(_expiry_times)
+
+
+def record_peer_protocol_version(peer_name: str, protocol_version: int) -> None:
+    _protocol_versions[peer_name] = protocol_version
+
+
+def get_peer_protocol_versions() -> dict[str, int]:
+    """Return, by common name, the protocol version in each peer's latest connection."""
+    return dict(_protocol_versions)

@@ -1,4 +1,5 @@
 import math
+from datetime import UTC, datetime, timedelta
 from itertools import combinations
 
 import pytest
@@ -114,3 +115,21 @@ def test_interpolated_epsilon_agrees_with_the_accounting():
     assert interpolate_epsilon(math.inf, 1e-5) is None
     for cost in (0, 1e-4, 0.03, 2.7, 9, 150):
         assert interpolate_epsilon(cost, 1e-5) == pytest.approx(compute_epsilon(cost, 1e-5), rel=0.006)
+
+
+def test_expiring_certificates_of_members_are_one_problem():
+    days_by_name = {"hospital-7": 3, "hospital-2": 20, "aggregator-0": 25, "coordinator-1": 40}
+    expiry_times = {name: datetime.now(UTC) + timedelta(days=days) for name, days in days_by_name.items()}
+    status = add_verdict(create_status(member_expiry_times=expiry_times), LeaderFindings())
+    [problem] = status.health.problems
+    assert (problem.severity, problem.cause, problem.hospital_ids) == ("warning", "certificate", (2, 7))
+    assert problem.summary.startswith("hospital-7: the certificate expires in 3.0 days")
+    assert "aggregator-0" in problem.detail
+    assert "coordinator-1" not in problem.detail
+    assert 'padsum_member_certificate_expiry_timestamp_seconds{node="hospital-7"}' in render_metrics(status).decode()
+
+
+def test_rarely_included_hospital_is_named_unless_it_has_another_problem():
+    status = add_verdict(create_status(), LeaderFindings(rare_inclusions={3: (16, 40)}))
+    assert [problem.summary for problem in status.health.problems] == ["hospital 3 in 16 of the last 40 rounds"]
+    assert list_causes(create_status(["paused"]), rare_inclusions={0: (16, 40)}) == ["healthy", "hospital_paused"]

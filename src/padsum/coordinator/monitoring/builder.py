@@ -8,6 +8,7 @@ from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.monitoring.hospitals import describe_hospitals
 from padsum.coordinator.monitoring.links import LinkAnalysis, analyze_links
+from padsum.coordinator.monitoring.recent_rounds import RecentRounds
 from padsum.coordinator.monitoring.verdict import LeaderFindings, add_verdict
 from padsum.coordinator.replica import RoundReplica
 from padsum.coordinator.status import ActiveRound, FederationStatus, LinkProblem, Verdict
@@ -18,6 +19,7 @@ from padsum.learning.privacy.accounting import compute_spent_epsilon
 from padsum.protocol.leader.machine import Leader
 from padsum.scheduling.decisions import WaitCause
 from padsum.transport.pem import read_certificate
+from padsum.transport.sessions import get_peer_expiry_times
 
 # A running job has stalled if it has saved nothing for this many cycles of training, waiting and a round.
 STALL_CYCLE_COUNT = 3
@@ -27,6 +29,7 @@ class StatusBuilder:
     def __init__(self, config: CoordinatorConfig, replica: RoundReplica) -> None:
         # The links behind the last status, or None if that was a follower's.
         self.links: LinkAnalysis | None = None
+        self.recent_rounds = RecentRounds(replica)
         self._config = config
         self._replica = replica
 
@@ -45,6 +48,12 @@ class StatusBuilder:
     def _describe_replica(self) -> FederationStatus:
         config, state, replication = self._config, self._replica.state, self._replica.get_status()
         roster = (state.signed_roster or config.signed_roster).roster
+        now, model_wall_time = time.time(), self.recent_rounds.model_wall_time
+        member_names = {
+            *(f"hospital-{hospital_id}" for hospital_id in roster.hospital_ids),
+            *(f"aggregator-{aggregator_id}" for aggregator_id in roster.aggregator_ids),
+            *(member.name for member in roster.coordinators if member.name != config.name),
+        }
         return FederationStatus(
             federation_name=roster.federation_name,
             health=Verdict("critical"),
@@ -64,7 +73,9 @@ class StatusBuilder:
             waiting_cause="replication" if replication.waiting_for else "leader",
             waiting_for=replication.waiting_for or f"{config.name} does not lead, and no leader has answered",
             certificate_expires_at=read_certificate(config.credentials.certificate_path).not_valid_after_utc,
-            version_age_s=None if state.version_entry is None else max(time.time() - state.version_entry.wall_time, 0),
+            version_age_s=None if state.version_entry is None else max(now - state.version_entry.wall_time, 0),
+            model_age_s=None if model_wall_time is None else max(now - model_wall_time, 0),
+            member_expiry_times={name: item for name, item in get_peer_expiry_times().items() if name in member_names},
         )
 
     def _collect_findings(self, term: LeaderTerm, now: float) -> LeaderFindings:
@@ -79,6 +90,7 @@ class StatusBuilder:
         return LeaderFindings(
             key_source_problems=term.key_relay.get_problems(),
             links=self.links.summary,
+            rare_inclusions=self.recent_rounds.find_rarely_included(connected_ids),
             key_shortage=wait if wait is not None and wait.cause is WaitCause.KEY_SHORTAGE else None,
             # The stock lifetime covers the timeout of a plan.
             stall_timeout_s=STALL_CYCLE_COUNT * (max(leader.timing.period_s, sessions.stock_lifetime_s) + training_s),

@@ -4,6 +4,7 @@ import math
 from functools import lru_cache
 
 import numpy as np
+from msgspec.structs import replace
 
 from padsum.coordinator.status import HospitalStatus
 from padsum.learning.job import MAX_EPSILON
@@ -11,15 +12,33 @@ from padsum.learning.privacy.accounting import compute_cost_limit
 from padsum.protocol.leader.machine import Leader
 from padsum.protocol.roster import Member
 from padsum.scheduling.network import Floats
+from padsum.transport.framing import PROTOCOL_VERSION
+from padsum.transport.sessions import get_peer_protocol_versions
 
 MIN_TABLE_EPSILON = 0.005
 EPSILON_TABLE_LENGTH = 128
+_RELEASES = {1: "padsum 0.1.0", 2: "padsum 0.2.0"}
 
 
 def describe_hospitals(leader: Leader, delta: float, now: float) -> tuple[HospitalStatus, ...]:
     live_ids = leader.get_live_ids(now)
     members = leader.sessions.roster.hospitals
-    return tuple(_describe_hospital(member, leader, member.member_id in live_ids, delta, now) for member in members)
+    hospitals = (_describe_hospital(member, leader, member.member_id in live_ids, delta, now) for member in members)
+    versions = get_peer_protocol_versions()
+    return tuple(
+        add_release(item, versions.get(f"hospital-{item.hospital_id}", PROTOCOL_VERSION)) for item in hospitals
+    )
+
+
+def add_release(hospital: HospitalStatus, protocol_version: int) -> HospitalStatus:
+    """Explain the missing session of a hospital whose last connection had another protocol version."""
+    if hospital.state != "disconnected" or protocol_version == PROTOCOL_VERSION:
+        return hospital
+    release = _RELEASES.get(protocol_version, "a later release")
+    problem = f"it runs {release}, with protocol_version={protocol_version}; the coordinators have {PROTOCOL_VERSION}"
+    return replace(
+        hospital, state="outdated" if protocol_version < PROTOCOL_VERSION else hospital.state, problem=problem
+    )
 
 
 def _describe_hospital(member: Member, leader: Leader, is_live: bool, delta: float, now: float) -> HospitalStatus:

@@ -6,7 +6,7 @@ is only the clock.
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import get_args
 
@@ -29,6 +29,7 @@ from padsum.protocol.key_messages import SERVER_WARNING_CAUSES
 from padsum.replication.etcd.versions import describe_version_problems
 from padsum.scheduling.decisions import Link, Wait
 from padsum.transport.pem import describe_expiry
+from padsum.transport.tls import parse_identity
 
 MAX_NAMED_HOSPITAL_COUNT = 20
 
@@ -42,6 +43,7 @@ _COORDINATOR_FAULTS = {
 _HOSPITAL_DETAILS = {
     "hospital_faulty": "Have the site test the machine's memory.",
     "hospital_disconnected": "Have the site check that `padsum hospital` runs, then run `padsum doctor`.",
+    "hospital_outdated": "Have the site upgrade by the changelog. Rounds run without it until then.",
     "hospital_silent": "The connection is open, but the process is frozen or the line drops its packets.",
 }
 
@@ -52,6 +54,7 @@ class LeaderFindings:
 
     key_source_problems: Sequence[KeySourceProblem] = ()
     links: LinkSummary = field(default_factory=LinkSummary)
+    rare_inclusions: Mapping[int, tuple[int, int]] = field(default_factory=dict)
     key_shortage: Wait | None = None
     stall_timeout_s: float = math.inf
 
@@ -63,6 +66,8 @@ def add_verdict(status: FederationStatus, findings: LeaderFindings) -> Federatio
         *_find_key_problems(status, findings),
         *_find_missing_participants(status),
         *_find_hospital_problems(status.hospitals),
+        *_find_rare_inclusions(status.hospitals, findings.rare_inclusions),
+        *_find_expiring_certificates(status),
     ]
     if not any(problem.severity == "critical" for problem in problems):
         problems += _find_round_problems(status, findings.stall_timeout_s)
@@ -108,9 +113,47 @@ def _find_coordinator_problems(status: FederationStatus) -> Iterator[Problem]:
     versions = {name: replica.etcd_version for name, replica in replicas.items() if replica.etcd_version}
     for summary in describe_version_problems(versions):
         yield Problem("warning", "etcd_version", summary)
-    if warning := describe_expiry(status.certificate_expires_at):
-        name = f"coordinator-{status.replication.coordinator_id}"
-        yield Problem("warning", "certificate", f"{name}: {warning}", subject=name)
+    for coordinator_id in sorted({key for replica in replicas.values() for key in replica.duplicated_ids}):
+        name = f"coordinator-{coordinator_id}"
+        detail = "Stop the copy permanently: two disks under one name can lose saved rounds."
+        yield Problem("warning", "coordinator_duplicate", f"a second copy of {name} is running", detail, name)
+
+
+def _find_expiring_certificates(status: FederationStatus) -> Iterator[Problem]:
+    """Yield one problem for all, because the certificates of a federation expire together."""
+    expiry_times = {f"coordinator-{status.replication.coordinator_id}": status.certificate_expires_at}
+    expiry_times |= status.member_expiry_times
+    if names := sorted(
+        filter(lambda name: describe_expiry(expiry_times[name]), expiry_times), key=expiry_times.__getitem__
+    ):
+        others = f"Also within 30 days: {format_names(names[1:], len(names) - 1, MAX_NAMED_HOSPITAL_COUNT)}."
+        yield Problem(
+            "warning",
+            "certificate",
+            f"{names[0]}: {describe_expiry(expiry_times[names[0]])}",
+            others if names[1:] else "",
+            "" if names[1:] else names[0],
+            tuple(sorted(parse_identity(name).node_id for name in names if name.startswith("hospital-"))),
+        )
+
+
+def _find_rare_inclusions(
+    hospitals: Sequence[HospitalStatus], rare_inclusions: Mapping[int, tuple[int, int]]
+) -> Iterator[Problem]:
+    """This covers what keeps a hospital out of many rounds although it is never unavailable, such as slow links."""
+    group = [
+        item for item in hospitals if item.hospital_id in rare_inclusions and item.is_available and not item.problem
+    ]
+    if group:
+        texts = [f"{_format_hospital(item)} in {rare_inclusions[item.hospital_id][0]}" for item in group]
+        yield Problem(
+            "warning",
+            "hospital_rarely_included",
+            f"hospital{'s' * (len(group) > 1)} {format_names(texts, len(texts), MAX_NAMED_HOSPITAL_COUNT)} "
+            f"of the last {rare_inclusions[group[0].hospital_id][1]} rounds",
+            "Its key links, connection or disk may be slow: see `padsum status --json --links` and `padsum doctor`.",
+            hospital_ids=tuple(item.hospital_id for item in group),
+        )
 
 
 def _find_key_problems(status: FederationStatus, findings: LeaderFindings) -> Iterator[Problem]:
@@ -171,7 +214,7 @@ def _find_hospital_problems(hospitals: Sequence[HospitalStatus]) -> Iterator[Pro
         if hospital.problem or not hospital.is_available:
             if hospital.is_faulty:
                 cause = "hospital_faulty"
-            elif hospital.state in (*SITE_STATES, "disconnected", "silent"):
+            elif hospital.state in (*SITE_STATES, "disconnected", "silent", "outdated"):
                 cause = f"hospital_{hospital.state.replace(' ', '_')}"
             else:
                 cause = "hospital_error"

@@ -103,7 +103,7 @@ export function renderFigures(snapshot, jobHistory) {
   const { policy, active_rounds, drawn_key_bytes, used_key_bytes, update_count } = status;
   renderInto("federation", status.federation_name);
   renderInto("policy", `${status.scheme} masks · collusion threshold ${policy.collusion_threshold} · roster version ${status.roster_version}`);
-  const age = status.version_age_s === null ? "" : ` · model changed ${formatDuration(status.version_age_s)} ago`;
+  const age = status.model_age_s === null ? "" : ` · model changed ${formatDuration(status.model_age_s)} ago`;
   const expired = status.expired_key_bytes ? ` · ≥ ${formatBytes(status.expired_key_bytes)} expired` : "";
   const figures = [
     ...listJobFigures(snapshot),

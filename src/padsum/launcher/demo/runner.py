@@ -12,7 +12,7 @@ from padsum.config.federation import Federation
 from padsum.config.nodes import CLUSTER_DIRECTORY_NAME
 from padsum.config.toml import Table
 from padsum.coordinator.status import FederationStatus
-from padsum.dashboard.server import get_dashboard_url
+from padsum.dashboard.server import format_dashboard_urls
 from padsum.datasets.dataset import Dataset, is_dataset
 from padsum.datasets.partition import partition_dataset
 from padsum.datasets.preparation import PATIENT_ASSUMPTION, prepare_dataset
@@ -78,7 +78,7 @@ def run_demo(options: DemoOptions) -> DemoReport:
         federation = cluster.provision_federation(replace(federation, job=None))
         cluster.start()
         _describe_federation(federation, job, display)
-        display.print_line(f"Dashboard: {get_dashboard_url(cluster.load_operator_config())}")
+        display.print_line(format_dashboard_urls(cluster.load_operator_config()))
         stall_timeout_s = STALL_TIMEOUT_S + federation.rounds.interval_s
         status, model, training_s = asyncio.run(_train_model(cluster, job, options, stall_timeout_s, display))
         job_results = asyncio.run(_fetch_job_results(cluster))

@@ -66,7 +66,7 @@ class Sessions:
         self._settings = settings
         self._sessions: dict[int, Session] = {}
         # By hospital ID: the boot nonce of the process that reported last, and its count of expired bytes.
-        self._expiry_reports: dict[int, tuple[bytes, int]] = {}
+        self._expiry_reports: dict[int, int] = {}
         self._unwelcomed_hellos: dict[int, Hello] = {}
         self._receiving_until: dict[int, float] = {}
         self._key_lifetime_s: float | None = None
@@ -115,11 +115,9 @@ class Sessions:
             self._receiving_until.pop(hospital_id, None)
 
     def record_expired_key(self, hospital_id: int, expired_bytes: int) -> None:
-        """`expired_bytes` counts from the start of the hospital's process. The total never decreases."""
-        boot_nonce = self._sessions[hospital_id].hello.boot_nonce
-        previous_nonce, previous_bytes = self._expiry_reports.get(hospital_id, (b"", 0))
-        self.expired_key_bytes += max(expired_bytes - (previous_bytes if previous_nonce == boot_nonce else 0), 0)
-        self._expiry_reports[hospital_id] = boot_nonce, expired_bytes
+        """`expired_bytes` is the hospital's stored total, which a crash can lower. The sum never decreases."""
+        self.expired_key_bytes += max(expired_bytes - self._expiry_reports.get(hospital_id, 0), 0)
+        self._expiry_reports[hospital_id] = expired_bytes
 
     def remove_session(self, hospital_id: int) -> bool:
         self._unwelcomed_hellos.pop(hospital_id, None)
