@@ -13,6 +13,7 @@ from padsum.config.federation import load_federation
 from padsum.config.nodes import NodeConfig, load_node_config, read_latest_roster, read_roster
 from padsum.config.site import read_consent, read_site_settings
 from padsum.datasets.dataset import load_dataset
+from padsum.datasets.policy import LabelPolicy, describe_policy_difference
 from padsum.hospital.model_store import list_model_paths, read_model
 from padsum.hospital.sent_log import iterate_records, read_totals
 from padsum.hospital.state import read_state
@@ -207,3 +208,18 @@ def test_hospital_does_not_guess_the_number_of_a_job_without_one(release_directo
     jobs = json.loads(run_padsum("job", "list", bundle_directory, "--json").stdout)
     assert [(job["number"], job["name"]) for job in jobs] == [(None, "first"), (None, "second")]
     run_padsum("export", bundle_directory, "--job", 2, "-o", output_path, expected_exit_code=2)
+
+
+@pytest.mark.parametrize("commit", [FIRST_COMMIT])
+def test_upgraded_dataset_matches_the_label_policy_of_its_import(release_directory):
+    directory, default_policy, other_policy = (
+        release_directory / "dataset",
+        LabelPolicy(),
+        LabelPolicy(blank="negative"),
+    )
+    run_padsum("data", "upgrade", directory, "--one-image-per-patient")
+    assert describe_policy_difference(load_dataset(directory).label_policy, default_policy) is None
+    assert "upgrade DATASET --blank negative" in describe_policy_difference(None, other_policy)
+    run_padsum("data", "upgrade", directory, "--blank", "negative")
+    assert load_dataset(directory).label_policy == other_policy
+    run_padsum("data", "upgrade", directory, "--blank", "missing", expected_exit_code=2)

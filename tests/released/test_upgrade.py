@@ -1,22 +1,26 @@
-"""A federation of the release is upgraded in mid-job by the steps of CHANGELOG.md."""
+"""A federation of each release is upgraded in mid-job, and taken back to its backup, by the steps of CHANGELOG.md."""
 
 import csv
 import json
 import shutil
 import subprocess
 import sys
-from contextlib import ExitStack, contextmanager
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 import safetensors.numpy
 
+from padsum.hospital.state import read_state
+from padsum.launcher.cluster import list_daemon_names
 from padsum.learning.privacy.budget import LEDGER_NAME
 from padsum.learning.weights import load_weights
-from tests.released.recording import FIRST_COMMIT, Release, record_federation
+from tests.released.recording import FIRST_COMMIT, RELEASED_COMMITS, UNFINISHED_ROUND_COUNT, Release, record_federation
 from tests.support.cluster import run_padsum
 from tests.support.waiting import wait_until
 
+LATE_NAME = "hospital-11"
+STATE_NAMES = ("federation", "backup", "dataset")
 # One process runs all exports, because its start takes longer than an export.
 EXPORT_SCRIPT = """
 import runpy, sys
@@ -65,21 +69,44 @@ def measure_auc(model_path, image_directory):
     return np.mean(scores[labels == 1, None] > scores[labels == 0])
 
 
-@contextmanager
-def start_padsum(*arguments, log_path, **options):
-    command = [sys.executable, "-m", "padsum", *arguments]
-    with log_path.open("w") as log, subprocess.Popen(command, stdout=log, stderr=log, **options) as process:
-        try:
-            yield
-        finally:
+class Nodes:
+    """The daemons of a federation, each of the current code or of `release`."""
+
+    def __init__(self, release, log_directory):
+        self.directory = release.directory / "federation"
+        self.names = list_daemon_names(self.directory)
+        self._release, self._log_directory, self._processes = release, log_directory, {}
+
+    def start(self, names, *, is_release=False):
+        for name in names:
+            command = [sys.executable, "-m", "padsum", name.rpartition("-")[0], self.directory / name]
+            options = self._release.process_options if is_release else {}
+            with (self._log_directory / f"{name}.log").open("w") as log:
+                self._processes[name] = subprocess.Popen(command, stdout=log, stderr=log, **options)
+
+    def stop(self, names):
+        processes = [self._processes.pop(name) for name in names if name in self._processes]
+        for process in processes:
             process.terminate()
+        for process in processes:
+            process.wait()
+
+    def read_log(self, name):
+        return (self._log_directory / f"{name}.log").read_text()
+
+    def wait_for_status(self, is_expected, description):
+        def get_expected_status():
+            status = get_status(self.directory)
+            return status if status.get("is_leader") and is_expected(status) else None
+
+        return wait_until(get_expected_status, description)
 
 
-@pytest.fixture(scope="module")
-def stopped_release(tmp_path_factory):
-    """The directory after the changelog's first step, with the release's last status and its exports."""
+@pytest.fixture(scope="module", params=RELEASED_COMMITS)
+def recording(request, tmp_path_factory):
+    """A federation after the changelog's first step, with the release's last status, exports and ledgers."""
     directory = tmp_path_factory.mktemp("release")
-    release = Release(FIRST_COMMIT, directory)
+    release = Release(request.param, directory)
     if not release.extract_source():
         pytest.skip(f"this checkout lacks commit {release.commit}")
     with record_federation(release, image_count=1000):
@@ -89,63 +116,150 @@ def stopped_release(tmp_path_factory):
         exports = export_rounds("federation", directory / "exports", status["version_round_id"], **options)
     assert sum(name.startswith("aggregate") for name in exports) == status["saved_round_count"]
     assert sum(name.startswith("round") for name in exports) >= status["saved_round_count"]
-    shutil.copytree(directory / "federation", directory / "mixed-federation")
-    return directory, status, exports
+    for name in STATE_NAMES:
+        shutil.copytree(directory / name, directory / "original" / name)
+    costs = read_ledger_costs(directory / "federation")
+    assert len(costs) >= 2 * 12
+    return SimpleNamespace(release=release, status=status, exports=exports, costs=costs)
 
 
-def test_nodes_of_different_releases_name_the_cause(stopped_release, tmp_path):
-    directory, _, _ = stopped_release
-    federation_directory = directory / "mixed-federation"
-    old_names, new_names = ["coordinator-2", "hospital-0"], ["coordinator-0", "coordinator-1", "hospital-1"]
-    with ExitStack() as stack:
-        for name in old_names + new_names:
-            options = Release(FIRST_COMMIT, directory).process_options if name in old_names else {}
-            role = name.rpartition("-")[0]
-            stack.enter_context(start_padsum(role, federation_directory / name, log_path=tmp_path / name, **options))
-        wait_until(
-            lambda: all("has protocol_version=" in (tmp_path / name).read_text() for name in old_names + new_names),
-            "every node logs the other release's protocol version",
-        )
-        wait_until(
-            lambda: "coordinator-2 has protocol_version=1" in json.dumps(get_status(federation_directory)),
-            "the status names the protocol version of coordinator-2",
-        )
+@pytest.fixture
+def nodes(recording, tmp_path):
+    directory = recording.release.directory
+    for name in STATE_NAMES:
+        shutil.rmtree(directory / name)
+        shutil.copytree(directory / "original" / name, directory / name)
+    nodes = Nodes(recording.release, tmp_path)
+    yield nodes
+    nodes.stop(nodes.names)
 
 
-def test_upgraded_federation_keeps_its_data_and_finishes_the_job(stopped_release, tmp_path):
-    directory, old_status, expected_exports = stopped_release
-    federation_directory, backup_directory = directory / "federation", directory / "backup"
-    old_costs = read_ledger_costs(federation_directory)
-    assert len(old_costs) == 2 * 12
-
-    def check_stored_data(source_directory, stage):
-        exports = export_rounds(source_directory, tmp_path / stage, old_status["version_round_id"])
-        for file_name, expected_tensors in expected_exports.items():
-            np.testing.assert_equal({name: exports[file_name][name] for name in expected_tensors}, expected_tensors)
-        costs = read_ledger_costs(federation_directory)
-        assert [key for key, old_cost in old_costs.items() if costs[key] < old_cost] == []
-
-    check_stored_data(backup_directory, "old-backup")
-    run_padsum("install-etcd")
-    import_options = ["--output", directory / "dataset", "--one-image-per-patient", "--workers", 1]
-    run_padsum("data", "import", directory / "images", *import_options)
-    with start_padsum("up", federation_directory, log_path=tmp_path / "up.log"):
-        wait_until(lambda: get_status(federation_directory).get("is_leader"), "a leader is elected")
-        check_stored_data(federation_directory, "upgraded")
-        run_padsum("job", "update", federation_directory)
-        run_padsum("job", "resume", federation_directory)
-        run_padsum("job", "wait", federation_directory, "--timeout", 400)
-        assert get_status(federation_directory)["saved_round_count"] == 150
-        run_padsum("export", federation_directory, "-o", tmp_path / "model.safetensors")
-        run_padsum("report", federation_directory, "-o", tmp_path / "report.html")
-        run_padsum("backup", federation_directory, backup_directory)
-    check_stored_data(backup_directory, "extended-backup")
+def assert_no_cost_fell(old_costs, federation_directory):
     costs = read_ledger_costs(federation_directory)
-    assert all(old_cost < costs[key] <= old_status["job"]["budget"] * (1 + 1e-9) for key, old_cost in old_costs.items())
-    # The release's rounds have revealed the hospitals' statistics, so no result may claim to hide them.
-    assert "began with padsum 0.1.0" in (tmp_path / "report.html").read_text()
-    for path in (tmp_path / "old-backup/round-5.safetensors", tmp_path / "model.safetensors"):
-        assert load_weights(path).job.hospital_level == "off"
+    assert [key for key, old_cost in old_costs.items() if costs[key] < old_cost] == []
+
+
+def check_stored_data(recording, source_directory, output_directory):
+    exports = export_rounds(source_directory, output_directory, recording.status["version_round_id"])
+    for file_name, expected_tensors in recording.exports.items():
+        np.testing.assert_equal({name: exports[file_name][name] for name in expected_tensors}, expected_tensors)
+    assert_no_cost_fell(recording.costs, recording.release.directory / "federation")
+
+
+def upgrade_all_but_one_site(recording, nodes):
+    """Follow the changelog until rounds run without LATE_NAME."""
+    directory = recording.release.directory
+    hospital_names = [name for name in nodes.names if name.startswith("hospital")]
+    nodes.start([LATE_NAME], is_release=True)
+    run_padsum("install-etcd")
+    nodes.start([name for name in nodes.names if name not in hospital_names])
+    nodes.wait_for_status(lambda status: not status["replication"]["waiting_for"], "a leader is elected")
+    run_padsum("job", "update", nodes.directory)
+    run_padsum("job", "resume", nodes.directory)
+    if recording.release.commit == FIRST_COMMIT:
+        # Site 0 has lost its source files, and the others repeat their import.
+        for name, dataset_name in (("hospital-0", "dataset-0"), (LATE_NAME, "dataset-late")):
+            shutil.rmtree(directory / dataset_name, ignore_errors=True)
+            shutil.copytree(directory / "dataset", directory / dataset_name)
+            path = nodes.directory / name / "node.toml"
+            path.write_text(path.read_text().replace('dataset"', f'{dataset_name}"'))
+        run_padsum("data", "upgrade", directory / "dataset-0", "--one-image-per-patient")
+        import_options = ["--output", directory / "dataset", "--one-image-per-patient", "--workers", 1]
+        run_padsum("data", "import", directory / "images", *import_options)
+    nodes.start([name for name in hospital_names if name != LATE_NAME])
+    expected_count = recording.status["saved_round_count"] + 3
+    return nodes.wait_for_status(lambda status: status["saved_round_count"] >= expected_count, "rounds run again")
+
+
+def test_sites_follow_the_servers_and_two_jobs_finish(recording, nodes, tmp_path):
+    directory, is_first = recording.release.directory, recording.release.commit == FIRST_COMMIT
+    federation_directory, backup_directory = nodes.directory, directory / "backup"
+    check_stored_data(recording, backup_directory, tmp_path / "old-backup")
+
+    status = upgrade_all_but_one_site(recording, nodes)
+
+    [problem] = [item for item in status["health"]["problems"] if item["cause"] == "hospital_outdated"]
+    assert problem["hospital_ids"] == [11]
+    assert f"padsum {'0.1.0' if is_first else '0.2.0'}" in problem["summary"]
+    assert "has protocol_version=3" in nodes.read_log(LATE_NAME)
+    nodes.stop([LATE_NAME])
+    if is_first:
+        run_padsum("data", "upgrade", directory / "dataset-late", "--one-image-per-patient")
+    nodes.start([LATE_NAME])
+    check_stored_data(recording, federation_directory, tmp_path / "upgraded")
+    run_padsum("job", "wait", federation_directory, "--timeout", 400)
+    assert get_status(federation_directory)["job"]["round_count"] == UNFINISHED_ROUND_COUNT
+    run_padsum("export", federation_directory, "-o", tmp_path / "model.safetensors")
+    run_padsum("report", federation_directory, "-o", tmp_path / "report.html")
+    costs, job = read_ledger_costs(federation_directory), recording.status["job"]
+    continued_keys = [key for key in recording.costs if key[2] == job["job_id"] and LATE_NAME not in key[0].parts]
+    assert len(continued_keys) >= 2 * 11
+    assert all(recording.costs[key] < costs[key] <= job["budget"] * (1 + 1e-9) for key in continued_keys)
+
+    options = ["--data", directory / "dataset", "--set", "rounds=20", "--set", "parameter_count=1200"]
+    round_id = nodes.wait_for_status(
+        lambda status: status["hospitals"][11]["state"] in ("idle", "ready"), "the last site has followed"
+    )["version_round_id"]
+    run_padsum("job", "start", federation_directory, *options)
+    run_padsum("job", "wait", federation_directory, "--timeout", 400)
+
+    status = get_status(federation_directory)
+    assert all(item["last_included_round_id"] > round_id for item in status["hospitals"])
+    assert "outdated" not in json.dumps(status)
+    run_padsum("backup", federation_directory, backup_directory)
+    nodes.stop(nodes.names)
+    check_stored_data(recording, backup_directory, tmp_path / "extended-backup")
     run_padsum("verify", federation_directory)
-    auc = measure_auc(tmp_path / "model.safetensors", tmp_path / "test-images")
-    assert auc > 0.8
+    assert measure_auc(tmp_path / "model.safetensors", tmp_path / "test-images") > 0.8
+    if is_first:
+        # The release's rounds have revealed the hospitals' statistics, so no result may claim to hide them.
+        assert "began with padsum 0.1.0" in (tmp_path / "report.html").read_text()
+        for path in (tmp_path / "old-backup/round-5.safetensors", tmp_path / "model.safetensors"):
+            assert load_weights(path).job.hospital_level == "off"
+
+
+def test_coordinators_of_different_releases_name_the_cause(recording, nodes):
+    nodes.start(["coordinator-2"], is_release=True)
+    nodes.start(["coordinator-0", "coordinator-1", "hospital-1"])
+    wait_until(
+        lambda: all(
+            "has protocol_version=" in nodes.read_log(name) for name in ("coordinator-0", "coordinator-2", "hospital-1")
+        ),
+        "every node logs the other release's protocol version",
+    )
+    wait_until(
+        lambda: "coordinator-2 has protocol_version=" in json.dumps(get_status(nodes.directory)),
+        "the status names the protocol version of coordinator-2",
+    )
+
+
+def test_federation_returns_to_its_backup_without_a_lower_version_or_ledger(recording, nodes):
+    release = recording.release
+    upgrade_all_but_one_site(recording, nodes)
+    run_padsum("job", "pause", nodes.directory)
+    nodes.stop(nodes.names)
+    costs = read_ledger_costs(nodes.directory)
+    round_id = max(read_state(path).version.round_id for path in nodes.directory.glob("hospital-*/data"))
+
+    if release.commit == FIRST_COMMIT:
+        shutil.rmtree(release.directory / "dataset")
+        shutil.copytree(release.directory / "original/dataset", release.directory / "dataset")
+        shutil.copy(release.directory / "original/federation/hospital-0/node.toml", nodes.directory / "hospital-0")
+    for path in nodes.directory.glob("coordinator-*"):
+        (path / "data").rename(path / "data-0.3.0")
+    # With one restored disk the coordinators wait for `recover`, which skips the round IDs that hospitals have seen.
+    release.run_command("restore federation/coordinator-0 backup")
+    nodes.start(nodes.names, is_release=True)
+    wait_until(lambda: "`padsum recover`" in json.dumps(release.get_status()), "the coordinators wait for the operator")
+    release.run_command("recover federation --yes")
+    release.run_command("job resume federation")
+
+    def get_complete_status():
+        status = release.get_status()
+        round_ids = [item["last_included_round_id"] or 0 for item in status.get("hospitals", ())]
+        return status if len(round_ids) == 12 and min(round_ids) > round_id else None
+
+    assert (
+        wait_until(get_complete_status, "every site takes part")["job"]["job_id"] == recording.status["job"]["job_id"]
+    )
+    assert_no_cost_fell(costs, nodes.directory)

@@ -205,17 +205,27 @@ def split_data(
 def upgrade_data(
     dataset_directory: Annotated[Path, typer.Argument(help="An imported data set of format 1.")],
     one_image_per_patient: OneImagePerPatientOption = False,
+    uncertain: UncertainOption = None,
+    blank: BlankOption = None,
 ) -> None:
-    """Add a patient index to a data set of format 1, without its source. Otherwise, run its import again."""
+    """Add a patient index to a data set of format 1, without its source. Otherwise, run its import again.
+
+    --uncertain and --blank change no label: they record what that import used, if it was not "missing".
+    """
     from padsum.datasets.dataset import assume_one_image_per_patient, check_patients, load_dataset, read_manifest
+    from padsum.datasets.policy import LabelPolicy
     from padsum.datasets.writer import save_dataset
     from padsum.storage import lock_directory
 
-    if read_manifest(dataset_directory).has_patients:
+    manifest = read_manifest(dataset_directory)
+    policy = LabelPolicy(uncertain or "missing", blank or "missing") if uncertain or blank else manifest.label_policy
+    if manifest.label_policy not in (None, policy):
+        raise ConfigError(f"{dataset_directory} records another label policy; import it again to change that")
+    if manifest.has_patients and policy == manifest.label_policy:
         print(f"{dataset_directory} already has a patient index.")
         return
     with lock_directory(dataset_directory):
-        dataset = load_dataset(dataset_directory)
+        dataset = dataclasses.replace(load_dataset(dataset_directory), label_policy=policy)
         if not one_image_per_patient:
             check_patients(dataset, dataset_directory)
         save_dataset(dataset_directory, assume_one_image_per_patient(dataset))

@@ -28,17 +28,23 @@ class Selection(msgspec.Struct, frozen=True):
 
 
 def describe_policy_difference(policy: LabelPolicy | None, job_policy: LabelPolicy) -> str | None:
-    """Return why a data set with `policy` does not match `job_policy`, or None if it does."""
+    """Return why a data set with `policy` does not match `job_policy`, or None if it does.
+
+    Format 1 records no policy, so such a data set counts as imported with the defaults.
+    """
     job_values = msgspec.structs.asdict(job_policy)
-    if policy is None:
-        return f"the data set records no label policy; import it again with {format_options(job_values)}"
-    values = msgspec.structs.asdict(policy)
-    if policy.vote == "none":  # All readings of an image are equal, so every rule gives the same labels.
+    values = msgspec.structs.asdict(policy or LabelPolicy())
+    if values["vote"] == "none":  # All readings of an image are equal, so every rule gives the same labels.
         del values["vote"]
     values = {name: value for name, value in values.items() if value != job_values[name]}
     if not values:
         return None
     job_options = format_options({name: job_values[name] for name in values})
+    if policy is None:
+        return (
+            f"the data set records no label policy, and job.label_policy needs {job_options}; if its import had that, "
+            f"run `padsum data upgrade DATASET {job_options}`, and otherwise import it again"
+        )
     return f"the data set's label policy is {format_options(values)}, but job.label_policy needs {job_options}"
 
 

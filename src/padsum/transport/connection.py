@@ -11,8 +11,9 @@ from typing import Any, Protocol, cast
 
 from padsum.errors import PadsumError
 from padsum.tasks import wait_for_event
-from padsum.transport.framing import CHUNK_BYTES, Framing, FramingError
+from padsum.transport.framing import CHUNK_BYTES, HEADER, Framing, FramingError
 from padsum.transport.proxy import find_proxy, open_tunnel
+from padsum.transport.sessions import record_peer_protocol_version
 from padsum.transport.tls import Address, Identity, IdentityError, get_peer_identity
 
 # A model of 32 million parameters with its optimizer state and best version takes 640 MB.
@@ -173,6 +174,8 @@ class Connection(asyncio.Protocol):
             return
         if self._local_peer is None:
             _traffic_bytes[1] += len(data)
+        if not self.framing.received_bytes and len(data) >= HEADER.size:
+            record_peer_protocol_version(str(self.peer), HEADER.unpack_from(data)[0])
         try:
             self.framing.receive_data(data)
         except FramingError as error:

@@ -49,7 +49,7 @@ class RecentRounds:
         ids = np.array(sorted(hospital_ids))
         included_counts, absence_lengths, longest_absences = np.zeros((3, len(ids)), int)
         for item in self._rounds:
-            is_included = np.isin(ids, item.participant_ids)
+            is_included = np.isin(ids, tuple(item.participant_ids))
             included_counts += is_included
             absence_lengths = np.where(is_included, 0, absence_lengths + 1)
             longest_absences = np.maximum(longest_absences, absence_lengths)
