@@ -88,3 +88,11 @@ slow the system under test. On separate machines the history therefore has to li
 - The first run of `all_faults` saved no round. None of the other scenarios has a hospital that goes silent *before* its upload
   and keeps its connection. The other holders acknowledged while the leader waited for that upload, so the acknowledgement timer
   started with one awaited holder, never saw a quorum, and ran to its limit: 12.5 s per round. Early answers now count, and a round with two such pauses closes in 0.7 s.
+
+## Slow links and disks
+
+A limited link is a queue in the proxy, in which the connections alternate. With one segment of 20 ms each, as for a
+hospital's three connections, a heartbeat would have waited 0.8 s behind 40 uploads on a coordinator's link. The busy
+connections therefore share one interval, down to 4 KB each. A segment between two limited nodes reserves both links, and
+leaves when the later one is done. `slow_disk` delays the daemon's `os.fsync`. etcd makes its system calls directly, so
+only tracing could delay them; real disk limits on separate machines cover that.

@@ -1,0 +1,23 @@
+# Recovery as a checked property
+
+**Problem.** 20,000 seeds passed on 0.2.0, although an outage of 5 s stopped a sparse federation for good. The progress
+check had three blind spots. Its 10 to 14 hospitals with a minimum of 10 left the planner no choice of holders and spares.
+At most 6 links were dead. And one round within 45 s counted as success, at any rate.
+
+**The property** (`tests/simulation/recovery.py`) runs 24 to 32 hospitals, with up to 40% of the links dead, paced or not.
+Each federation is its own yardstick: ten rounds without faults give its period and rate. A fixed limit was rejected,
+since the periods range from 0.9 s to over 5 s. After the last fault, a new round must be saved within 15 s plus two periods,
+and the next ten periods must save 70% of the earlier updates. The 15 s cover a recovery of all replicas.
+Two faults are new: a third of the sites hang together, and half of them lose one key server.
+
+Faults that quarantine a link or suspend a hospital are left out, because they last for minutes by design.
+
+**On 0.2.0** it fails 6 of the seeds 12 to 71:
+
+| Seeds | Result | Cause |
+|---|---|---|
+| 18, 33, 37 | No round, or 9% of the rate | The planner demands more key than sparse links can hold |
+| 15 | No round; "backing off after 9 abandoned rounds" | Links that report stock but fail their draws |
+| 12, 22 | 66% and 68% of the rate | Not examined |
+
+A seed takes 15 CPU-seconds, so the tests run only a few, and the others keep their small federations.
