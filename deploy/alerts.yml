@@ -12,7 +12,7 @@ groups:
             No round can be saved:{{ range query "padsum_problems{severity='critical'}" }}
             {{ .Labels.cause }}{{ with .Labels.subject }} ({{ . }}){{ end }};{{ end }} see `padsum status`.
       - alert: PadsumDegraded
-        # The window bridges the rounds, during which a key shortage is not listed.
+        # The window bridges a change of leader.
         expr: max by (cause, subject) (max_over_time(padsum_problems{severity="warning"}[2m])) > 0
         for: 15m
         labels: {severity: ticket}

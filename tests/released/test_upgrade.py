@@ -245,6 +245,11 @@ def test_federation_returns_to_its_backup_without_a_lower_version_or_ledger(reco
         shutil.rmtree(release.directory / "dataset")
         shutil.copytree(release.directory / "original/dataset", release.directory / "dataset")
         shutil.copy(release.directory / "original/federation/hospital-0/node.toml", nodes.directory / "hospital-0")
+        for path in nodes.directory.glob(f"hospital-*/data/{LEDGER_NAME}"):
+            ledger = json.loads(path.read_text())
+            ledger["costs"].pop("test", None)
+            path.write_text(json.dumps(ledger))
+        costs = {key: cost for key, cost in costs.items() if key[1] != "test"}
     for path in nodes.directory.glob("coordinator-*"):
         (path / "data").rename(path / "data-0.3.0")
     # With one restored disk the coordinators wait for `recover`, which skips the round IDs that hospitals have seen.

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from padsum.coordinator.key_relay import KeySourceProblem
+from padsum.coordinator.monitoring.builder import select_shortage
 from padsum.coordinator.monitoring.hospitals import interpolate_epsilon
 from padsum.coordinator.monitoring.links import LinkSummary, summarize_links
 from padsum.coordinator.monitoring.text import format_status
@@ -15,9 +16,13 @@ from padsum.dashboard.metrics import render_metrics
 from padsum.learning.job import JobSpec
 from padsum.learning.privacy.accounting import compute_epsilon
 from padsum.learning.progress import JobProgress, RejectedSums
+from padsum.masking.layout import Layout
+from padsum.masking.policy import Policy
 from padsum.protocol.key_messages import SERVER_WARNING_CAUSES, KeyProblemCause
 from padsum.replication.messages import Fault
 from padsum.scheduling.decisions import ExcludedHospital, Wait, WaitCause
+from padsum.scheduling.scheduler import Scheduler
+from padsum.scheduling.settings import RoundSettings
 from tests.support.statuses import create_network, create_status
 
 SHORTAGE = Wait("key shortage", WaitCause.KEY_SHORTAGE, 0.0, is_endless=True)
@@ -133,3 +138,19 @@ def test_rarely_included_hospital_is_named_unless_it_has_another_problem():
     status = add_verdict(create_status(), LeaderFindings(rare_inclusions={3: (16, 40)}))
     assert [problem.summary for problem in status.health.problems] == ["hospital 3 in 16 of the last 40 rounds"]
     assert list_causes(create_status(["paused"]), rare_inclusions={0: (16, 40)}) == ["healthy", "hospital_paused"]
+
+
+def test_shortage_is_listed_while_rounds_are_late_and_not_while_they_are_on_time():
+    slow, pacing = replace(SHORTAGE, is_endless=False), Wait("due in 9 s", WaitCause.PACING, 9.0)
+    scheduler, layout = Scheduler(Policy(1, 11), RoundSettings()), Layout("striped", tuple(range(11)), tuple(range(11)))
+    scheduler.availability.set_members(range(11), 0.0)
+    scheduler.expected_shortage = slow
+    assert select_shortage(pacing, scheduler) is None
+    scheduler._key_wait = slow
+    assert select_shortage(slow, scheduler) == slow
+    scheduler.reserve_round(1, layout, 100, 0.0)
+    assert select_shortage(None, scheduler) == select_shortage(pacing, scheduler) == slow
+    scheduler.reserve_round(2, layout, 100, 180.0)
+    assert select_shortage(None, scheduler) is None
+    scheduler.expected_shortage = SHORTAGE
+    assert select_shortage(pacing, scheduler) == SHORTAGE

@@ -17,7 +17,8 @@ from padsum.learning.job import PrivacySettings
 from padsum.learning.model import GlobalModel
 from padsum.learning.privacy.accounting import compute_spent_epsilon
 from padsum.protocol.leader.machine import Leader
-from padsum.scheduling.decisions import WaitCause
+from padsum.scheduling.decisions import Wait, WaitCause
+from padsum.scheduling.scheduler import Scheduler
 from padsum.transport.pem import read_certificate
 from padsum.transport.sessions import get_peer_expiry_times
 
@@ -43,7 +44,7 @@ class StatusBuilder:
         if not status.replication.waiting_for:
             cause, reason = _describe_wait(status, term.leader)
             status = replace(status, waiting_cause=cause, waiting_for=reason)
-        return add_verdict(status, self._collect_findings(term, now))
+        return add_verdict(status, self._collect_findings(term, status.job_state == "running", now))
 
     def _describe_replica(self) -> FederationStatus:
         config, state, replication = self._config, self._replica.state, self._replica.get_status()
@@ -78,23 +79,34 @@ class StatusBuilder:
             member_expiry_times={name: item for name, item in get_peer_expiry_times().items() if name in member_names},
         )
 
-    def _collect_findings(self, term: LeaderTerm, now: float) -> LeaderFindings:
+    def _collect_findings(self, term: LeaderTerm, is_running: bool, now: float) -> LeaderFindings:
         leader, sessions = term.leader, term.leader.sessions
         if self.links is None or self.links.term != leader.term or now >= self.links.expires_at:
             self.links = analyze_links(leader, now)
-        wait = leader.wait
-        if wait is not None and wait.cause is WaitCause.PACING:
-            wait = leader.scheduler.expected_shortage
         connected_ids = sessions.get_welcomed_ids()
         training_s = sessions.get_training_duration(connected_ids) if connected_ids else 0.0
         return LeaderFindings(
             key_source_problems=term.key_relay.get_problems(),
             links=self.links.summary,
             rare_inclusions=self.recent_rounds.find_rarely_included(connected_ids),
-            key_shortage=wait if wait is not None and wait.cause is WaitCause.KEY_SHORTAGE else None,
+            key_shortage=select_shortage(leader.wait, leader.scheduler) if is_running else None,
             # The stock lifetime covers the timeout of a plan.
             stall_timeout_s=STALL_CYCLE_COUNT * (max(leader.timing.period_s, sessions.stock_lifetime_s) + training_s),
         )
+
+
+def select_shortage(wait: Wait | None, scheduler: Scheduler) -> Wait | None:
+    """Return a shortage from when it delays a round until a round opens on time, or ahead of time if it is endless.
+
+    Between paced rounds the links may lack key that arrives in time, and during a round nothing waits for key.
+    """
+    if wait is not None and wait.cause is WaitCause.KEY_SHORTAGE:
+        return wait
+    if (expected := scheduler.expected_shortage) is not None and expected.is_endless:
+        return expected
+    # A round has opened since, so that shortage has not been endless.
+    last = scheduler.last_shortage
+    return None if last is None or last.is_endless else last
 
 
 def _add_leader_fields(status: FederationStatus, leader: Leader, include_links: bool, now: float) -> FederationStatus:
