@@ -18,7 +18,7 @@ class RefillTimer:
 
     def __init__(self) -> None:
         self.estimator = RateEstimator()
-        self._status_requested_at = self._filling_since = -math.inf
+        self._status_requested_at = self._refilled_at = self._filling_since = -math.inf
         self._interval_s = 0.0
         # Set while the pool is about to complete the buffer's first pad.
         self._deferred_until: float | None = None
@@ -35,13 +35,14 @@ class RefillTimer:
     def is_due(self, now: float) -> bool:
         if self._deferred_until is not None:
             return now >= self._deferred_until
-        return now >= self._status_requested_at + min(self._interval_s, self._get_ramp_interval(now))
+        return now >= self._refilled_at + min(self._interval_s, self._get_ramp_interval(now))
 
     def is_status_old(self, now: float) -> bool:
         return now >= self._status_requested_at + IDLE_STATUS_INTERVAL_S
 
     def record_status(self, status: DeviceStatus | None, requested_at: float, now: float) -> None:
         self._status_requested_at, self._interval_s, self._deferred_until = requested_at, DRAW_INTERVAL_S, None
+        self._refilled_at = requested_at
         if status is None:
             return
         had_rate = self.estimator.rate > 0
@@ -52,6 +53,16 @@ class RefillTimer:
         if self.estimator.rate and status.max_key_count > 0:
             # A small store is emptied when it is half full.
             self._interval_s = min(status.capacity_bytes / 2 / self.estimator.rate, DRAW_INTERVAL_S)
+
+    def reuse_status(self, missing_bytes: int, now: float) -> bool:
+        """Return whether the last status suffices to draw `missing_bytes`. The peer may draw from the same pool."""
+        is_recent = now < self._status_requested_at + IDLE_STATUS_INTERVAL_S / 2
+        if is_usable := is_recent and self.estimator.is_settled and 0 < 2 * missing_bytes <= self._stock_bytes:
+            self._refilled_at, self._deferred_until = now, None
+        return is_usable
+
+    def discard_status(self) -> None:
+        self._stock_bytes = 0
 
     def record_draw(self, size_bytes: int) -> None:
         self.estimator.record_draw(size_bytes)

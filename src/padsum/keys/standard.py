@@ -30,10 +30,9 @@ from padsum.protocol.key_messages import KeyProblemCause
 
 # The margin covers a plan that changes shortly before its round.
 PAD_MARGIN_FACTOR = 1.1
-# Frequent rounds add a multiple of their use in the last USAGE_WINDOW_S. That covers refills and lost messages, and
-# lets rounds that wait for refills become more frequent.
+# Frequent rounds add their use in the last USAGE_WINDOW_S. That covers refills and lost messages, and lets rounds that
+# wait for refills become more frequent.
 USAGE_WINDOW_S = 10.0
-USAGE_FACTOR = 2
 # Before any use, unpaced rounds are expected at this interval.
 MIN_EXPECTED_INTERVAL_S = 2.0
 # Each process draws this much once without any demand, to test the link and estimate its rate.
@@ -209,7 +208,10 @@ class StandardSource:
 
     def _get_overhead_bytes(self, peer: _Peer) -> int:
         """Return a bound on what a pad takes beside its size: its MAC key, and the rest of its last key."""
-        return MAC_KEY_BYTES + (0 if peer.status is None else choose_key_bytes(peer.status, self._demand.pad_bytes))
+        return MAC_KEY_BYTES + self._get_key_bytes(peer)
+
+    def _get_key_bytes(self, peer: _Peer) -> int:
+        return 0 if peer.status is None else choose_key_bytes(peer.status, self._demand.pad_bytes)
 
     def _count_missing_bytes(self, peer: _Peer, now: float) -> int:
         """Return how much key to draw now."""
@@ -217,13 +219,16 @@ class StandardSource:
         if not (link.is_accepting and link.can_offer(now)):
             return 0
         usage_bytes = min(self._usage_bytes, USAGE_WINDOW_S * peer.timer.estimator.rate)
-        target_bytes = int(PAD_MARGIN_FACTOR * demand.pad_bytes + USAGE_FACTOR * usage_bytes)
+        target_bytes = int(PAD_MARGIN_FACTOR * demand.pad_bytes + usage_bytes)
         target_bytes += self._get_overhead_bytes(peer) if demand.pad_bytes else 0
         target_bytes = min(max(target_bytes, 0 if peer.has_drawn else PROBE_BYTES), demand.max_buffer_bytes)
         # Key is replaced before it stops counting as stock, so that a round that is due then does not wait.
         refill_s = 2 * DRAW_INTERVAL_S + target_bytes / max(peer.timer.estimator.rate, 1.0)
         margin_s = min(refill_s, (self._remaining_lifetime_s - demand.min_lifetime_s) / 4)
-        return max(target_bytes - link.count_outgoing_bytes(demand.min_lifetime_s + margin_s, now), 0)
+        missing_bytes = max(target_bytes - link.count_outgoing_bytes(demand.min_lifetime_s + margin_s, now), 0)
+        # A buffer that can spare it waits for a whole request, which costs little more than a request for one key.
+        request_bytes = self._get_key_bytes(peer) * (peer.status.max_key_per_request if peer.status else 0)
+        return 0 if missing_bytes < request_bytes <= usage_bytes / 2 else missing_bytes
 
     async def _refill_buffer(self, peer: _Peer) -> None:
         """Read the status, and draw until the buffer is full or the pool is empty."""
@@ -232,6 +237,10 @@ class StandardSource:
             key_bytes = choose_key_bytes(status, self._demand.pad_bytes)
             missing_count = -(-self._count_missing_bytes(peer, started_at) // key_bytes)
             key_count = min(missing_count, status.stock_bytes // key_bytes, MAX_OFFER_KEY_COUNT)
+            if key_count > status.max_key_per_request and self._usage_bytes and not peer.timer.is_filling(started_at):
+                whole_count = key_count - key_count % status.max_key_per_request
+            else:
+                whole_count = key_count
             # A full store discards what the link generates, so a pause would lose key.
             has_backlog = key_count < missing_count and (key_count == MAX_OFFER_KEY_COUNT or status.is_full)
             self._track_backlog(peer, status, has_backlog, started_at)
@@ -239,12 +248,17 @@ class StandardSource:
             needed_bytes = pad_bytes - peer.link.count_outgoing_bytes(self._demand.min_lifetime_s, started_at)
             if not key_count or peer.timer.defer_draw(status, needed_bytes, started_at):
                 return
-            is_drawn = await self._draw_block(peer, key_count, key_bytes, status)
+            is_drawn = await self._draw_block(peer, whole_count, key_bytes, status)
+            if not is_drawn:
+                peer.timer.discard_status()
             if not (has_backlog if is_drawn else await self._api.reduce_requests(peer.peer_id)):
                 return
 
     async def _read_status(self, peer: _Peer) -> DeviceStatus | None:
+        """Return the last status without a call if it is recent, and what remains of its stock fills the buffer."""
         requested_at = get_monotonic_time()
+        if peer.status and peer.timer.reuse_status(self._count_missing_bytes(peer, requested_at), requested_at):
+            return peer.status
         peer.status = await self._api.read_status(peer.peer_id)
         peer.timer.record_status(peer.status, requested_at, get_monotonic_time())
         peer.link.rate_bytes_per_s = 0.0 if peer.status is None else peer.timer.estimator.rate
