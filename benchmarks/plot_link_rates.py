@@ -13,7 +13,7 @@ import numpy as np
 from padsum.cli.plan_report import create_sizer
 from padsum.learning.job import create_vector_job
 from padsum.masking.policy import create_policy
-from padsum.scheduling.budget import compute_budget
+from padsum.scheduling.budget import Conditions, compute_budget
 from padsum.scheduling.settings import RoundSettings
 
 HOSPITAL_COUNT = 40
@@ -33,7 +33,7 @@ def compute_updates_per_hour(settings: RoundSettings) -> float:
     rates = REFERENCE_RATE * (1 - np.eye(HOSPITAL_COUNT))
     policy = create_policy(HOSPITAL_COUNT)
     sizer = create_sizer(create_vector_job(PARAMETER_COUNT), policy)
-    budget = compute_budget(rates, policy, settings, sizer, dropout_count=0)
+    budget = compute_budget(rates, policy, settings, sizer, Conditions(dropout_count=0))
     if budget is None:
         raise ValueError(f"rate={REFERENCE_RATE} sustains no round with {settings}")
     return budget.updates_per_hour

@@ -49,6 +49,14 @@ def test_only_hubs_are_holders():
     assert not striped["left_out_hospitals"]
 
 
+@pytest.mark.parametrize("options", [(), ("--outage", 86_400), ("--standard-devices",)])
+def test_sites_that_are_down_are_missing_from_the_rounds(options):
+    report = json.loads(run_plan("--hospitals", 20, "--downtime", "20%", *options, "--json"))
+
+    assert (report["downtime_fraction"], report["dropout_count"]) == (0.2, 0)
+    assert report["schemes"]["striped"]["mean_participants"] == pytest.approx(16, abs=0.6)
+
+
 def test_dead_network_sustains_no_round():
     assert json.loads(run_plan("--rate", 0, "--json"))["schemes"]["striped"] is None
 
@@ -59,6 +67,11 @@ def test_dead_network_sustains_no_round():
         (("--hospitals", 5000), "--hospitals=5000"),
         (("--rate", "fast"), "--rate: rate 'fast'"),
         (("--dropouts", 30), "--dropouts=30"),
+        (("--downtime", "9"), "--downtime=9"),
+        (("--downtime", "often"), "--downtime='often'"),
+        (("--downtime", "nan"), "--downtime=nan"),
+        (("--downtime", "70%"), "--downtime=70% of 40 hospitals"),
+        (("--downtime", "0.5", "--dropouts", 10), "--dropouts=10"),
         (("--threshold", 0), "collusion_threshold=0"),
         (("--cadence", "nan"), "--cadence=nan"),
         (("--bits", 5), "bits"),

@@ -1,5 +1,6 @@
 """`padsum plan`."""
 
+import math
 from pathlib import Path
 from typing import Annotated
 
@@ -37,8 +38,20 @@ def plan_key_budget(
         typer.Option("--threshold", help="Hospitals that may collude. Default: a tenth, from 1 to 8."),
     ] = None,
     dropout_count: Annotated[
-        int | None, typer.Option("--dropouts", min=0, help="Hospitals that fail in each round. Default: one in eight.")
+        int | None,
+        typer.Option(
+            "--dropouts",
+            min=0,
+            help="Hospitals that fail in each round. Default: one in eight, or none with --downtime.",
+        ),
     ] = None,
+    downtime_text: Annotated[
+        str, typer.Option("--downtime", metavar="SHARE", help="Share of the time that a site is down: 0.05 or 5%.")
+    ] = "0",
+    outage_s: Annotated[float, typer.Option("--outage", help="Seconds that one outage of --downtime lasts.")] = 10.0,
+    has_standard_devices: Annotated[
+        bool, typer.Option("--standard-devices", help="Key comes from ETSI 014 devices with a pool per direction.")
+    ] = False,
     cadence_s: Annotated[float, typer.Option("--cadence", help="Seconds between rounds to plan for.")] = 180.0,
     lifetime_s: Annotated[float, typer.Option("--lifetime", help="Seconds until key expires.")] = 900.0,
     round_count: Annotated[int, typer.Option("--rounds", help="Rounds of the job.")] = 600,
@@ -59,13 +72,22 @@ def plan_key_budget(
     from padsum.errors import ConfigError, check_range
     from padsum.learning.job import JobSpec
     from padsum.masking.policy import MIN_HONEST_PARTICIPANTS, create_policy
+    from padsum.scheduling.budget import Conditions
     from padsum.scheduling.settings import RoundSettings
+    from padsum.scheduling.simulation import Outages
 
     min_hospital_count = MIN_HONEST_PARTICIPANTS + 1
     if hospital_count is not None:
         check_range("--hospitals", hospital_count, min_hospital_count, MAX_PLANNED_HOSPITALS)
     check_range("--cadence", cadence_s, 0.01, 1e7)
     check_range("--lifetime", lifetime_s, RoundSettings().stock_lifetime_s + 1, 1e9)
+    check_range("--outage", outage_s, 0.01, 1e9)
+    try:
+        share_text = downtime_text.strip()
+        downtime_fraction = float(share_text.removesuffix("%")) / (100 if share_text.endswith("%") else 1)
+    except ValueError:
+        raise ConfigError(f"--downtime={downtime_text!r} is not a share such as 0.05 or 5%") from None
+    check_range("--downtime", downtime_fraction, 0, 1)
     try:
         rate = None if rate_text is None else parse_rate(rate_text)
     except ValueError as error:
@@ -84,9 +106,14 @@ def plan_key_budget(
             "add the others, or give the total with --hospitals and the rate of their links with --rate"
         )
     policy = create_policy(hospital_count, collusion_threshold)
-    max_dropout_count = hospital_count - policy.min_participants
+    max_dropout_count = hospital_count - policy.min_participants - math.ceil(downtime_fraction * hospital_count - 1e-9)
+    if max_dropout_count < 0:
+        raise ConfigError(
+            f"--downtime={downtime_text} of {hospital_count} hospitals leaves fewer than "
+            f"min_participants={policy.min_participants}"
+        )
     if dropout_count is None:
-        dropout_count = min(hospital_count // 8, max_dropout_count)
+        dropout_count = 0 if downtime_fraction else min(hospital_count // 8, max_dropout_count)
     elif dropout_count > max_dropout_count:
         raise ConfigError(
             f"--dropouts={dropout_count} of {hospital_count} hospitals leaves fewer than "
@@ -100,7 +127,9 @@ def plan_key_budget(
         "privacy": {"epsilon": epsilon},
     }
     job = convert_table(job_table, JobSpec, "the options")
-    report = build_report(links, policy, job, dropout_count, cadence_s, lifetime_s)
+    outages = Outages(downtime_fraction, outage_s) if downtime_fraction else None
+    conditions = Conditions(dropout_count, outages=outages, has_split_pools=has_standard_devices)
+    report = build_report(links, policy, job, conditions, cadence_s, lifetime_s)
     if is_json:
         print(msgspec.json.format(msgspec.json.encode(report).decode()))
     else:

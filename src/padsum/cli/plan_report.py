@@ -1,5 +1,6 @@
 """Computes the report of `padsum plan`."""
 
+import dataclasses
 import math
 from functools import cache
 
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 
 from padsum.config.link_table import LinkRates
 from padsum.formatting import MAX_NAMED_COUNT
+from padsum.keys.link import MAC_KEY_BYTES
 from padsum.learning.encoding import build_quantizer, get_training_task, plan_encoding
 from padsum.learning.job import JobSpec, create_vector_job
 from padsum.learning.privacy.accounting import compute_cost_limit
@@ -17,7 +19,7 @@ from padsum.masking.layout import compute_pad_bytes
 from padsum.masking.policy import Policy
 from padsum.masking.task import Task
 from padsum.masking.width import narrow_for_deviation
-from padsum.scheduling.budget import Budget, choose_sparse_degree, compute_budget
+from padsum.scheduling.budget import Budget, Conditions, choose_sparse_degree, compute_budget
 from padsum.scheduling.decisions import PadSizer
 from padsum.scheduling.settings import RoundSettings
 from padsum.scheduling.upgrades import choose_upgrades
@@ -25,6 +27,8 @@ from padsum.scheduling.upgrades import choose_upgrades
 COORDINATE_FRACTIONS = (0.5, 0.25, 0.2, 0.1, 0.05, 0.02, 0.01)
 # At full speed, a dropout is assumed to be ready again this long after its round has opened.
 DROPOUT_ABSENCE_S = 1.4
+# A pad from a standard device also takes its MAC key, and half of a key of 1,024 bits.
+BUFFERED_PAD_OVERHEAD_BYTES = MAC_KEY_BYTES + 64
 # A smaller gain is within the noise of the simulation.
 MIN_UPGRADE_GAIN = 0.01
 
@@ -88,9 +92,11 @@ class PlanReport(msgspec.Struct, frozen=True):
     key_bits_per_value: float
     upgrades: list[LinkUpgrade]
     upgraded_updates_per_hour: float | None
+    downtime_fraction: float
+    has_standard_devices: bool
 
 
-def create_sizer(job: JobSpec, policy: Policy) -> PadSizer:
+def create_sizer(job: JobSpec, policy: Policy, is_buffered: bool = False) -> PadSizer:
     """Return the pad sizes in the narrow field for exactly `job.parameter_count` values, whatever the head."""
     vector_job = create_vector_job(job.parameter_count, job.rounds)
     vector_job = replace(vector_job, bits=job.bits, coordinate_fraction=job.coordinate_fraction, privacy=job.privacy)
@@ -102,8 +108,9 @@ def create_sizer(job: JobSpec, policy: Policy) -> PadSizer:
         deviation = build_quantizer(progress, encoding).get_sum_deviation(contributor_count)
         return narrow_for_deviation(get_training_task(vector_job), deviation)
 
-    return lambda count, holder_count, stripe_count: compute_pad_bytes(
-        narrow_task(count), count, holder_count, stripe_count
+    overhead_bytes = BUFFERED_PAD_OVERHEAD_BYTES * is_buffered
+    return lambda count, holder_count, stripe_count: (
+        overhead_bytes + compute_pad_bytes(narrow_task(count), count, holder_count, stripe_count)
     )
 
 
@@ -148,14 +155,16 @@ def _describe_budget(
 
 
 def _recommend_upgrades(
-    links: LinkRates, budget: Budget, policy: Policy, sizer: PadSizer, dropout_count: int
+    links: LinkRates, budget: Budget, policy: Policy, sizer: PadSizer, conditions: Conditions
 ) -> tuple[list[LinkUpgrade], float | None]:
     """Return the most useful upgrades, and the simulated updates per hour with all of them."""
     rates, upgrades = links.rates.copy(), []
     for (low, high), rate in choose_upgrades(links.rates, budget, MAX_NAMED_COUNT).items():
         upgrades.append(LinkUpgrade((links.names[low], links.names[high]), float(rates[low, high]), rate))
         rates[low, high] = rates[high, low] = rate
-    upgraded = compute_budget(rates, policy, RoundSettings(), sizer, dropout_count, DROPOUT_ABSENCE_S)
+    upgraded = compute_budget(
+        rates, policy, RoundSettings(), sizer, dataclasses.replace(conditions, absence_s=DROPOUT_ABSENCE_S)
+    )
     if upgraded is None or (
         upgraded.updates_per_hour < (1 + MIN_UPGRADE_GAIN) * budget.updates_per_hour
         and len(upgraded.never_included_ids) >= len(budget.never_included_ids)
@@ -165,12 +174,14 @@ def _recommend_upgrades(
 
 
 def build_report(
-    links: LinkRates, policy: Policy, job: JobSpec, dropout_count: int, cadence_s: float, lifetime_s: float
+    links: LinkRates, policy: Policy, job: JobSpec, conditions: Conditions, cadence_s: float, lifetime_s: float
 ) -> PlanReport:
     @cache
     def simulate_scheme(settings: RoundSettings, coordinate_fraction: float, absence_s: float) -> Budget | None:
-        sizer = create_sizer(replace(job, coordinate_fraction=coordinate_fraction), policy)
-        return compute_budget(links.rates, policy, settings, sizer, dropout_count, absence_s)
+        sizer = create_sizer(replace(job, coordinate_fraction=coordinate_fraction), policy, conditions.has_split_pools)
+        return compute_budget(
+            links.rates, policy, settings, sizer, dataclasses.replace(conditions, absence_s=absence_s)
+        )
 
     def describe_scheme(
         settings: RoundSettings, coordinate_fraction: float = job.coordinate_fraction
@@ -200,11 +211,14 @@ def build_report(
                     recommended_fraction = fraction
                     break
     rates = links.rates[np.triu_indices(count, 1)]
-    sizer, value_count = create_sizer(job, policy), math.ceil(job.parameter_count / job.block_count)
+    sizer, value_count = (
+        create_sizer(job, policy, conditions.has_split_pools),
+        math.ceil(job.parameter_count / job.block_count),
+    )
     upgrades: list[LinkUpgrade] = []
     upgraded_updates_per_hour = None
     if np.ptp(rates) and (budget := simulate_scheme(RoundSettings(), job.coordinate_fraction, DROPOUT_ABSENCE_S)):
-        upgrades, upgraded_updates_per_hour = _recommend_upgrades(links, budget, policy, sizer, dropout_count)
+        upgrades, upgraded_updates_per_hour = _recommend_upgrades(links, budget, policy, sizer, conditions)
     return PlanReport(
         hospital_count=count,
         link_count=len(rates),
@@ -213,7 +227,7 @@ def build_report(
         max_rate_bytes_per_s=float(rates.max()),
         value_count=value_count,
         policy=policy,
-        dropout_count=dropout_count,
+        dropout_count=conditions.dropout_count,
         cadence_s=cadence_s,
         schemes=schemes,
         round_count=job.rounds,
@@ -224,4 +238,6 @@ def build_report(
         key_bits_per_value=8 * sizer(count, 0, 1) / value_count,
         upgrades=upgrades,
         upgraded_updates_per_hour=upgraded_updates_per_hour,
+        downtime_fraction=conditions.outages.time_fraction if conditions.outages else 0.0,
+        has_standard_devices=conditions.has_split_pools,
     )

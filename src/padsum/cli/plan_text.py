@@ -100,10 +100,12 @@ def print_report(report: PlanReport) -> None:
     console = Console(markup=False, highlight=False, emoji=False)
     rates = " to ".join(dict.fromkeys(map(_format_rate, (report.min_rate_bytes_per_s, report.max_rate_bytes_per_s))))
     dead_links = f" ({report.dead_link_count:,} dead or absent)" if report.dead_link_count else ""
+    downtime = f", sites down {report.downtime_fraction * 100:.3g}% of the time" if report.downtime_fraction else ""
+    devices = ", standard devices" * report.has_standard_devices
     console.print(
         f"{report.hospital_count} hospitals, {report.link_count:,} links at {rates}{dead_links}\n"
         f"{report.value_count:,} values at {report.key_bits_per_value:.1f} key bits each, "
-        f"{report.dropout_count} dropouts per round\n"
+        f"{report.dropout_count} dropouts per round{downtime}{devices}\n"
         f"collusion_threshold {report.policy.collusion_threshold}, min_participants {report.policy.min_participants}\n"
     )
     console.print(_build_table(report))

@@ -1,7 +1,7 @@
 """The key budget of a federation, from running the real scheduler on modelled links."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -10,7 +10,7 @@ from padsum.scheduling.availability import SAMPLE_COUNT
 from padsum.scheduling.decisions import ExcludedHospital, Link, PadSizer
 from padsum.scheduling.network import Floats
 from padsum.scheduling.settings import RoundSettings
-from padsum.scheduling.simulation import PHASES, Dropouts, Environment, Simulation
+from padsum.scheduling.simulation import PHASES, Dropouts, Environment, Outages, Simulation
 from padsum.scheduling.striped_planner import MAX_HOLDER_COUNT
 
 # Large federations average over many links in each round, so they need fewer simulated rounds.
@@ -24,6 +24,16 @@ LIMITING_UTILIZATION = 0.9
 MAX_ABSENCE_PERIODS = 1.7
 # This part of an absence is training, which the other hospitals also need between two rounds.
 TRAINING_FRACTION = 0.2
+
+
+@dataclass(frozen=True)
+class Conditions:
+    """`dropout_count` hospitals fail in each round, and are ready again `absence_s` after its opening."""
+
+    dropout_count: int
+    absence_s: float = 0.0
+    outages: Outages | None = None
+    has_split_pools: bool = False
 
 
 @dataclass(frozen=True)
@@ -55,22 +65,24 @@ def choose_sparse_degree(hospital_count: int, policy: Policy) -> int:
 
 
 def compute_budget(
-    rates: Floats, policy: Policy, settings: RoundSettings, sizer: PadSizer, dropout_count: int, absence_s: float = 0.0
+    rates: Floats, policy: Policy, settings: RoundSettings, sizer: PadSizer, conditions: Conditions
 ) -> Budget | None:
     """Return the budget on links with the symmetric `rates`, or None if they sustain no round. No key expires.
 
-    A dropout is absent for `absence_s`, or for MAX_ABSENCE_PERIODS rounds if that is less.
+    A dropout is absent for at most MAX_ABSENCE_PERIODS rounds, and an outage lasts at least one round.
     """
     if not rates.any():
         return None
-    count = len(rates)
+    count, dropout_count, outages = len(rates), conditions.dropout_count, conditions.outages
     is_striped = settings.scheme == "striped"
     # Time is scaled so that a round takes about a second, which the scheduler's retry intervals suit.
     typical_rate = float(np.median(rates[rates > 0])) * np.count_nonzero(rates) / (count * (count - 1))
     time_scale = _estimate_link_bytes(count, settings, sizer) / float(typical_rate)
-    scaled_absence_s = min(absence_s / time_scale, MAX_ABSENCE_PERIODS)
+    scaled_absence_s = min(conditions.absence_s / time_scale, MAX_ABSENCE_PERIODS)
     # The graph scheme draws the same key with or without dropouts, and its losses have a closed form.
     dropouts = (Dropouts(dropout_count, duration_s=(1 - TRAINING_FRACTION) * scaled_absence_s),) if is_striped else ()
+    if outages is not None:
+        outages = replace(outages, duration_s=max(outages.duration_s / time_scale, 1))
     # Rounds that rotate over the links start only once the links hold a whole pad.
     is_sparse = not is_striped and 0 < settings.graph_degree < count - 1
     initial_age_s = count / settings.graph_degree if is_sparse else count // (MAX_HOLDER_COUNT + 1)
@@ -79,7 +91,10 @@ def compute_budget(
         lifetime_s=1e9,
         initial_age_s=initial_age_s,
         training_s=TRAINING_FRACTION * scaled_absence_s,
-        round_s=0,
+        # Outages strike open rounds, which take about half of a period at full speed.
+        round_s=0.5 / max(time_scale, 1) if outages else 0,
+        outages=outages,
+        has_split_pools=conditions.has_split_pools,
         dropouts=dropouts,
         hub_count=int(np.flatnonzero(np.triu(rates).any(axis=1))[-1]) + 1,
         min_step_s=0.26,
@@ -90,7 +105,8 @@ def compute_budget(
         """Return the seconds of each link's key that the first `round_count` rounds have used."""
         simulation.run_until(lambda _: len(simulation.rounds) >= round_count or simulation.now > MAX_SIMULATED_PERIODS)
         unused_s = np.full_like(rates, initial_age_s + simulation.now)
-        np.divide(simulation.pool_bytes, environment.rates, out=unused_s, where=rates > 0)
+        pool_bytes = np.minimum(simulation.pool_bytes, simulation.pool_bytes.T) * (1 + conditions.has_split_pools)
+        np.divide(pool_bytes, environment.rates, out=unused_s, where=rates > 0)
         return (initial_age_s + simulation.now - unused_s) * time_scale
 
     warm_up_s = run_rounds(SAMPLE_COUNT if is_striped else 0)

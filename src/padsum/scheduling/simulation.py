@@ -94,7 +94,7 @@ class Simulation:
         self.pool_bytes = np.minimum(
             self._pool_fraction * self.rates * self.environment.initial_age_s, self._capacities
         )
-        self._outage_at = 0.0 if self.environment.outages else np.inf
+        self._outage_at = -outages.duration_s if (outages := self.environment.outages) else np.inf
         self.live_at = np.zeros(count)
         self._training_s = np.broadcast_to(self.environment.training_s, count)
         self._ready_at = np.zeros(count)
@@ -134,7 +134,7 @@ class Simulation:
         """Return the hospitals whose outage starts by `until`."""
         hospital_ids = []
         while (outages := self.environment.outages) and self._outage_at <= until:
-            hospital_ids.append(int(self._generator.choice(np.flatnonzero(self.live_at <= self._outage_at))))
+            hospital_ids.append(int(self._generator.choice(np.flatnonzero(self.live_at <= max(self._outage_at, 0)))))
             self.live_at[hospital_ids[-1]] = self._outage_at + outages.duration_s
             self._outage_at += outages.duration_s / (outages.time_fraction * len(self.live_at))
         return hospital_ids
