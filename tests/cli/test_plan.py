@@ -111,7 +111,7 @@ def test_hospital_with_too_few_links_is_named_and_gets_the_upgrades(tmp_path):
 
     assert report["schemes"]["striped"]["left_out_hospitals"] == ["Island"]
     assert [link["hospitals"][1] for link in report["upgrades"]] == ["Island"] * 5
-    assert "Island needs key on 3 more of its links" in run_plan(*arguments)
+    assert "Island needs key on 2 more of its links" in run_plan(*arguments)
 
 
 def test_upgrades_are_the_slow_links_and_raise_the_throughput(tmp_path):

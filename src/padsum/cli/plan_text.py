@@ -104,8 +104,8 @@ def print_report(report: PlanReport) -> None:
     devices = ", standard devices" * report.has_standard_devices
     console.print(
         f"{report.hospital_count} hospitals, {report.link_count:,} links at {rates}{dead_links}\n"
-        f"{report.value_count:,} values at {report.key_bits_per_value:.1f} key bits each, "
-        f"{report.dropout_count} dropouts per round{downtime}{devices}\n"
+        f"{report.value_count:,} values at {report.key_bits_per_value:.1f} key bits each{devices}\n"
+        f"{report.dropout_count} dropouts per round{downtime}\n"
         f"collusion_threshold {report.policy.collusion_threshold}, min_participants {report.policy.min_participants}\n"
     )
     console.print(_build_table(report))
