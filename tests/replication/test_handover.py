@@ -1,6 +1,7 @@
 """Degraded leaders and planned handovers, with real etcd members, sockets and disks."""
 
 import asyncio
+import dataclasses
 import os
 import signal
 from unittest.mock import Mock
@@ -130,4 +131,19 @@ async def test_term_outlasts_its_paused_etcd_member_and_then_hands_over(cluster,
     leadership.has_active_rounds = False
     await leadership.wait_until_lost()
     os.kill(process_id, signal.SIGCONT)
+    await cluster.assert_no_loss()
+
+
+async def test_leader_with_a_slow_link_hands_over_without_waiting_for_its_round(cluster):
+    leader_id, leadership, (follower_id, _) = await find_healthy_leader(cluster)
+    leader = cluster.replicas[leader_id]
+    # The replicas share this process, its traffic counters and its cores.
+    leader._link_probe._get_traffic = lambda: (0, 0)
+    leader._link_probe._environment = dataclasses.replace(leader._environment, get_busy_time=lambda: 0.0)
+    leadership.has_active_rounds = True
+
+    await wait_until_async(lambda: leader._link_probe.request_probe() or leadership.is_lost, "the leader handed over")
+
+    assert (await wait_for_fault(cluster, follower_id, leader_id)).cause == "link"
+    assert (await cluster.save_rounds(1))[0] != leader_id
     await cluster.assert_no_loss()
