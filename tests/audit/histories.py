@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from padsum import events
 from padsum.audit.checker import verify_history
+from padsum.audit.summaries import verify_summaries, write_summary
 from padsum.bench.recorder import Recorder
 from padsum.protocol.log import Entry, LogState, RoundSaved
 from padsum.replication.blobs import BlobFiles
@@ -158,3 +159,16 @@ class HistoryBuilder:
     def verify(self):
         self.write()
         return verify_history(self.directory)
+
+    def write_summaries(self):
+        """Call this after `write`. Each role is spread over three machines of its own."""
+        machines = defaultdict(list)
+        for directory in [*self.directory.glob("*-[0-9]*"), *self.directory.glob("*/*-[0-9]*")]:
+            role, _, node_id = directory.name.rpartition("-")
+            machines[self.directory / f"{role}.{int(node_id) % 3}.summary"].append(directory)
+        for path, directories in machines.items():
+            write_summary(path, *directories)
+        return sorted(machines)
+
+    def verify_summaries(self):
+        return verify_summaries(self.write_summaries())

@@ -27,6 +27,9 @@ def assert_violation(history, promise, pattern, other_promises=()):
     assert any(re.match(f"{promise}: .*{pattern}", message) for message in verification.violations), verification
     violated = {name for name, result in verification.promises.items() if result.status == "violated"}
     assert violated == {promise, *other_promises}, verification.violations
+    # Summaries find the same, except that a key which differs between two machines is only missing evidence.
+    for name, result in history.verify_summaries().promises.items():
+        assert (result.status == "violated") == (name in violated) or (name, result.status) == ("P2", "incomplete")
 
 
 def list_ring_peers(reach):
@@ -58,9 +61,9 @@ def test_p1_two_lists(history):
     assert_violation(history, "P1", "2 different participant lists")
 
 
-def test_p1_too_few_signatures(history):
+def test_p1_too_few_confirmations(history):
     history.change_event("hospital-4", events.ResponseSent, ROUND_2, signer_ids=(0, 0, 1, 2, 3, 4, 5, 6))
-    assert_violation(history, "P1", "hospital-4 after 7 signatures of 13")
+    assert_violation(history, "P1", "hospital-4 after 7 confirmations of 13")
 
 
 def test_p1_signature_that_was_never_made(history):

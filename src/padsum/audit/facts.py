@@ -3,6 +3,9 @@
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from typing import Any
+
+import msgspec
 
 from padsum import events
 from padsum.audit.replicas import SavedRound
@@ -24,6 +27,35 @@ def build_mask(node_ids: Iterable[int]) -> int:
 
 def list_ids(mask: int) -> list[int]:
     return [node_id for node_id, digit in enumerate(reversed(f"{mask:b}")) if digit == "1"] if mask else []
+
+
+class RoundSummary(msgspec.Struct, array_like=True):
+    """RoundFacts in types that JSON holds. A list is a bit mask."""
+
+    plans: list[tuple[events.PlanAccepted, str]]
+    lists: list[tuple[int, str]]
+    saves: list[tuple[SavedRound, str]]
+    plan_hashes: dict[bytes, str]
+    mask_peers: dict[int, int]
+    response_peers: dict[int, int]
+    signer_sets: list[tuple[int, int]]
+    shown_digests: dict[bytes, int]
+    spanning_groups: set[tuple[tuple[int, ...], ...]]
+    maskers: int
+    confirmers: int
+    responders: int
+    min_pad_size: int | None
+    is_abandoned: bool
+
+
+class FactsSummary(msgspec.Struct):
+    rounds: dict[int, RoundSummary]
+    complete_ranges: dict[int, list[tuple[int, int]]]
+    blob_writers: dict[bytes, int]
+    blob_acknowledgers: dict[bytes, int]
+    acknowledgers_at_save: list[tuple[SavedRound, int]]
+    last_replica_states: dict[int, str]
+    version_count: int
 
 
 @dataclass(slots=True)
@@ -60,6 +92,32 @@ class RoundFacts:
         self.add_list(save.participant_ids, source)
         self.saves.setdefault(save, source)
 
+    def add_pad_size(self, size_bytes: int) -> None:
+        self.min_pad_size = min(size_bytes, self.min_pad_size or size_bytes)
+
+    def summarize(self) -> RoundSummary:
+        fields: dict[str, Any] = {name: getattr(self, name) for name in RoundSummary.__struct_fields__}
+        fields |= {name: list(fields[name].items()) for name in ("plans", "saves", "signer_sets")}
+        fields["lists"] = [(build_mask(participant_ids), source) for participant_ids, source in self.lists.items()]
+        return RoundSummary(**fields)
+
+    def merge(self, summary: RoundSummary) -> None:
+        self.plans = dict(summary.plans) | self.plans
+        self.lists = {tuple(list_ids(mask)): source for mask, source in summary.lists} | self.lists
+        self.saves = dict(summary.saves) | self.saves
+        self.plan_hashes = summary.plan_hashes | self.plan_hashes
+        self.mask_peers |= summary.mask_peers
+        self.response_peers |= summary.response_peers
+        self.signer_sets |= summary.signer_sets
+        self.shown_digests |= summary.shown_digests
+        self.spanning_groups |= summary.spanning_groups
+        self.maskers |= summary.maskers
+        self.confirmers |= summary.confirmers
+        self.responders |= summary.responders
+        self.is_abandoned |= summary.is_abandoned
+        if summary.min_pad_size is not None:
+            self.add_pad_size(summary.min_pad_size)
+
 
 @dataclass
 class Facts:
@@ -73,6 +131,31 @@ class Facts:
     acknowledgers_at_save: dict[SavedRound, int] = field(default_factory=dict)
     last_replica_states: dict[int, str] = field(default_factory=dict)
     version_count: int = 0
+
+    def summarize(self) -> FactsSummary:
+        return FactsSummary(
+            {round_id: facts.summarize() for round_id, facts in self.rounds.items()},
+            {key: [(item.start, item.stop) for item in ranges] for key, ranges in self.complete_ranges.items()},
+            self.blob_writers,
+            self.blob_acknowledgers,
+            list(self.acknowledgers_at_save.items()),
+            self.last_replica_states,
+            self.version_count,
+        )
+
+    def merge(self, summary: FactsSummary) -> None:
+        """Add the facts of other nodes."""
+        for round_id, round_summary in summary.rounds.items():
+            self.rounds[round_id].merge(round_summary)
+        for hospital_id, ranges in summary.complete_ranges.items():
+            self.complete_ranges[hospital_id] += [range(*bounds) for bounds in ranges]
+        for digest, writers in summary.blob_writers.items():
+            self.blob_writers[digest] |= writers
+        for digest, acknowledgers in summary.blob_acknowledgers.items():
+            self.blob_acknowledgers[digest] |= acknowledgers
+        self.acknowledgers_at_save |= summary.acknowledgers_at_save
+        self.last_replica_states |= summary.last_replica_states
+        self.version_count += summary.version_count
 
     def is_log_complete(self, hospital_id: int, round_id: int) -> bool:
         """Return whether the absence of a hospital's event in this round proves that it did not happen."""

@@ -53,6 +53,13 @@ class Verification(msgspec.Struct, frozen=True):
         return None
 
 
+class FindingsSummary(msgspec.Struct):
+    violations: list[str]
+    gaps: list[str]
+    violation_counts: dict[str, int]
+    gap_counts: dict[str, int]
+
+
 class Findings:
     def __init__(self) -> None:
         self._violations: list[str] = []
@@ -87,6 +94,17 @@ class Findings:
 
     def set_checked(self, promise: str, count: int, unit: str) -> None:
         self._checked[promise] = count, unit
+
+    def summarize(self) -> FindingsSummary:
+        return FindingsSummary(self._violations, self._gaps, dict(self._violation_counts), dict(self._gap_counts))
+
+    def merge(self, summary: FindingsSummary) -> None:
+        for own_messages, own_counts, messages, counts in (
+            (self._violations, self._violation_counts, summary.violations, summary.violation_counts),
+            (self._gaps, self._gap_counts, summary.gaps, summary.gap_counts),
+        ):
+            own_messages += [message for message in messages if own_counts[message[:2]] < MAX_MESSAGE_COUNT]
+            own_counts.update(counts)
 
     def build_verification(self, is_recorded: bool) -> Verification:
         promises = {}

@@ -78,7 +78,7 @@ class History:
     bundle_nodes: dict[Path, Node] = field(default_factory=dict)
 
 
-def find_history(directories: Sequence[Path]) -> History:
+def find_history(directories: Sequence[Path], *, requires_logs: bool = True) -> History:
     history = History()
     seen_directories: set[Path] = set()
     for root in directories:
@@ -91,7 +91,7 @@ def find_history(directories: Sequence[Path]) -> History:
             if is_repeated or not _add_evidence(history, directory, file_names):
                 child_names.clear()
             child_names.sort()
-    if not history.logs:
+    if requires_logs and not history.logs:
         names = ", ".join(map(str, directories))
         raise ConfigError(f"no audit log ({FILE_PATTERN}) was found under {names}")
     history.logs.sort()

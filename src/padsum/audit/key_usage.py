@@ -46,6 +46,11 @@ class Step(IntEnum):
     RESPONSE = 3
 
 
+def report_key_uses(use_count: int, findings: Findings) -> None:
+    findings.set_checked("P2", use_count, "key uses")
+    findings.add_limit("P2", "logs hold key IDs, so a key source that repeats bytes under a new ID goes unnoticed")
+
+
 class KeyLedger:
     """Collects rows with `add_rows`, and reports on them with `check`. `stack` owns the temporary files."""
 
@@ -56,8 +61,8 @@ class KeyLedger:
         self._peer_ids: list[int] = []
         self._seconds: list[float] = []
         self._groups: list[tuple[int, int, int, int]] = []
-        self._use_count = 0
-        self._undelivered_counts: Counter[int] = Counter()
+        self.use_count = 0
+        self.undelivered_counts: Counter[int] = Counter()
 
     def add_rows(
         self,
@@ -76,6 +81,11 @@ class KeyLedger:
         # A pad that is joined from many keys takes one row for each.
         if key_ids and len(self._key_ids) * len(key_ids[0]) >= BATCH_ROW_COUNT * KEY_ID_SIZE:
             self._write_batch()
+
+    def add_receipt(
+        self, step: Step, hospital_id: int, round_id: int, peer_ids: Sequence[int], key_ids: Sequence[bytes]
+    ) -> None:
+        """See the keys that a hospital has received for the use `step`. The join needs only their use."""
 
     def _write_batch(self) -> None:
         if not self._key_ids:
@@ -98,16 +108,19 @@ class KeyLedger:
             file.write(part.tobytes())
         self._key_ids, self._peer_ids, self._seconds, self._groups = [], [], [], []
 
-    def check(self, findings: Findings) -> None:
+    def check_rows(self, findings: Findings) -> None:
+        """Report violations, and count the uses and those without a delivery."""
         self._write_batch()
         for file in self._files:
             file.seek(0)
             self._check_partition(_sort_rows(np.frombuffer(file.read(), ROW_DTYPE)), findings)
-        findings.set_checked("P2", self._use_count, "key uses")
-        findings.add_limit("P2", "logs hold key IDs, so a key source that repeats bytes under a new ID goes unnoticed")
-        if count := self._undelivered_counts.total():
+
+    def check(self, findings: Findings) -> None:
+        self.check_rows(findings)
+        report_key_uses(self.use_count, findings)
+        if count := self.undelivered_counts.total():
             message = (
-                f"expiry is not shown for {count} key uses, for example by hospital-{min(self._undelivered_counts)}: "
+                f"expiry is not shown for {count} key uses, for example by hospital-{min(self.undelivered_counts)}: "
                 "no key server log has their delivery"
             )
             findings.add_gap("P2", message)
@@ -133,11 +146,11 @@ class KeyLedger:
             ),
         )
         is_use &= ~np.isnan(rows["seconds"])
-        self._use_count += int(is_use.sum())
+        self.use_count += int(is_use.sum())
         is_use[1:] &= ~(pairs.is_same_key & (follows_delivery | is_repeated))
         undelivered = rows[is_use]
         user_ids = np.where(undelivered["step"] == Step.MASK, undelivered["sender"], undelivered["recipient"])
-        self._undelivered_counts.update({user: int(count) for user, count in enumerate(np.bincount(user_ids)) if count})
+        self.undelivered_counts.update({user: int(count) for user, count in enumerate(np.bincount(user_ids)) if count})
 
 
 class _RowPairs:

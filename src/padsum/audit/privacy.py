@@ -61,7 +61,7 @@ class _RoundChecker:
         for responder_id in list_ids(build_mask(self._round.response_peers) & ~self._round.responders):
             self._report_absence("P1", responder_id, "subtracted pads, but recorded no response to a list")
         if self._round.responders:
-            self._check_signatures(self._round.plan)
+            self._check_confirmations(self._round.plan)
             self._check_unmasking(self._round.plan, next(iter(self._round.lists)))
         elif self._round.saves:
             self._findings.add_gap("P1", f"no hospital's log has a response in the saved round_id={self._round_id}")
@@ -103,7 +103,7 @@ class _RoundChecker:
             if (skip_count := (holders & ~peers & ~(1 << sender_id)).bit_count()) > plan.skip_limit:
                 self._report("P7", f"lacks {skip_count} pads of hospital-{sender_id}; skip_limit={plan.skip_limit}")
 
-    def _check_signatures(self, plan: PlanAccepted) -> None:
+    def _check_confirmations(self, plan: PlanAccepted) -> None:
         holders = build_mask(plan.holder_ids)
         all_signers = 0
         for signers, responder_id in self._round.signer_sets.items():
@@ -112,7 +112,7 @@ class _RoundChecker:
             if 2 * count <= len(plan.holder_ids) + plan.collusion_threshold:
                 self._report(
                     "P1",
-                    f"was unmasked by hospital-{responder_id} after {count} signatures of {len(plan.holder_ids)} "
+                    f"was unmasked by hospital-{responder_id} after {count} confirmations of {len(plan.holder_ids)} "
                     f"holders, with collusion_threshold={plan.collusion_threshold}",
                 )
         for signer_id in list_ids(all_signers & ~self._round.confirmers):

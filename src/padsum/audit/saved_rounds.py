@@ -1,19 +1,15 @@
 """P3 and P5, and the parts of P4 and P7 that need the saved rounds: compares events, updates and replicas' files."""
 
 import math
-from collections import defaultdict
+from collections.abc import Collection
 from itertools import combinations
-from typing import Any
-
-import numpy as np
-from numpy.typing import NDArray
 
 from padsum.audit.facts import Facts, MalformedEventError, build_mask, list_ids
+from padsum.audit.files import AggregateShape, Files
 from padsum.audit.findings import Findings
 from padsum.audit.history import History
 from padsum.audit.privacy import count_stripes
-from padsum.audit.replicas import Replica, SavedRound, parse_aggregate, read_replica
-from padsum.audit.updates import UpdateLocation, index_updates, read_update
+from padsum.audit.replicas import Replica, SavedRound
 from padsum.errors import ConfigError
 
 MIN_REPLICA_COUNT = 3
@@ -24,17 +20,17 @@ CAUGHT_UP_STATES = frozenset({"follower", "leader"})
 class SavedRoundChecker:
     """The constructor adds to `facts` the saved rounds whose leader died before it could record them."""
 
-    def __init__(self, history: History, facts: Facts, findings: Findings) -> None:
+    def __init__(self, history: History, facts: Facts, files: Files, findings: Findings) -> None:
         self._history = history
         self._facts = facts
         self._findings = findings
-        self._replicas = {node_id: read_replica(path) for node_id, path in history.replica_directories.items()}
+        self._files = files
+        self._replicas = files.replicas
         known_ids = {log.node.node_id for log in history.logs if log.node.role == "coordinator"} | set(self._replicas)
         known_ids.update(*map(list_ids, set(facts.blob_acknowledgers.values())))
         self._replica_count = history.replica_count or max(MIN_REPLICA_COUNT, len(known_ids))
         self._majority = self._replica_count // 2 + 1
         self._pruned_round_id = max((replica.pruned_round_id for replica in self._replicas.values()), default=0)
-        self._updates: defaultdict[int, dict[int, UpdateLocation]] = defaultdict(dict)
         self._summed_count = 0
         for coordinator_id, replica in self._replicas.items():
             self._add_logged_saves(coordinator_id, replica)
@@ -50,7 +46,6 @@ class SavedRoundChecker:
 
     def check(self) -> None:
         self._compare_logs()
-        self._index_updates()
         saved_count = 0
         for round_id, round_facts in sorted(self._facts.rounds.items()):
             self._check_versions(round_id)
@@ -62,7 +57,9 @@ class SavedRoundChecker:
             for save in round_facts.saves:
                 saved_count += 1
                 self._check_acknowledgements(save)
-                self._check_aggregate(save, self._check_copies(save))
+                copy_ids = self._files.find_copies(save)
+                self._check_copies(save, copy_ids)
+                self._check_aggregate(save, has_copy=bool(copy_ids))
         self._findings.set_checked("P3", saved_count, "saved rounds")
         self._findings.set_checked("P4", self._facts.version_count, "versions at hospitals")
         self._findings.set_checked("P5", self._summed_count, "aggregates")
@@ -89,12 +86,6 @@ class SavedRoundChecker:
                     message = f"coordinator-{first_id} and coordinator-{second_id} committed different entries"
                     self._findings.add_violation("P3", f"{message} at index={index}")
                     break
-
-    def _index_updates(self) -> None:
-        for node, directory, _ in self._history.logs:
-            for round_id, location in index_updates(directory, self._findings):
-                if self._updates[round_id].setdefault(node.node_id, location) is not location:
-                    self._findings.add_violation("P1", f"{node} masked two updates in round_id={round_id}")
 
     def _check_versions(self, round_id: int) -> None:
         round_facts = self._facts.rounds[round_id]
@@ -130,13 +121,12 @@ class SavedRoundChecker:
         if writer_count < self._majority and (self._history.is_recorded or acknowledgers):
             self._findings.add_gap("P3", f"only {writer_count} replicas' logs have the fsync of {name}")
 
-    def _check_copies(self, save: SavedRound) -> bytes | None:
-        """Count the replicas that hold both the log entry and the aggregate. Return the aggregate."""
-        blobs = {node_id: replica.read_blob(save.aggregate_digest) for node_id, replica in self._replicas.items()}
+    def _check_copies(self, save: SavedRound, copy_ids: Collection[int]) -> None:
+        """Count the replicas that hold both the log entry and, as those of `copy_ids` do, the aggregate."""
         holders = build_mask(
             node_id
             for node_id, replica in self._replicas.items()
-            if save in replica.saves and (blobs[node_id] is not None or save.round_id <= self._pruned_round_id)
+            if save in replica.saves and (node_id in copy_ids or save.round_id <= self._pruned_round_id)
         )
         writers = self._facts.blob_writers[save.aggregate_digest]
         former_holders = writers | self._facts.blob_acknowledgers[save.aggregate_digest]
@@ -151,7 +141,6 @@ class SavedRoundChecker:
                 f"of {self._replica_count} replicas",
                 is_proven=count + unknown_count < self._majority,
             )
-        return next((blob for blob in blobs.values() if blob is not None), None)
 
     def _count_current_replicas(self, round_id: int, witnesses: int) -> int:
         """Count the replicas whose files were read after the round. Those in `witnesses` have evidence of the round.
@@ -170,38 +159,36 @@ class SavedRoundChecker:
         is_caught_up = self._facts.last_replica_states.get(coordinator_id) in CAUGHT_UP_STATES
         return not is_caught_up or save not in self._replicas[coordinator_id].saves
 
-    def _check_aggregate(self, save: SavedRound, blob: bytes | None) -> None:
-        if blob is None:
+    def _check_aggregate(self, save: SavedRound, has_copy: bool) -> None:
+        if not has_copy:
             if self._history.is_recorded:
                 self._findings.add_gap("P5", f"no replica's files have the aggregate of round_id={save.round_id}")
-        elif (aggregate := parse_aggregate(blob)) is None:
+        elif (aggregate := self._files.get_shape(save)) is None:
             self._findings.add_violation("P5", f"the aggregate of round_id={save.round_id} has an unknown format")
         else:
             self._check_pad_size(save.round_id, aggregate)
             if self._history.is_recorded:
                 self._check_sum(save, aggregate)
 
-    def _check_pad_size(self, round_id: int, aggregate: NDArray[np.signedinteger[Any]]) -> None:
+    def _check_pad_size(self, round_id: int, aggregate: AggregateShape) -> None:
         """Pads with less entropy than their share of the aggregate, in its field, cannot have been one-time pads."""
         round_facts = self._facts.rounds[round_id]
         if round_facts.plan is None or round_facts.min_pad_size is None:
             return
-        values, counts = np.unique(aggregate, return_counts=True)
-        entropy_bits = float(counts @ np.log2(len(aggregate) / counts))
         # Version 0.1 recorded no prime, and its field held every value.
-        field_size = round_facts.plan.prime or int(values.max(initial=0)) - int(values.min(initial=0)) + 1
-        min_bits = max(entropy_bits, len(aggregate) * math.log2(max(field_size, 1)))
+        field_size = round_facts.plan.prime or aggregate.value_range
+        min_bits = max(aggregate.entropy_bits, aggregate.value_count * math.log2(max(field_size, 1)))
         min_size = min_bits / 8 / max(count_stripes(round_facts.plan), 1)
         if round_facts.min_pad_size < min_size:
             message = f"a pad of {round_facts.min_pad_size} bytes, but its aggregate needs {math.ceil(min_size)}"
             self._findings.add_violation("P7", f"round_id={round_id} drew {message}")
 
-    def _check_sum(self, save: SavedRound, aggregate: NDArray[np.signedinteger[Any]]) -> None:
+    def _check_sum(self, save: SavedRound, aggregate: AggregateShape) -> None:
         name = f"the aggregate of round_id={save.round_id}"
-        locations = self._updates[save.round_id]
+        lengths = self._files.get_update_lengths(save.round_id)
         if len(set(save.participant_ids)) != len(save.participant_ids):
             self._findings.add_violation("P5", f"{name} lists a hospital twice")
-        if missing_ids := [hospital_id for hospital_id in save.participant_ids if hospital_id not in locations]:
+        if missing_ids := [hospital_id for hospital_id in save.participant_ids if hospital_id not in lengths]:
             maskers = self._facts.rounds[save.round_id].maskers
             self._findings.add_absence(
                 "P5",
@@ -213,17 +200,10 @@ class SavedRoundChecker:
             )
             return
         self._summed_count += 1
-        total = np.zeros(len(aggregate), np.int64)
         for hospital_id in save.participant_ids:
-            if (count := locations[hospital_id].value_count) != len(total):
-                self._findings.add_violation(
-                    "P5", f"{name} has {len(total)} values; hospital-{hospital_id} had {count}"
-                )
+            if (count := lengths[hospital_id]) != aggregate.value_count:
+                message = f"{name} has {aggregate.value_count} values; hospital-{hospital_id} had {count}"
+                self._findings.add_violation("P5", message)
                 return
-            total += read_update(locations[hospital_id])
-        if len(indexes := np.flatnonzero(total != aggregate)):
-            self._findings.add_violation(
-                "P5",
-                f"{name} differs from the sum of the listed updates in {len(indexes)} of {len(total)} values: "
-                f"index={indexes[0]} is {aggregate[indexes[0]]}, expected {total[indexes[0]]}",
-            )
+        if difference := self._files.describe_difference(save):
+            self._findings.add_violation("P5", f"{name} differs from the sum of the listed updates {difference}")

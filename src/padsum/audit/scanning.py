@@ -84,8 +84,7 @@ class _KeyServerScanner(_Scanner):
         lifetimes_s = event.remaining_lifetimes_s
         self._ledger.add_rows(step, event.hospital_id, round_id, event.peer_ids, event.key_ids, lifetimes_s)
         if event.round_id is not None and event.key_ids:
-            facts = self._facts.rounds[event.round_id]
-            facts.min_pad_size = min(event.size_bytes, facts.min_pad_size or event.size_bytes)
+            self._facts.rounds[event.round_id].add_pad_size(event.size_bytes)
 
 
 class _CoordinatorScanner(_Scanner):
@@ -172,6 +171,7 @@ class _HospitalScanner(_Scanner):
         if len(event.pad_requested_at) not in (0, len(event.key_ids)):
             raise MalformedEventError("pad_requested_at does not have one value per peer")
         step = Step.MASK if event.operation == "enc_keys" else Step.RESPONSE
+        self._ledger.add_receipt(step, self._node_id, event.round_id, event.peer_ids, event.key_ids)
         pads = map(_HeldPad, event.pad_requested_at or repeat(event.requested_at), event.peer_ids, repeat(step))
         self._held_pads.setdefault(event.round_id, {}).update(zip(event.key_ids, pads, strict=True))
         self._receipt_plan_counts.setdefault(event.round_id, len(self._accepted_round_ids))
@@ -203,6 +203,11 @@ class _HospitalScanner(_Scanner):
                 "used or destroyed, or that this process did not receive for this round",
             )
         step = Step.MASK if event.purpose == "mask" else Step.RESPONSE
+        if any(
+            pad and (pad.peer_id, pad.use_step) != (key, step) for pad, key in zip(pads, event.peer_ids, strict=True)
+        ):
+            message = f"{self._name} used a pad in round_id={event.round_id} on another link or in another direction"
+            self._findings.add_violation("P2", f"{message} than that of its receipt")
         self._ledger.add_rows(step, self._node_id, event.round_id, event.peer_ids, event.key_ids, ages_s)
         facts = self._facts.rounds[event.round_id]
         peer_masks = facts.mask_peers if event.purpose == "mask" else facts.response_peers

@@ -23,13 +23,25 @@ def verify_promises(
         bool, typer.Option("--require-complete", help="Also exit 1 unless the evidence shows every promise in full.")
     ] = False,
     as_json: Annotated[bool, typer.Option("--json", help="Print the result as JSON.")] = False,
+    summary_path: Annotated[
+        Path | None,
+        typer.Option("--summarize", metavar="FILE", help="Write a summary of this machine's part of a history."),
+    ] = None,
+    is_merge: Annotated[bool, typer.Option("--merge", help="The arguments are the summaries of all machines.")] = False,
 ) -> None:
     """Check a recorded history or audit logs against the promises P1 to P7. Exit 1 if the check fails."""
     import msgspec
 
     from padsum.audit.checker import verify_history
+    from padsum.audit.summaries import verify_summaries, write_summary
 
-    verification = verify_history(*directories)
+    if summary_path is not None:
+        if is_merge or as_json or require_complete:
+            raise typer.BadParameter("it takes no other option", param_hint="--summarize")
+        write_summary(summary_path, *directories)
+        typer.echo(f"Wrote {summary_path}. Pass all machines' summaries to `padsum verify --merge`.")
+        return
+    verification = verify_summaries(directories) if is_merge else verify_history(*directories)
     if as_json:
         typer.echo(msgspec.json.format(msgspec.json.encode(verification)).decode())
     else:
