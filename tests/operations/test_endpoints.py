@@ -83,6 +83,7 @@ def test_hospital_follows_a_moved_coordinator_without_an_edit(directory, has_end
         assert load_hospital_config(directory / "hospital-0") == config
         expected_addresses = config.coordinator_addresses | {1: Address(host, 7400)}
         assert get_coordinator_addresses(config, read_roster(directory)) == expected_addresses
+        assert read_roster(directory).format_version == 2
 
 
 def test_site_keeps_its_own_route_to_a_coordinator(directory):

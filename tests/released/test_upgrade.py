@@ -252,11 +252,12 @@ def test_federation_returns_to_its_backup_without_a_lower_version_or_ledger(reco
         costs = {key: cost for key, cost in costs.items() if key[1] != "test"}
     for path in nodes.directory.glob("coordinator-*"):
         (path / "data").rename(path / "data-0.3.0")
-    # With one restored disk the coordinators wait for `recover`, which skips the round IDs that hospitals have seen.
-    release.run_command("restore federation/coordinator-0 backup")
-    nodes.start(nodes.names, is_release=True)
+        release.run_command(f"restore {path} backup")
+    # A bare majority waits for `recover`, which skips the round IDs that the hospitals have seen.
+    nodes.start(majority_names := ["coordinator-0", "coordinator-1"], is_release=True)
     wait_until(lambda: "`padsum recover`" in json.dumps(release.get_status()), "the coordinators wait for the operator")
     release.run_command("recover federation --yes")
+    nodes.start([name for name in nodes.names if name not in majority_names], is_release=True)
     release.run_command("job resume federation")
 
     def get_complete_status():

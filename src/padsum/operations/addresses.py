@@ -17,7 +17,7 @@ from padsum.config.federation import (
 )
 from padsum.errors import ConfigError
 from padsum.operations.ports import PortAllocator
-from padsum.protocol.roster import Endpoint, Roster
+from padsum.protocol.roster import ROSTER_FORMAT_VERSION, Endpoint, Roster
 
 
 def resolve_federation(
@@ -116,4 +116,4 @@ def update_endpoints(roster: Roster, federation: Federation, added_aggregator_id
         earlier = previous.get((endpoint.role, endpoint.node_id), endpoint)
         former_addresses = {*earlier.former_addresses, earlier.address} - {endpoint.address}
         endpoints[index] = replace(endpoint, former_addresses=tuple(sorted(former_addresses)))
-    return replace(roster, endpoints=tuple(endpoints))
+    return replace(roster, endpoints=tuple(endpoints), format_version=ROSTER_FORMAT_VERSION)

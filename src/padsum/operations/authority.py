@@ -31,7 +31,7 @@ from padsum.operations.certificates import (
 )
 from padsum.operations.transaction import Transaction, complete_transaction, open_transaction
 from padsum.protocol.operators import is_read_only
-from padsum.protocol.roster import ROSTER_FORMAT_VERSION, Roster, SignedRoster, sign_roster
+from padsum.protocol.roster import Roster, SignedRoster, sign_roster
 from padsum.protocol.signing import Signer, generate_signing_key
 from padsum.transport.pem import read_certificate, read_certificates, read_private_key
 
@@ -105,10 +105,7 @@ class Authority:
         return signed_roster
 
     def sign_next_roster(self, transaction: Transaction, roster: Roster) -> SignedRoster:
-        return self.sign_roster(
-            transaction,
-            msgspec.structs.replace(roster, version=roster.version + 1, format_version=ROSTER_FORMAT_VERSION),
-        )
+        return self.sign_roster(transaction, msgspec.structs.replace(roster, version=roster.version + 1))
 
     def read_hospital_spec(self, hospital_id: int) -> HospitalSpec:
         """Return a hospital's table: from the federation file, or as `padsum member add` has recorded it."""
