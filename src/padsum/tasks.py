@@ -2,7 +2,8 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Coroutine, Iterator
+from typing import Any
 
 from padsum.errors import PadsumError
 
@@ -51,3 +52,16 @@ class Notifier:
             async with asyncio.timeout(timeout_s):
                 while not condition():
                     await self._event.wait()
+
+
+async def run_until_cancelled(serve: Coroutine[Any, Any, None], drain: Callable[[], Awaitable[None]]) -> None:
+    """Run `serve`. A cancellation lets it go on until `drain` returns, and a second one ends both."""
+    async with asyncio.TaskGroup() as tasks:
+        server = tasks.create_task(serve)
+        try:
+            await asyncio.wait([server])
+        except asyncio.CancelledError:
+            # The group also cancels this task when `server` fails.
+            if not server.done():
+                await drain()
+            raise

@@ -180,7 +180,7 @@ def test_malformed_and_oversized_messages_get_errors_and_harm_no_round(cluster):
         second_copy = messages.Hello(status.replication.term, bytes(16), True, 1, b"")
         assert "another copy of hospital_id=0" in await get_refusal(messages.encode_message(second_copy))
         # A record of kind 1 announces a large frame.
-        connection._transport.write(HEADER.pack(PROTOCOL_VERSION, 2**24 + 8) + (2**31).to_bytes(4, "big") + bytes(4))
+        connection._transport.write(HEADER.pack(PROTOCOL_VERSION, 2**24 + 4) + (2**31).to_bytes(4, "big"))
         with pytest.raises(ConnectionClosedError):
             while True:
                 await connection.receive()

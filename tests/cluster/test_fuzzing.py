@@ -12,6 +12,7 @@ import pytest
 from padsum.config.nodes import load_coordinator_config, load_hospital_config
 from padsum.coordinator import requests
 from padsum.coordinator.maintenance_requests import GetLogPosition
+from padsum.datapath.blobs import BlobReceiver
 from padsum.keys import etsi, wire
 from padsum.learning.model import load_model
 from padsum.operations.client import OperatorClient
@@ -65,13 +66,16 @@ def test_decoder_returns_a_message_or_raises_protocol_error(message_type, decode
 
 async def send_random_messages(connection, fuzzer, stock, received_counts):
     """Follow the protocol just far enough to be planned into a round, and return when that round ends."""
-    task_id = ""
+    task_id, blobs = "", BlobReceiver()
     # Which random messages are sent depends on timing, and all of them may be valid. This one is never.
     connection.send(messages.encode_message(messages.Witness(None))[:-1])
     while True:
         message = messages.decode_coordinator_message(await connection.receive())
         received_counts[type(message)] += 1
-        match message:
+        match blobs.attach_blob(message, is_welcomed=False):
+            case messages.BlobPart():
+                blobs.add_part(message)
+                continue
             case messages.Beacon(int(term)) if not task_id:
                 connection.send(messages.encode_message(messages.Hello(term, bytes(16), True, 1, b"")))
             case messages.Snapshot(data):

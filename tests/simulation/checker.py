@@ -59,9 +59,11 @@ class Checker:
         self._threshold, self._min_participants = collusion_threshold, min_participants
         self._memories = defaultdict(HospitalMemory)
         self._use_counts = Counter()
-        self._model_digests, self._saved_terms, self._announced_terms = {}, {}, {}
-        # By coordinator process: the rounds that it has closed, until one of its messages shows them as ended.
-        self._closed_round_ids = defaultdict(set)
+        self._model_digests, self._saved_terms, self._beacons = {}, {}, {}
+        # By term: the rounds that its leader has closed, and the last one that its own messages show as ended.
+        self._closed_round_ids, self._ended_round_ids = defaultdict(set), defaultdict(int)
+        # When each round was first published, and when each hospital process sent its first Hello to each process.
+        self._saved_times, self._hello_times = {}, {}
         # By hospital process with only unconfirmed Hello messages: the last round saved before the first of them.
         self._min_welcome_round_ids = {}
 
@@ -111,20 +113,22 @@ class Checker:
             self.shown_round_ids[name] = round_id
 
     def observe_message(self, sender, recipient, message):
+        if message["type"] == "Hello":
+            self._hello_times.setdefault((sender, recipient, message["term"]), self._timeline.now)
         match message["type"]:
             case "Hello" if message["is_confirmed"]:
                 self._min_welcome_round_ids[sender] = 0
             case "Hello":
                 self._min_welcome_round_ids.setdefault(sender, max(self.saved_rounds, default=0))
             case "Beacon":
-                self._announced_terms[sender] = message["term"]
+                self._beacons[sender] = message
             case "Open":
                 self._check_plan(message["plan"])
             case "Upload":
                 self._check_upload(sender, message)
             case "Close":
                 self.rounds[message["round_id"]].groups = message["groups"]
-                self._closed_round_ids[sender].add(message["round_id"])
+                self._closed_round_ids[self._beacons[sender]["term"]].add(message["round_id"])
                 self._check_list(message["entry"]["body"])
             case "Confirm":
                 self.rounds[message["round_id"]].confirmed_ids.add(sender.machine.node_id)
@@ -134,10 +138,10 @@ class Checker:
                 self._end_rounds(sender, message["round_id"])
             case "Publish":
                 self._end_rounds(sender, message["entry"]["body"]["round_id"])
-                self._check_saved_round(message["entry"], message["aggregate"])
+                self._check_saved_round(message["entry"])
             case "Welcome":
                 self._check_fence(recipient, message["version"]["round_id"])
-                self._check_welcome(sender, message)
+                self._check_welcome(sender, recipient, message)
             case "Status":
                 self._check_destruction(sender, message["ended_round_id"])
 
@@ -158,8 +162,13 @@ class Checker:
             is_released = round_id < self.first_kept_round_id
             self.require(is_majority or is_released, "P3", f"round_id={round_id} ends with copy_count={copy_count}")
 
+    def _is_leader(self, sender):
+        return sender.machine.certificate_name == f"coordinator-{self._beacons[sender]['leader_id']}"
+
     def _end_rounds(self, sender, ended_round_id):
-        self._closed_round_ids[sender] = {key for key in self._closed_round_ids[sender] if key > ended_round_id}
+        if self._is_leader(sender):
+            term = self._beacons[sender]["term"]
+            self._ended_round_ids[term] = max(self._ended_round_ids[term], ended_round_id)
 
     def _check_plan(self, plan):
         round_id, policy = plan["round_id"], plan["policy"]
@@ -281,16 +290,23 @@ class Checker:
         detail = f"{recipient.machine.name} is offered round_id={round_id} for a Hello after round_id={saved_id}"
         self.require(round_id >= saved_id, "P4", detail)
 
-    def _check_welcome(self, sender, welcome):
-        term = self._announced_terms[sender]
-        self._end_rounds(sender, max(welcome["ended_round_id"], welcome["version"]["round_id"]))
+    def _check_welcome(self, sender, recipient, welcome):
+        """A relayed Welcome may have been written at any time since the Hello."""
+        term, ended_id = self._beacons[sender]["term"], max(welcome["ended_round_id"], welcome["version"]["round_id"])
+        self._end_rounds(sender, ended_id)
+        if self._is_leader(sender):
+            written_at, ended_id = self._timeline.now, self._ended_round_ids[term]
+        else:
+            written_at = self._hello_times[recipient, sender, term]
         # A successor can publish this leader's own last entry while this leader still awaits the reply to that commit.
-        in_flight = (min(self._closed_round_ids[sender], default=None), term)
+        in_flight = (min((key for key in self._closed_round_ids[term] if key > ended_id), default=None), term)
         saved_id = max(
             (
                 round_id
                 for round_id, saved_term in self._saved_terms.items()
-                if saved_term <= term and (round_id, saved_term) != in_flight
+                if saved_term <= term
+                and (round_id, saved_term) != in_flight
+                and self._saved_times[round_id] < written_at
             ),
             default=0,
         )
@@ -298,20 +314,20 @@ class Checker:
         self.require(is_complete, "P3", f"the leader of term={term} lacks the saved round_id={saved_id}")
         body = (welcome["version_entry"] or {}).get("body")
         if body and body["type"] == "RoundSaved" and body["round_id"] not in self.saved_rounds:
-            contents = (data for disk in self._replica_disks for data in disk.written_contents)
-            matches = (data for data in contents if hashlib.sha256(data).digest() == body["aggregate_digest"])
-            self._check_saved_round(welcome["version_entry"], next(matches, None))
+            self._check_saved_round(welcome["version_entry"])
 
-    def _check_saved_round(self, entry, aggregate):
+    def _check_saved_round(self, entry):
         body, round_id = entry["body"], entry["body"]["round_id"]
         if round_id in self.saved_rounds:
             self.require(self.saved_rounds[round_id] == body, "P3", f"round_id={round_id} is saved twice")
             return
+        contents = (data for disk in self._replica_disks for data in disk.written_contents)
+        aggregate = next((data for data in contents if hashlib.sha256(data).digest() == body["aggregate_digest"]), None)
         copy_count = sum(aggregate in disk.written_contents for disk in self._replica_disks)
         is_majority = 2 * copy_count > len(self._replica_disks)
         if self.require(is_majority, "P3", f"round_id={round_id} is published with copy_count={copy_count}"):
             self.saved_rounds[round_id], self.aggregates[round_id] = body, aggregate
-            self._saved_terms[round_id] = entry["term"]
+            self._saved_terms[round_id], self._saved_times[round_id] = entry["term"], self._timeline.now
             self._check_sum(round_id, read_ids(body["participant_ids"]), parse_aggregate(aggregate).tolist())
 
     def _check_sum(self, round_id, participant_ids, values):

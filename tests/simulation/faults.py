@@ -15,7 +15,19 @@ from tests.simulation.keys import SHARD_COUNT
 from tests.simulation.machines import AUTHORITY_KEY, HospitalMachine
 
 # Most faults wait for one of these messages, so that they hit a round in a specific step.
-TRIGGERS = ("Open", "Upload", "Manifests", "Close", "Confirm", "Unmask", "Response", "Publish", "Hello", "Append")
+TRIGGERS = (
+    "Open",
+    "Upload",
+    "Manifests",
+    "Close",
+    "Confirm",
+    "Unmask",
+    "Response",
+    "Publish",
+    "Hello",
+    "Append",
+    "GetPartialSum",
+)
 DURATIONS_S = (0.05, 0.3, 1.0, 2.5, 4.0)
 WEIGHTS = {
     "hospital_crash": 3,
@@ -24,6 +36,11 @@ WEIGHTS = {
     "hospital_copy": 1,
     "coordinator_crash": 5,
     "coordinator_pause": 3,
+    "aggregator_crash": 2,
+    "aggregator_pause": 1.5,
+    "aggregator_partition": 2,
+    "leader_route_loss": 1,
+    "wrong_partial_sum": 1.5,
     "total_power_loss": 1,
     "majority_crash": 2,
     "stale_majority": 1,

@@ -6,19 +6,21 @@ import random
 from collections import Counter
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from padsum.masking.policy import Policy
-from padsum.protocol.roster import Member, Roster, sign_roster
+from padsum.protocol.roster import Endpoint, Member, Roster, sign_roster
 from padsum.protocol.signing import Signer
 from padsum.scheduling.settings import RoundSettings
+from tests.simulation.aggregator_faults import AggregatorFaults
 from tests.simulation.checker import Checker, decode_frame
 from tests.simulation.keys import KeyService
 from tests.simulation.learning import Contributor, TinyModel, load_model
 from tests.simulation.long_updates import LongContributor, LongModel
 from tests.simulation.loop import Timeline
-from tests.simulation.machines import AUTHORITY_KEY, CoordinatorMachine, HospitalMachine
+from tests.simulation.machines import AUTHORITY_KEY, AggregatorMachine, CoordinatorMachine, HospitalMachine
 from tests.simulation.network import Network
 from tests.simulation.patches import patch_product
-from tests.simulation.staged_faults import StagedFaults
 
 PROGRESS_TIMEOUT_S = 45.0
 LONG_FAULT_PERIOD_S = 40
@@ -38,7 +40,9 @@ class Result:
 class Simulation:
     """With `is_long`, faults last LONG_FAULT_PERIOD_S and the daemons poll as often as in a deployment."""
 
-    def __init__(self, seed, *, fault_kinds=(), is_long=False, is_verbose=False, hospital_count=None):
+    def __init__(
+        self, seed, *, fault_kinds=(), is_long=False, is_verbose=False, hospital_count=None, aggregator_node_count=None
+    ):
         generator = self.generator = random.Random(seed)
         self.is_long, self.is_verbose = is_long, is_verbose
         self.timeline = Timeline(generator)
@@ -68,9 +72,13 @@ class Simulation:
         self.mean_training_time_s = generator.choice((0.01, 0.1))
         self.coordinators = [CoordinatorMachine(self, key) for key in range(generator.choice((3,) * 7 + (5,)))]
         self.hospitals = [HospitalMachine(self, key) for key in range(hospital_count)]
+        # Half of the federations send everything through the leader until a fault prevents that.
+        drawn_count = random.Random(f"aggregators {seed}").choice((0, 0, 1, 2))
+        node_count = drawn_count if aggregator_node_count is None else aggregator_node_count
+        self.aggregators = [AggregatorMachine(self, key) for key in range(node_count)]
         disks = [machine.disk for machine in self.coordinators]
         self.checker = Checker(self.timeline, threshold, self.policy.min_participants, self.key_service.keys, disks)
-        self.faults = StagedFaults(self, fault_kinds)
+        self.faults = AggregatorFaults(self, fault_kinds)
         self.signed_roster = None
         # A round may need a quarantined link, so the progress timeout starts after the last quarantine.
         self.quarantine_end_time = 0.0
@@ -117,9 +125,10 @@ class Simulation:
             for machines in (self.hospitals, self.coordinators)
         )
         roster = Roster("simulation", 1, hospitals, coordinators, len(hospitals))
-        self.signed_roster = sign_roster(roster, Signer(AUTHORITY_KEY))
+        endpoints = tuple(Endpoint("aggregator", item.node_id, f"{item.name}:1") for item in self.aggregators)
+        self.signed_roster = sign_roster(replace(roster, endpoints=endpoints), Signer(AUTHORITY_KEY))
         self.log(f"{self.policy} {self.settings} hospitals={len(hospitals)} coordinators={len(coordinators)}")
-        for machine in self.coordinators + self.hospitals:
+        for machine in self.coordinators + self.aggregators + self.hospitals:
             machine.start()
 
     def _run_random_faults(self):
@@ -184,9 +193,10 @@ class Simulation:
         if frame is self._last_frame:
             return
         self._last_frame = frame
-        if sender.machine.role == recipient.machine.role:
-            if b"Append" in frame[:24]:
-                self.faults.handle_trigger("Append", sender)
+        if "hospital" not in (sender.machine.role, recipient.machine.role):
+            for trigger in ("Append", "GetPartialSum"):
+                if trigger.encode() in frame[:24]:
+                    self.faults.handle_trigger(trigger, sender)
         else:
             message = decode_frame(frame)
             self.checker.observe_message(sender, recipient, message)

@@ -5,6 +5,7 @@ from functools import partial
 from types import SimpleNamespace
 
 from padsum import events
+from padsum.aggregator.daemon import AggregatorNode
 from padsum.config.keys import KeySettings, KeyShard
 from padsum.coordinator.daemon import Coordinator, CoordinatorEnvironment
 from padsum.hospital.daemon import HospitalEnvironment, run_hospital
@@ -21,6 +22,8 @@ UNLOGGED_EVENTS = (events.PadsReceived, events.PadsUsed, events.BlobWritten, eve
 
 class Machine:
     role = ""
+    # One of aggregator_faults.SUM_FAULTS.
+    sum_fault = None
 
     def __init__(self, simulation, node_id, suffix=""):
         self.simulation, self.network, self.node_id = simulation, simulation.network, node_id
@@ -62,6 +65,9 @@ class Machine:
             **fields,
         )
 
+    def get_coordinator_addresses(self):
+        return {machine.node_id: Address(machine.name, 1) for machine in self.simulation.coordinators}
+
     def _record_event(self, process, event):
         if process.is_alive:
             self.handle_event(process, event)
@@ -77,14 +83,17 @@ class HospitalMachine(Machine):
 
     async def run_daemon(self, process, observer):
         simulation = self.simulation
-        addresses = {machine.node_id: Address(machine.name, 1) for machine in simulation.coordinators}
         lifetime_s, shard = (
             simulation.key_service.lifetime_s,
             KeyShard(key_server_id=0, first_hospital_id=0, address=Address("keys", 1)),
         )
         keys = KeySettings(shards=(shard,), lifetime_s=lifetime_s, max_key_age_s=0)
         config = self.build_config(
-            process, hospital_id=self.node_id, max_staleness_s=5.0, coordinator_addresses=addresses, keys=keys
+            process,
+            hospital_id=self.node_id,
+            max_staleness_s=5.0,
+            coordinator_addresses=self.get_coordinator_addresses(),
+            keys=keys,
         )
         contributor = simulation.contributor_type(simulation.generator, simulation.checker, process)
         environment = HospitalEnvironment(
@@ -104,6 +113,21 @@ class HospitalMachine(Machine):
             self.simulation.checker.observe_version(process, event.round_id, event.model_digest, is_shown=is_shown)
 
 
+class AggregatorMachine(Machine):
+    role = "aggregator"
+    node = term = None
+
+    @property
+    def session_count(self):
+        return self.node.service.aggregator.session_count if self.process.is_alive and self.node else 0
+
+    async def run_daemon(self, process, observer):
+        addresses = self.get_coordinator_addresses()
+        config = self.build_config(process, listen_address=Address(self.name, 1), coordinator_addresses=addresses)
+        self.node = AggregatorNode(config)
+        await self.node.run(None, None)
+
+
 class CoordinatorMachine(Machine):
     """`has_lost_writes` stays set until the replica has caught up again."""
 
@@ -119,6 +143,10 @@ class CoordinatorMachine(Machine):
     def term(self):
         """The LeaderTerm, while this machine believes that it leads."""
         return self.coordinator.hospitals.term if self.is_serving else None
+
+    @property
+    def session_count(self):
+        return self.coordinator.hospitals.service.aggregator.session_count if self.is_serving else 0
 
     @property
     def replica_machine(self):

@@ -16,6 +16,7 @@ from padsum.coordinator.job_changes import pause_recovered_job
 from padsum.masking.coder import RoundCoder
 from padsum.masking.pad import consume_pads
 from padsum.protocol.log import JobChanged
+from tests.simulation.aggregator_faults import create_faulty_uploads_type
 
 
 class HashKey:
@@ -65,6 +66,9 @@ def _build_replacements(simulation):
         "clock.time": SimpleNamespace(CLOCK_BOOTTIME=None, clock_gettime=lambda _: timeline.process.time()),
         "protocol.hospital.round.consume_pads": consume_observed_pads,
         "protocol.hospital.round.RoundCoder": ObservedCoder,
+        "datapath.aggregator.RoundUploads": create_faulty_uploads_type(timeline),
+        # Small parts, so that a connection can end within a blob.
+        "datapath.blobs.PART_BYTES": 64,
         "protocol.signing.Ed25519PrivateKey": SimpleNamespace(from_private_bytes=HashKey),
         "protocol.signing.VerifyKey": HashKey,
         "protocol.signing._agree_on_secret": lambda private_key, peer_public_key: b"",

@@ -19,7 +19,8 @@ def test_voter_that_missed_the_installation_joins_before_the_first_commit():
         simulation.timeline.run_until(simulation.timeline.now + 0.001)
         run_until(simulation, lambda: all(get_report(machine).generation_number > old_number for machine in machines))
         generation = get_report(voter).generation
-        assert get_report(voter).local.excluded_id_sets[-2:] == ((), (excluded.node_id,))
+        committed_ids, *_, last_ids = get_report(voter).local.excluded_id_sets
+        assert (committed_ids, last_ids) == ((), (excluded.node_id,))
         restarted = voter if generation.bootstrap_replica_id == leader.node_id else leader
         restarted.stop()
         for machine in machines:

@@ -8,9 +8,9 @@ from padsum.replication.machine.recovery import RECOVERY_JUMP
 from tests.simulation.federation import Simulation
 
 
-def create_simulations(scheme, count=2):
+def create_simulations(scheme, count=2, aggregator_node_count=0):
     """Return the first simulations with three coordinators and this scheme."""
-    simulations = (Simulation(seed) for seed in itertools.count())
+    simulations = (Simulation(seed, aggregator_node_count=aggregator_node_count) for seed in itertools.count())
     matches = (item for item in simulations if item.settings.scheme == scheme and len(item.coordinators) == 3)
     return list(itertools.islice(matches, count))
 

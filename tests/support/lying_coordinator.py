@@ -20,7 +20,7 @@ from padsum.protocol.macs import get_mac
 from padsum.protocol.manifests import split_manifests
 from padsum.protocol.model import RoundSummary
 from padsum.protocol.signing import compute_digest
-from padsum.transport.connection import serve_connections
+from padsum.transport.server import serve_connections
 from padsum.transport.tls import create_server_context
 from tests.masking.rank import View
 from tests.support.aggregates import build_aggregate

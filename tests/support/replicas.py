@@ -24,8 +24,8 @@ from padsum.protocol.signing import compute_digest
 from padsum.replication.disk import Disk
 from padsum.replication.environment import Environment
 from padsum.replication.errors import ReplicationError
-from padsum.transport.connection import serve_connections
 from padsum.transport.rpc import serve_requests
+from padsum.transport.server import serve_connections
 from padsum.transport.tls import create_server_context
 from tests.support.events import EventList
 from tests.support.waiting import WAIT_TIMEOUT_S, wait_until_async

@@ -128,6 +128,8 @@ def _add_evidence(history: History, directory: Path, file_names: list[str]) -> b
         if (other := history.replica_directories.setdefault(node.node_id, directory)) != directory:
             raise ConfigError(f"{node} has two replica directories, {other} and {directory}; pass one federation")
         return False
+    if directory.name.startswith("aggregator-"):
+        return False  # An aggregator node records nothing that a promise depends on.
     if paths := [directory / name for name in file_names if re.fullmatch(r"events-\d+\.jsonl", name)]:
         paths.sort(key=_get_file_index)
         history.logs.append(NodeLog(node or _read_node(paths), directory, paths))

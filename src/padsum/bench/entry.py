@@ -17,7 +17,14 @@ from padsum.bench.dropouts import RoundDropout
 from padsum.bench.layout import RunLayout
 from padsum.bench.recorder import Recorder
 from padsum.bench.seeding import Stream, create_generator
-from padsum.config.nodes import CoordinatorConfig, HospitalConfig, KeyServerConfig, NodeConfig, load_node_config
+from padsum.config.nodes import (
+    AggregatorConfig,
+    CoordinatorConfig,
+    HospitalConfig,
+    KeyServerConfig,
+    NodeConfig,
+    load_node_config,
+)
 from padsum.launcher.daemon import run_daemon
 from padsum.launcher.imports import accelerate_imports
 
@@ -46,6 +53,11 @@ class BenchNode:
             await self._run_hospital(self._config)
         elif isinstance(self._config, KeyServerConfig):
             await self._run_key_server(self._config)
+        elif isinstance(self._config, AggregatorConfig):
+            with accelerate_imports():
+                from padsum.aggregator.daemon import run_aggregator
+
+            await run_aggregator(self._config)
         elif isinstance(self._config, CoordinatorConfig):
             with accelerate_imports():
                 from padsum.launcher.coordinator import run_coordinator

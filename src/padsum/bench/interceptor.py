@@ -200,9 +200,6 @@ class InterceptedChannel:
     def framing(self) -> Framing:
         return self._channel.framing
 
-    def resume_frame(self, previous: Framing) -> None:
-        self._channel.resume_frame(previous)
-
     def send(self, frame: bytes, is_urgent: bool = False) -> None:
         if not self._is_aborted and (filtered_frame := self._interceptor.filter_outgoing(frame)) is not None:
             self._channel.send(filtered_frame, is_urgent)

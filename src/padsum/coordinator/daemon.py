@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Any
 
+from padsum.aggregator.links import is_link_opening
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.hospitals import HospitalConnections
@@ -23,10 +24,12 @@ from padsum.learning.model import GlobalModel, load_model
 from padsum.protocol.leader.machine import CHECKPOINT_PERIOD, Leader
 from padsum.protocol.log import JobChanged, JobStatus, RosterChanged, RoundClosed
 from padsum.protocol.model import Model
-from padsum.protocol.roster import Roster
+from padsum.protocol.roster import SignedRoster
 from padsum.replication.environment import Environment
 from padsum.replication.errors import LeadershipLostError, ReplicationError
-from padsum.transport.connection import MAX_FRAME_BYTES, Connection, serve_connections
+from padsum.tasks import run_until_cancelled
+from padsum.transport.connection import MAX_FRAME_BYTES, Connection
+from padsum.transport.server import serve_connections
 from padsum.transport.tls import Identity
 
 RETRY_INTERVAL_S = 0.5
@@ -52,29 +55,36 @@ class Coordinator:
             config, self.replica, self._models, lambda: self.hospitals.term, write_file=environment.disk.write_durably
         )
         self.hospitals: HospitalConnections = HospitalConnections(
+            config.coordinator_id,
             self.replica,
-            self._get_roster,
             observer,
+            self._get_roster,
             self.operators.rosters.offer_roster,
-            config.rounds,
+            lambda: {
+                peer.coordinator_id: peer.address
+                for peer in config.peers
+                if peer.coordinator_id != config.coordinator_id
+            },
         )
         # Answers to other coordinators besides those of replication, by the type of the request.
         self.peer_handlers: dict[type, Callable[[Any], Awaitable[object]]] = {}
 
     async def run(self, context: ssl.SSLContext | None) -> None:
-        """`context` is None on a simulated network, which has neither TLS nor sockets to pass to aggregators."""
-        aggregators, divert_socket = self.hospitals.aggregators, None
+        """Serve until cancelled, and then drain. `context` is None on a simulated network."""
+        await run_until_cancelled(self._serve(context), self._drain)
+
+    async def _drain(self) -> None:
+        await self.replica.prepare_stop()
+        await self.hospitals.service.drain()
+
+    async def _serve(self, context: ssl.SSLContext | None) -> None:
+        config = self._config
         async with asyncio.TaskGroup() as tasks:
-            if context is not None:
-                divert_socket = aggregators.divert_socket
-                tasks.create_task(aggregators.run(self._config.credentials, self.hospitals.serve_hospital))
             tasks.create_task(self.replica.run())
             tasks.create_task(self.operators.run())
-            tasks.create_task(self.hospitals.send_beacons())
+            tasks.create_task(self.hospitals.run(self._environment.create_client_context(config.credentials)))
             tasks.create_task(
-                serve_connections(
-                    self._config.listen_address, context, self._serve_peer, self._get_frame_limit, divert_socket
-                )
+                serve_connections(config.listen_address, context, self._serve_peer, self._get_frame_limit)
             )
             while True:
                 follower = tasks.create_task(self._follow_models())
@@ -82,21 +92,28 @@ class Coordinator:
                 follower.cancel()
                 await self._lead_term(leadership)
 
-    def _get_roster(self) -> Roster:
-        committed = self.replica.state.signed_roster
-        return self._config.roster if committed is None else committed.roster
+    def _get_roster(self) -> SignedRoster:
+        return self.replica.state.signed_roster or self._config.signed_roster
 
     def _get_frame_limit(self, peer: Identity) -> int:
         if peer.role == "hospital":
-            return self.hospitals.get_frame_limit()
-        return {"coordinator": MAX_FRAME_BYTES, "operator": MAX_OPERATOR_FRAME_BYTES}.get(peer.role, 0)
+            return self.hospitals.service.aggregator.get_frame_limit()
+        limits = {"coordinator": MAX_FRAME_BYTES, "aggregator": MAX_FRAME_BYTES, "operator": MAX_OPERATOR_FRAME_BYTES}
+        return limits.get(peer.role, 0)
 
     async def _serve_peer(self, connection: Connection) -> None:
-        match connection.peer.role:
+        peer = connection.peer
+        match peer.role:
             case "hospital":
-                await self.hospitals.serve_hospital(connection)
+                await self.hospitals.service.serve_hospital(connection)
+            case "aggregator" if peer.node_id in self._get_roster().roster.aggregator_ids:
+                await self.hospitals.serve_aggregator(connection)
             case "coordinator":
-                await self.replica.serve_peer(connection, self.peer_handlers)
+                is_member = any(item.coordinator_id == peer.node_id for item in self._config.peers)
+                if is_member and str(peer) != self._config.name and is_link_opening(await connection.peek()):
+                    await self.hospitals.serve_aggregator(connection)
+                else:
+                    await self.replica.serve_peer(connection, self.peer_handlers)
             case "operator":
                 await self.operators.serve_operator(connection)
             case role:
@@ -126,14 +143,7 @@ class Coordinator:
                 logger.warning("cannot start to lead yet: %s", error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
                 continue
-            term = LeaderTerm(
-                leader,
-                leadership,
-                self.replica,
-                self._observer,
-                self._config.rounds.timeout_s,
-                self.hospitals.aggregators,
-            )
+            term = LeaderTerm(leader, leadership, self.replica, self._observer, self._config.rounds, self._config.name)
             self.hospitals.set_term(term)
             try:
                 with self.replica.memory.attach_leader(leader):

@@ -1,158 +1,165 @@
-"""The hospitals' connections to this coordinator. They stay open whether or not it leads."""
+"""A coordinator's own aggregator, and its links to all aggregators. Both exist whether or not it leads."""
 
 import asyncio
-from collections.abc import Callable
+import contextlib
+import ssl
+from collections.abc import Callable, Mapping
 
+from padsum.aggregator.links import CoordinatorEnd, open_coordinator_end, open_local_link
+from padsum.aggregator.service import AggregatorService
 from padsum.clock import get_monotonic_time
-from padsum.coordinator.aggregators.messages import Configure
-from padsum.coordinator.aggregators.pool import AggregatorPool
-from padsum.coordinator.aggregators.remote import AddedUpload, HospitalConnection
 from padsum.coordinator.replica import RoundReplica
 from padsum.coordinator.term import LeaderTerm
+from padsum.datapath import messages
+from padsum.datapath.aggregator import IDLE_TICK_S, Aggregator
+from padsum.datapath.dispatcher import AggregatorLink
+from padsum.datapath.routes import LARGE_ROSTER_SIZE
+from padsum.datapath.silence import LINK_TIMEOUT_S, get_silence_timeout
+from padsum.datapath.status import AggregatorStatus
 from padsum.events import MessageRefused, Observer
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.messages import Beacon, Refusal, RosterOffer, Witness, decode_hospital_message, encode_message
-from padsum.protocol.roster import Roster, SignedRoster
+from padsum.protocol.messages import RosterOffer, Witness
+from padsum.protocol.roster import SignedRoster
 from padsum.protocol.round_messages import truncate_text
-from padsum.scheduling.settings import RoundSettings
-from padsum.tasks import wait_for_event
-from padsum.transport.connection import Connection
+from padsum.transport.connection import Connection, ConnectionClosedError
+from padsum.transport.sessions import record_peer_expiry_time
+from padsum.transport.tls import Address
 
-LEADER_BEACON_INTERVAL_S = 0.5
-FOLLOWER_BEACON_INTERVAL_S = 2.0
-BEACON_CHECK_INTERVAL_S = 0.25
-LOW_COVERAGE_TIMEOUT_S = 10.0
-# Half-open connections and a second copy of a hospital need more than one.
-MAX_CONNECTIONS_PER_HOSPITAL = 4
-MAX_REFUSAL_COUNT = 16
-LARGE_FRAME_BYTES = 2**21
-# The limit outside rounds. A leader adds what its rounds' uploads need.
-BASE_FRAME_LIMIT_BYTES = 2**18
-# A Witness message can contain the roster.
-MAX_ROSTER_BYTES_PER_HOSPITAL = 512
+LINK_STATE_INTERVAL_S = LINK_TIMEOUT_S / 4
 
 
 class HospitalConnections:
+    """`get_roster` returns the roster in force here, and `offer_roster` takes a later one from a hospital."""
+
     def __init__(
         self,
+        coordinator_id: int,
         replica: RoundReplica,
-        get_roster: Callable[[], Roster],
         observer: Observer,
-        offer_roster: Callable[[SignedRoster], None] = lambda _: None,
-        settings: RoundSettings | None = None,
+        get_roster: Callable[[], SignedRoster],
+        offer_roster: Callable[[SignedRoster], None],
+        get_peer_addresses: Callable[[], Mapping[int, Address]],
     ) -> None:
         self.term: LeaderTerm | None = None
-        self.aggregators = AggregatorPool(
-            settings or RoundSettings(), lambda: Configure(get_roster(), self.get_frame_limit())
+        aggregator = Aggregator(
+            lambda: get_roster().roster,
+            lambda _: None,  # The log delivers it too.
+            lambda peer_name, reason: observer.record(MessageRefused(peer_name, None, reason)),
         )
+        self.service = AggregatorService(aggregator, get_peer_addresses)
+        self._coordinator_id = coordinator_id
         self._replica = replica
         self._get_roster = get_roster
-        self._observer = observer
         self._offer_roster = offer_roster
-        self._connections: dict[int, list[HospitalConnection]] = {}
-        # The connections that were opened before the aggregators were ready.
-        self._movable_connections: dict[Connection, None] = {}
-        self._large_frame_lock = asyncio.Lock()
-        self._term_changed = asyncio.Event()
-        self._upload_limit_bytes = 0
-        self._low_coverage_s = 0.0
-
-    def get_frame_limit(self) -> int:
-        """The upload's share never falls, because an upload for an earlier round may still be on its way."""
-        if self.term is not None:
-            self._upload_limit_bytes = max(self._upload_limit_bytes, self.term.upload_limit_bytes)
-        roster_bytes = MAX_ROSTER_BYTES_PER_HOSPITAL * len(self._get_roster().hospitals)
-        return BASE_FRAME_LIMIT_BYTES + roster_bytes + self._upload_limit_bytes
+        self._links: dict[str, AggregatorLink] = {}
+        self._needs_witnesses = False
 
     def set_term(self, term: LeaderTerm | None) -> None:
         self.term = term
-        self._term_changed.set()
+        self._send_link_states()
 
-    async def serve_hospital(self, connection: HospitalConnection) -> None:
-        hospital_id, roster = connection.peer.node_id, self._get_roster()
-        if hospital_id not in roster.hospital_ids:
-            self._refuse_message(connection, f"hospital_id={hospital_id} is not in roster version={roster.version}")
-            return
-        connections = self._connections.setdefault(hospital_id, [])
-        connections.append(connection)
-        for surplus in connections[:-MAX_CONNECTIONS_PER_HOSPITAL]:
-            surplus.abort("the hospital has opened too many connections")
-        connection.send(encode_message(self._create_beacon()))
-        if isinstance(connection, Connection) and not self.aggregators.is_ready:
-            self._movable_connections[connection] = None
+    def count_hospitals(self) -> int:
+        """Count those that reach this machine. In a large roster none dials the leader, so any route counts."""
+        if len(self._get_roster().roster.hospitals) < LARGE_ROSTER_SIZE:
+            return len(self.service.aggregator.get_present_ids())
+        return len(frozenset[int]().union(*(link.hospital_ids for link in self._links.values())))
+
+    def list_aggregators(self) -> list[AggregatorStatus]:
+        """Only the leader knows the sessions and problems."""
+        roster, now = self._get_roster().roster, get_monotonic_time()
+        names = [f"coordinator-{member.member_id}" for member in roster.coordinators]
+        names += [f"aggregator-{node_id}" for node_id in sorted(roster.aggregator_ids)]
+        return [
+            AggregatorStatus(name, name in self._links)
+            if self.term is None or name not in self._links
+            else self.term.dispatcher.get_status(self._links[name], now)
+            for name in names
+        ]
+
+    async def run(self, context: ssl.SSLContext) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.service.run(context))
+            tasks.create_task(self._run_ticks())
+            while True:
+                aggregator_end, coordinator_end = open_local_link()
+                own_end = tasks.create_task(self._serve_link(f"coordinator-{self._coordinator_id}", coordinator_end))
+                with contextlib.suppress(ConnectionClosedError):
+                    await self.service.serve_link(self._coordinator_id, aggregator_end)
+                await own_end
+
+    async def serve_aggregator(self, connection: Connection) -> None:
+        await self._serve_link(str(connection.peer), open_coordinator_end(connection))
+
+    async def _serve_link(self, name: str, link: CoordinatorEnd) -> None:
+        if name in self._links:
+            self._links[name].link.abort("replaced by a newer link")
+        aggregator = self._links[name] = AggregatorLink(name, link)
         try:
-            refusal_count = 0
-            while refusal_count < MAX_REFUSAL_COUNT:
-                try:
-                    await self._receive_message(connection)
-                except ProtocolError as error:
-                    refusal_count += 1
-                    self._refuse_message(connection, truncate_text(error))
+            with contextlib.suppress(ConnectionClosedError):
+                while True:
+                    for notice in await link.receive():
+                        self._handle_notice(aggregator, notice)
         finally:
-            connections.remove(connection)
-            if isinstance(connection, Connection):
-                self._movable_connections.pop(connection, None)
+            if self._links.get(name) is aggregator:
+                del self._links[name]
             if self.term is not None:
-                self.term.handle_disconnect(connection)
+                self.term.detach_aggregator(aggregator)
 
-    async def send_beacons(self) -> None:
-        """Also ends the connections of hospitals that have left the roster, and moves others to the aggregators."""
-        last_beacon, sent_at = None, 0.0
+    def _handle_notice(self, aggregator: AggregatorLink, notice: messages.Notice) -> None:
+        match notice:
+            case messages.Received(_, hospital_id, Witness() as witness):
+                if hospital_id in self._get_roster().roster.hospital_ids:
+                    self._replica.observe_witness(hospital_id, witness.entry, witness.task_id)
+            case messages.Received(connection_id, _, RosterOffer(signed_roster)):
+                try:
+                    self._offer_roster(signed_roster)
+                except ProtocolError as error:
+                    aggregator.link.send(messages.Refuse(connection_id, truncate_text(error)))
+            case messages.LinkOpened(roster_version):
+                aggregator.roster_version = roster_version
+                self._send_link_state(aggregator)
+            case messages.Presence(sent_at, hospital_ids, is_draining, is_degraded):
+                aggregator.is_draining, aggregator.is_degraded = is_draining, is_degraded
+                aggregator.round_trips_s.append(max(0.0, get_monotonic_time() - sent_at))
+                if hospital_ids is not None:
+                    aggregator.hospital_ids = hospital_ids & self._get_roster().roster.hospital_ids
+            case _ if self.term is not None:
+                if isinstance(notice, messages.SessionRequested) and notice.certificate_expires_at is not None:
+                    record_peer_expiry_time(f"hospital-{notice.hospital_id}", notice.certificate_expires_at)
+                self.term.handle_notice(aggregator, notice)
+
+    async def _run_ticks(self) -> None:
+        elapsed_s = 0.0
         while True:
-            self._term_changed.clear()
-            self.aggregators.update_configuration()
-            self._update_coverage()
-            if self._movable_connections and self.aggregators.is_ready:
-                self._movable_connections.popitem()[0].abort("the hospital reconnects to an aggregator")
-            beacon, now = self._create_beacon(), get_monotonic_time()
-            interval_s = FOLLOWER_BEACON_INTERVAL_S if beacon == Beacon(None) else LEADER_BEACON_INTERVAL_S
-            if beacon != last_beacon or now >= sent_at + interval_s:
-                last_beacon, sent_at = beacon, now
-                frame, member_ids = encode_message(beacon), self._get_roster().hospital_ids
-                for hospital_id, connections in self._connections.items():
-                    for connection in connections:
-                        if hospital_id in member_ids:
-                            connection.send(frame, is_urgent=True)
-                        else:
-                            connection.abort("the hospital has left the roster")
-            await wait_for_event(self._term_changed, BEACON_CHECK_INTERVAL_S)
-
-    def _update_coverage(self) -> None:
-        """Hospitals send only to the leader, so only it can detect that its connections are half open."""
-        connected_ids = {hospital_id for hospital_id, connections in self._connections.items() if connections}
-        responsive_ids = connected_ids if self.term is None else self.term.get_responsive_ids()
-        replica, member_count = self._replica, len(self._get_roster().hospitals)
-        replica.client_count = len(connected_ids)
-        coverage = replica.compute_coverage(len(connected_ids), member_count)
-        is_low = replica.compute_coverage(len(responsive_ids), member_count) < coverage
-        self._low_coverage_s = self._low_coverage_s + BEACON_CHECK_INTERVAL_S if is_low else 0.0
-        if self._low_coverage_s >= LOW_COVERAGE_TIMEOUT_S:
-            self._low_coverage_s = 0.0
-            for hospital_id in sorted(connected_ids - responsive_ids):
-                for connection in self._connections[hospital_id]:
-                    connection.abort("the hospital does not answer the leader")
-
-    async def _receive_message(self, connection: HospitalConnection) -> None:
-        frame = await connection.receive()
-        if isinstance(frame, AddedUpload):
+            tick_s = IDLE_TICK_S if self.term is None else self.term.dispatcher.traffic_interval_s
+            await asyncio.sleep(tick_s)
+            roster = self._get_roster().roster
+            timeout_s = get_silence_timeout(LINK_TIMEOUT_S, self.service.aggregator.get_frame_limit())
+            for name, aggregator in self._links.items():
+                role, _, node_id = name.partition("-")
+                if role == "aggregator" and int(node_id) not in roster.aggregator_ids:
+                    aggregator.link.abort(f"{name} is not in roster version={roster.version}")
+                elif aggregator.meter.measure_silence(aggregator.link.received_bytes, tick_s) >= timeout_s:
+                    aggregator.link.abort(f"no byte in {timeout_s:.3g} s")
             if self.term is not None:
-                self.term.handle_message(connection, frame.upload, frame.aggregator_id)
-            return
-        if len(frame) >= LARGE_FRAME_BYTES:
-            # Uploads arrive together. Adding all in one iteration would delay the heartbeats between the coordinators.
-            async with self._large_frame_lock:
-                await asyncio.sleep(0.001)
-        message = decode_hospital_message(frame)
-        if isinstance(message, Witness):
-            self._replica.observe_witness(connection.peer.node_id, message.entry, message.task_id)
-        elif isinstance(message, RosterOffer):
-            self._offer_roster(message.signed_roster)
-        elif self.term is not None:
-            self.term.handle_message(connection, message)
+                self.term.handle_tick()
+            elapsed_s += tick_s
+            if elapsed_s >= LINK_STATE_INTERVAL_S or self._needs_witnesses != self._replica.needs_witnesses:
+                elapsed_s = 0.0
+                self._send_link_states()
+                self._replica.client_count = self.count_hospitals()
+                self.service.aggregator.is_degraded = self._replica.fault == "link"
 
-    def _create_beacon(self) -> Beacon:
-        return Beacon(None if self.term is None else self.term.leader.term, self._replica.needs_witnesses)
+    def _send_link_states(self) -> None:
+        self._needs_witnesses = self._replica.needs_witnesses
+        for aggregator in self._links.values():
+            if aggregator.roster_version is not None:
+                self._send_link_state(aggregator)
 
-    def _refuse_message(self, connection: HospitalConnection, reason: str) -> None:
-        self._observer.record(MessageRefused(str(connection.peer), None, reason))
-        connection.send(encode_message(Refusal(reason)))
+    def _send_link_state(self, aggregator: AggregatorLink) -> None:
+        signed_roster = self._get_roster()
+        if aggregator.name.startswith("aggregator") and (aggregator.roster_version or 0) < signed_roster.roster.version:
+            aggregator.roster_version = signed_roster.roster.version
+            aggregator.link.send(messages.UpdateRoster(signed_roster))
+        term = None if self.term is None else self.term.leader.term
+        aggregator.link.send(messages.LinkState(term, self._needs_witnesses, get_monotonic_time()))

@@ -69,15 +69,17 @@ def read_totals(data_directory: Path) -> SentTotals:
 
 
 def append_record(data_directory: Path, record: SentRecord) -> None:
-    """An update's record is durable on return. The others reach the disk with the next update at the latest."""
+    """The record is durable after the next `sync_records`."""
     with open(data_directory / SENT_LOG_FILE_NAME, "a+b") as file:
         size_bytes = file.tell()
         is_torn = size_bytes > 0 and os.pread(file.fileno(), 1, size_bytes - 1) != b"\n"
         file.write(b"\n" * is_torn + msgspec.json.encode(record) + b"\n")
-        file.flush()
-        if record.kind == "update":
-            os.fdatasync(file.fileno())
-    if not size_bytes:
+
+
+def sync_records(data_directory: Path, includes_directory: bool) -> None:
+    with open(data_directory / SENT_LOG_FILE_NAME, "ab") as file:
+        os.fdatasync(file.fileno())
+    if includes_directory:
         sync_directory(data_directory)
 
 

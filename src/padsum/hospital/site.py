@@ -17,7 +17,15 @@ from padsum.config.nodes import HospitalConfig
 from padsum.hospital.consent import ConsentMonitor, compute_approval_code
 from padsum.hospital.model_store import list_model_paths, write_model
 from padsum.hospital.monitoring import serve_monitoring
-from padsum.hospital.sent_log import FORMAT_VERSION, RecordKind, SentRecord, append_record, check_writable, read_totals
+from padsum.hospital.sent_log import (
+    FORMAT_VERSION,
+    RecordKind,
+    SentRecord,
+    append_record,
+    check_writable,
+    read_totals,
+    sync_records,
+)
 from padsum.hospital.status import STATUS_FILE_NAME, DaemonStatus, LinkStatus, SiteJob, read_stored_status
 from padsum.learning.admission import JobRefusedError, JobVerifier, Trust
 from padsum.learning.model import GlobalModel
@@ -58,6 +66,7 @@ class Site:
         self._is_store_due = asyncio.Event()
         self._store_lock = threading.Lock()
         self._storage_problems: dict[str, str] = {}
+        self._is_record_linked = False
         self._metrics_port: int | None = None
         self._links: tuple[LinkStatus, ...] = ()
 
@@ -91,6 +100,16 @@ class Site:
         if isinstance(message, Upload):
             kind = "resent update" if message.round_id in self._uploaded_round_ids else "update"
         return self._append_record(kind, message.round_id, coordinator_id, frame)
+
+    async def sync_record(self) -> bool:
+        """Return whether the record so far is durable. An update may leave only then."""
+        try:
+            await asyncio.to_thread(sync_records, self._config.data_directory, not self._is_record_linked)
+        except OSError as error:
+            self._set_storage_problem("record", f"cannot write the record of sent data, so none is sent: {error}")
+            return False
+        self._is_record_linked = True
+        return True
 
     def check_record(self) -> None:
         """Raise OSError while the record cannot be written, so that no key or budget is spent on an unsent update."""

@@ -135,6 +135,23 @@ class RoundCoder:
             ]
         )
 
+    def has_valid_tags(self, masked_sum: bytes, sender_ids: Collection[int], response_tags: bytes) -> bool:
+        """Return whether `masked_sum` is well formed, and is the sum of exactly these senders' uploads.
+
+        Unmasking its tags with those of the responses must give zero, from the first holders and from the last.
+        """
+        try:
+            matrices = self.decode_rows(masked_sum, self.scheme.masked_row_count)
+        except FieldError:
+            return False
+        for index, (field, tags) in enumerate(zip(self._fields, self._decode_tags(response_tags), strict=True)):
+            sum_tags = self.compute_segment_tags(index, matrices[index])
+            responses = list(zip(self.scheme.holder_ids, tags, strict=True))
+            for ordered in (responses, responses[::-1]):
+                if self.scheme.unmask_stripes(field, sum_tags, sender_ids, dict(ordered)).any():
+                    return False
+        return True
+
     def decode_response(self, holder_id: int, payload: bytes, response_tags: bytes) -> Segmented:
         """Return the response's symbols. Raise FieldError or TagError if they are malformed or wrong."""
         response = self.decode_rows(payload, 1)

@@ -59,7 +59,7 @@ class ModelHistory:
         if (steps := self.get_steps_since(model_digest)) is not None:
             return None, steps
         if self._snapshot is None:
-            self._snapshot = self.model.digest, Snapshot(memoryview(self.model.serialize()))
+            self._snapshot = self.model.digest, Snapshot(memoryview(self.model.serialize()), self.model.digest)
         snapshot_digest, snapshot = self._snapshot
         return snapshot, self.get_steps_since(snapshot_digest) or ()
 

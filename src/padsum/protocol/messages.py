@@ -23,6 +23,16 @@ from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT, MAX_ROUND_TIMEOUT
 
 NONCE_BYTES = 16
 MIN_HEARTBEAT_INTERVAL_S = 0.1
+ROUTE_TIMEOUT_S = 1.5
+# The interval of the beacons on a connection without a session.
+IDLE_BEACON_INTERVAL_S = 2.0
+MAX_ROUTE_COUNT = 256
+# A model of 32 million parameters with its optimizer state and best version takes 640 MB.
+MAX_BLOB_BYTES = 2**30
+# A catch-up has a snapshot, up to 32 steps and a roster.
+MAX_PENDING_BLOB_COUNT = 40
+Digest = Annotated[bytes, msgspec.Meta(max_length=32)]
+Offset = Annotated[int, msgspec.Meta(ge=0)]
 Seconds = Annotated[float, msgspec.Meta(gt=0, le=2 * MAX_ROUND_TIMEOUT_S)]
 Duration = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
 # Why a hospital sends no update by its own administrator's decision. One that has left is no holder either.
@@ -30,10 +40,43 @@ Abstention = Literal["awaiting approval", "refused", "paused", "left"]
 
 
 class Beacon(BaseMessage, frozen=True):
-    """Every coordinator's heartbeat. `term` is set while it leads."""
+    """An aggregator's heartbeat. `term` is set while it reaches a leader, which is its own coordinator by default.
+
+    After `timeout_s` without a byte, the hospital prefers another aggregator.
+    """
 
     term: int | None
     needs_witnesses: bool = False
+    leader_id: int | None = None
+    timeout_s: Seconds = ROUTE_TIMEOUT_S
+    is_draining: bool = False
+
+
+class Probe(BaseMessage, frozen=True):
+    """An aggregator returns it at once, which gives the hospital the round trip."""
+
+    sent_at: float
+
+
+class RouteReport(BaseMessage, frozen=True):
+    """The round trip to each aggregator through which the hospital could reach the leader, by name."""
+
+    round_trips_s: Annotated[dict[Text, Duration], msgspec.Meta(max_length=MAX_ROUTE_COUNT)]
+
+
+class Redirect(BaseMessage, frozen=True):
+    """Names the aggregator for this and all later sessions. None is that of whichever coordinator leads."""
+
+    name: Text | None
+
+
+class BlobPart(BaseMessage, frozen=True):
+    """The parts of a blob precede the Publish, Snapshot or Welcome that refers to its digest."""
+
+    digest: Digest
+    size_bytes: Annotated[int, msgspec.Meta(gt=0, le=MAX_BLOB_BYTES)]
+    offset: Offset
+    data: memoryview
 
 
 class Witness(BaseMessage, frozen=True):
@@ -57,7 +100,8 @@ class Hello(BaseMessage, frozen=True):
 
     A repetition has the same `session_number`, and is not answered twice. `round_ids` are the hospital's active rounds.
     `key_lifetime_s` is the longest time that its key can have left on delivery. With `ready_task_id`, it has an
-    unclaimed update, so the leader need not wait a round trip for its Status.
+    unclaimed update, so the leader need not wait a round trip for its Status. `blob_offsets` says how much it has of
+    each blob of an interrupted catch-up. `witness_position` is the term and index of the entry on its disk.
     """
 
     term: int
@@ -69,6 +113,10 @@ class Hello(BaseMessage, frozen=True):
     round_ids: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_ACTIVE_ROUND_COUNT)] = ()
     key_lifetime_s: Duration = 900.0
     ready_task_id: Text = ""
+    blob_offsets: Annotated[dict[Digest, Offset], msgspec.Meta(max_length=MAX_PENDING_BLOB_COUNT)] = msgspec.field(
+        default_factory=dict
+    )
+    witness_position: tuple[int, int] = (0, 0)
 
 
 class RosterOffer(BaseMessage, frozen=True):
@@ -81,6 +129,7 @@ class Snapshot(BaseMessage, frozen=True):
     """A serialized model, from which the next Welcome starts."""
 
     model: memoryview
+    digest: Digest = b""
 
 
 class Publish(BaseMessage, frozen=True):
@@ -94,7 +143,7 @@ class Welcome(BaseMessage, frozen=True):
     """Answers a Hello, and also follows a job or roster change.
 
     `version` follows from the hospital's model or a preceding Snapshot through the last `step_count` Publish messages.
-    Those are separate frames, so that all hospitals share them and an interrupted one can be resumed.
+    On the network, `signed_roster` and `witness_entry` are in the blob `attachment_digest`.
 
     `included_round_id` is the last saved round that lists this hospital. The hospital stores `witness_entry`, so that
     no later recovery from an older log issues the same terms and round IDs again, or readmits a removed hospital.
@@ -115,6 +164,7 @@ class Welcome(BaseMessage, frozen=True):
     # The hospital discards all its other rounds.
     active_round_ids: tuple[int, ...] = ()
     heartbeat_interval_s: Seconds = MIN_HEARTBEAT_INTERVAL_S
+    attachment_digest: Digest = b""
 
 
 class StockLifetime(BaseMessage, frozen=True):
@@ -171,9 +221,9 @@ class Refusal(BaseMessage, frozen=True):
 
 
 SessionMessage = Heartbeat | Status | StockReport | HospitalRoundMessage
-HospitalMessage = Witness | Hello | RosterOffer | KeyReport | SessionMessage
+HospitalMessage = Probe | RouteReport | Witness | Hello | RosterOffer | KeyReport | SessionMessage
 LeaderMessage = Snapshot | Welcome | StockLifetime | Open | Resend | Publish | Abandon | LeaderRoundMessage
-CoordinatorMessage = Beacon | Refusal | KeyForward | LeaderMessage
+CoordinatorMessage = Beacon | Probe | Redirect | BlobPart | Refusal | KeyForward | LeaderMessage
 
 encode_message = msgspec.msgpack.Encoder().encode
 _hospital_decoder: msgspec.msgpack.Decoder[HospitalMessage] = msgspec.msgpack.Decoder(HospitalMessage)

@@ -2,11 +2,9 @@
 
 The stream is a sequence of records. A header holds the protocol version (2 bytes), the record's kind (1 byte) and its
 size (3 bytes). A small frame is one record. A large frame is a START record followed by CHUNK records, between which
-whole urgent frames may pass. After a reconnection, the receiver names the prefix that it has in an OFFER record,
-and the sender leaves that prefix out if its next large frame begins with the same bytes.
+whole urgent frames may pass.
 """
 
-import hashlib
 import io
 import struct
 from collections import deque
@@ -22,8 +20,7 @@ HEADER = struct.Struct(">HI")
 CHUNK_BYTES = 2**17
 
 _KIND_FACTOR = 2**24
-_START = struct.Struct(">II")  # frame size, size of the omitted prefix
-_OFFER = struct.Struct(">II32s")  # frame size, prefix size, SHA-256 of the prefix
+_START = struct.Struct(">I")  # frame size
 
 Record = tuple[bytes, bytes | memoryview]  # header, payload
 
@@ -36,7 +33,6 @@ class _Kind(IntEnum):
     FRAME = 0
     START = 1
     CHUNK = 2
-    OFFER = 3
 
 
 def _build_record(kind: _Kind, payload: bytes | memoryview) -> Record:
@@ -63,8 +59,6 @@ class Framing:
         self._chunk_remainder_bytes = 0
         # A normal frame, and the urgent one that has interrupted it.
         self._partial_frames: list[_PartialFrame] = []
-        self._offered_frame: _PartialFrame | None = None
-        self._peer_offer: tuple[int, int, bytes] | None = None
 
     @property
     def is_receiving(self) -> bool:
@@ -78,9 +72,8 @@ class Framing:
             self._queue_record(records, _Kind.FRAME, frame)
             return
         view = memoryview(frame)
-        offset = self._match_offer(view)
-        self._queue_record(records, _Kind.START, _START.pack(len(frame), offset))
-        for start in range(offset, len(frame), CHUNK_BYTES):
+        self._queue_record(records, _Kind.START, _START.pack(len(frame)))
+        for start in range(0, len(frame), CHUNK_BYTES):
             self._queue_record(records, _Kind.CHUNK, view[start : start + CHUNK_BYTES])
 
     def pop_record(self) -> Record | None:
@@ -91,21 +84,12 @@ class Framing:
         return records.popleft()
 
     def end_stream(self) -> None:
-        """Keep only what `resume_frame` needs. The callback would hold the connection's TLS buffers in a cycle."""
+        """Free the buffers. The callback would hold the connection's TLS buffers in a cycle."""
         self._get_frame_limit = lambda: 0
         self._urgent_records.clear()
         self._normal_records.clear()
+        self._partial_frames.clear()
         self.unsent_bytes = 0
-
-    def resume_frame(self, previous: "Framing") -> None:
-        """Take over the incomplete frame of an ended stream from the same peer, and queue an offer of its prefix."""
-        partial = previous._partial_frames[0] if previous._partial_frames else previous._offered_frame
-        previous._partial_frames, previous._offered_frame = [], None
-        if partial is not None:
-            self._offered_frame = partial
-            digest = hashlib.sha256(partial.prefix.getvalue()).digest()
-            offer = _OFFER.pack(partial.size_bytes, partial.prefix.tell(), digest)
-            self._queue_record(self._urgent_records, _Kind.OFFER, offer)
 
     def receive_data(self, data: bytes) -> None:
         """Append the frames that `data` completes to `frames`. After a FramingError the stream is unusable."""
@@ -122,12 +106,6 @@ class Framing:
     def _queue_record(self, records: deque[Record], kind: _Kind, payload: bytes | memoryview) -> None:
         records.append(_build_record(kind, payload))
         self.unsent_bytes += len(payload)
-
-    def _match_offer(self, frame: memoryview) -> int:
-        """Return the size of the prefix of `frame` that the peer already has."""
-        (frame_bytes, prefix_bytes, digest), self._peer_offer = self._peer_offer or (0, 0, b""), None
-        is_match = prefix_bytes < frame_bytes == len(frame) and hashlib.sha256(frame[:prefix_bytes]).digest() == digest
-        return prefix_bytes if is_match else 0
 
     def _parse_records(self, view: memoryview) -> int:
         """Return the number of bytes consumed."""
@@ -148,10 +126,8 @@ class Framing:
             offset = start + size_bytes
             if kind == _Kind.FRAME:
                 self.frames.append(bytes(view[start:offset]))
-            elif kind == _Kind.START:
-                self._start_frame(*_START.unpack_from(view, start))
             else:
-                self._peer_offer = _OFFER.unpack_from(view, start)
+                self._start_frame(*_START.unpack_from(view, start))
         return offset
 
     def _check_header(self, version: int, descriptor: int) -> tuple[int, int]:
@@ -168,7 +144,7 @@ class Framing:
             partial = self._partial_frames[-1]
             is_valid = size_bytes <= partial.size_bytes - partial.prefix.tell()
         else:
-            is_valid = (kind, size_bytes) in ((_Kind.START, _START.size), (_Kind.OFFER, _OFFER.size))
+            is_valid = (kind, size_bytes) == (_Kind.START, _START.size)
         if not is_valid:
             raise FramingError(f"sent an invalid record with kind={kind} and size_bytes={size_bytes}")
         return kind, size_bytes
@@ -177,14 +153,11 @@ class Framing:
         if frame_bytes > (limit := self._get_frame_limit()):
             raise FramingError(f"sent frame_bytes={frame_bytes}, above the limit of {limit}")
 
-    def _start_frame(self, frame_bytes: int, offset: int) -> None:
+    def _start_frame(self, frame_bytes: int) -> None:
         self._check_frame_size(frame_bytes)
-        offered, self._offered_frame = self._offered_frame, None
-        partial = offered if offset and offered is not None else _PartialFrame(frame_bytes, io.BytesIO())
-        is_consistent = (partial.size_bytes, partial.prefix.tell()) == (frame_bytes, offset) and offset < frame_bytes
-        if not is_consistent or len(self._partial_frames) > 1:
-            raise FramingError(f"started an unexpected frame with frame_bytes={frame_bytes} at offset={offset}")
-        self._partial_frames.append(partial)
+        if frame_bytes <= CHUNK_BYTES or len(self._partial_frames) > 1:
+            raise FramingError(f"started an unexpected frame with frame_bytes={frame_bytes}")
+        self._partial_frames.append(_PartialFrame(frame_bytes, io.BytesIO()))
 
     def _append_chunk(self, data: memoryview) -> int:
         partial = self._partial_frames[-1]

@@ -8,7 +8,7 @@ import msgspec
 from aiohttp import web
 
 from padsum.errors import PadsumError
-from padsum.transport.connection import LISTEN_BACKLOG
+from padsum.transport.server import LISTEN_BACKLOG
 from padsum.transport.tls import Address
 
 KEEPALIVE_TIMEOUT_S = 3600.0

@@ -1,6 +1,6 @@
 import pytest
 
-from padsum.protocol.hospital.following import FIRST_HELLO_TIMEOUT_S, LEADER_SILENCE_S, Following
+from padsum.protocol.hospital.following import FIRST_HELLO_TIMEOUT_S, Following
 from padsum.protocol.messages import Beacon
 
 
@@ -13,17 +13,10 @@ def following():
     return following
 
 
-def test_higher_term_wins_at_once(following):
+def test_new_term_starts_a_new_session(following):
     assert not following.handle_beacon(0, Beacon(5), 0.1)
     assert following.handle_beacon(1, Beacon(6), 0.2)
-    assert not following.handle_beacon(0, Beacon(5), 0.3)
     assert (following.leader_id, following.term, following.is_welcomed) == (1, 6, False)
-
-
-def test_lower_term_wins_only_over_a_silent_leader(following):
-    assert not following.handle_beacon(1, Beacon(4), LEADER_SILENCE_S)
-    assert following.handle_beacon(1, Beacon(4), LEADER_SILENCE_S + 0.1)
-    assert (following.leader_id, following.term) == (1, 4)
 
 
 def test_only_the_leader_can_end_the_session(following):

@@ -19,7 +19,6 @@ from padsum.protocol.errors import ProtocolError
 from padsum.protocol.hospital.checks import check_plan
 from padsum.protocol.hospital.effects import (
     DrawPads,
-    DurableState,
     Effect,
     FetchPads,
     InstallRoster,
@@ -144,6 +143,10 @@ class Hospital:
                     # This hospital and the leader disagree on the model; a new session resolves that.
                     self.following.end_session()
 
+    def build_witness(self) -> Witness:
+        model = self._versions.model
+        return Witness(self._versions.durable.witness, "" if model is None else model.task.task_id)
+
     def refuse_message(self, coordinator_id: int, round_id: int | None, error: PadsumError) -> None:
         self._effects.append(Record(MessageRefused(f"coordinator-{coordinator_id}", round_id, truncate_text(error))))
 
@@ -206,12 +209,8 @@ class Hospital:
         return effect
 
     def _handle_beacon(self, coordinator_id: int, beacon: Beacon) -> None:
-        durable: DurableState = self._versions.durable
-        needs_hello = self.following.handle_beacon(coordinator_id, beacon, self._clock())
-        if beacon.needs_witnesses or needs_hello:
-            task_id = self._versions.model.task.task_id if self._versions.model else ""
-            self._effects.append(Send(Witness(durable.witness, task_id), coordinator_id))
-        if needs_hello:
+        if self.following.handle_beacon(coordinator_id, beacon, self._clock()):
+            self._effects.append(Send(witness := self.build_witness(), coordinator_id))
             model = self._versions.model
             ready_task_id = model.task.task_id if model and self._has_unclaimed_update(model, self._clock()) else ""
             hello = Hello(
@@ -224,6 +223,7 @@ class Hospital:
                 round_ids=tuple(self._rounds),
                 key_lifetime_s=self._identity.key_lifetime_s,
                 ready_task_id=ready_task_id,
+                witness_position=(witness.entry.term, witness.entry.index) if witness.entry else (0, 0),
             )
             self._effects.append(Send(hello, coordinator_id))
 

@@ -29,14 +29,17 @@ class Fence:
 
 @dataclass(frozen=True)
 class FetchPartialSums:
-    """`sender_ids` is by aggregator ID. Answer with `handle_partial_sums`, leaving out the aggregators that failed."""
+    """`sender_ids` is by aggregator ID. Answer with `handle_partial_sum` or `handle_aggregator_loss` for each."""
 
     round_id: int
     sender_ids: dict[int, tuple[int, ...]]
 
 
 @dataclass(frozen=True)
-class DisableAggregators:
+class DistrustAggregator:
+    """Have this aggregator forward uploads instead of adding them."""
+
+    aggregator_id: int
     reason: str
 
 
@@ -54,4 +57,4 @@ class Record:
     event: Event
 
 
-Effect = Send | Commit | Fence | FetchPartialSums | DisableAggregators | DecodeSum | Record
+Effect = Send | Commit | Fence | FetchPartialSums | DistrustAggregator | DecodeSum | Record

@@ -79,14 +79,15 @@ class Listing:
         listed_mask = convert_to_mask(participant_ids)
         return {holder_id for holder_id in holder_ids if not listed_mask & ~self._usable_masks[holder_id]}
 
-    def select_list(self, holder_ids: Collection[int]) -> bool:
+    def select_list(self, holder_ids: Collection[int], excluded_ids: Collection[int] = ()) -> bool:
         """Set `participant_ids` to a safe list that `holder_ids` can unmask. Return False if none exists."""
         if len(holder_ids) < self._plan.confirmation_threshold:
             return False
+        candidate_mask = self._uploader_mask & ~convert_to_mask(excluded_ids)
         selection = self._scheme.select_participants(
-            {sender_id: manifest.skipped_ids for sender_id, manifest in self.manifests.items()},
+            {key: manifest.skipped_ids for key, manifest in self.manifests.items() if key not in excluded_ids},
             {
-                holder_id: set(convert_from_mask(self._uploader_mask & ~self._usable_masks[holder_id]))
+                holder_id: set(convert_from_mask(candidate_mask & ~self._usable_masks[holder_id]))
                 for holder_id in sorted(holder_ids)
                 if self._answered_masks[holder_id]
             },
@@ -97,13 +98,15 @@ class Listing:
             self.participant_ids, self._groups = selection
         return selection is not None
 
-    def build_closed_commit_from(self, masked_sum: bytes) -> Commit:
-        """Return the RoundClosed commit. `masked_sum` is the encoded sum of exactly the listed uploads."""
-        plan, manifests = self._plan, [self.manifests[sender_id] for sender_id in self.participant_ids]
-        response_tags = self._coder.compute_response_tags(
-            {manifest.sender_id: manifest.skipped_ids for manifest in manifests},
-            {manifest.sender_id: manifest.tags for manifest in manifests},
+    def compute_response_tags(self, sender_ids: Collection[int]) -> bytes:
+        return self._coder.compute_response_tags(
+            {sender_id: self.manifests[sender_id].skipped_ids for sender_id in sender_ids},
+            {sender_id: self.manifests[sender_id].tags for sender_id in sender_ids},
         )
+
+    def build_closed_commit(self, masked_sum: bytes, response_tags: bytes) -> Commit:
+        """Return the RoundClosed commit. Both arguments cover exactly the listed uploads."""
+        plan, manifests = self._plan, [self.manifests[sender_id] for sender_id in self.participant_ids]
         pad_count = sum(len(manifest.key_ids) for manifest in manifests)
         blob = encode_canonically(ClosedSum(self._groups, response_tags, memoryview(masked_sum), pad_count=pad_count))
         body = RoundClosed(plan.round_id, plan.plan_hash, pack_ids(self.participant_ids), compute_digest(blob), plan)

@@ -1,76 +1,184 @@
-"""The payloads of an open round at the leader. It has no timers."""
+"""The payloads of an open round at the leader: which aggregator has each one, and the sum of the listed ones."""
 
-from collections.abc import Collection
-from dataclasses import dataclass
+import math
+from collections.abc import Collection, Container
 
 from padsum.masking.coder import MaskedSum
 from padsum.masking.errors import FieldError, TagError
 from padsum.masking.scheme import Scheme
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.leader.effects import Commit
+from padsum.protocol.leader.effects import DistrustAggregator, Effect, FetchPartialSums, Send
 from padsum.protocol.leader.health import RoundObservations
 from padsum.protocol.leader.listing import Listing
 from padsum.protocol.manifests import verify_manifest
+from padsum.protocol.messages import ROUTE_TIMEOUT_S, Resend
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.round_messages import Upload
+from padsum.protocol.uploads import RoundUploads
 
+# How long the sender of a lost upload has to find another aggregator and begin to send it again.
+RESEND_TIMEOUT_S = ROUTE_TIMEOUT_S
 
-@dataclass
-class _ReceivedUpload:
-    # Decoded symbols can take twice the memory, and are needed again only if the sender is not listed.
-    payload: bytes
-    # The aggregator that has the payload, if any.
-    aggregator_id: int | None = None
+SenderIds = tuple[int, ...]
 
 
 class Summation(Listing):
-    """Adds the uploads of one round, and writes what it learns about hospitals to `observations`."""
+    """Each listed sender is requested from exactly one aggregator, however many have its upload.
+
+    An upload whose aggregators have failed is requested from its sender again. If it does not arrive, the list is
+    selected anew without it, which is safe because no list has been committed.
+    """
 
     def __init__(self, plan: RoundPlan, scheme: Scheme, observations: RoundObservations) -> None:
         super().__init__(plan, scheme, observations)
-        self._uploads: dict[int, _ReceivedUpload] = {}
-        self._masked_sum = MaskedSum(self._coder)
+        self.deadline = math.inf
+        self.is_released = False
+        self._own_uploads = RoundUploads(self._coder)
+        self._sender_ids_by_aggregator: dict[int, set[int]] = {}
+        # By the senders: the aggregator that is asked for their sum, and its answer.
+        self._requests: dict[SenderIds, int] = {}
+        self._partial_sums: dict[SenderIds, bytes] = {}
+        self._lost_times: dict[int, float] = {}
+        self._timeout_at = math.inf
 
     def add_upload(self, hospital_id: int, upload: Upload, aggregator_id: int | None = None) -> bool:
         """Add the first upload of a hospital. Return False if it has wrong symbols; the hospital remains a holder.
 
-        With `aggregator_id`, that aggregator has verified and added the upload.
+        With `aggregator_id`, that aggregator has verified the payload and keeps it.
         """
         manifest = upload.manifest
         if manifest.sender_id != hospital_id:
             raise ProtocolError(f"hospital_id={hospital_id} sent the manifest of sender_id={manifest.sender_id}")
         verify_manifest(manifest, self._plan, self._scheme)
-        if aggregator_id is None:
-            try:
-                self._masked_sum.add_upload(hospital_id, manifest.skipped_ids, manifest.tags, upload.payload)
-            except (FieldError, TagError) as error:
-                self._observations.record_fault(hospital_id, "upload", self._plan.round_id, error)
-                return False
-        self._uploads[hospital_id] = _ReceivedUpload(upload.payload, aggregator_id)
-        self.add_manifest(manifest)
-        return True
+        if is_stored := self._store_payload(upload, aggregator_id):
+            self.add_manifest(manifest)
+        return is_stored
 
-    def group_remote_senders(self) -> dict[int, tuple[int, ...]]:
-        """Return the listed hospitals whose payloads are at aggregators, by aggregator ID."""
-        sender_ids: dict[int, list[int]] = {}
-        for sender_id in self.participant_ids:
-            if (aggregator_id := self._uploads[sender_id].aggregator_id) is not None:
-                sender_ids.setdefault(aggregator_id, []).append(sender_id)
-        return {aggregator_id: tuple(group) for aggregator_id, group in sender_ids.items()}
+    def add_copy(self, hospital_id: int, upload: Upload, aggregator_id: int | None) -> None:
+        """Note a repetition of a hospital's upload. Anything else is ignored."""
+        is_repetition = not self.is_released and self.manifests.get(hospital_id) == upload.manifest
+        if is_repetition and self._store_payload(upload, aggregator_id):
+            self._lost_times.pop(hospital_id, None)
 
-    def build_closed_commit(self, partial_sums: Collection[bytes] = ()) -> Commit:
-        """Return the RoundClosed commit. `partial_sums` has one item for each group of `group_remote_senders`."""
-        if len(partial_sums) != (group_count := len(self.group_remote_senders())):
-            raise ProtocolError(f"only {len(partial_sums)} of {group_count} aggregators returned their partial sums")
-        for partial_sum in partial_sums:
-            self._masked_sum.merge_partial_sum(partial_sum)
-        for sender_id in self._uploads.keys() - set(self.participant_ids):
-            if (upload := self._uploads[sender_id]).aggregator_id is None:
-                self._masked_sum.remove_upload(sender_id, self.manifests[sender_id].skipped_ids, upload.payload)
-        return self.build_closed_commit_from(self._masked_sum.encode())
+    def add_partial_sum(
+        self, aggregator_id: int, sender_ids: SenderIds, encoded_sum: bytes | None, now: float
+    ) -> list[Effect]:
+        if self._requests.get(sender_ids) != aggregator_id:
+            return []
+        if encoded_sum is None:
+            return self.remove_aggregator(aggregator_id, now)
+        self._partial_sums.setdefault(sender_ids, encoded_sum)
+        return []
+
+    def remove_aggregator(self, aggregator_id: int, now: float) -> list[Effect]:
+        """The partial sums that it has delivered stay."""
+        sender_ids = self._sender_ids_by_aggregator.pop(aggregator_id, set())
+        self._requests = {
+            key: item for key, item in self._requests.items() if item != aggregator_id or key in self._partial_sums
+        }
+        return self._request_uploads(sender_ids, now)
+
+    def handle_reconnect(self, hospital_id: int) -> list[Effect]:
+        return [Send([hospital_id], Resend(self._plan.round_id, True))] if hospital_id in self._lost_times else []
+
+    def poll_sum(
+        self, holder_ids: Collection[int], transferring_ids: Container[int], expires_at: float, now: float
+    ) -> list[Effect]:
+        """Call this from the selection of a list until `is_released`, when the last effect is the RoundClosed commit.
+
+        Raise ProtocolError if the round is lost. Half of the time until `expires_at` is left for unmasking.
+        """
+        self.deadline = self._timeout_at = min(self._timeout_at, (now + expires_at) / 2)
+        effects = self._await_lost_uploads(holder_ids, transferring_ids, now)
+        unassigned_ids = set(self.participant_ids).difference(self._own_uploads.sender_ids, *self._requests)
+        assignment = {}
+        for aggregator_id, sender_ids in self._sender_ids_by_aggregator.items():
+            if assigned_ids := tuple(sorted(unassigned_ids & sender_ids)):
+                unassigned_ids -= sender_ids
+                assignment[aggregator_id], self._requests[assigned_ids] = assigned_ids, aggregator_id
+        if assignment:
+            effects.append(FetchPartialSums(self._plan.round_id, assignment))
+        if not unassigned_ids and len(self._partial_sums) == len(self._requests):
+            effects += self._close_round(now)
+        elif now >= self._timeout_at:
+            raise ProtocolError(f"{len(self._requests) - len(self._partial_sums)} partial sums did not arrive in time")
+        return effects
 
     def release_payloads(self) -> None:
         """Free the uploads' memory once the round is closed or lost. Acknowledgements may still be added."""
-        for upload in self._uploads.values():
-            upload.payload = b""
-        self._masked_sum = MaskedSum(self._coder)  # Its pages are not allocated until they are written.
+        self.is_released, self.deadline = True, math.inf
+        self._own_uploads = RoundUploads(self._coder)  # Its pages are not allocated until they are written.
+        self._sender_ids_by_aggregator, self._requests, self._partial_sums, self._lost_times = {}, {}, {}, {}
+
+    def _store_payload(self, upload: Upload, aggregator_id: int | None) -> bool:
+        sender_id = upload.manifest.sender_id
+        if aggregator_id is not None:
+            self._sender_ids_by_aggregator.setdefault(aggregator_id, set()).add(sender_id)
+            return True
+        try:
+            return self._own_uploads.add_upload(upload)
+        except (FieldError, TagError) as error:
+            self._observations.record_fault(sender_id, "upload", self._plan.round_id, error)
+            return False
+
+    def _request_uploads(self, sender_ids: set[int], now: float) -> list[Effect]:
+        """Ask those of `sender_ids` whose uploads are nowhere to send them again."""
+        sources = self._own_uploads.sender_ids, *self._sender_ids_by_aggregator.values(), *self._partial_sums
+        lost_ids = sorted(sender_ids.difference(self._lost_times, *sources))
+        self._lost_times |= dict.fromkeys(lost_ids, now)
+        return [Send(lost_ids, Resend(self._plan.round_id, needs_upload=True))] if lost_ids else []
+
+    def _await_lost_uploads(
+        self, holder_ids: Collection[int], transferring_ids: Container[int], now: float
+    ) -> list[Effect]:
+        if not self._lost_times or not (lost_ids := self._lost_times.keys() & self.participant_ids):
+            return []
+        due_at = max(self._lost_times[key] for key in lost_ids) + RESEND_TIMEOUT_S
+        if now < due_at:
+            self.deadline = min(self.deadline, due_at)
+        if now < self._timeout_at and (now < due_at or any(key in transferring_ids for key in lost_ids)):
+            return []
+        if not self.select_list(holder_ids, list(self._lost_times)):
+            raise ProtocolError(f"an aggregator has failed with the uploads of {len(lost_ids)} listed hospitals")
+        listed_ids = set(self.participant_ids)
+        return self._discard_sums([key for key in self._requests if not listed_ids.issuperset(key)], now)
+
+    def _discard_sums(self, groups: list[SenderIds], now: float) -> list[Effect]:
+        for sender_ids in groups:
+            del self._requests[sender_ids]
+            self._partial_sums.pop(sender_ids, None)
+        return self._request_uploads(set[int]().union(*groups), now)
+
+    def _close_round(self, now: float) -> list[Effect]:
+        """Return the commit, or what replaces the wrong partial sums. The leader's own sum is checked when decoded."""
+        own_sum = self._own_uploads.get_partial_sum(set(self.participant_ids).difference(*self._partial_sums))
+        response_tags = self.compute_response_tags(self.participant_ids)
+        masked_sum = self._merge_sums([own_sum, *self._partial_sums.values()]) if self._partial_sums else own_sum
+        wrong_groups = []
+        if self._partial_sums and not self._coder.has_valid_tags(masked_sum, self.participant_ids, response_tags):
+            wrong_groups = [
+                sender_ids
+                for sender_ids, encoded_sum in self._partial_sums.items()
+                if not self._coder.has_valid_tags(encoded_sum, sender_ids, self.compute_response_tags(sender_ids))
+            ]
+        if not wrong_groups:
+            commit = self.build_closed_commit(masked_sum, response_tags)
+            self.release_payloads()
+            return [commit]
+        aggregator_ids = sorted({self._requests[sender_ids] for sender_ids in wrong_groups})
+        reason = f"its partial sum of round_id={self._plan.round_id} is not that of the requested uploads"
+        effects: list[Effect] = [DistrustAggregator(aggregator_id, reason) for aggregator_id in aggregator_ids]
+        for aggregator_id in aggregator_ids:
+            effects += self.remove_aggregator(aggregator_id, now)
+        self.deadline = now
+        return effects + self._discard_sums(wrong_groups, now)
+
+    def _merge_sums(self, encoded_sums: list[bytes]) -> bytes:
+        """Return b"" if one of them is malformed."""
+        total = MaskedSum(self._coder)
+        try:
+            for encoded_sum in encoded_sums:
+                total.merge_partial_sum(encoded_sum)
+        except FieldError:
+            return b""
+        return total.encode()

@@ -22,6 +22,9 @@ def build_welcome(
     session = sessions.get_session(hospital_id)
     assert session is not None
     snapshot, steps = (None, ()) if history is None else history.get_catch_up(session.model_digest)
+    witness_entry = state.witness_entry
+    if witness_entry is not None and (witness_entry.term, witness_entry.index) <= session.hello.witness_position:
+        witness_entry = None
     welcome = Welcome(
         version=state.version,
         version_entry=state.version_entry,
@@ -32,7 +35,7 @@ def build_welcome(
         included_round_id=state.last_included_round_ids.get(hospital_id, 0),
         report_interval_s=sessions.report_interval_s,
         stock_lifetime_s=sessions.stock_lifetime_s,
-        witness_entry=state.witness_entry,
+        witness_entry=witness_entry,
         step_count=len(steps),
         roster_version=sessions.roster.version,
         active_round_ids=tuple(active_round_ids),

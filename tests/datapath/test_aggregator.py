@@ -1,5 +1,5 @@
 from padsum.config.federation import MAX_HOSPITAL_COUNT
-from padsum.coordinator.hospitals import HospitalConnections
+from padsum.datapath.aggregator import Aggregator
 from padsum.protocol.log import LogState, RosterChanged, create_entry
 from padsum.protocol.messages import Witness, encode_message
 from padsum.protocol.roster import Member, Roster, sign_roster
@@ -12,4 +12,4 @@ def test_frame_limit_admits_a_witness_with_the_largest_roster():
     roster = Roster("federation", 2, members, members[:5], MAX_HOSPITAL_COUNT)
     entry = create_entry(LogState(), RosterChanged(sign_roster(roster, signer)), 1, 0, 0.0, signer)
 
-    assert len(encode_message(Witness(entry))) <= HospitalConnections(None, lambda: roster, None).get_frame_limit()
+    assert len(encode_message(Witness(entry))) <= Aggregator(lambda: roster, None, None).get_frame_limit()

@@ -1,0 +1,1 @@
+"""Runs an aggregator on sockets and timers: inside every coordinator, and as a node of its own."""

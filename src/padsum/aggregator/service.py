@@ -1,0 +1,93 @@
+"""Runs an aggregator on the hospitals' connections and on its links to the coordinators."""
+
+import asyncio
+import logging
+import ssl
+from collections.abc import Callable, Mapping
+
+from padsum.aggregator.links import AggregatorEnd, open_aggregator_end
+from padsum.clock import get_monotonic_time
+from padsum.datapath.aggregator import Aggregator
+from padsum.errors import PadsumError
+from padsum.transport.connection import Connection, ConnectionClosedError, connect
+from padsum.transport.dialer import Dialer
+from padsum.transport.sessions import get_peer_expiry_times
+from padsum.transport.tls import Address, Identity
+
+LARGE_FRAME_BYTES = 2**21
+# A drain waits for the active rounds to end, which takes this long only with very slow hospitals.
+DRAIN_TIMEOUT_S = 20.0
+DRAIN_CHECK_INTERVAL_S = 0.05
+
+logger = logging.getLogger(__name__)
+
+
+class AggregatorService:
+    """`get_addresses` returns, by ID, the coordinators to dial."""
+
+    def __init__(self, aggregator: Aggregator, get_addresses: Callable[[], Mapping[int, Address]]) -> None:
+        self.aggregator = aggregator
+        self._get_addresses = get_addresses
+        self._large_frame_lock = asyncio.Lock()
+
+    async def run(self, context: ssl.SSLContext) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            dialer = Dialer(context, connect, self._serve_coordinator, tasks)
+            while True:
+                addresses = self._get_addresses()
+                dialer.set_peers({Identity("coordinator", str(key)): address for key, address in addresses.items()})
+                tick_s = self.aggregator.tick_s
+                await asyncio.sleep(tick_s)
+                self.aggregator.handle_tick(tick_s, get_monotonic_time())
+
+    async def drain(self) -> None:
+        """Return once the leader has moved this aggregator's hospitals elsewhere. `run` must go on meanwhile."""
+        aggregator, deadline = self.aggregator, get_monotonic_time() + DRAIN_TIMEOUT_S
+        aggregator.is_draining = True
+        while not aggregator.can_stop and get_monotonic_time() < deadline:
+            await asyncio.sleep(DRAIN_CHECK_INTERVAL_S)
+
+    def get_metrics(self) -> dict[str, float]:
+        aggregator = self.aggregator
+        return {
+            "term": aggregator.term or 0,
+            "coordinators_connected": len(aggregator.uplinks),
+            "connections": len(aggregator.connections),
+            "sessions": aggregator.session_count,
+            "uploads_total": aggregator.upload_count,
+            "draining": aggregator.is_draining,
+        }
+
+    async def serve_hospital(self, connection: Connection) -> None:
+        expires_at = get_peer_expiry_times().get(str(connection.peer))
+        hospital = self.aggregator.add_connection(connection.peer.node_id, connection, expires_at)
+        try:
+            while True:
+                frame = await connection.receive()
+                if len(frame) >= LARGE_FRAME_BYTES:
+                    # Uploads arrive together. Adding all in one iteration would delay this process's heartbeats.
+                    async with self._large_frame_lock:
+                        await asyncio.sleep(0.001)
+                self.aggregator.handle_frame(hospital, frame)
+                del frame
+        finally:
+            self.aggregator.remove_connection(hospital)
+
+    async def serve_link(self, coordinator_id: int, link: AggregatorEnd) -> None:
+        """Raise ConnectionClosedError when the link ends."""
+        uplink = self.aggregator.add_uplink(coordinator_id, link)
+        try:
+            while True:
+                for command in await link.receive():
+                    self.aggregator.handle_command(uplink, command)
+        except ConnectionClosedError:
+            raise
+        except PadsumError as error:
+            logger.warning("refused a message from coordinator-%d: %s", coordinator_id, error)
+            raise ConnectionClosedError(str(error)) from None
+        finally:
+            link.abort("the link has ended")
+            self.aggregator.remove_uplink(uplink)
+
+    async def _serve_coordinator(self, peer: Identity, connection: Connection) -> None:
+        await self.serve_link(peer.node_id, open_aggregator_end(connection))

@@ -1,0 +1,387 @@
+"""An aggregator: it holds hospitals' connections, and a link to every coordinator.
+
+It relays the sessions to the coordinator that announces the highest term, adds uploads, and fans out messages and
+blobs. Its connections outlive a change of leader. It keeps nothing that a restart would miss.
+"""
+
+import contextlib
+import itertools
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from datetime import datetime
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from padsum.datapath import messages
+from padsum.datapath.messages import BlobFrame, Link
+from padsum.datapath.silence import LINK_TIMEOUT_S, SilenceMeter, get_silence_timeout
+from padsum.errors import PadsumError
+from padsum.masking.coder import RoundCoder
+from padsum.masking.layout import build_scheme
+from padsum.masking.scheme import Scheme
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.manifests import verify_manifest
+from padsum.protocol.messages import (
+    IDLE_BEACON_INTERVAL_S,
+    ROUTE_TIMEOUT_S,
+    Beacon,
+    Heartbeat,
+    Hello,
+    Probe,
+    Refusal,
+    Witness,
+    decode_hospital_message,
+    encode_message,
+)
+from padsum.protocol.plan import RoundPlan
+from padsum.protocol.roster import Roster, SignedRoster
+from padsum.protocol.round_messages import Upload, truncate_text
+from padsum.protocol.uploads import RoundUploads
+
+IDLE_TICK_S = 0.25
+SESSION_BEACON_INTERVAL_S = ROUTE_TIMEOUT_S / 3
+# Half-open connections and a second copy of a hospital need more than one.
+MAX_CONNECTIONS_PER_HOSPITAL = 4
+MAX_REFUSAL_COUNT = 16
+# A hospital probes each of its connections every 5 s. The leader decides when a session has timed out.
+PRESENCE_TIMEOUT_S = 12.0
+IDLE_TIMEOUT_S = 30.0
+# The limit outside rounds. A leader adds what its rounds' uploads need.
+BASE_FRAME_LIMIT_BYTES = 2**18
+# A Witness message can contain the roster.
+MAX_ROSTER_BYTES_PER_HOSPITAL = 640
+# The more sessions an aggregator has, the longer it collects their messages for one frame to the leader.
+BATCH_INTERVAL_S_PER_SESSION = 1e-4
+MAX_BATCH_INTERVAL_S = 0.01
+
+
+class HospitalChannel(Protocol):
+    @property
+    def received_bytes(self) -> int: ...
+
+    @property
+    def is_receiving(self) -> bool: ...
+
+    def send(self, frame: bytes, is_urgent: bool = False) -> None: ...
+
+    def allow_backlog(self, size_bytes: int) -> None: ...
+
+    def close(self, reason: str) -> None: ...
+
+    def abort(self, reason: str) -> None: ...
+
+
+@dataclass(eq=False)
+class HospitalConnection:
+    connection_id: int
+    hospital_id: int
+    channel: HospitalChannel
+    certificate_expires_at: datetime | None
+    meter: SilenceMeter = field(default_factory=SilenceMeter)
+    has_session: bool = False
+    refusal_count: int = 0
+    beacon_due_at: float = 0.0
+
+
+@dataclass(eq=False)
+class Uplink:
+    coordinator_id: int
+    link: Link[messages.Notice]
+    meter: SilenceMeter = field(default_factory=SilenceMeter)
+    term: int | None = None
+    needs_witnesses: bool = False
+    reported_ids: frozenset[int] = frozenset()
+
+
+@dataclass
+class _Round:
+    plan: RoundPlan
+    scheme: Scheme
+    uploads: RoundUploads
+
+
+@dataclass
+class _Attachment:
+    """What the aggregator holds for one leader."""
+
+    uplink: Uplink
+    term: int
+    configuration: messages.Configure = field(default_factory=lambda: messages.Configure(0, IDLE_TICK_S, False))
+    rounds: dict[int, _Round] = field(default_factory=dict)
+    blobs: dict[bytes, list[BlobFrame]] = field(default_factory=dict)
+    # The requests for the blob whose parts are arriving.
+    blob_requests: list[messages.SendBlob] = field(default_factory=list)
+    is_released: bool = False
+
+
+class Aggregator:
+    """`adopt_roster` verifies and installs a coordinator's roster. `record_refusal` gets a peer's name and a reason."""
+
+    def __init__(
+        self,
+        get_roster: Callable[[], Roster],
+        adopt_roster: Callable[[SignedRoster], None],
+        record_refusal: Callable[[str, str], None],
+    ) -> None:
+        self.is_draining = False
+        # Set while this machine's link is known to be slow, so that the leader sends its hospitals elsewhere.
+        self.is_degraded = False
+        self.connections: dict[int, HospitalConnection] = {}
+        self.uplinks: list[Uplink] = []
+        self.upload_count = 0
+        self._get_roster = get_roster
+        self._adopt_roster = adopt_roster
+        self._record_refusal = record_refusal
+        self._connections_by_hospital: dict[int, list[HospitalConnection]] = {}
+        self._connection_ids = itertools.count()
+        self._attachment: _Attachment | None = None
+        self._upload_limit_bytes = 0
+        self._beacon = Beacon(None)
+
+    @property
+    def term(self) -> int | None:
+        return None if self._attachment is None else self._attachment.term
+
+    @property
+    def tick_s(self) -> float:
+        """The time until the next `handle_tick`."""
+        has_sessions = self._attachment is not None and self.session_count
+        return self._attachment.configuration.traffic_interval_s if self._attachment and has_sessions else IDLE_TICK_S
+
+    @property
+    def session_count(self) -> int:
+        return sum(connection.has_session for connection in self.connections.values())
+
+    @property
+    def can_stop(self) -> bool:
+        """Whether a draining aggregator is no longer needed."""
+        return self._attachment is None or self._attachment.is_released
+
+    def get_frame_limit(self) -> int:
+        """The upload's share never falls, because an upload for an earlier round may still be on its way."""
+        roster_bytes = MAX_ROSTER_BYTES_PER_HOSPITAL * len(self._get_roster().hospitals)
+        return BASE_FRAME_LIMIT_BYTES + roster_bytes + self._upload_limit_bytes
+
+    def get_present_ids(self) -> frozenset[int]:
+        connections = self.connections.values()
+        return frozenset(item.hospital_id for item in connections if item.meter.silence_s < PRESENCE_TIMEOUT_S)
+
+    def add_connection(
+        self, hospital_id: int, channel: HospitalChannel, certificate_expires_at: datetime | None
+    ) -> HospitalConnection:
+        connection = HospitalConnection(next(self._connection_ids), hospital_id, channel, certificate_expires_at)
+        self.connections[connection.connection_id] = connection
+        siblings = self._connections_by_hospital.setdefault(hospital_id, [])
+        siblings.append(connection)
+        for surplus in siblings[:-MAX_CONNECTIONS_PER_HOSPITAL]:
+            surplus.channel.abort("the hospital has opened too many connections")
+        if self._check_membership(connection, self._get_roster()):
+            channel.send(encode_message(self._beacon))
+        return connection
+
+    def remove_connection(self, connection: HospitalConnection) -> None:
+        del self.connections[connection.connection_id]
+        self._connections_by_hospital[connection.hospital_id].remove(connection)
+        if connection.has_session and self._attachment is not None:
+            notice = messages.ConnectionClosed(connection.connection_id, connection.hospital_id)
+            self._attachment.uplink.link.send(notice)
+
+    def handle_frame(self, connection: HospitalConnection, frame: bytes) -> None:
+        if connection.refusal_count >= MAX_REFUSAL_COUNT:
+            return
+        try:
+            message = decode_hospital_message(frame)
+        except ProtocolError as error:
+            self._refuse_message(connection, truncate_text(error))
+            return
+        attachment, source = self._attachment, (connection.connection_id, connection.hospital_id)
+        if isinstance(message, Probe):
+            connection.channel.send(frame, is_urgent=True)
+        elif isinstance(message, Witness):
+            for uplink in self.uplinks:
+                if uplink.needs_witnesses or (attachment is not None and uplink is attachment.uplink):
+                    uplink.link.send(messages.Received(*source, message), len(frame))
+        elif attachment is None:
+            return
+        elif isinstance(message, Hello):
+            # A hospital may guess the term before the first beacon.
+            if message.term == attachment.term:
+                connection.has_session = True
+                notice = messages.SessionRequested(*source, message, connection.certificate_expires_at)
+                attachment.uplink.link.send(notice)
+        elif not connection.has_session or (isinstance(message, Heartbeat) and not message.is_receiving):
+            return
+        elif isinstance(message, Upload) and self._add_upload(attachment, connection.hospital_id, message):
+            attachment.uplink.link.send(messages.UploadAdded(*source, replace(message, payload=b"")))
+        else:
+            attachment.uplink.link.send(messages.Received(*source, message), len(frame))
+
+    def add_uplink(self, coordinator_id: int, link: Link[messages.Notice]) -> Uplink:
+        self.uplinks.append(uplink := Uplink(coordinator_id, link))
+        link.send(messages.LinkOpened(self._get_roster().version))
+        return uplink
+
+    def remove_uplink(self, uplink: Uplink) -> None:
+        self.uplinks.remove(uplink)
+        self._follow_leader()
+
+    def handle_command(self, uplink: Uplink, command: messages.Command | BlobFrame) -> None:
+        """Raise PadsumError for an invalid roster or plan."""
+        if isinstance(command, messages.LinkState):
+            uplink.term, uplink.needs_witnesses = command.term, command.needs_witnesses
+            present_ids = self.get_present_ids()
+            changed_ids = None if present_ids == uplink.reported_ids else present_ids
+            uplink.reported_ids = present_ids
+            uplink.link.send(messages.Presence(command.sent_at, changed_ids, self.is_draining, self.is_degraded))
+            self._follow_leader()
+        elif isinstance(command, messages.UpdateRoster):
+            self._adopt_roster(command.signed_roster)
+        elif self._attachment is not None and self._attachment.uplink is uplink:
+            self._execute_command(self._attachment, command)
+
+    def handle_tick(self, tick_s: float, now: float) -> None:
+        """`tick_s` is the intended time since the last tick."""
+        timeout_s = get_silence_timeout(LINK_TIMEOUT_S, self._upload_limit_bytes)
+        for uplink in self.uplinks:
+            if uplink.meter.measure_silence(uplink.link.received_bytes, tick_s) >= timeout_s:
+                uplink.link.abort(f"no byte in {timeout_s:.3g} s")
+        self._update_beacon()
+        roster, frame, traffic, session_count = (
+            self._get_roster(),
+            encode_message(self._beacon),
+            messages.Traffic({}, []),
+            0,
+        )
+        for connection_id, connection in self.connections.items():
+            channel = connection.channel
+            silence_s = connection.meter.measure_silence(channel.received_bytes, tick_s)
+            if connection.has_session:
+                session_count += 1
+                if silence_s:
+                    traffic.silences_s[connection_id] = silence_s
+                if channel.is_receiving:
+                    traffic.sending_ids.append(connection_id)
+            elif silence_s >= IDLE_TIMEOUT_S:
+                channel.abort(f"no byte in {IDLE_TIMEOUT_S:g} s")
+            if now >= connection.beacon_due_at and self._check_membership(connection, roster):
+                interval_s = SESSION_BEACON_INTERVAL_S if connection.has_session else IDLE_BEACON_INTERVAL_S
+                connection.beacon_due_at = now + interval_s - tick_s / 2
+                channel.send(frame)
+        if self._attachment is not None and session_count:
+            link = self._attachment.uplink.link
+            link.batch_interval_s = min(session_count * BATCH_INTERVAL_S_PER_SESSION, MAX_BATCH_INTERVAL_S)
+            link.send(traffic)
+
+    def _follow_leader(self) -> None:
+        """A leader that is left loses its link, so none of its commands can arrive in a later attachment."""
+        previous = self._attachment
+        uplink = max((item for item in self.uplinks if item.term), key=lambda item: item.term or 0, default=None)
+        if previous is None or previous.uplink is not uplink or previous.term != uplink.term:
+            if previous is not None and previous.uplink.term == previous.term:
+                previous.uplink.term = None
+                previous.uplink.link.abort("another coordinator has a higher term")
+            self._attachment = None
+            if previous is not None:
+                for connection in self.connections.values():
+                    connection.has_session = False
+                if uplink is not None and uplink.term == previous.term:
+                    self._update_beacon()
+            if uplink is not None and uplink.term is not None:
+                self._attachment = _Attachment(uplink, uplink.term)
+                uplink.link.send(messages.Attach(uplink.term))
+        self._update_beacon()
+
+    def _update_beacon(self) -> None:
+        """Beacons keep their order with the leader's messages, so none of an earlier term follows a new beacon."""
+        beacon = Beacon(
+            self.term,
+            any(uplink.needs_witnesses for uplink in self.uplinks),
+            None if self._attachment is None else self._attachment.uplink.coordinator_id,
+            get_silence_timeout(ROUTE_TIMEOUT_S, self._upload_limit_bytes),
+            self.is_draining,
+        )
+        if beacon != self._beacon:
+            self._beacon, frame = beacon, encode_message(beacon)
+            for connection in self.connections.values():
+                connection.channel.send(frame)
+
+    def _execute_command(
+        self, attachment: _Attachment, command: messages.SessionCommand | messages.RoundCommand | BlobFrame
+    ) -> None:
+        match command:
+            case messages.Deliver(connection_ids, frame):
+                for channel in self._find_channels(connection_ids):
+                    channel.send(frame)
+            case messages.SendBlob(_, digest) if digest in attachment.blobs:
+                self._send_parts(command, attachment.blobs[digest])
+            case messages.SendBlob():
+                attachment.blob_requests.append(command)
+            case BlobFrame(part):
+                attachment.blobs.setdefault(part.digest, []).append(command)
+                for request in attachment.blob_requests:
+                    self._send_parts(request, [command])
+                if part.offset + len(part.data) >= part.size_bytes:
+                    attachment.blob_requests.clear()
+            case messages.DropBlob(digest):
+                attachment.blobs.pop(digest, None)
+            case messages.StartRound(plan) if plan.round_id not in attachment.rounds:
+                scheme = build_scheme(plan.layout, plan.task, plan.policy)
+                uploads = RoundUploads(RoundCoder(scheme, plan.checksum_context))
+                attachment.rounds[plan.round_id] = _Round(plan, scheme, uploads)
+            case messages.GetPartialSum(round_id, sender_ids):
+                round_, encoded_sum = attachment.rounds.get(round_id), None
+                if round_ is not None and round_.uploads.sender_ids >= set(sender_ids):
+                    encoded_sum = round_.uploads.get_partial_sum(sender_ids)
+                attachment.uplink.link.send_separately(messages.PartialSum(round_id, sender_ids, encoded_sum), False)
+            case messages.EndRound(round_id):
+                attachment.rounds.pop(round_id, None)
+            case messages.Configure(upload_limit_bytes):
+                attachment.configuration = command
+                self._upload_limit_bytes = max(self._upload_limit_bytes, upload_limit_bytes)
+                self._update_beacon()
+            case messages.Refuse(connection_id, reason) if connection_id in self.connections:
+                self._refuse_message(self.connections[connection_id], reason)
+            case messages.EndConnection(connection_id, reason):
+                for channel in self._find_channels([connection_id]):
+                    channel.abort(reason)
+            case messages.Release():
+                attachment.is_released = True
+
+    def _find_channels(self, connection_ids: list[int]) -> Iterator[HospitalChannel]:
+        return (self.connections[key].channel for key in connection_ids if key in self.connections)
+
+    def _send_parts(self, request: messages.SendBlob, frames: list[BlobFrame]) -> None:
+        for channel in self._find_channels(request.connection_ids):
+            channel.allow_backlog(frames[0].part.size_bytes)
+            for part, frame in frames:
+                if part.offset >= request.offset:
+                    channel.send(frame)
+
+    def _add_upload(self, attachment: _Attachment, hospital_id: int, upload: Upload) -> bool:
+        """Return whether the leader has no use for the payload. It examines a faulty upload itself."""
+        if not attachment.configuration.adds_uploads or not upload.payload:
+            return False
+        if (round_ := attachment.rounds.get(upload.round_id)) is None:
+            return True
+        if upload.manifest.sender_id == hospital_id:
+            with contextlib.suppress(PadsumError):
+                verify_manifest(upload.manifest, round_.plan, round_.scheme)
+                is_added = round_.uploads.add_upload(upload)
+                self.upload_count += is_added
+                return is_added
+        return False
+
+    def _check_membership(self, connection: HospitalConnection, roster: Roster) -> bool:
+        if not (is_member := connection.hospital_id in roster.hospital_ids):
+            connection.refusal_count = MAX_REFUSAL_COUNT
+            reason = f"hospital_id={connection.hospital_id} is not in roster version={roster.version}"
+            self._refuse_message(connection, reason)
+        return is_member
+
+    def _refuse_message(self, connection: HospitalConnection, reason: str) -> None:
+        self._record_refusal(f"hospital-{connection.hospital_id}", reason)
+        connection.channel.send(encode_message(Refusal(reason)))
+        connection.refusal_count += 1
+        if connection.refusal_count >= MAX_REFUSAL_COUNT:
+            connection.channel.close(reason)

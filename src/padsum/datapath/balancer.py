@@ -1,0 +1,114 @@
+"""The leader's choice of an aggregator for each hospital (journal/data-path.md)."""
+
+import math
+import statistics
+from collections import Counter
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass
+
+from padsum.datapath.routes import LARGE_ROSTER_SIZE, get_near_limit
+
+# A measurement must hold for this long before hospitals move because of it.
+PERSISTENCE_S = 3.0
+# A relayed round has five more round trips between the aggregator and the leader. Spreading must save twice that.
+SPREAD_ROUND_TRIP_COUNT = 10
+# Below this share of the time between rounds, uploads are not what limits the rate.
+SPREAD_PERIOD_FRACTION = 0.5
+# An aggregator is slow if its uploads take this multiple of the median of the other aggregators, plus a margin.
+SLOW_FACTOR = 2.0
+SLOW_MARGIN_S = 0.25
+FIRST_AVOIDANCE_S = 60.0
+MAX_AVOIDANCE_S = 3600.0
+# Loads that differ by this share of the mean count as equal, and a far aggregator counts as this much more loaded.
+LOAD_TOLERANCE = 0.05
+FAR_LOAD_FRACTION = 0.5
+
+
+@dataclass
+class _Slowness:
+    since: float = math.inf
+    round_count: int = 0
+    avoided_until: float = -math.inf
+    avoidance_s: float = FIRST_AVOIDANCE_S
+
+
+class Balancer:
+    """`aggregator_count` is the setting: None spreads the hospitals whenever that is faster."""
+
+    def __init__(self, own_name: str, aggregator_count: int | None) -> None:
+        # By hospital ID, also after a session has ended: its last aggregator, and its round trip to each that works.
+        self.names: dict[int, str] = {}
+        self.round_trips_s: dict[int, Mapping[str, float]] = {}
+        # None until it has been measured; hospitals then stay where an earlier leader has put them.
+        self.is_upload_bound: bool | None = None
+        self._own_name = own_name
+        self._aggregator_count = aggregator_count
+        self._verdict: tuple[bool, float] | None = None
+        self._collected_at: float | None = None
+        self._slowness: dict[str, _Slowness] = {}
+
+    def is_slow(self, name: str, now: float) -> bool:
+        return name in self._slowness and now < self._slowness[name].avoided_until
+
+    def record_round(
+        self, latencies_s: Mapping[str, float], link_round_trips_s: Mapping[str, float], opened_at: float, now: float
+    ) -> None:
+        """`latencies_s` has, by aggregator, the median time from the plan to an upload, which may be infinite."""
+        period_s = now - (opened_at if self._collected_at is None else self._collected_at)
+        self._collected_at = now
+        # This is about what the uploads would take through one aggregator.
+        total_s = sum(min(latency_s, now - opened_at) for latency_s in latencies_s.values())
+        relay_s = statistics.median(
+            [item for name, item in link_round_trips_s.items() if name != self._own_name] or [0]
+        )
+        is_bound = total_s > max(SPREAD_ROUND_TRIP_COUNT * relay_s, SPREAD_PERIOD_FRACTION * period_s)
+        if self._verdict is None or self._verdict[0] != is_bound:
+            self._verdict = is_bound, opened_at
+        if now >= self._verdict[1] + PERSISTENCE_S:
+            self.is_upload_bound = is_bound
+        for name, latency_s in latencies_s.items():
+            others_s = statistics.median_low([item for key, item in latencies_s.items() if key != name] or [math.inf])
+            limit_s = SLOW_FACTOR * (others_s + link_round_trips_s.get(name, 0.0)) + SLOW_MARGIN_S
+            self._record_speed(self._slowness.setdefault(name, _Slowness()), latency_s > limit_s, opened_at, now)
+
+    def is_spread(self, hospital_count: int, has_aggregator_nodes: bool) -> bool | None:
+        if self._aggregator_count is not None:
+            return self._aggregator_count > 0
+        return True if has_aggregator_nodes or hospital_count >= LARGE_ROSTER_SIZE else self.is_upload_bound
+
+    def plan_moves(self, usable_names: Collection[str], is_spread: bool | None, hospital_count: int) -> dict[int, str]:
+        """Return the new aggregator of each hospital that should move. The others keep theirs."""
+        # Nodes of their own come first, and the leader's own aggregator comes last.
+        names = sorted(usable_names, key=lambda name: (name == self._own_name, name))[: self._aggregator_count or None]
+        mean_load, loads = len(self.names) / max(len(names), 1), Counter(self.names.values())
+        # The leader's link also carries a partial sum from each of the others, and its CPU has all other work.
+        own_load = hospital_count if hospital_count >= LARGE_ROSTER_SIZE else len(names)
+        loads[self._own_name] += own_load if is_spread else -hospital_count
+        moves = {}
+        for hospital_id, round_trips_s in self.round_trips_s.items():
+            current = self.names[hospital_id]
+            candidates = [name for name in names if name in round_trips_s]
+            candidates = candidates or [name for name in sorted(usable_names) if name in round_trips_s]
+            if not is_spread and current in usable_names and (is_spread is None or self._own_name not in candidates):
+                continue
+            near_limit_s = get_near_limit(round_trips_s[name] for name in candidates if name != self._own_name)
+            loads[current] -= 1
+            costs = {
+                name: loads[name] + FAR_LOAD_FRACTION * mean_load * (round_trips_s[name] > near_limit_s)
+                for name in candidates
+            }
+            target = min(costs, key=costs.__getitem__, default=current)
+            if target != current and costs.get(current, math.inf) > costs[target] + LOAD_TOLERANCE * mean_load:
+                moves[hospital_id] = target
+            loads[moves.get(hospital_id, current)] += 1
+        return moves
+
+    @staticmethod
+    def _record_speed(slowness: _Slowness, is_slow: bool, opened_at: float, now: float) -> None:
+        if not is_slow or now < slowness.avoided_until:
+            slowness.since, slowness.round_count = math.inf, 0
+            return
+        slowness.since, slowness.round_count = min(slowness.since, opened_at), slowness.round_count + 1
+        if slowness.round_count > 1 and now >= slowness.since + PERSISTENCE_S:
+            slowness.avoided_until = now + slowness.avoidance_s
+            slowness.avoidance_s = min(2 * slowness.avoidance_s, MAX_AVOIDANCE_S)

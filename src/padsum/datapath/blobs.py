@@ -1,0 +1,143 @@
+"""Aggregates, snapshots and rosters travel as blobs, named by their digest and cut into parts.
+
+A blob crosses each link once, and all connections of an aggregator share its parts. A hospital keeps the parts that it
+has received, and names their offset in its next Hello, to whichever aggregator and leader that goes.
+"""
+
+import io
+from collections import OrderedDict
+from collections.abc import Callable
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from padsum.datapath.messages import BlobFrame
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.log import Entry, RoundSaved
+from padsum.protocol.messages import (
+    MAX_BLOB_BYTES,
+    MAX_PENDING_BLOB_COUNT,
+    BlobPart,
+    CoordinatorMessage,
+    Publish,
+    Snapshot,
+    Welcome,
+    encode_message,
+)
+from padsum.protocol.roster import SignedRoster
+from padsum.protocol.signing import compute_digest
+
+# With its header, a part fits one record of the framing.
+PART_BYTES = 2**17 - 256
+# The cache holds this much besides twice its largest blob, which covers the steps that returning hospitals lack.
+CACHE_BYTES = 2**20
+
+
+class _Attachment(msgspec.Struct, frozen=True, array_like=True):
+    """The fields of a Welcome that grow with the roster."""
+
+    signed_roster: SignedRoster | None
+    witness_entry: Entry | None
+
+
+class Blob(NamedTuple):
+    digest: bytes
+    size_bytes: int
+    frames: list[BlobFrame]
+
+
+def _split_blob(digest: bytes, content: bytes | memoryview) -> Blob:
+    view, frames = memoryview(content), []
+    for offset in range(0, len(view), PART_BYTES):
+        frame = encode_message(BlobPart(digest, len(view), offset, view[offset : offset + PART_BYTES]))
+        # `data` is the last field. This view of it does not keep `content` alive.
+        data = memoryview(frame)[-min(PART_BYTES, len(view) - offset) :]
+        frames.append(BlobFrame(BlobPart(digest, len(view), offset, data), frame))
+    return Blob(digest, len(view), frames)
+
+
+class BlobCache:
+    """The leader's recent blobs. It tells the aggregators what to drop, so a request to them never misses."""
+
+    def __init__(self, handle_eviction: Callable[[bytes], None]) -> None:
+        self._handle_eviction = handle_eviction
+        self._blobs: OrderedDict[bytes, Blob] = OrderedDict()
+        self._attachments: dict[tuple[int, int], tuple[bytes, bytes]] = {}
+
+    def detach_blob(self, message: CoordinatorMessage) -> tuple[CoordinatorMessage, Blob | None]:
+        """Return the message as it is sent, and the blob that must precede it."""
+        match message:
+            case Publish(Entry(body=RoundSaved(aggregate_digest=digest)), aggregate):
+                return replace(message, aggregate=b""), self._get_blob(digest, aggregate)
+            case Snapshot(model, digest):
+                return Snapshot(memoryview(b""), digest), self._get_blob(digest, model)
+            case Welcome(signed_roster=roster, witness_entry=entry) if roster or entry:
+                blob = self._get_blob(*self._encode_attachment(roster, entry))
+                return replace(message, signed_roster=None, witness_entry=None, attachment_digest=blob.digest), blob
+        return message, None
+
+    def _encode_attachment(self, signed_roster: SignedRoster | None, entry: Entry | None) -> tuple[bytes, bytes]:
+        key = signed_roster.roster.version if signed_roster else 0, entry.index if entry else 0
+        if key not in self._attachments:
+            content = encode_message(_Attachment(signed_roster, entry))
+            # A hospital may need either field or both.
+            self._attachments = dict([*list(self._attachments.items())[-2:], (key, (compute_digest(content), content))])
+        return self._attachments[key]
+
+    def _get_blob(self, digest: bytes, content: bytes | memoryview) -> Blob:
+        if digest not in self._blobs:
+            self._blobs[digest] = _split_blob(digest, content)
+            sizes = [blob.size_bytes for blob in self._blobs.values()]
+            while sum(sizes) > CACHE_BYTES + 2 * max(sizes) or len(sizes) > MAX_PENDING_BLOB_COUNT:
+                del sizes[0]
+                self._handle_eviction(self._blobs.popitem(last=False)[0])
+        self._blobs.move_to_end(digest)
+        return self._blobs[digest]
+
+
+class BlobReceiver:
+    """A hospital's blobs. The protocol checks their digests when it applies them."""
+
+    def __init__(self) -> None:
+        self._blobs: dict[bytes, tuple[int, io.BytesIO]] = {}
+
+    @property
+    def is_receiving(self) -> bool:
+        return any(content.tell() < size_bytes for size_bytes, content in self._blobs.values())
+
+    def get_offsets(self) -> dict[bytes, int]:
+        return {digest: content.tell() for digest, (_, content) in self._blobs.items()}
+
+    def add_part(self, part: BlobPart) -> None:
+        """A part that does not continue its blob is ignored."""
+        _, content = self._blobs.setdefault(part.digest, (part.size_bytes, io.BytesIO()))
+        if part.offset == content.tell():
+            content.write(part.data)
+        while len(self._blobs) > MAX_PENDING_BLOB_COUNT or sum(self.get_offsets().values()) > 2 * MAX_BLOB_BYTES:
+            del self._blobs[next(iter(self._blobs))]
+
+    def attach_blob(self, message: CoordinatorMessage, is_welcomed: bool) -> CoordinatorMessage:
+        """Undo `detach_blob`. The blobs of a catch-up are kept until its Welcome."""
+        match message:
+            case Publish(Entry(body=RoundSaved(aggregate_digest=digest)), b""):
+                message = replace(message, aggregate=self._get_content(digest))
+            case Snapshot(model, digest) if not model:
+                message = replace(message, model=memoryview(self._get_content(digest)))
+            case Welcome(attachment_digest=digest) if digest:
+                try:
+                    attachment = msgspec.msgpack.decode(self._get_content(digest), type=_Attachment)
+                except (msgspec.DecodeError, ValueError, RecursionError) as error:
+                    self._blobs.clear()
+                    raise ProtocolError(f"malformed attachment: {error}") from None
+                message = replace(message, **msgspec.structs.asdict(attachment))
+        if isinstance(message, Welcome) or (is_welcomed and isinstance(message, Publish | Snapshot)):
+            self._blobs.clear()
+        return message
+
+    def _get_content(self, digest: bytes) -> bytes:
+        size_bytes, content = self._blobs.get(digest, (-1, io.BytesIO()))
+        if content.tell() != size_bytes:
+            self._blobs.pop(digest, None)
+            raise ProtocolError(f"blob digest={digest.hex()[:16]} has {content.tell()} of size_bytes={size_bytes}")
+        return content.getvalue()

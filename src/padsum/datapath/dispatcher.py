@@ -1,0 +1,346 @@
+"""The leader's end of the data path for one term: which aggregator holds each session, blob and upload."""
+
+import itertools
+import math
+import statistics
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from padsum.datapath import messages
+from padsum.datapath.balancer import Balancer
+from padsum.datapath.blobs import Blob, BlobCache
+from padsum.datapath.messages import Link
+from padsum.datapath.moves import Moves
+from padsum.datapath.silence import SilenceMeter
+from padsum.datapath.status import AggregatorStatus
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.key_messages import KeyReport
+from padsum.protocol.leader.machine import Leader
+from padsum.protocol.manifests import get_max_message_bytes
+from padsum.protocol.messages import (
+    CoordinatorMessage,
+    Hello,
+    HospitalMessage,
+    Redirect,
+    RouteReport,
+    SessionMessage,
+    Welcome,
+    encode_message,
+)
+from padsum.protocol.round_messages import Open, Upload, truncate_text
+
+MAX_TRAFFIC_INTERVAL_S = 0.25
+ROUND_TRIP_SAMPLE_COUNT = 20
+# After a wrong partial sum, an aggregator only relays for this long.
+DISTRUST_S = 3600.0
+
+
+@dataclass(eq=False)
+class AggregatorLink:
+    """A coordinator's view of one aggregator, whether or not it leads."""
+
+    name: str
+    link: Link[messages.Command]
+    # None until the aggregator has named it.
+    roster_version: int | None = None
+    meter: SilenceMeter = field(default_factory=SilenceMeter)
+    hospital_ids: frozenset[int] = frozenset()
+    round_trips_s: deque[float] = field(default_factory=lambda: deque(maxlen=ROUND_TRIP_SAMPLE_COUNT))
+    is_draining: bool = False
+    is_degraded: bool = False
+
+    @property
+    def round_trip_s(self) -> float:
+        return min(self.round_trips_s, default=0.0)
+
+
+@dataclass(eq=False)
+class _Attachment:
+    """`aggregator_id` is new for each attachment, because an aggregator keeps nothing of its last one."""
+
+    aggregator_id: int
+    aggregator: AggregatorLink
+    configuration: messages.Configure | None = None
+    hospital_ids: dict[int, int] = field(default_factory=dict)  # by connection ID
+    round_ids: set[int] = field(default_factory=set)
+    blob_digests: set[bytes] = field(default_factory=set)
+    traffic: messages.Traffic = field(default_factory=lambda: messages.Traffic({}, []))
+    is_released: bool = False
+
+
+class _Session(NamedTuple):
+    attachment: _Attachment
+    connection_id: int
+    hello: Hello
+    # What the hospital has of each blob of its catch-up.
+    blob_offsets: dict[bytes, int]
+
+
+class Dispatcher:
+    """Feed it the notices of attached aggregators, and call `poll` before and after each poll of `leader`."""
+
+    def __init__(
+        self,
+        leader: Leader,
+        own_name: str,
+        aggregator_count: int | None,
+        handle_key_report: Callable[[int, KeyReport], None],
+    ) -> None:
+        self.upload_limit_bytes = 0
+        self._leader = leader
+        self._own_name = own_name
+        self._handle_key_report = handle_key_report
+        self._balancer = Balancer(own_name, aggregator_count)
+        self._moves = Moves(self._balancer)
+        self._blobs = BlobCache(self._drop_blob)
+        self._attachments: dict[AggregatorLink, _Attachment] = {}
+        self._aggregator_ids = itertools.count()
+        self._sessions: dict[int, _Session] = {}
+        self._silences_s: dict[int, float] = {}
+        self._distrusted_until: dict[str, float] = {}
+        # By the ID of a round that collects uploads: when each one arrived.
+        self._upload_times: dict[int, dict[int, float]] = {}
+        self._is_spread: bool | None = None
+        # The responses to an inherited round are as large as any.
+        for round_ in leader.rounds.values():
+            self.upload_limit_bytes = max(self.upload_limit_bytes, get_max_message_bytes(round_.scheme))
+
+    @property
+    def holds_rounds(self) -> bool:
+        """Whether no round may open, because hospitals are about to move."""
+        return self._moves.holds_rounds
+
+    @property
+    def traffic_interval_s(self) -> float:
+        return min(self._leader.sessions.heartbeat_interval_s, MAX_TRAFFIC_INTERVAL_S)
+
+    def get_status(self, aggregator: AggregatorLink, now: float) -> AggregatorStatus:
+        attachment = self._attachments.get(aggregator)
+        session_count = 0 if attachment is None else len(attachment.hospital_ids)
+        problem = self._find_problem(aggregator, now)
+        return AggregatorStatus(
+            aggregator.name, True, aggregator.is_draining, session_count, aggregator.round_trip_s, problem
+        )
+
+    def attach_aggregator(self, aggregator: AggregatorLink, now: float) -> None:
+        self.detach_aggregator(aggregator, now)
+        attachment = self._attachments[aggregator] = _Attachment(next(self._aggregator_ids), aggregator)
+        self._update_aggregator(attachment, now)
+
+    def detach_aggregator(self, aggregator: AggregatorLink, now: float) -> None:
+        if (attachment := self._attachments.pop(aggregator, None)) is not None:
+            for hospital_id in list(attachment.hospital_ids.values()):
+                self._end_session(hospital_id, now)
+            self._leader.handle_aggregator_loss(attachment.aggregator_id, now)
+
+    def handle_notice(self, aggregator: AggregatorLink, notice: messages.SessionNotice, now: float) -> None:
+        if (attachment := self._attachments.get(aggregator)) is None:
+            return
+        match notice:
+            case messages.Traffic():
+                attachment.traffic = notice
+            case messages.PartialSum(round_id, sender_ids, encoded_sum):
+                self._leader.handle_partial_sum(attachment.aggregator_id, round_id, sender_ids, encoded_sum, now)
+            case messages.SessionRequested():
+                self._start_session(attachment, notice, now)
+            case _ if attachment.hospital_ids.get(notice.connection_id) != notice.hospital_id:
+                return
+            case messages.ConnectionClosed(_, hospital_id):
+                self._end_session(hospital_id, now)
+            case messages.UploadAdded(_, hospital_id, upload):
+                self._handle_message(hospital_id, upload, now, attachment.aggregator_id)
+            case messages.Received(_, hospital_id, message):
+                self._handle_message(hospital_id, message, now, None)
+
+    def handle_tick(self, session_timeout_s: float, now: float) -> None:
+        """Call this every `traffic_interval_s`. The sessions of a silent aggregator are at least as silent."""
+        leader, silences_s, sending_ids = self._leader, {}, set[int]()
+        for aggregator, attachment in self._attachments.items():
+            hospital_ids, traffic = attachment.hospital_ids, attachment.traffic
+            link_silence_s = aggregator.meter.silence_s
+            for connection_id in hospital_ids if link_silence_s else hospital_ids.keys() & traffic.silences_s.keys():
+                silences_s[hospital_ids[connection_id]] = max(traffic.silences_s.get(connection_id, 0), link_silence_s)
+            sending_ids.update(hospital_ids[key] for key in traffic.sending_ids if key in hospital_ids)
+        self._silences_s = silences_s
+        leader.handle_traffic(silences_s, sending_ids, now)
+        for hospital_id in [key for key in leader.timing.silent_ids if silences_s.get(key, 0) >= session_timeout_s]:
+            self._end_session(hospital_id, now, "the session has timed out")
+        roster = leader.sessions.roster
+        self._is_spread = self._balancer.is_spread(len(roster.hospitals), bool(roster.aggregator_ids))
+        usable_names = {
+            item.name for item in self._attachments if not item.is_draining and not self._find_problem(item, now)
+        }
+        responsive_ids = self._sessions.keys() - leader.timing.silent_ids
+        self._moves.plan_moves(usable_names, self._is_spread, len(roster.hospitals), responsive_ids, now)
+        for aggregator, attachment in self._attachments.items():
+            self._update_aggregator(attachment, now)
+            is_needed = self.holds_rounds or any(map(leader.needs_uploads, attachment.round_ids))
+            if aggregator.is_draining and not attachment.is_released and not is_needed:
+                attachment.is_released = True
+                aggregator.link.send(messages.Release())
+
+    def poll(self, now: float) -> None:
+        for round_id in [key for key in self._upload_times if not self._leader.needs_uploads(key)]:
+            self._end_round(round_id, now)
+        if self.holds_rounds:
+            responsive_ids = self._sessions.keys() - self._leader.timing.silent_ids
+            for hospital_id, name in self._moves.pop_due_moves(responsive_ids, self._leader.is_idle, now).items():
+                self.send_message([hospital_id], self._build_redirect(name))
+
+    def send_message(self, hospital_ids: Iterable[int], message: CoordinatorMessage) -> None:
+        """Each aggregator gets the message once. Hospitals without a session get nothing."""
+        if isinstance(message, Open) and message.plan.round_id not in self._upload_times:
+            self._start_round(message.plan.round_id)
+        sessions = [self._sessions[key] for key in hospital_ids if key in self._sessions]
+        if not sessions:
+            return
+        message, blob = self._blobs.detach_blob(message)
+        if blob is not None:
+            self._send_blob(sessions, blob)
+        frame, connection_ids = encode_message(message), defaultdict[_Attachment, list[int]](list)
+        for session in sessions:
+            connection_ids[session.attachment].append(session.connection_id)
+            if isinstance(message, Welcome):
+                session.blob_offsets.clear()
+        for attachment, group in connection_ids.items():
+            attachment.aggregator.link.send(messages.Deliver(group, frame), len(frame))
+
+    def request_partial_sums(self, round_id: int, sender_ids: Mapping[int, tuple[int, ...]]) -> None:
+        """`sender_ids` is by aggregator ID."""
+        for aggregator, attachment in self._attachments.items():
+            if attachment.aggregator_id in sender_ids:
+                request = messages.GetPartialSum(round_id, sender_ids[attachment.aggregator_id])
+                aggregator.link.send_separately(request, is_urgent=True)
+
+    def distrust_aggregator(self, aggregator_id: int, now: float) -> str | None:
+        """Return its name, unless it has been detached."""
+        for aggregator, attachment in self._attachments.items():
+            if attachment.aggregator_id == aggregator_id:
+                self._distrusted_until[aggregator.name] = now + DISTRUST_S
+                self._update_aggregator(attachment, now)
+                return aggregator.name
+        return None
+
+    def _find_problem(self, aggregator: AggregatorLink, now: float) -> str:
+        if now < self._distrusted_until.get(aggregator.name, -math.inf):
+            return "it has returned a wrong partial sum"
+        if aggregator.is_degraded or self._balancer.is_slow(aggregator.name, now):
+            return "uploads through it are slow"
+        return ""
+
+    def _build_redirect(self, name: str) -> Redirect:
+        return Redirect(None if name == self._own_name and not self._is_spread else name)
+
+    def _start_session(self, attachment: _Attachment, request: messages.SessionRequested, now: float) -> None:
+        """A hospital repeats its Hello until it is welcomed, and an earlier one may arrive late by another route."""
+        hospital_id, connection_id, hello = request.hospital_id, request.connection_id, request.hello
+        previous, aggregator = self._sessions.get(hospital_id), attachment.aggregator
+        if attachment.hospital_ids.get(connection_id, hospital_id) != hospital_id:
+            return
+        if previous is not None and previous.hello.boot_nonce == hello.boot_nonce:
+            if hello.session_number <= previous.hello.session_number:
+                return
+        elif session := self._leader.sessions.get_session(hospital_id):
+            # Heartbeats end at the aggregator, so only it knows when the other copy was last heard.
+            session.heard_at = max(session.heard_at, now - self._silences_s.get(hospital_id, 0.0))
+        target_name = None if previous or hello.round_ids else self._moves.targets.pop(hospital_id, None)
+        if target_name not in (None, aggregator.name) and any(item.name == target_name for item in self._attachments):
+            aggregator.link.send(messages.Deliver([connection_id], encode_message(self._build_redirect(target_name))))
+            return
+        try:
+            self._leader.handle_hello(hospital_id, hello, now)
+        except ProtocolError as error:
+            aggregator.link.send(messages.Refuse(connection_id, truncate_text(error)))
+            return
+        if previous is not None:
+            del previous.attachment.hospital_ids[previous.connection_id]
+            if (previous.attachment, previous.connection_id) != (attachment, connection_id):
+                command = messages.EndConnection(previous.connection_id, "replaced by a newer session")
+                previous.attachment.aggregator.link.send(command)
+        self._sessions[hospital_id] = _Session(attachment, connection_id, hello, dict(hello.blob_offsets))
+        attachment.hospital_ids[connection_id] = hospital_id
+        attachment.traffic.silences_s.pop(connection_id, None)
+        self._moves.handle_session(hospital_id, aggregator.name)
+        self._update_aggregator(attachment, now)
+
+    def _end_session(self, hospital_id: int, now: float, reason: str | None = None) -> None:
+        session = self._sessions.pop(hospital_id)
+        del session.attachment.hospital_ids[session.connection_id]
+        if reason is not None:
+            session.attachment.aggregator.link.send(messages.EndConnection(session.connection_id, reason))
+        self._leader.handle_disconnect(hospital_id, now)
+
+    def _handle_message(
+        self, hospital_id: int, message: HospitalMessage, now: float, aggregator_id: int | None
+    ) -> None:
+        session = self._sessions[hospital_id]
+        session.attachment.traffic.silences_s.pop(session.connection_id, None)
+        if isinstance(message, KeyReport):
+            self._handle_key_report(hospital_id, message)
+        elif isinstance(message, RouteReport):
+            previous = self._balancer.round_trips_s.get(hospital_id, {})
+            self._moves.is_outdated |= previous.keys() != message.round_trips_s.keys()
+            self._balancer.round_trips_s[hospital_id] = message.round_trips_s
+        elif isinstance(message, SessionMessage):
+            if isinstance(message, Upload) and message.round_id in self._upload_times:
+                self._upload_times[message.round_id].setdefault(hospital_id, now)
+            self._leader.handle_message(hospital_id, message, now, aggregator_id)
+
+    def _update_aggregator(self, attachment: _Attachment, now: float) -> None:
+        """The leader's own aggregator hands the uploads over whole, since both are one process."""
+        name, link = attachment.aggregator.name, attachment.aggregator.link
+        adds_uploads = name != self._own_name and now >= self._distrusted_until.get(name, -math.inf)
+        configuration = messages.Configure(self.upload_limit_bytes, self.traffic_interval_s, adds_uploads)
+        if configuration != attachment.configuration:
+            attachment.configuration = configuration
+            link.send(configuration)
+        if adds_uploads and attachment.hospital_ids:
+            for round_id in sorted(self._upload_times.keys() & self._leader.rounds.keys() - attachment.round_ids):
+                attachment.round_ids.add(round_id)
+                link.send(messages.StartRound(self._leader.rounds[round_id].plan))
+
+    def _start_round(self, round_id: int) -> None:
+        round_ = self._leader.rounds[round_id]
+        self.upload_limit_bytes = max(self.upload_limit_bytes, get_max_message_bytes(round_.scheme))
+        self._upload_times[round_id] = {}
+        for attachment in self._attachments.values():
+            self._update_aggregator(attachment, round_.started_at)
+
+    def _end_round(self, round_id: int, now: float) -> None:
+        upload_times = self._upload_times.pop(round_id)
+        for aggregator, attachment in self._attachments.items():
+            if round_id in attachment.round_ids:
+                attachment.round_ids.remove(round_id)
+                aggregator.link.send(messages.EndRound(round_id))
+        if (round_ := self._leader.rounds.get(round_id)) is None:
+            return
+        latencies_s = defaultdict[str, list[float]](list)
+        transferring_ids = self._leader.timing.transferring_ids
+        for hospital_id in round_.plan.layout.contributor_ids:
+            if hospital_id in self._sessions and (hospital_id in upload_times or hospital_id in transferring_ids):
+                name = self._sessions[hospital_id].attachment.aggregator.name
+                latencies_s[name].append(upload_times.get(hospital_id, math.inf) - round_.started_at)
+        # Fewer uploads would measure a hospital instead of its aggregator.
+        medians_s = {name: statistics.median_low(values) for name, values in latencies_s.items() if len(values) >= 3}
+        round_trips_s = {aggregator.name: aggregator.round_trip_s for aggregator in self._attachments}
+        self._balancer.record_round(medians_s, round_trips_s, round_.started_at, now)
+
+    def _send_blob(self, sessions: list[_Session], blob: Blob) -> None:
+        requests = defaultdict[tuple[_Attachment, int], list[int]](list)
+        for session in sessions:
+            if (offset := session.blob_offsets.get(blob.digest, 0)) < blob.size_bytes:
+                requests[session.attachment, offset].append(session.connection_id)
+        for (attachment, offset), connection_ids in requests.items():
+            attachment.aggregator.link.send(messages.SendBlob(connection_ids, blob.digest, offset))
+        for attachment, _ in requests:
+            if blob.digest not in attachment.blob_digests:
+                attachment.blob_digests.add(blob.digest)
+                attachment.aggregator.link.send_blob(blob.frames)
+
+    def _drop_blob(self, digest: bytes) -> None:
+        for aggregator, attachment in self._attachments.items():
+            if digest in attachment.blob_digests:
+                attachment.blob_digests.remove(digest)
+                aggregator.link.send(messages.DropBlob(digest))

@@ -1,0 +1,179 @@
+"""The messages on the link between an aggregator and a coordinator. A frame is a list of them, or one BlobPart."""
+
+from datetime import datetime
+from typing import Annotated, NamedTuple, Protocol, TypeVar
+
+import msgspec
+
+from padsum.protocol.messages import BlobPart, Hello, HospitalMessage
+from padsum.protocol.plan import RoundPlan
+from padsum.protocol.roster import SignedRoster
+from padsum.protocol.round_messages import Text, Upload
+
+HospitalId = Annotated[int, msgspec.Meta(ge=0, le=65535)]
+
+
+class _Message(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    pass
+
+
+class LinkState(_Message, frozen=True):
+    """A coordinator's heartbeat. `term` is set while it leads."""
+
+    term: int | None
+    needs_witnesses: bool
+    sent_at: float
+
+
+class UpdateRoster(_Message, frozen=True):
+    signed_roster: SignedRoster
+
+
+class Configure(_Message, frozen=True):
+    """Without `adds_uploads`, the aggregator forwards uploads whole."""
+
+    upload_limit_bytes: int
+    traffic_interval_s: Annotated[float, msgspec.Meta(gt=0)]
+    adds_uploads: bool
+
+
+class Deliver(_Message, frozen=True):
+    connection_ids: list[int]
+    frame: bytes
+
+
+class SendBlob(_Message, frozen=True):
+    """Send the blob from `offset` on. If the aggregator lacks it, its parts follow this message."""
+
+    connection_ids: list[int]
+    digest: bytes
+    offset: Annotated[int, msgspec.Meta(ge=0)]
+
+
+class DropBlob(_Message, frozen=True):
+    digest: bytes
+
+
+class Refuse(_Message, frozen=True):
+    connection_id: int
+    reason: Text
+
+
+class EndConnection(_Message, frozen=True):
+    connection_id: int
+    reason: Text
+
+
+class StartRound(_Message, frozen=True):
+    plan: RoundPlan
+
+
+class GetPartialSum(_Message, frozen=True):
+    round_id: int
+    sender_ids: tuple[int, ...]
+
+
+class EndRound(_Message, frozen=True):
+    round_id: int
+
+
+class Release(_Message, frozen=True):
+    """A draining aggregator may stop: no hospital can move away from it any more."""
+
+
+class LinkOpened(_Message, frozen=True):
+    """The first message on a link, which tells it from the other connections between coordinators."""
+
+    roster_version: int
+
+
+class Presence(_Message, frozen=True):
+    """Answers a LinkState. `hospital_ids` are the connected hospitals, or None if they are unchanged."""
+
+    sent_at: float
+    hospital_ids: frozenset[HospitalId] | None
+    is_draining: bool
+    is_degraded: bool
+
+
+class Attach(_Message, frozen=True):
+    """From here on, the aggregator serves this term. It has no session, round or blob yet."""
+
+    term: int
+
+
+class SessionRequested(_Message, frozen=True):
+    connection_id: int
+    hospital_id: HospitalId
+    hello: Hello
+    certificate_expires_at: datetime | None
+
+
+class Received(_Message, frozen=True):
+    connection_id: int
+    hospital_id: HospitalId
+    message: HospitalMessage
+
+
+class UploadAdded(_Message, frozen=True):
+    """The aggregator has verified the upload, and keeps the payload that `upload` lacks."""
+
+    connection_id: int
+    hospital_id: HospitalId
+    upload: Upload
+
+
+class ConnectionClosed(_Message, frozen=True):
+    connection_id: int
+    hospital_id: HospitalId
+
+
+class PartialSum(_Message, frozen=True):
+    """`encoded_sum` is None if the aggregator lacks one of the uploads."""
+
+    round_id: int
+    sender_ids: tuple[int, ...]
+    encoded_sum: bytes | None
+
+
+class Traffic(_Message, frozen=True):
+    """By connection ID: the sessions without a byte since the last report, and those in mid-frame."""
+
+    silences_s: dict[int, Annotated[float, msgspec.Meta(ge=0, le=1e9)]]
+    sending_ids: list[int]
+
+
+class BlobFrame(NamedTuple):
+    """A part with its encoding, which all connections share."""
+
+    part: BlobPart
+    frame: bytes
+
+
+SessionCommand = Configure | Deliver | SendBlob | DropBlob | Refuse | EndConnection | Release
+RoundCommand = StartRound | GetPartialSum | EndRound
+Command = LinkState | UpdateRoster | SessionCommand | RoundCommand
+SessionNotice = SessionRequested | Received | UploadAdded | ConnectionClosed | PartialSum | Traffic
+Notice = LinkOpened | Presence | Attach | SessionNotice
+
+Outgoing = TypeVar("Outgoing", contravariant=True)
+
+
+class Link(Protocol[Outgoing]):
+    """One end of a link. It collects messages for up to `batch_interval_s`, and sends them as one frame."""
+
+    batch_interval_s: float
+
+    @property
+    def received_bytes(self) -> int: ...
+
+    def send(self, message: Outgoing, size_bytes: int = 0) -> None:
+        """Messages keep their order. `size_bytes` lets a batch end before it grows large."""
+
+    def send_separately(self, message: Outgoing, is_urgent: bool) -> None:
+        """An urgent message may overtake the batches, and any other may be overtaken by them."""
+
+    def send_blob(self, frames: list[BlobFrame]) -> None:
+        """The parts follow all messages so far."""
+
+    def abort(self, reason: str) -> None: ...

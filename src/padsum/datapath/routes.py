@@ -1,0 +1,195 @@
+"""Through which aggregator a hospital has its session, and to which ones it stays connected."""
+
+import math
+from collections import deque
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from padsum.datapath.silence import SilenceMeter
+from padsum.protocol.messages import IDLE_BEACON_INTERVAL_S, Beacon, RouteReport
+from padsum.protocol.signing import compute_digest
+
+# From this many hospitals on, the leader serves none itself, and each keeps only two connections.
+LARGE_ROSTER_SIZE = 100
+KEPT_CONNECTION_COUNT = 2
+# A route that has led to no leader for this long counts as failed.
+FAILURE_TIMEOUT_S = 3.0
+# The beacons of a new term and the handshakes after a reset arrive in any order, so the preferred route is awaited for
+# this long plus two round trips.
+PREFERENCE_DELAY_S = 0.3
+SURVEY_PROBE_COUNT = 4
+SURVEY_INTERVAL_S = 0.5
+# The probes also keep a connection in the tables of firewalls.
+PROBE_INTERVAL_S = 5.0
+NEAR_MARGIN_S = 0.01
+NEAR_FACTOR = 1.5
+
+
+def get_near_limit(round_trips_s: Iterable[float]) -> float:
+    """Return the longest round trip that counts as no worse than the shortest."""
+    return NEAR_FACTOR * min(round_trips_s, default=0.0) + NEAR_MARGIN_S
+
+
+@dataclass
+class _Route:
+    """`usable_at` is when it last led to a leader, or was not yet dialed. `beacon` is None while it is disconnected."""
+
+    usable_at: float
+    # Orders equally near routes, differently at each hospital.
+    rank: bytes
+    beacon: Beacon | None = None
+    meter: SilenceMeter = field(default_factory=SilenceMeter)
+    round_trips_s: deque[float] = field(default_factory=lambda: deque(maxlen=2 * SURVEY_PROBE_COUNT))
+    probe_due_at: float = -math.inf
+
+    @property
+    def round_trip_s(self) -> float:
+        return min(self.round_trips_s, default=math.inf)
+
+
+class Routes:
+    """A route is named after its aggregator, such as "coordinator-0" or "aggregator-2". Call `poll` after any input."""
+
+    def __init__(self, hospital_id: int) -> None:
+        self.current_name: str | None = None
+        self.dialed_names: set[str] = set()
+        self._hospital_id = hospital_id
+        self._routes: dict[str, _Route] = {}
+        self._is_roster_large = False
+        # The leader's choice. None is the aggregator in the leader's own process.
+        self._assigned_name: str | None = None
+        self._is_redirected = False
+        self._last_session: tuple[str, Beacon] | None = None
+        self._session_at = -math.inf
+        self._waiting_since = math.inf
+
+    @property
+    def beacon(self) -> Beacon | None:
+        """The last beacon on the current route."""
+        return None if self.current_name is None else self._routes[self.current_name].beacon
+
+    def set_names(self, names: Iterable[str], hospital_count: int, now: float) -> None:
+        self._routes = {name: self._routes.get(name) or _Route(now, self._compute_rank(name)) for name in names}
+        self._is_roster_large = hospital_count >= LARGE_ROSTER_SIZE
+        if self.current_name not in self._routes:
+            self.current_name = None
+
+    def handle_connect(self, name: str) -> None:
+        """Assuming the last session's beacon saves a round trip. The aggregator ignores a Hello for another term."""
+        last_name, last_beacon = self._last_session or ("", Beacon(None))
+        if (route := self._routes.get(name)) is not None:
+            route.beacon, route.meter = last_beacon if name == last_name else Beacon(None), SilenceMeter()
+
+    def handle_disconnect(self, name: str) -> None:
+        if name in self._routes:
+            self._routes[name].beacon = None
+        if name == self.current_name:
+            self.current_name = None
+
+    def handle_beacon(self, name: str, beacon: Beacon) -> bool:
+        """Return whether it differs from the last one."""
+        if (route := self._routes.get(name)) is None or route.beacon == beacon:
+            return False
+        route.beacon = beacon
+        return True
+
+    def handle_redirect(self, name: str | None) -> None:
+        self._assigned_name, self._is_redirected = name, True
+
+    def record_round_trip(self, name: str, round_trip_s: float) -> None:
+        if name in self._routes and 0 <= round_trip_s < math.inf:
+            self._routes[name].round_trips_s.append(round_trip_s)
+
+    def measure_silence(self, name: str, received_bytes: int, tick_s: float) -> None:
+        if name in self._routes:
+            self._routes[name].meter.measure_silence(received_bytes, tick_s)
+
+    def pop_due_probes(self, now: float) -> list[str]:
+        names = [name for name, route in self._routes.items() if route.beacon and now >= route.probe_due_at]
+        for route in map(self._routes.__getitem__, names):
+            is_surveyed = len(route.round_trips_s) >= SURVEY_PROBE_COUNT
+            route.probe_due_at = now + (PROBE_INTERVAL_S if is_surveyed else SURVEY_INTERVAL_S)
+        return names
+
+    def build_report(self, now: float) -> RouteReport | None:
+        """Return None until the routes that work have been measured."""
+        routes = {name: route for name, route in self._routes.items() if now < route.usable_at + FAILURE_TIMEOUT_S}
+        if any(len(route.round_trips_s) < SURVEY_PROBE_COUNT for route in routes.values()):
+            return None
+        return RouteReport({name: route.round_trip_s for name, route in routes.items()})
+
+    def poll(self, now: float) -> None:
+        """Update `current_name` and `dialed_names`."""
+        terms = {name: term for name, route in self._routes.items() if (term := self._get_term(name, route))}
+        for name, route in self._routes.items():
+            if name in terms or name not in self.dialed_names:
+                route.usable_at = now
+        self._choose_route(terms, now)
+        if self.current_name is not None and self.beacon is not None:
+            self._last_session, self._session_at = (self.current_name, self.beacon), now
+        self.dialed_names = self._select_dialed_names(now) if self._is_roster_large else set(self._routes)
+
+    def _compute_rank(self, name: str) -> bytes:
+        return compute_digest(f"{name} {self._hospital_id}".encode())
+
+    def _get_term(self, name: str, route: _Route) -> int | None:
+        if (beacon := route.beacon) is None:
+            return None
+        timeout_s = beacon.timeout_s + IDLE_BEACON_INTERVAL_S * (name != self.current_name)
+        return beacon.term if route.meter.silence_s < timeout_s else None
+
+    def _choose_route(self, terms: dict[str, int], now: float) -> None:
+        """A silent route is kept until another one works. So a lower term wins only over a silent higher one."""
+        if self.beacon is not None and self.beacon.term is None:
+            self.current_name = None
+        top_term = max(terms.values(), default=None)
+        names = [name for name, term in terms.items() if term == top_term]
+        preferred_name = self._get_preferred_name(names[0]) if names else ""
+        if not names or (self.current_name in names and not (self._is_redirected and preferred_name in names)):
+            self._waiting_since = math.inf
+            return
+        if self.current_name is not None and self.current_name not in terms:
+            self._routes[self.current_name].usable_at = -math.inf
+        self._waiting_since = min(self._waiting_since, now)
+        name = min(self._sort_names(names), key=lambda name: (self._is_draining(name), name != preferred_name))
+        preferred = self._routes.get(preferred_name)
+        if preferred_name not in names and preferred and preferred.usable_at + FAILURE_TIMEOUT_S > self._session_at:
+            delay_s = PREFERENCE_DELAY_S + 2 * min(self._routes[name].round_trips_s, default=0.0)
+            if now < self._waiting_since + delay_s:
+                return
+        self.current_name, self._is_redirected, self._waiting_since = name, False, math.inf
+
+    def _is_draining(self, name: str) -> bool:
+        return (beacon := self._routes[name].beacon) is not None and beacon.is_draining
+
+    def _get_leader_name(self, name: str) -> str:
+        beacon = self._routes[name].beacon
+        return name if beacon is None or beacon.leader_id is None else f"coordinator-{beacon.leader_id}"
+
+    def _get_preferred_name(self, usable_name: str) -> str:
+        if self._assigned_name is None and self._is_roster_large and not self._is_redirected:
+            return self._sort_names(self._routes)[0]
+        return self._assigned_name or self._get_leader_name(usable_name)
+
+    def _sort_names(self, names: Iterable[str]) -> list[str]:
+        """Near routes come first, and the leader's own comes last."""
+        near_limit_s = get_near_limit(route.round_trip_s for route in self._routes.values())
+        leader_names = {f"coordinator-{route.beacon.leader_id}" for route in self._routes.values() if route.beacon}
+
+        def get_rank(name: str) -> tuple[bool, bool, bytes]:
+            route = self._routes[name]
+            return name in leader_names, route.round_trip_s > near_limit_s, route.rank
+
+        return sorted(names, key=get_rank)
+
+    def _select_dialed_names(self, now: float) -> set[str]:
+        """Routes that have failed or are not yet measured are dialed besides the ones that are kept."""
+        leader_name = self._get_leader_name(self.current_name) if self.current_name and self._is_redirected else None
+        first_names = (self.current_name, self._assigned_name or leader_name)
+        names = {name for name, route in self._routes.items() if len(route.round_trips_s) < SURVEY_PROBE_COUNT}
+        working_count = 0
+        for name in dict.fromkeys([*first_names, *self._sort_names(self._routes)]):
+            if name is not None and name in self._routes and working_count < KEPT_CONNECTION_COUNT:
+                names.add(name)
+                working_count += now < self._routes[name].usable_at + FAILURE_TIMEOUT_S
+        return names

@@ -1,0 +1,14 @@
+"""What the status shows of an aggregator."""
+
+from msgspec import Struct
+
+
+class AggregatorStatus(Struct, frozen=True):
+    """`name` is, for example, "aggregator-0" or "coordinator-1". `problem` says why the leader avoids it."""
+
+    name: str
+    is_connected: bool
+    is_draining: bool = False
+    session_count: int = 0
+    round_trip_s: float | None = None
+    problem: str = ""

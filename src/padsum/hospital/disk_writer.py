@@ -1,0 +1,55 @@
+"""Writes a hospital's state in a thread, so that a slow disk delays only the messages that depend on it."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+from padsum.hospital.state import FileWriter, write_roster, write_state
+from padsum.protocol.hospital.effects import DurableState, Effect, Persist
+from padsum.protocol.roster import SignedRoster
+
+logger = logging.getLogger(__name__)
+
+
+class DiskWriter:
+    """A later state replaces an earlier one, so all that arrive during one write share the next."""
+
+    def __init__(
+        self, data_directory: Path, write_file: FileWriter, execute_effects: Callable[[Iterable[Effect]], None]
+    ) -> None:
+        self._data_directory = data_directory
+        self._write_file = write_file
+        self._execute_effects = execute_effects
+        self._state: DurableState | None = None
+        self._dependents: list[Effect] = []
+        self._signed_roster: SignedRoster | None = None
+        self._has_work = asyncio.Event()
+
+    def persist_state(self, effect: Persist) -> None:
+        self._state = effect.state
+        self._dependents += effect.dependents
+        self._has_work.set()
+
+    def store_roster(self, signed_roster: SignedRoster) -> None:
+        self._signed_roster = signed_roster
+        self._has_work.set()
+
+    async def run(self) -> None:
+        while True:
+            await self._has_work.wait()
+            self._has_work.clear()
+            signed_roster, state, dependents = self._signed_roster, self._state, self._dependents
+            self._signed_roster, self._state, self._dependents = None, None, []
+            if signed_roster is not None:
+                try:
+                    await asyncio.to_thread(write_roster, self._data_directory, signed_roster, self._write_file)
+                except OSError as error:
+                    logger.warning("cannot store the roster; the leader delivers it again after a restart: %s", error)
+            if state is not None:
+                try:
+                    await asyncio.to_thread(write_state, self._data_directory, state, self._write_file)
+                except OSError as error:
+                    logger.error("cannot write to the data directory, so nothing is confirmed or shown: %s", error)
+                else:
+                    self._execute_effects(dependents)

@@ -1,0 +1,201 @@
+"""A hospital's connections to the aggregators, which its state machine sees as one connection to the leader."""
+
+import asyncio
+import math
+import ssl
+from collections.abc import Mapping
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from padsum.clock import get_monotonic_time
+from padsum.datapath.blobs import BlobReceiver
+from padsum.datapath.routes import Routes
+from padsum.hospital.status import CoordinatorConnection
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.messages import (
+    Beacon,
+    BlobPart,
+    CoordinatorMessage,
+    Hello,
+    HospitalMessage,
+    Probe,
+    Redirect,
+    Refusal,
+    RouteReport,
+    Welcome,
+    Witness,
+    decode_coordinator_message,
+    encode_message,
+)
+from padsum.transport.connection import Channel, Connector
+from padsum.transport.dialer import Dialer
+from padsum.transport.proxy import find_proxy
+from padsum.transport.tls import Address, Identity
+
+TICK_S = 0.25
+
+
+class Session(Protocol):
+    """What the uplink needs of the hospital's daemon."""
+
+    @property
+    def is_welcomed(self) -> bool: ...
+
+    def build_witness(self) -> Witness: ...
+
+    def handle_message(self, leader_id: int, message: CoordinatorMessage) -> None: ...
+
+    def handle_disconnect(self, leader_id: int) -> None: ...
+
+    def handle_refusal(self, peer_name: str, reason: str) -> None: ...
+
+    def refuse_frame(self, peer_name: str, error: ProtocolError) -> None: ...
+
+
+class Uplink:
+    def __init__(
+        self, hospital_id: int, session: Session, context: ssl.SSLContext, connect: Connector, tasks: asyncio.TaskGroup
+    ) -> None:
+        self.sent_at = -math.inf
+        self._session = session
+        self._routes = Routes(hospital_id)
+        self._blobs = BlobReceiver()
+        self._dialer = Dialer(context, connect, self._serve_channel, tasks)
+        self._peers: dict[str, tuple[Identity, Address]] = {}
+        self._channels: dict[str, Channel] = {}
+        # The route and the leader that the session has been told.
+        self._name: str | None = None
+        self._leader_id: int | None = None
+        self._sent_report: RouteReport | None = None
+
+    @property
+    def is_receiving(self) -> bool:
+        channel = self._channels.get(self._name or "")
+        return channel is not None and (channel.framing.is_receiving or self._blobs.is_receiving)
+
+    def set_addresses(self, addresses: Mapping[Identity, Address], hospital_count: int) -> None:
+        self._peers = {str(peer): (peer, address) for peer, address in addresses.items()}
+        self._routes.set_names(self._peers, hospital_count, get_monotonic_time())
+
+    def list_connections(self) -> tuple[CoordinatorConnection, ...]:
+        """A coordinator that the hospital does not need to dial is omitted."""
+        connections = []
+        for name, (peer, address) in self._peers.items():
+            if peer.role == "coordinator" and name in self._routes.dialed_names:
+                problem = "" if name in self._channels else self._dialer.failures.get(peer, "")
+                if problem and name not in problem:
+                    problem = f"no connection to {name}: {problem}"
+                proxy_address = str(proxy.address) if (proxy := find_proxy(address)) else None
+                connections.append(CoordinatorConnection(peer.node_id, name in self._channels, proxy_address, problem))
+        return tuple(connections)
+
+    def encode_message(self, message: HospitalMessage) -> bytes:
+        if isinstance(message, Hello):
+            message = replace(message, blob_offsets=self._blobs.get_offsets())
+        return encode_message(message)
+
+    def send(self, frame: bytes, is_urgent: bool) -> None:
+        """Without a route, the frame is dropped."""
+        if self._name in self._channels:
+            self.sent_at = get_monotonic_time()
+            self._channels[self._name].send(frame, is_urgent)
+
+    async def run(self) -> None:
+        while True:
+            self._follow_route()
+            now = get_monotonic_time()
+            for name in self._routes.pop_due_probes(now):
+                self._channels[name].send(encode_message(Probe(now)), is_urgent=True)
+            self._report_routes()
+            await asyncio.sleep(TICK_S)
+            for name, channel in self._channels.items():
+                self._routes.measure_silence(name, channel.framing.received_bytes, TICK_S)
+
+    async def _serve_channel(self, peer: Identity, channel: Channel) -> None:
+        name = str(peer)
+        self._channels[name] = channel
+        try:
+            self._routes.handle_connect(name)
+            self._follow_route()
+            while True:
+                self._handle_frame(name, await channel.receive())
+        finally:
+            if self._channels.get(name) is channel:
+                self._remove_channel(name)
+
+    def _remove_channel(self, name: str) -> None:
+        self._channels.pop(name).abort()
+        self._routes.handle_disconnect(name)
+        if name == self._name:
+            self._end_session()
+
+    def _end_session(self) -> None:
+        leader_id, self._name, self._leader_id = self._leader_id, None, None
+        if leader_id is not None:
+            self._session.handle_disconnect(leader_id)
+
+    def _handle_frame(self, name: str, frame: bytes) -> None:
+        try:
+            message = decode_coordinator_message(frame)
+        except ProtocolError as error:
+            self._session.refuse_frame(name, error)
+            return
+        match message:
+            case Beacon() if name in self._channels:
+                self._handle_beacon(name, message)
+            case Probe(sent_at):
+                self._routes.record_round_trip(name, get_monotonic_time() - sent_at)
+            case Refusal(reason):
+                self._session.handle_refusal(name, reason)
+            case _ if name != self._name or self._leader_id is None:
+                return
+            case BlobPart():
+                self._blobs.add_part(message)
+            case Redirect(target_name):
+                self._routes.handle_redirect(target_name)
+                self._follow_route()
+            case _:
+                self._handle_leader_message(name, self._leader_id, message)
+
+    def _handle_leader_message(self, name: str, leader_id: int, message: CoordinatorMessage) -> None:
+        try:
+            message = self._blobs.attach_blob(message, self._session.is_welcomed)
+        except ProtocolError as error:
+            self._session.refuse_frame(name, error)
+            self._remove_channel(name)
+            return
+        self._session.handle_message(leader_id, message)
+        if isinstance(message, Welcome):
+            self._sent_report = None
+            self._report_routes()
+
+    def _handle_beacon(self, name: str, beacon: Beacon) -> None:
+        if beacon.needs_witnesses:
+            self._channels[name].send(encode_message(self._session.build_witness()), is_urgent=True)
+        if self._routes.handle_beacon(name, beacon):
+            self._follow_route()
+        elif name == self._name and self._leader_id is not None and not self._session.is_welcomed:
+            self._session.handle_message(self._leader_id, Beacon(beacon.term))
+
+    def _follow_route(self) -> None:
+        routes = self._routes
+        routes.poll(get_monotonic_time())
+        self._dialer.set_peers(dict(self._peers[name] for name in sorted(routes.dialed_names)))
+        name, beacon = routes.current_name, routes.beacon
+        if self._name is not None and name != self._name:
+            # No message of the old session can arrive in a later one, and its queued bytes are dropped.
+            if name is not None and self._name in self._channels:
+                self._remove_channel(self._name)
+            self._end_session()
+        if name is not None and beacon is not None:
+            self._name = name
+            self._leader_id = self._peers[name][0].node_id if beacon.leader_id is None else beacon.leader_id
+            self._session.handle_message(self._leader_id, Beacon(beacon.term))
+
+    def _report_routes(self) -> None:
+        if self._session.is_welcomed and (report := self._routes.build_report(get_monotonic_time())) is not None:
+            sent_names = None if self._sent_report is None else self._sent_report.round_trips_s.keys()
+            if sent_names != report.round_trips_s.keys():
+                self._sent_report = report
+                self.send(encode_message(report), is_urgent=True)
