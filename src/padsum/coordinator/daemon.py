@@ -71,9 +71,10 @@ class Coordinator:
 
     async def run(self, context: ssl.SSLContext | None) -> None:
         """Serve until cancelled, and then drain. `context` is None on a simulated network."""
-        await run_until_cancelled(self._serve(context), self._drain)
+        await run_until_cancelled(self._serve(context), self.drain)
 
-    async def _drain(self) -> None:
+    async def drain(self) -> None:
+        """Return once this coordinator neither leads nor holds sessions. `run` must go on meanwhile."""
         await self.replica.prepare_stop()
         await self.hospitals.service.drain()
 
