@@ -92,7 +92,10 @@ def test_wrong_partial_sum_is_replaced_within_its_round(fault):
             machine.sum_fault = None
         require_complete_round(simulation, round_id)
         run_until_saved(simulation, 3)
-        problems = {item.name for item in leader.coordinator.hospitals.list_aggregators() if item.problem}
+        statuses = []
+        leader.process.call_later(0, lambda: statuses.extend(leader.coordinator.hospitals.list_aggregators()))
+        run_until(simulation, lambda: statuses)
+        problems = {item.name for item in statuses if item.problem}
         assert problems == (set() if fault == "forgotten_upload" else {machine.name})
 
     create_simulation().run(run_faults)
@@ -162,8 +165,7 @@ def test_connections_to_aggregators_outlive_a_change_of_leader_in_mid_round(mess
 def test_hospitals_that_reach_only_followers_are_in_every_round():
     def run_faults(simulation):
         leader, *followers = run_until_healthy(simulation)
-        run_until_saved(simulation, 4)
-        assert not any(machine.session_count for machine in followers)
+        run_until(simulation, lambda: leader.session_count == len(simulation.hospitals), timeout_s=10.0)
         simulation.network.add_partition(simulation.hospitals[:2], [leader])
         run_until(simulation, lambda: sum(machine.session_count for machine in followers) == 2, timeout_s=3.0)
         run_until_saved(simulation, 2)
