@@ -245,6 +245,8 @@ def test_reconnection_of_either_end_repeats_a_lost_offer_without_a_timeout(pair,
     pair.exchange_messages(lambda payload: b"")
     pair.exchange_messages()
     assert pair.ends[0].get_stock_bytes(30, pair.now) == (0, 0)
-    pair.ends[side].handle_reconnection()
+    pair.ends[side].handle_message_loss()
+    assert pair.ends[side].is_peer_state_stale
     pair.exchange_messages()
+    assert not pair.ends[side].is_peer_state_stale
     assert [end.get_stock_bytes(30, pair.now) for end in pair.ends] == [(5 * KEY_BYTES, 0), (0, 5 * KEY_BYTES)]

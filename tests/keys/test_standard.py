@@ -140,6 +140,18 @@ async def test_reported_stock_covers_as_many_pads_as_it_promises(standard_networ
     assert all([await relay.draw_pad() for _ in range(pad_count)])
 
 
+async def test_pad_that_the_peer_drew_during_a_partition_is_not_reported(standard_network, relay):
+    await relay.start_clients(standard_network)
+    await relay.wait_for_stock()
+    isolated_client = relay.clients.pop(0)
+    assert await relay.draw_pad(1) is not None
+    relay.elapsed_s += 10
+    stock = await isolated_client.get_stock([1], 30)
+    relay.clients[0] = isolated_client
+    assert stock.stock_bytes[0] - stock.outgoing_bytes[0] < PAD_BYTES <= stock.outgoing_bytes[0]
+    await relay.run_round()
+
+
 async def test_simulator_keeps_the_age_bound_at_both_ends(standard_network):
     standard_network.links[0].reset_pools(900)
     sender, recipient = standard_network.create_session("hospital-0"), standard_network.create_session("hospital-1")

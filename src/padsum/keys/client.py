@@ -75,6 +75,7 @@ class KeyClient:
         self._sources_by_peer: dict[int, KeySource] = {}
         self._peer_ids_by_source: dict[KeySource, list[int]] = {}
         self._buffered_links: dict[int, BufferedLink] = {}
+        self._forwarded_at = math.inf
         self._roster_tasks: dict[Endpoint, asyncio.Task[object]] = {}
         # Key that expired on the links named in `get_stock` calls. For a standard-only device: in the buffers.
         self._expiry_total = ExpiryTotal(data_directory)
@@ -116,9 +117,8 @@ class KeyClient:
                     source.endpoint.start_probe()
             if now >= report_at:
                 report_at = now + REPORT_INTERVAL_S - POLL_INTERVAL_S / 2
-            if not was_connected and is_connected():
-                for link in self._buffered_links.values():
-                    link.handle_reconnection()
+            if was_connected != is_connected():
+                self._handle_message_loss()
             if was_connected := is_connected():
                 problems = tuple(self.list_problems()[:MAX_KEY_PROBLEM_COUNT])
                 has_content = bool(problems or had_problems or self._buffered_links)
@@ -132,6 +132,8 @@ class KeyClient:
         """Take the leader's reply to the reports."""
         self._demand.pad_bytes = min(message.pad_bytes, MAX_BUFFER_BYTES)
         now = get_monotonic_time()
+        self._check_leader_silence(now)
+        self._forwarded_at = now
         for peer_id, payload in message.payloads:
             if (link := self._buffered_links.get(peer_id)) is not None:
                 link.handle_payload(payload, now)
@@ -171,6 +173,7 @@ class KeyClient:
     async def get_stock(self, peer_ids: Sequence[int], min_lifetime_s: float) -> LinkStock:
         """Return the usable bytes and the rate in bytes/s of each link. Both are 0 for a link that does not answer."""
         self._demand.min_lifetime_s = min_lifetime_s
+        self._check_leader_silence(get_monotonic_time())
         groups = self._group_peers(peer_ids)
         results = await _gather_results([source.get_stock(group, min_lifetime_s) for source, group in groups.items()])
         # Indexed by peer ID.
@@ -196,6 +199,16 @@ class KeyClient:
     async def close(self) -> None:
         self._set_links({})
         await asyncio.gather(*(source.endpoint.close() for _, source in self._sources))
+
+    def _check_leader_silence(self, now: float) -> None:
+        """The leader answers every report. A session can end and restart between two polls."""
+        if now > self._forwarded_at + 2 * REPORT_INTERVAL_S:
+            self._forwarded_at = math.inf
+            self._handle_message_loss()
+
+    def _handle_message_loss(self) -> None:
+        for link in self._buffered_links.values():
+            link.handle_message_loss()
 
     def _get_poll_interval(self) -> float:
         if not self._buffered_links:

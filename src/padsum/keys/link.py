@@ -83,6 +83,7 @@ class LinkState(Struct, frozen=True, array_like=True):
     rate_bytes_per_s: Annotated[float, Meta(ge=0)] = 0.0
     # Changes when this end may have missed messages.
     connection_count: int = 0
+    peer_connection_count: int = 0
 
 
 class LinkMessage(Struct, frozen=True, array_like=True):
@@ -156,6 +157,11 @@ class BufferedLink:
             self._outgoing.count_bytes(0, self._get_confirmed_index(), min_requested_at),
             self._incoming.count_bytes(self._peer_usable_index, self._peer.confirmed_index, min_requested_at),
         )
+
+    @property
+    def is_peer_state_stale(self) -> bool:
+        """Whether the peer may have drawn pads of which this end has not heard."""
+        return self._peer.peer_connection_count != self._connection_count
 
     def get_total_rate(self) -> float:
         """Return the bytes/s of both directions, or 0 while one end takes no key."""
@@ -245,6 +251,7 @@ class BufferedLink:
             self._get_confirmed_index(),
             self.rate_bytes_per_s,
             self._connection_count,
+            self._peer.connection_count,
         )
         offers = []
         if self._peer.is_accepting and now < self._heard_at + PEER_TIMEOUT_S:
@@ -261,8 +268,8 @@ class BufferedLink:
         self._sent_state, self._sent_at = state, now
         return _encode(LinkMessage(state, offers, receipts))
 
-    def handle_reconnection(self) -> None:
-        """Have both ends repeat their state and their pending offers at once."""
+    def handle_message_loss(self) -> None:
+        """Have both ends repeat their state and their pending offers with their next messages."""
         self._connection_count += 1
         self._schedule_retransmission()
 

@@ -37,6 +37,8 @@ USAGE_WINDOW_S = 10.0
 MIN_EXPECTED_INTERVAL_S = 2.0
 # Each process draws this much once without any demand, to test the link and estimate its rate.
 PROBE_BYTES = 2048
+# The rounds that can include a hospital before the leader notices its absence.
+MAX_UNREPORTED_PAD_COUNT = 2
 # Unpaced rounds count as limited by the device's requests once a refill takes this long.
 MIN_SLOW_REFILL_S = 20.0
 
@@ -87,7 +89,7 @@ class StandardSource:
         self._recent_draws: deque[tuple[float, int]] = deque()
         self._usage_bytes = 0.0
         self._can_record_ids = True
-        self._expired_bytes = 0
+        self._generating_count = self._expired_bytes = 0
 
     def set_peers(self, peer_ids: Sequence[int]) -> dict[int, BufferedLink]:
         """Return the links to `peer_ids`, and destroy the key of all others."""
@@ -128,12 +130,13 @@ class StandardSource:
         """Report buffered key only, less the overhead of each pad, which the leader's reservations do not include."""
         now = get_monotonic_time()
         pool_bytes, rates = np.zeros((len(peer_ids), 2), np.int64), np.zeros(len(peer_ids))
-        overhead_bytes = np.zeros(len(peer_ids))
+        overhead_bytes, pad_bytes = np.zeros(len(peer_ids)), self._demand.pad_bytes
         for index, peer_id in enumerate(peer_ids):
             if (peer := self._peers.get(peer_id)) is not None:
                 pool_bytes[index] = peer.link.get_stock_bytes(min_lifetime_s, now)
                 rates[index], overhead_bytes[index] = peer.link.get_total_rate(), self._get_overhead_bytes(peer)
-        if pad_bytes := self._demand.pad_bytes:
+                pool_bytes[index, 1] -= MAX_UNREPORTED_PAD_COUNT * pad_bytes * peer.link.is_peer_state_stale
+        if pad_bytes:
             usable_fractions = pad_bytes / (pad_bytes + overhead_bytes)
             pool_bytes = np.minimum(pool_bytes - MAC_KEY_BYTES, pool_bytes * usable_fractions[:, None]).astype(np.int64)
         else:
@@ -152,6 +155,7 @@ class StandardSource:
         is_usable = self._check_device(now)
         self._update_usage(now)
         self.is_filling = False
+        self._wake_idle_links(now)
         for peer in self._peers.values():
             link = peer.link
             self._expired_bytes += link.expire_keys(now)
@@ -179,6 +183,15 @@ class StandardSource:
         peer = self._peers[peer_id]
         if not is_task_running(peer.fetch_task):
             peer.fetch_task = self.endpoint.start_task(self._fetch_copies(peer))
+
+    def _wake_idle_links(self, now: float) -> None:
+        """Links often start together, so once one shows a rate at either end, all without one are read again."""
+        previous_count = self._generating_count
+        self._generating_count = sum(peer.link.get_total_rate() > 0 for peer in self._peers.values())
+        if self._generating_count and not previous_count:
+            for peer in self._peers.values():
+                if not peer.timer.estimator.rate:
+                    peer.timer.restart_ramp(now)
 
     def _update_usage(self, now: float) -> None:
         while self._recent_draws and self._recent_draws[0][0] < now - USAGE_WINDOW_S:
