@@ -8,7 +8,7 @@ import pytest
 from padsum.operations.client import CoordinatorsUnavailableError
 from padsum.operations.ports import PortAllocator
 from tests.support.cluster import run_padsum
-from tests.support.waiting import wait_until
+from tests.support.waiting import WAIT_TIMEOUT_S, wait_until
 
 COORDINATOR_NAMES = [f"coordinator-{key}" for key in range(3)]
 
@@ -32,6 +32,18 @@ def test_rolling_restart_keeps_saved_rounds(cluster):
     assert after.abandoned_round_count == before.abandoned_round_count
     assert cluster.call_operator(lambda client: client.get_model(before.version_round_id)) == model
     assert "Nothing was changed" in run_padsum("recover", cluster.directory, "--yes").stdout
+
+
+def test_sigterm_of_the_leader_hands_over_and_abandons_no_round(cluster):
+    before = wait_until_healthy(cluster)
+    name = f"coordinator-{before.replication.leader_id}"
+
+    cluster.nodes[name].stop(WAIT_TIMEOUT_S)
+
+    assert "handing the leadership over" in cluster.nodes[name].read_log_tail(20)
+    cluster.start([name])
+    wait_until_healthy(cluster)
+    assert cluster.wait_for_rounds().abandoned_round_count == before.abandoned_round_count
 
 
 def test_handover_moves_the_leadership_and_abandons_no_round(cluster):

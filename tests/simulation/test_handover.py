@@ -17,7 +17,7 @@ def run_until_saved(simulation, count):
 @pytest.mark.parametrize("message_type", ["Open", "Upload", "Close", "Publish"])
 def test_planned_change_of_leader_abandons_no_round(message_type, is_restart):
     async def restart_machine(machine):
-        await machine.coordinator.replica.prepare_stop()
+        await machine.coordinator.drain()
         stopped.append(machine)
 
     def run_faults(simulation):

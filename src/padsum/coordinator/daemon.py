@@ -66,6 +66,7 @@ class Coordinator:
                 if peer.coordinator_id != config.coordinator_id
             },
         )
+        self.replica.drain = self.drain
         # Answers to other coordinators besides those of replication, by the type of the request.
         self.peer_handlers: dict[type, Callable[[Any], Awaitable[object]]] = {}
 

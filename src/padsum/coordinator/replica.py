@@ -109,6 +109,8 @@ class RoundReplica(Replica[Entry, LogState]):
         self.memory = LeaderMemory(self._peers)
         self._term: RoundLeadership | None = None
         self._restart_requested = asyncio.Event()
+        # What precedes an operator's restart. A coordinator also drains its aggregator.
+        self.drain: Callable[[], Awaitable[None]] = self.prepare_stop
 
     async def run(self) -> None:
         """Replicate until cancelled, or until an operator's request raises RestartRequestedError."""
@@ -164,12 +166,6 @@ class RoundReplica(Replica[Entry, LogState]):
             lambda: not (self._etcd.status and self._etcd.status.is_leader and self.leader_id in self._peers.by_id),
             STOP_STEP_TIMEOUT_S,
         )
-
-    def compute_coverage(self, hospital_count: int, member_count: int) -> int:
-        """Return 0 if `hospital_count` allows no round, else 2 if it is most of `member_count`, else 1."""
-        if hospital_count < self._config.policy.min_participants:
-            return 0
-        return 2 if 2 * hospital_count > member_count else 1
 
     def observe_witness(self, hospital_id: int, entry: Entry | None, task_id: str = "") -> None:
         """Note the latest entry on the disk of a hospital of the roster. Its signature is checked later."""
@@ -282,5 +278,5 @@ class RoundReplica(Replica[Entry, LogState]):
 
     async def _wait_for_restart(self) -> None:
         await self._restart_requested.wait()
-        await self.prepare_stop()
+        await self.drain()
         raise RestartRequestedError("an operator has asked for a restart")

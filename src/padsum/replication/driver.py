@@ -4,7 +4,6 @@ import asyncio
 import itertools
 import logging
 from abc import ABC, abstractmethod
-from collections.abc import Callable
 from functools import partial
 from typing import Any, Generic
 
@@ -48,8 +47,6 @@ class Driver(ABC, Generic[EntryT, StateT]):
     ) -> None:
         # The application's clients that reach this replica, and how many of them it needs for any work.
         self.client_count = self.min_client_count = 0
-        # The bytes that the application's other processes have sent and received on this machine's link.
-        self.get_worker_traffic_bytes: Callable[[], tuple[int, int]] = lambda: (0, 0)
         self._config, self._observer, self._environment = config, observer, environment
         replica_ids = frozenset(peer.coordinator_id for peer in config.peers)
         self._machine = ReplicaMachine(config.coordinator_id, replica_ids, environment.create_token())
@@ -64,7 +61,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
             config, environment, self._etcd, self._peers, self._machine, self._advance_machine
         )
         self._transactions = TransactionRouter(self._etcd, self._peers, self._machine)
-        self._link_probe = LinkProbe(self._peers, environment, self._get_traffic_bytes)
+        self._link_probe = LinkProbe(self._peers, environment, environment.get_traffic_bytes)
         self._leadership: Leadership[EntryT, StateT] | None = None
         # An unexpected error, which ends the process.
         self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -84,10 +81,6 @@ class Driver(ABC, Generic[EntryT, StateT]):
     @abstractmethod
     def _get_conflict(self) -> str | None:
         """Return why the application commits nothing although this replica leads."""
-
-    def _get_traffic_bytes(self) -> tuple[int, int]:
-        own, workers = self._environment.get_traffic_bytes(), self.get_worker_traffic_bytes()
-        return own[0] + workers[0], own[1] + workers[1]
 
     def _measure_health(self) -> Health:
         (write_latency_s, max_write_latency_s), probe = self._write_timer.get_latencies(), self._link_probe
