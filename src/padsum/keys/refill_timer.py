@@ -22,7 +22,7 @@ class RefillTimer:
         self._interval_s = 0.0
         # Set while the pool is about to complete the buffer's first pad.
         self._deferred_until: float | None = None
-        self._stock_bytes = 0
+        self._stock_bytes = self._awaited_pad_bytes = 0
         self._is_growing = False
 
     def restart_ramp(self, now: float) -> None:
@@ -32,9 +32,10 @@ class RefillTimer:
     def is_filling(self, now: float) -> bool:
         return 0 < now - self._filling_since < 2 * DRAW_INTERVAL_S
 
-    def is_due(self, now: float) -> bool:
+    def is_due(self, pad_bytes: int, now: float) -> bool:
         if self._deferred_until is not None:
-            return now >= self._deferred_until
+            saved_bytes = max(self._awaited_pad_bytes - pad_bytes, 0)
+            return now >= self._deferred_until - (saved_bytes / self.estimator.rate if self.estimator.is_settled else 0)
         return now >= self._refilled_at + min(self._interval_s, self._get_ramp_interval(now))
 
     def is_status_old(self, now: float) -> bool:
@@ -68,8 +69,9 @@ class RefillTimer:
         self.estimator.record_draw(size_bytes)
         self._stock_bytes = max(self._stock_bytes - size_bytes, 0)
 
-    def defer_draw(self, status: DeviceStatus, needed_bytes: int, now: float) -> bool:
-        """Return whether to wait until the pool holds `needed_bytes`, since a part of a pad is of no use yet."""
+    def defer_draw(self, status: DeviceStatus, pad_bytes: int, buffered_bytes: int, now: float) -> bool:
+        """Return whether to wait until the pool completes the buffer's first pad, since a part is of no use yet."""
+        needed_bytes, self._awaited_pad_bytes = pad_bytes - buffered_bytes, pad_bytes
         missing_bytes = needed_bytes - status.stock_bytes
         if missing_bytes <= 0 or not self._is_growing or 2 * needed_bytes > status.max_key_count * status.key_size // 8:
             return False

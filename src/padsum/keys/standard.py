@@ -167,7 +167,7 @@ class StandardSource:
                 peer.timer.restart_ramp(now)
             self.is_filling |= peer.timer.is_filling(now)
             if (
-                peer.timer.is_due(now)
+                peer.timer.is_due(int(PAD_MARGIN_FACTOR * self._demand.pad_bytes), now)
                 and not is_task_running(peer.draw_task)
                 and (
                     peer.timer.is_status_old(now)
@@ -257,9 +257,10 @@ class StandardSource:
             # A full store discards what the link generates, so a pause would lose key.
             has_backlog = key_count < missing_count and (key_count == MAX_OFFER_KEY_COUNT or status.is_full)
             self._track_backlog(peer, status, has_backlog, started_at)
-            pad_bytes = int(PAD_MARGIN_FACTOR * self._demand.pad_bytes) + self._get_overhead_bytes(peer)
-            needed_bytes = pad_bytes - peer.link.count_outgoing_bytes(self._demand.min_lifetime_s, started_at)
-            if not key_count or peer.timer.defer_draw(status, needed_bytes, started_at):
+            pad_bytes = int(PAD_MARGIN_FACTOR * self._demand.pad_bytes)
+            buffered_bytes = peer.link.count_outgoing_bytes(self._demand.min_lifetime_s, started_at)
+            buffered_bytes -= self._get_overhead_bytes(peer)
+            if not key_count or peer.timer.defer_draw(status, pad_bytes, buffered_bytes, started_at):
                 return
             is_drawn = await self._draw_block(peer, whole_count, key_bytes, status)
             if not is_drawn:
