@@ -34,7 +34,7 @@ class Model:
 
     task: Task
     content: bytes = b""
-    is_finished = False
+    is_finished = is_statistic_round = False
 
     @cached_property
     def digest(self):
@@ -117,7 +117,8 @@ def create_script(options):
 
     script = ScaleScript()
     script.delay_messages(StockReport)
-    script.run_until(lambda: len(script.leader.sessions.get_live_ids(())) == options.hospitals)
+    script.run_until(lambda: all(hospital.following.is_welcomed for hospital in script.hospitals))
+    script.run_for(0.5)
     script.delay_messages()
     return script
 
