@@ -1,4 +1,5 @@
 import copy
+import itertools
 import math
 
 import numpy as np
@@ -7,7 +8,7 @@ from scipy import stats
 
 from padsum.masking.errors import PadConsumedError, PadError, PadExpiredError, PadRejectedError
 from padsum.masking.field import MAX_PRIME, Field
-from padsum.masking.pad import STEPS_PER_LANE, Pad, check_expiry, consume_pads, get_pad_size
+from padsum.masking.pad import Pad, _build_schedule, check_expiry, consume_pads, get_pad_size
 
 PAD_FORMAT = ((Field(10321), 100),)
 # These cover from 1 to 20 digits per step, and each type of symbol.
@@ -22,36 +23,50 @@ def create_pad(pad_format=PAD_FORMAT, seed=0):
 def sample_with_integers(material, pad_format):
     """The definition of the sampling, in unbounded integers.
 
-    Each step maps the accepted pairs (state, key bits) one to one onto all pairs (next state, digits), so by induction
-    the digits of an accepted pad are exactly uniform.
+    Each step maps the accepted pairs (state, extension) one to one onto all pairs (next state, digits), and uses each
+    extension once. So by induction the digits of an accepted pad are exactly uniform, in any order of steps.
     """
-    bits, rows = int.from_bytes(material, "little"), []
+    schedule, bits = _build_schedule(pad_format), int.from_bytes(material, "little")
     parts = [(field.prime, count, int(32 / math.log2(field.prime))) for field, count in pad_format]
-    lane_count = math.ceil(sum(math.ceil(count / digit_count) for _, count, digit_count in parts) / STEPS_PER_LANE)
-    states, state_range = [(bits >> 32 * lane) % 2**32 for lane in range(lane_count)], 2**32
-    bits >>= 32 * lane_count
+    divisors = [prime**digit_count for prime, count, digit_count in parts for _ in range(0, count, digit_count)]
+    key_values, remainders = {}, {}
+    for step in sorted(schedule.steps):
+        for index in range(step.start, step.start + step.lane_count * (not step.is_merge)):
+            assert step.factor.bit_count() == 1
+            bits, key_values[index] = divmod(bits, step.factor)
+    states, state_range = [(bits >> 32 * lane) % 2**32 for lane in range(schedule.lane_count)], 2**32
+    assert 0 <= 8 * len(material) - count_used_bits(schedule) < 8
+    for step in schedule.steps:
+        indexes = range(step.start, step.start + step.lane_count)
+        if step.is_merge:
+            assert step.factor == state_range
+            states, extensions = states[: len(indexes)], states[len(indexes) :]
+        else:
+            extensions = [key_values.pop(index) for index in indexes]
+        assert state_range * step.factor <= 2**64
+        state_range = state_range * step.factor // step.divisor
+        assert step.state_range == state_range >= 2**30
+        for lane, (index, state, extension) in enumerate(zip(indexes, states, extensions, strict=True)):
+            assert index not in remainders and divisors[index] == step.divisor
+            states[lane], remainders[index] = divmod(state * step.factor + extension, step.divisor)
+            assert states[lane] < state_range
+    assert len(states) == 1
+    words, rows = (remainders[index] for index in range(len(divisors))), []
     for prime, count, digit_count in parts:
-        symbols = np.zeros((math.ceil(count / lane_count), lane_count), int)
-        step_count = math.ceil(len(symbols) / digit_count)
-        for digits in (symbols[step::step_count] for step in range(step_count)):
-            factor = max(2**bit_count for bit_count in range(64) if state_range << bit_count <= 2**64)
-            state_range = state_range * factor // prime ** len(digits)
-            assert state_range >= 2**31
-            for lane in range(lane_count):
-                bits, key_bits = divmod(bits, factor)
-                states[lane] = states[lane] * factor + key_bits
-                for digit in digits:
-                    states[lane], digit[lane] = divmod(states[lane], prime)
-                assert states[lane] < state_range
-        rows.append(symbols.reshape(-1)[:count].tolist())
-    assert bits < 2**7
+        part_words = list(itertools.islice(words, math.ceil(count / digit_count)))
+        rows.append([word // prime**digit % prime for digit in range(digit_count) for word in part_words][:count])
     return rows
 
 
+def count_used_bits(schedule):
+    key_steps = [step for step in schedule.steps if not step.is_merge]
+    return 32 * schedule.lane_count + sum(step.lane_count * int(math.log2(step.factor)) for step in key_steps)
+
+
 @pytest.mark.parametrize("prime", PRIMES)
-@pytest.mark.parametrize("symbol_count", [1, 2, 64, 3001])
-def test_symbols_match_the_definition(prime, symbol_count):
-    pad_format = ((Field(prime), symbol_count), (Field(65521), 7))
+@pytest.mark.parametrize(("symbol_count", "check_count"), [(1, 7), (2, 7), (64, 7), (3001, 7), (1, 300), (640, 257)])
+def test_symbols_match_the_definition(prime, symbol_count, check_count):
+    pad_format = ((Field(prime), symbol_count), (Field(65521), check_count))
     pads, materials = zip(*(create_pad(pad_format, seed) for seed in range(3)), strict=True)
     expected = [sample_with_integers(material, pad_format) for material in materials]
     matrices = consume_pads(pads, pad_format, now=0.0)
@@ -61,22 +76,24 @@ def test_symbols_match_the_definition(prime, symbol_count):
 @pytest.mark.parametrize("prime", [41, 83, 1621, 65521])
 def test_exactly_the_words_of_the_incomplete_multiple_are_rejected(prime):
     digit_count = int(32 / math.log2(prime))
-    pad_format, limit = ((Field(prime), digit_count),), 2**64 - 2**64 % prime**digit_count
+    bit_count = int(digit_count * math.log2(prime))
+    pad_format, word_range = ((Field(prime), digit_count),), 2 ** (32 + bit_count)
+    limit = word_range - word_range % prime**digit_count
 
     def consume_word(word, **options):
-        material = bytearray((word >> 32).to_bytes(4, "little") + (word % 2**32).to_bytes(4, "little"))
+        material = bytearray(word.to_bytes(get_pad_size(pad_format), "little"))
         return consume_pads([Pad(b"", material, 1.0)], pad_format, now=0.0, **options)[0]
 
     assert (consume_word(limit - 1) == prime - 1).all()
     with pytest.raises(PadRejectedError):
         consume_word(limit)
-    assert consume_word(2**64 - 1, are_copies=True).max() < prime
+    assert consume_word(word_range - 1, are_copies=True).max() < prime
 
 
 @pytest.mark.parametrize("prime", [41, 83, 587, 10321])
 def test_symbols_are_uniform_at_every_digit(prime):
     digit_count = int(32 / math.log2(prime))
-    pad_format = ((Field(prime), digit_count * STEPS_PER_LANE * 1500),)
+    pad_format = ((Field(prime), digit_count * 256 * 1500),)
     [symbols] = consume_pads([create_pad(pad_format, seed=prime)[0]], pad_format, now=0.0)
     digits = symbols.reshape(digit_count, -1).astype(np.int64)
     for values in [*digits, (digits[0] - digits[-1]) % prime, (digits[0] - np.roll(digits[-1], 1500)) % prime]:
@@ -86,7 +103,7 @@ def test_symbols_are_uniform_at_every_digit(prime):
 @pytest.mark.parametrize("prime", PRIMES)
 @pytest.mark.parametrize("symbol_count", [5358, 1_500_005])
 def test_pad_is_close_to_the_entropy_of_its_symbols(prime, symbol_count):
-    assert 1 < get_pad_size(((Field(prime), symbol_count),)) / (symbol_count * math.log2(prime) / 8) < 1.02
+    assert 1 < get_pad_size(((Field(prime), symbol_count),)) / (symbol_count * math.log2(prime) / 8) < 1.01
 
 
 def test_pad_is_zeroed_and_cannot_be_used_again():

@@ -1,13 +1,15 @@
 """One-time pads: their size, and their conversion to exactly uniform symbols.
 
-A *lane* has a state that is uniform below a public range. Each step appends key bits until the range fills 64 bits,
-divides the word by a power of the prime of at most 32 bits, emits the remainder's digits, and keeps the quotient as the
-state. Only a word in the last, incomplete multiple of the divisor is rejected, and it rejects its whole pad. So any
-prime costs its logarithm in key bits, plus about 4 bytes per lane for the final state. See journal/pad-sampling.md.
+A *lane* has a state that is uniform below a public range. Each step extends the state, divides it by a power of the
+prime of at most 32 bits, emits the remainder's digits, and keeps the quotient. The extension is key bits, or the state
+of another lane, which then ends. Only a word in the last, incomplete multiple of the divisor is rejected, and it
+rejects its whole pad. So any prime costs its logarithm in key bits, plus about 4 bytes for the last lane's final state.
+See journal/pad-sampling.md.
 """
 
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
+from itertools import accumulate
 from typing import NamedTuple, NoReturn, TypeAlias
 
 import numpy as np
@@ -19,10 +21,11 @@ from padsum.masking.field import BLOCK_ELEMENTS, Field, Symbols
 # The (field, symbol_count) of each part of a pad.
 PadFormat: TypeAlias = tuple[tuple[Field, int], ...]
 
-# A step rejects with probability below 2 ** -31. That costs one upload, never secrecy.
+# A step rejects with probability below 2 ** -30. That costs one upload, never secrecy.
 MAX_DIVISOR = 2**32
-# Steps are sequential and cost time; lanes are parallel and cost key.
-STEPS_PER_LANE = 256
+# Steps are sequential NumPy calls. More lanes need fewer steps at first, but more to merge them.
+MIN_WORDS_PER_LANE = 16
+_STATE_BITS = 32
 
 
 class Pad:
@@ -80,40 +83,60 @@ class Pad:
         self.destroy()
 
 
-class _Schedule(NamedTuple):
-    """The steps of every lane. Step s of lane l reads `bit_counts[s]` bits, after earlier steps and lanes."""
+class _Step(NamedTuple):
+    """Makes the words from `start` on, one per lane. A merge has no key bits: `factor` is the other lane's range."""
 
+    start: int
     lane_count: int
-    step_counts: tuple[int, ...]  # by part of the pad
-    bit_counts: NDArray[np.uint64]
-    divisors: NDArray[np.uint64]
-    state_ranges: NDArray[np.uint64]  # after each step
+    is_merge: bool
+    factor: int
+    divisor: int
+    state_range: int  # after the step
+
+
+class _Schedule(NamedTuple):
+    """The words are those of each part, then each lane's first state. They take their key bits in that order."""
+
+    steps: tuple[_Step, ...]
+    word_counts: tuple[int, ...]  # by part
+    lane_count: int
     pad_size: int
 
 
-@lru_cache(maxsize=256)
+def _count_key_bits(step: _Step) -> int:
+    return 0 if step.is_merge else step.factor.bit_length() - 1
+
+
+@lru_cache(maxsize=64)
+def _count_digits(prime: int) -> int:
+    return max(count for count in range(1, 32) if prime**count < MAX_DIVISOR)
+
+
+@lru_cache(maxsize=64)
 def _build_schedule(pad_format: PadFormat) -> _Schedule:
+    """Each step serves the part with the most missing words. Lanes merge just in time to end as a single one."""
     if min(symbol_count for _, symbol_count in pad_format) < 1:
         raise PadError(f"a symbol_count of pad_format={pad_format} is below 1")
-    parts = [
-        (field.prime, symbol_count, max(count for count in range(1, 32) if field.prime**count < MAX_DIVISOR))
-        for field, symbol_count in pad_format
-    ]
-    lane_count = -(-sum(-(-symbol_count // digit_count) for _, symbol_count, digit_count in parts) // STEPS_PER_LANE)
-    # The first step only fills the state, so that no step reads more bits than one unaligned load holds.
-    steps, step_counts, state_range = [(32, 1, 2**32)], [], 2**32
-    for prime, symbol_count, digit_count in parts:
-        lane_length = -(-symbol_count // lane_count)
-        step_counts.append(-(-lane_length // digit_count))
-        for step in range(step_counts[-1]):
-            # This step yields the symbols `step`, `step + step_count` and so on of its lane.
-            divisor = prime ** len(range(step, lane_length, step_counts[-1]))
-            bit_count = 64 - (state_range - 1).bit_length()
-            state_range = (state_range << bit_count) // divisor
-            steps.append((bit_count, divisor, state_range))
-    bit_counts, divisors, state_ranges = np.array(steps, np.uint64).T
-    pad_size = -(-int(bit_counts.sum()) * lane_count // 8)
-    return _Schedule(lane_count, tuple(step_counts), bit_counts, divisors, state_ranges, pad_size)
+    divisors = [field.prime ** _count_digits(field.prime) for field, _ in pad_format]
+    word_counts = tuple(-(-symbol_count // _count_digits(field.prime)) for field, symbol_count in pad_format)
+    missing_counts, stops = list(word_counts), list(accumulate(word_counts))
+    first_lane_count = lane_count = 1 << max(sum(word_counts) // MIN_WORDS_PER_LANE, 1).bit_length() - 1
+    # While this many words per lane are missing, some part has one for every lane.
+    min_words_per_lane = max(len(pad_format), 2) + 1
+    steps, state_range, is_merge = [], 2**_STATE_BITS, False
+    while missing_count := sum(missing_counts):
+        part = missing_counts.index(max(missing_counts))
+        is_merge = lane_count > 1 and not is_merge and missing_count < min_words_per_lane * lane_count
+        lane_count >>= is_merge
+        # Key bits bring the next range to between 2 ** 31 and 2 ** 32, so that two states fit one word.
+        factor = state_range if is_merge else 1 << ((divisors[part] << _STATE_BITS) // state_range).bit_length() - 1
+        state_range = state_range * factor // divisors[part]
+        steps.append(
+            _Step(stops[part] - missing_counts[part], lane_count, is_merge, factor, divisors[part], state_range)
+        )
+        missing_counts[part] -= lane_count
+    bit_count = _STATE_BITS * first_lane_count + sum(_count_key_bits(step) * step.lane_count for step in steps)
+    return _Schedule(tuple(steps), word_counts, first_lane_count, -(-bit_count // 8))
 
 
 @lru_cache(maxsize=16384)
@@ -142,13 +165,11 @@ def consume_pads(pads: Sequence[Pad], pad_format: PadFormat, now: float, are_cop
             if pad.size != schedule.pad_size:
                 raise PadError(f"key_id={pad.key_id.hex()} has size={pad.size} bytes, expected {schedule.pad_size}")
         matrices: list[Symbols] = [np.empty((len(pads), count), field.dtype) for field, count in pad_format]
-        batch_size = max(1, 2 * BLOCK_ELEMENTS // (schedule.lane_count * len(schedule.divisors)))
+        batch_size = max(1, BLOCK_ELEMENTS // sum(schedule.word_counts))
         for start in range(0, len(pads), batch_size):
             remainders = _sample_remainders(pads[start : start + batch_size], schedule, are_copies)
-            parts = np.split(remainders[:, 1:], np.cumsum(schedule.step_counts[:-1], dtype=int), axis=1)
-            for (field, _), part, symbols in zip(pad_format, parts, matrices, strict=True):
-                _split_digits(part.reshape(len(part), -1), field.prime, symbols[start : start + batch_size])
-            remainders.fill(0)
+            for (field, _), part, symbols in zip(pad_format, remainders, matrices, strict=True):
+                _split_digits(part, field.prime, symbols[start : start + batch_size])
         return matrices
     finally:
         for pad in pads:
@@ -156,10 +177,11 @@ def consume_pads(pads: Sequence[Pad], pad_format: PadFormat, now: float, are_cop
 
 
 def _read_bit_fields(pads: Sequence[Pad], schedule: _Schedule) -> NDArray[np.uint64]:
-    """Consume the pads, which are little-endian bit strings, and return their bit fields by step, lane and pad."""
-    bit_counts = schedule.bit_counts[:, None]
-    offsets = (bit_counts.cumsum(axis=0) - bit_counts) * np.uint64(schedule.lane_count)
-    offsets = offsets + bit_counts * np.arange(schedule.lane_count, dtype=np.uint64)
+    """Consume the pads, which are little-endian bit strings, and return their bit fields by word and pad."""
+    steps = sorted(schedule.steps)
+    bit_counts = np.array([*map(_count_key_bits, steps), _STATE_BITS], np.uint64)
+    bit_counts = bit_counts.repeat([*(step.lane_count for step in steps), schedule.lane_count])
+    offsets = bit_counts.cumsum() - bit_counts
     staging = np.zeros((len(pads), schedule.pad_size + 8), np.uint8)
     try:
         for pad, row in zip(pads, staging, strict=True):
@@ -169,49 +191,46 @@ def _read_bit_fields(pads: Sequence[Pad], schedule: _Schedule) -> NDArray[np.uin
         fields: NDArray[np.uint64] = np.ascontiguousarray(loads[(offsets >> 3).astype(np.intp)], np.uint64)
     finally:
         staging.fill(0)
-    fields >>= (offsets & 7)[:, :, None]
-    fields &= ((1 << bit_counts) - 1)[:, :, None]
+    fields >>= (offsets & 7)[:, None]
+    fields &= ((1 << bit_counts) - 1)[:, None]
     return fields
 
 
-def _split_operands(values: NDArray[np.uint64]) -> Iterable[NDArray[np.uint64]]:
-    """Return each value as a zero-dimensional array. NumPy would convert a scalar to one in every call."""
-    integers = values.tolist()
-    return map({value: np.array(value, np.uint64) for value in set(integers)}.__getitem__, integers)
-
-
-def _sample_remainders(pads: Sequence[Pad], schedule: _Schedule, are_copies: bool) -> NDArray[np.uint32]:
-    """Consume the pads, and return by pad, step and lane a uniform integer below the step's divisor."""
-    words = _read_bit_fields(pads, schedule).reshape(len(schedule.divisors), -1)
-    states = np.empty_like(words)
+def _sample_remainders(pads: Sequence[Pad], schedule: _Schedule, are_copies: bool) -> list[NDArray[np.uint32]]:
+    """Consume the pads, and return for each part, by pad and word, a uniform integer below its divisor."""
+    words = _read_bit_fields(pads, schedule)
+    states = words[-schedule.lane_count :]
+    products = np.empty_like(states)
     try:
-        state = np.zeros(words.shape[1], np.uint64)
-        shift, combine, divide = np.left_shift, np.bitwise_or, np.floor_divide
-        for word, next_state, bit_count, divisor in zip(
-            words, states, _split_operands(schedule.bit_counts), _split_operands(schedule.divisors), strict=True
-        ):
-            combine(word, shift(state, bit_count, next_state), word)
-            state = divide(word, divisor, next_state)
-        if not are_copies and np.any(states.max(axis=1) >= schedule.state_ranges):
-            raise PadRejectedError(f"rejection sampling has discarded one of pad_count={len(pads)} pads")
-        states *= schedule.divisors[:, None]
-        words -= states
-        return words.reshape(len(words), -1, len(pads)).transpose(2, 0, 1).astype(np.uint32, "C")
+        for start, lane_count, is_merge, factor, divisor, state_range in schedule.steps:
+            word, state, product = words[start : start + lane_count], states[:lane_count], products[:lane_count]
+            np.multiply(state, factor, product)
+            np.add(product, states[lane_count : 2 * lane_count] if is_merge else word, word)
+            np.floor_divide(word, divisor, state)
+            if not are_copies and state.max() >= state_range:
+                raise PadRejectedError(f"rejection sampling has discarded one of pad_count={len(pads)} pads")
+            word -= np.multiply(state, divisor, product)
+        stops = accumulate(schedule.word_counts)
+        return [
+            words[stop - count : stop].T.astype(np.uint32, "C")
+            for stop, count in zip(stops, schedule.word_counts, strict=True)
+        ]
     finally:
         words.fill(0)
-        states.fill(0)
+        products.fill(0)
 
 
 def _split_digits(words: NDArray[np.uint32], prime: int, symbols: Symbols) -> None:
-    """Fill `symbols` with the lowest base-`prime` digit of every word, then the next digit, and so on."""
-    dividends = words.copy()
-    quotients = np.empty_like(dividends)
+    """Fill `symbols` with the lowest base-`prime` digit of every word, then the next digit, and so on. Zero `words`."""
+    dividends, quotients = words, np.empty_like(words)
+    low_bits = dividends.astype(symbols.dtype)
     for start in range(0, symbols.shape[1], words.shape[1]):
         target = symbols[:, start : start + words.shape[1]]
         np.floor_divide(dividends, prime, out=quotients)
         # The remainder fits the narrow type, so wrapping arithmetic in that type is exact.
-        np.copyto(target, dividends[:, : target.shape[1]], casting="unsafe")
-        target -= np.multiply(quotients[:, : target.shape[1]], prime, dtype=target.dtype, casting="unsafe")
+        target[:] = low_bits[:, : target.shape[1]]
+        np.copyto(low_bits, quotients, casting="unsafe")
+        target -= low_bits[:, : target.shape[1]] * symbols.dtype.type(prime)
         dividends, quotients = quotients, dividends
-    dividends.fill(0)
-    quotients.fill(0)
+    for array in (dividends, quotients, low_bits):
+        array.fill(0)
