@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import math
 import os
 import signal
 from unittest.mock import Mock
@@ -20,6 +21,9 @@ from tests.support.waiting import wait_until_async
 @pytest.fixture
 def short_delays(monkeypatch):
     monkeypatch.setattr(health, "FAULT_DISPLAY_DELAY_S", 0.0)
+    monkeypatch.setattr(health, "SETTLING_TIME_S", 0.5)
+    # All replicas and the test share one process, which is always busy.
+    monkeypatch.setattr(health, "MAX_BUSY_SHARE", math.inf)
     monkeypatch.setattr(handover, "DELAYS_S", dict.fromkeys(Degradation, (0.5, 600.0)))
 
 

@@ -35,6 +35,9 @@ def build_health(write_s=0.004, max_write_s=None, client_count=40, **fields):
         (build_health(client_count=0), build_health(client_count=0), Degradation.NONE),
         (build_health(etcd_silence_s=3.0), build_health(etcd_silence_s=0.3), Degradation.ETCD),
         (build_health(etcd_silence_s=3.0), build_health(etcd_silence_s=2.5), Degradation.NONE),
+        (build_health(0.2, client_count=27, etcd_silence_s=3.0, is_busy=True), build_health(), Degradation.NONE),
+        (build_health(1.0, is_busy=True), build_health(), Degradation.DISK),
+        (build_health(client_count=27, is_gaining_clients=True), build_health(), Degradation.NONE),
         (build_health(1.0, is_link_slow=True), build_health(), Degradation.LINK),
     ],
 )

@@ -267,7 +267,8 @@ class RoundReplica(Replica[Entry, LogState]):
             await self._drain_term(self._get_leadership(), self.get_round_leadership())
 
     async def _drain_term(self, leadership: Leadership[Entry, LogState], term: RoundLeadership) -> None:
-        logger.warning("handing the leadership over to coordinator-%s", leadership.successor_id)
+        cause = self._faults.degradation.name.lower() if self._faults.degradation else "a request or a stop"
+        logger.warning("handing the leadership over to coordinator-%s (cause: %s)", leadership.successor_id, cause)
         term.is_handing_over = True
         await self._polled.wait_until(lambda: leadership.successor_id is None or not term.has_active_rounds)
         if leadership.successor_id is not None:

@@ -94,6 +94,8 @@ class Driver(ABC, Generic[EntryT, StateT]):
             client_count=self.client_count,
             # A stall of this process delays the question, not the answer.
             etcd_silence_s=max(self._etcd.silence_s - 2 * self._peers.stall_s, 0.0),
+            is_busy=self._faults.is_busy,
+            is_gaining_clients=self._faults.is_gaining_clients,
         )
 
     def _advance_machine(self) -> None:

@@ -19,6 +19,11 @@ SLOWDOWN_FACTOR = 3.0
 MIN_WRITE_DELAY_S = 0.05
 MIN_ETCD_SILENCE_S = 1.5
 MIN_CLIENT_SHARE = 0.8
+# A process that runs or waits for a core for this share of the time measures its own load, which a successor would
+# inherit. Only delays that are BUSY_DELAY_FACTOR times longer then count.
+MAX_BUSY_SHARE = 0.5
+BUSY_DELAY_FACTOR = 10
+SETTLING_TIME_S = 10.0
 WRITE_SAMPLE_COUNT = 7
 # The status names a fault once it has lasted this long.
 FAULT_DISPLAY_DELAY_S = 3.0
@@ -63,13 +68,14 @@ def find_fault(own: Health, others: Sequence[Health], min_client_count: int) -> 
         rates = own.transfer_bytes_per_s or 0, max(other.transfer_bytes_per_s or 0 for other in others)
         own_rate, best_rate = (f"{rate * 8 / 1e6:.3g} Mbit/s" for rate in rates)
         return Degradation.LINK, Fault("link", f"it transfers {own_rate}, and another coordinator {best_rate}")
-    if own.client_count + 1 < MIN_CLIENT_SHARE * max_client_count:
+    if own.client_count + 1 < MIN_CLIENT_SHARE * max_client_count and not (own.is_busy or own.is_gaining_clients):
         return Degradation.ROUTE, route
-    if own.etcd_silence_s > MIN_ETCD_SILENCE_S + SLOWDOWN_FACTOR * min(other.etcd_silence_s for other in others):
+    factor, best_silence_s = BUSY_DELAY_FACTOR if own.is_busy else 1, min(other.etcd_silence_s for other in others)
+    if own.etcd_silence_s > factor * MIN_ETCD_SILENCE_S + SLOWDOWN_FACTOR * best_silence_s:
         return Degradation.ETCD, Fault("etcd", "its etcd member has stopped, hangs or is cut off from the others")
     # The other's longest write counts, so that disks which slow down together never look different.
     best_s = min((other.max_write_latency_s for other in others if other.write_latency_s), default=None)
-    if best_s is not None and own.write_latency_s > MIN_WRITE_DELAY_S + SLOWDOWN_FACTOR * best_s:
+    if best_s is not None and own.write_latency_s > factor * MIN_WRITE_DELAY_S + SLOWDOWN_FACTOR * best_s:
         detail = f"a write takes {own.write_latency_s * 1000:.0f} ms, and at another coordinator {best_s * 1000:.0f} ms"
         return Degradation.DISK, Fault("disk", detail)
     return Degradation.NONE, None
@@ -82,6 +88,27 @@ class FaultTracker:
         self.degradation = Degradation.NONE
         self.fault: Fault | None = None
         self._degraded_s = 0.0
+        self._busy_share = 0.0
+        self._busy_sample: tuple[float, float] | None = None
+        self._max_client_count, self._gained_at = 0, -SETTLING_TIME_S
+
+    @property
+    def is_busy(self) -> bool:
+        return self._busy_share > MAX_BUSY_SHARE
+
+    @property
+    def is_gaining_clients(self) -> bool:
+        return get_monotonic_time() < self._gained_at + SETTLING_TIME_S
+
+    def observe_load(self, busy_time: float, client_count: int) -> None:
+        """`busy_time` is the total for which the process has run or waited for a core."""
+        now = get_monotonic_time()
+        if self._busy_sample is not None and (elapsed_s := now - self._busy_sample[0]) > 0:
+            share = (busy_time - self._busy_sample[1]) / elapsed_s
+            self._busy_share += (share - self._busy_share) * min(2 * elapsed_s / SETTLING_TIME_S, 1)
+        self._busy_sample = now, busy_time
+        if client_count > self._max_client_count:
+            self._max_client_count, self._gained_at = client_count, now
 
     def compare_replicas(self, own: Health, others: Sequence[Health], min_client_count: int, tick_s: float) -> None:
         """Ticks are counted instead of seconds, so that a pause of this process shows no fault."""

@@ -13,7 +13,7 @@ from collections.abc import Callable
 from padsum.clock import get_monotonic_time
 from padsum.errors import PadsumError
 from padsum.replication.environment import Environment
-from padsum.replication.health import SLOWDOWN_FACTOR
+from padsum.replication.health import MAX_BUSY_SHARE, SLOWDOWN_FACTOR
 from padsum.replication.messages import ExchangeFiller
 from padsum.replication.peers import TRANSFER_IDLE_TIMEOUT_S, PeerSet
 from padsum.tasks import Notifier
@@ -26,8 +26,6 @@ MIN_CALL_COUNT = 4
 MAX_CALL_COUNT = 16
 # Buffers hide when sent bytes pass the link, so those of this period may all be passing during a probe.
 SEND_HISTORY_S = 30
-# A probe during which the process has run, or waited for a core, for this share of the time measures no link.
-MAX_BUSY_SHARE = 0.5
 SLOW_PROBE_COUNT = 2
 SLOW_LINK_INTERVAL_S = 10.0
 # A wait for a commit is unusual if it is this much longer than nine in ten recent ones.

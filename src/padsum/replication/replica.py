@@ -190,6 +190,7 @@ class Replica(Driver[EntryT, StateT]):
         while True:
             await asyncio.sleep(tick_s)
             machine, previous_cause = self._machine, self.fault
+            self._faults.observe_load(self._environment.get_busy_time(), self.client_count)
             self._faults.compare_replicas(
                 self._measure_health(), self._peers.get_health(), self.min_client_count, tick_s
             )
