@@ -9,6 +9,8 @@ x-node: &node
   pull_policy: never
   init: true
   restart: unless-stopped
+  # A server first lets the open rounds end.
+  stop_grace_period: 90s
   read_only: true
   tmpfs: [/tmp]
   cap_drop: [ALL]
