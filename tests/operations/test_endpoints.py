@@ -59,9 +59,17 @@ def test_aggregators_are_added_and_removed(directory):
     assert read_roster(directory).aggregator_ids == {1, 2}
 
 
-@pytest.mark.parametrize("options", [[], ["--address", "coordinator-0.example.org:7400"], ["--name", "East"]])
-def test_unusable_aggregator_changes_nothing(directory, options):
-    run_padsum("member", "add", directory, "--aggregator", *options, "--offline", expected_exit_code=2)
+@pytest.mark.parametrize(
+    ("options", "expected_text"),
+    [
+        ([], "loopback address or none"),
+        (["--address", "coordinator-0.example.org:7400"], "used 2 times"),
+        (["--name", "East"], "apply to a hospital"),
+    ],
+)
+def test_unusable_aggregator_changes_nothing(directory, options, expected_text):
+    result = run_padsum("member", "add", directory, "--aggregator", *options, "--offline", expected_exit_code=2)
+    assert expected_text in result.stderr
     assert read_roster(directory).version == 1
     assert not (directory / "aggregator-1").exists()
 
@@ -98,3 +106,13 @@ def test_changed_address_invalidates_the_signature(directory):
     changed = replace(config.signed_roster, roster=replace(config.roster, endpoints=endpoints))
     with pytest.raises(ProtocolError, match="signature"):
         verify_roster(changed, config.authority_public_key)
+
+
+def test_aggregator_joins_with_its_own_key(directory, tmp_path_factory):
+    site = tmp_path_factory.mktemp("site")
+    run_padsum("certificate", "request", site)
+    options = ["--address", "east.example.org:443", "--request", site / "request.pem", "--offline"]
+    run_padsum("member", "add", directory, "--aggregator", *options)
+    assert not (directory / "aggregator-1/tls/private-key.pem").exists()
+    run_padsum("join", site, directory / "aggregator-1")
+    assert [item for item in check_bundle(site, is_offline=True) if item.severity == "failure"] == []

@@ -86,9 +86,10 @@ def test_received_settings_cannot_weaken_the_limits_unnoticed(site, received, ol
     assert finding.severity == "warning" and new in finding.detail
 
 
-def test_daemon_refuses_weaker_limits_and_a_wrong_data_path_as_configuration_errors(site, received):
+def test_daemon_names_a_wrong_data_path_and_refuses_weaker_limits(site, received):
     join_federation(site, received, data_directory=site / "mistyped")
-    assert "learning.data" in run_padsum("hospital", site, expected_exit_code=2).stderr
+    assert "learning.data" in run_padsum("hospital", site, expected_exit_code=1).stderr
+    write_dataset(site / "mistyped")
     edit_config(site, "enabled = true", "enabled = false")
     assert "privacy.enabled = false" in run_padsum("hospital", site, expected_exit_code=2).stderr
 

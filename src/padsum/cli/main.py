@@ -27,6 +27,7 @@ COMMANDS: tuple[tuple[str, str, str], ...] = (
     ("demo", "demo:run_demo", "Run"),
     ("up", "up:start_federation", "Run"),
     ("coordinator", "nodes:start_coordinator", "Run"),
+    ("aggregator", "nodes:start_aggregator", "Run"),
     ("hospital", "nodes:start_hospital", "Run"),
     ("key-server", "nodes:start_key_server", "Run"),
     # Operate

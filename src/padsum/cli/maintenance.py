@@ -118,6 +118,7 @@ def move_coordinator(
     else:
         publish_members(directory)
     print("Hospitals and aggregators take the address from the roster, without a restart.")
+    print(f"Only one that reaches no server any more needs a copy of {directory}/authority/roster.json in its bundle.")
     print(f"1. Give the other coordinators their node.toml, and the operators their bundles, from {directory}.")
     print("2. Restart the other coordinators, one at a time.")
     print(

@@ -53,7 +53,8 @@ def add_member(
     authority, overrides = open_authority(directory, is_offline=offline), parse_overrides(assignments or ())
     spec: AggregatorSpec | HospitalSpec
     if is_aggregator:
-        spec = convert_table({"address": address, "request": request_path} | overrides, AggregatorSpec, "member add")
+        table = build_table({"address": address, "request": request_path})
+        spec = convert_table(table | overrides, AggregatorSpec, "member add")
         config = add_aggregator(authority, spec)
     else:
         # `convert_table` makes only strings absolute. A relative path in node.toml would start at the bundle.

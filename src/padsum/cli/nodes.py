@@ -1,4 +1,4 @@
-"""The commands that run one daemon: `padsum coordinator`, `hospital` and `key-server`."""
+"""The commands that run one daemon: `padsum coordinator`, `aggregator`, `hospital` and `key-server`."""
 
 from enum import StrEnum
 from typing import Annotated
@@ -53,6 +53,19 @@ def start_coordinator(
     except RestartRequestedError:
         # `padsum restart` loads the installed program and configuration anew, with or without a supervisor.
         os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
+
+
+def start_aggregator(bundle_directory: BundleArgument, log_level: LogLevelOption = LogLevel.INFO) -> None:
+    """Run one aggregator node, which adds masked uploads and keeps nothing on disk."""
+    with accelerate_imports():
+        from padsum.config.nodes import load_aggregator_config
+        from padsum.launcher.aggregator import run_aggregator_node
+        from padsum.launcher.daemon import run_node
+        from padsum.operations.transaction import complete_transaction
+
+    complete_transaction(bundle_directory)
+    config = load_aggregator_config(bundle_directory)
+    run_node(config, lambda: run_aggregator_node(config), log_level)
 
 
 def start_hospital(bundle_directory: BundleArgument, log_level: LogLevelOption = LogLevel.INFO) -> None:

@@ -52,7 +52,12 @@ class Coordinator:
         self.replica = RoundReplica(config, observer, environment)
         self._models = ModelStore(self.replica, environment.load_model)
         self.operators = OperatorService(
-            config, self.replica, self._models, lambda: self.hospitals.term, write_file=environment.disk.write_durably
+            config,
+            self.replica,
+            self._models,
+            lambda: self.hospitals.term,
+            lambda: self.hospitals.list_aggregators(),
+            environment.disk.write_durably,
         )
         self.hospitals: HospitalConnections = HospitalConnections(
             config.coordinator_id,
@@ -109,7 +114,9 @@ class Coordinator:
             case "hospital":
                 await self.hospitals.service.serve_hospital(connection)
             case "aggregator" if peer.node_id in self._get_roster().roster.aggregator_ids:
-                await self.hospitals.serve_aggregator(connection)
+                # `padsum doctor` connects with the same certificate, and must not replace the daemon's link.
+                if is_link_opening(await connection.peek()):
+                    await self.hospitals.serve_aggregator(connection)
             case "coordinator":
                 is_member = any(item.coordinator_id == peer.node_id for item in self._config.peers)
                 if is_member and str(peer) != self._config.name and is_link_opening(await connection.peek()):

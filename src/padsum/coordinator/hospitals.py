@@ -22,7 +22,8 @@ from padsum.protocol.messages import RosterOffer, Witness
 from padsum.protocol.roster import SignedRoster
 from padsum.protocol.round_messages import truncate_text
 from padsum.transport.connection import Connection, ConnectionClosedError
-from padsum.transport.sessions import record_peer_expiry_time
+from padsum.transport.framing import PROTOCOL_VERSION
+from padsum.transport.sessions import record_relayed_peer
 from padsum.transport.tls import Address
 
 LINK_STATE_INTERVAL_S = LINK_TIMEOUT_S / 4
@@ -124,8 +125,10 @@ class HospitalConnections:
                 if hospital_ids is not None:
                     aggregator.hospital_ids = hospital_ids & self._get_roster().roster.hospital_ids
             case _ if self.term is not None:
-                if isinstance(notice, messages.SessionRequested) and notice.certificate_expires_at is not None:
-                    record_peer_expiry_time(f"hospital-{notice.hospital_id}", notice.certificate_expires_at)
+                if isinstance(notice, messages.SessionRequested):
+                    record_relayed_peer(
+                        f"hospital-{notice.hospital_id}", PROTOCOL_VERSION, notice.certificate_expires_at
+                    )
                 self.term.handle_notice(aggregator, notice)
 
     async def _run_ticks(self) -> None:

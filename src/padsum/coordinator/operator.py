@@ -18,6 +18,7 @@ from padsum.coordinator.retention import plan_prune, prune_aggregates
 from padsum.coordinator.rosters import LatestRoster
 from padsum.coordinator.status import FederationStatus
 from padsum.coordinator.term import LeaderTerm
+from padsum.datapath.status import AggregatorStatus
 from padsum.errors import PadsumError
 from padsum.learning.model import GlobalModel, load_model
 from padsum.masking.layout import choose_round_field
@@ -67,6 +68,7 @@ class OperatorService:
         replica: RoundReplica,
         models: ModelStore,
         get_term: Callable[[], LeaderTerm | None],
+        list_aggregators: Callable[[], list[AggregatorStatus]] = list,
         write_file: FileWriter = write_durably,
     ) -> None:
         self._config = config
@@ -74,7 +76,7 @@ class OperatorService:
         self.archive = Archive(replica, config.data_directory, models.load_model, write_file)
         self._remaining_archive = Archive(replica.remaining_log, config.data_directory, models.load_model)
         self._get_term = get_term
-        self.status_builder = StatusBuilder(config, replica)
+        self.status_builder = StatusBuilder(config, replica, list_aggregators)
         self.rosters = LatestRoster(config, write_file)
 
     async def run(self) -> None:

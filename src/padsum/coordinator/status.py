@@ -5,6 +5,7 @@ from typing import Literal, get_args
 
 import msgspec
 
+from padsum.datapath.status import AggregatorStatus
 from padsum.learning.progress import JobProgress
 from padsum.masking.policy import Policy
 from padsum.protocol.messages import Abstention
@@ -106,6 +107,8 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
     active_rounds: tuple[ActiveRound, ...] = ()
     # log2 of the prime of the last round that this leader has run.
     field_bits: float | None = None
+    # The coordinators' own aggregators, and then the aggregator nodes.
+    aggregators: tuple[AggregatorStatus, ...] = ()
     hospitals: tuple[HospitalStatus, ...] = ()
     link_problems: tuple[LinkProblem, ...] = ()
     links: tuple[LinkStatus, ...] = ()

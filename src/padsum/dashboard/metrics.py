@@ -96,6 +96,8 @@ def _collect_leader_metrics(status: FederationStatus) -> Iterator[Metric]:
         "node",
         {name: expires_at.timestamp() for name, expires_at in status.member_expiry_times.items()},
     )
+    sessions = {item.name: item.session_count for item in status.aggregators if item.is_connected}
+    yield _create_labelled_gauge("routed_hospitals", "Hospitals that each aggregator serves.", "aggregator", sessions)
     yield _create_gauge("links_quarantined", "Links that are corrupt or deliver no key.", len(status.link_problems))
     yield _create_labelled_gauge(
         "hospital_remaining_epsilon",

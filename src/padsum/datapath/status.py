@@ -12,3 +12,8 @@ class AggregatorStatus(Struct, frozen=True):
     session_count: int = 0
     round_trip_s: float | None = None
     problem: str = ""
+
+    @property
+    def is_node(self) -> bool:
+        """Whether it is a node of its own, and not part of a coordinator."""
+        return self.name.startswith("aggregator-")

@@ -39,7 +39,7 @@ class Session(ssl.SSLObject):
             if self.peer_key_digest in _revoked_keys:
                 raise ssl.SSLError(ssl.SSL_ERROR_SSL, f"the key of {peer_name} is revoked")
             _open_sessions.add(self)
-        record_peer_expiry_time(peer_name, certificate.not_valid_after_utc)
+        _expiry_times[peer_name] = certificate.not_valid_after_utc
 
 
 def revoke_keys(key_digests: Iterable[bytes]) -> None:
@@ -50,8 +50,11 @@ def revoke_keys(key_digests: Iterable[bytes]) -> None:
             session.incoming.write_eof()
 
 
-def record_peer_expiry_time(peer_name: str, expires_at: datetime) -> None:
-    _expiry_times[peer_name] = expires_at
+def record_relayed_peer(peer_name: str, protocol_version: int, expires_at: datetime | None) -> None:
+    """Record a peer of an aggregator. Its handshake there may be older than a renewal that this process has seen."""
+    record_peer_protocol_version(peer_name, protocol_version)
+    if expires_at is not None:
+        _expiry_times[peer_name] = max(expires_at, _expiry_times.get(peer_name, expires_at))
 
 
 def get_peer_expiry_times() -> dict[str, datetime]:

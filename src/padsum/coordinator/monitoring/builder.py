@@ -1,6 +1,7 @@
 """Collects a FederationStatus from the replica and the leader."""
 
 import time
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -13,6 +14,7 @@ from padsum.coordinator.monitoring.verdict import LeaderFindings, add_verdict
 from padsum.coordinator.replica import RoundReplica
 from padsum.coordinator.status import ActiveRound, FederationStatus, LinkProblem, Verdict
 from padsum.coordinator.term import LeaderTerm
+from padsum.datapath.status import AggregatorStatus
 from padsum.learning.job import PrivacySettings
 from padsum.learning.model import GlobalModel
 from padsum.learning.privacy.accounting import compute_spent_epsilon
@@ -27,11 +29,17 @@ STALL_CYCLE_COUNT = 3
 
 
 class StatusBuilder:
-    def __init__(self, config: CoordinatorConfig, replica: RoundReplica) -> None:
+    def __init__(
+        self,
+        config: CoordinatorConfig,
+        replica: RoundReplica,
+        list_aggregators: Callable[[], list[AggregatorStatus]] = list,
+    ) -> None:
         # The links behind the last status, or None if that was a follower's.
         self.links: LinkAnalysis | None = None
         self.recent_rounds = RecentRounds(replica)
         self._config = config
+        self._list_aggregators = list_aggregators
         self._replica = replica
 
     def build_status(self, term: LeaderTerm | None, include_links: bool) -> FederationStatus:
@@ -41,6 +49,7 @@ class StatusBuilder:
             self.links = None
             return add_verdict(status, LeaderFindings())
         status = _add_leader_fields(status, term.leader, include_links, now)
+        status = replace(status, aggregators=tuple(self._list_aggregators()))
         if not status.replication.waiting_for:
             cause, reason = _describe_wait(status, term.leader)
             status = replace(status, waiting_cause=cause, waiting_for=reason)

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from padsum.coordinator.status import FederationStatus
+from padsum.datapath.status import AggregatorStatus
 from padsum.formatting import format_bytes, replace_control_characters
 
 MAX_PROBLEM_LINE_COUNT = 20
@@ -42,12 +43,26 @@ def _iterate_rows(status: FederationStatus) -> Iterator[tuple[str, str]]:
         "Replicas",
         ", ".join(f"coordinator-{item.coordinator_id} {item.state}" for item in status.replication.replicas),
     )
+    for index, aggregator in enumerate(item for item in status.aggregators if _is_shown(item, status)):
+        yield "" if index else "Aggregators", f"{aggregator.name} {_describe_aggregator(aggregator)}"
     if status.hospitals:
         yield "Hospitals", format_state_counts(Counter(hospital.state for hospital in status.hospitals))
     budgets = [(item.remaining_epsilon, item.name) for item in status.hospitals if item.remaining_epsilon is not None]
     if budgets:
         (lowest, name), (highest, _) = min(budgets), max(budgets)
         yield "", f"remaining lifetime budgets: from epsilon {lowest:g} ({name}) to {highest:g}"
+
+
+def _is_shown(aggregator: AggregatorStatus, status: FederationStatus) -> bool:
+    """A coordinator's own aggregator is shown only while it serves some of the hospitals, and not all or none."""
+    return aggregator.is_node or 0 < aggregator.session_count < sum(item.session_count for item in status.aggregators)
+
+
+def _describe_aggregator(aggregator: AggregatorStatus) -> str:
+    if not aggregator.is_connected:
+        return "unreachable"
+    round_trip = "" if aggregator.round_trip_s is None else f", {1000 * aggregator.round_trip_s:.0f} ms from the leader"
+    return f"{'draining' if aggregator.is_draining else 'serves'} {aggregator.session_count} hospitals{round_trip}"
 
 
 def _iterate_health_rows(status: FederationStatus) -> Iterator[tuple[str, str]]:

@@ -63,6 +63,7 @@ def add_verdict(status: FederationStatus, findings: LeaderFindings) -> Federatio
     """Return `status` with its `health`, and without a countdown to a round that cannot open."""
     problems = [
         *_find_coordinator_problems(status),
+        *_find_aggregator_problems(status),
         *_find_key_problems(status, findings),
         *_find_missing_participants(status),
         *_find_hospital_problems(status.hospitals),
@@ -117,6 +118,16 @@ def _find_coordinator_problems(status: FederationStatus) -> Iterator[Problem]:
         name = f"coordinator-{coordinator_id}"
         detail = "Stop the copy permanently: two disks under one name can lose saved rounds."
         yield Problem("warning", "coordinator_duplicate", f"a second copy of {name} is running", detail, name)
+
+
+def _find_aggregator_problems(status: FederationStatus) -> Iterator[Problem]:
+    """None is critical, because hospitals then use another. An unreachable coordinator is reported as such."""
+    for item in status.aggregators:
+        if item.is_node and not item.is_connected:
+            detail = "Check that `padsum aggregator` of this release runs there, then run `padsum doctor`."
+            yield Problem("warning", "aggregator", f"{item.name} is unreachable", detail, item.name)
+        elif item.problem:
+            yield Problem("warning", "aggregator", f"hospitals avoid {item.name}: {item.problem}", subject=item.name)
 
 
 def _find_expiring_certificates(status: FederationStatus) -> Iterator[Problem]:

@@ -50,6 +50,17 @@ export function renderHealth(snapshot, staleAgeS) {
   ]);
   renderInto("problems", ...(items.length ? items : [["None"]]).map((children) => createElement("li", {}, ...children)));
   renderReplicas(snapshot, staleAgeS !== null);
+  renderAggregators(status.aggregators, staleAgeS !== null);
+}
+
+function renderAggregators(aggregators, isStale) {
+  const nodes = aggregators.filter(({ name }) => name.startsWith("aggregator-"));
+  if (!nodes.length) return renderInto("aggregators");
+  renderTable("aggregators", ["Aggregator", "State", "Hospitals"], nodes.map(({ name, is_connected, is_draining, problem, session_count }) => {
+    const state = !is_connected ? "unreachable" : is_draining ? "draining" : problem && "avoided";
+    const badge = isStale ? createBadge("unknown") : createBadge(state || "serving", state ? "warning" : "");
+    return [name, badge, is_connected ? session_count : UNKNOWN];
+  }));
 }
 
 function renderReplicas({ status, coordinator_id, dashboards }, isStale) {
