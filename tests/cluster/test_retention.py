@@ -69,6 +69,7 @@ def test_backup_export_and_prune_work_with_two_full_disks(cluster, tmp_path):
 
         prune = executor.submit(run_padsum, "prune", cluster.directory, "--before-round", 10**6, "--yes")
         wait_until(lambda: all(count_blobs(cluster, key) < blob_count - 90 for key in range(2)), "space is freed")
+        assert not prune.done()
         for process in processes:
             process.rlimit(resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
         assert "keep the aggregates from round" in prune.result().stdout

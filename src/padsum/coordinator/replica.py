@@ -258,7 +258,7 @@ class RoundReplica(Replica[Entry, LogState]):
     def release_blobs_if_full(self, checkpoint_index: int) -> None:
         """Replicas with space keep their copies, and return them if the prune is never committed."""
         if not self._store.has_space:
-            self._store.set_leader_pruned_index(checkpoint_index)
+            self._store.release_blobs(checkpoint_index)
 
     async def _drain_rounds(self) -> None:
         """A handover waits for the active rounds, because a change of leader costs an open round its key."""

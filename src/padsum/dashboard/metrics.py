@@ -9,6 +9,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from padsum.coordinator.status import FederationStatus, HealthLevel
+from padsum.replication.messages import FaultCause
 
 
 class _StatusCollector(Collector):
@@ -51,7 +52,7 @@ def _collect_replica_metrics(status: FederationStatus) -> Iterator[Metric]:
     yield _create_gauge("is_leader", "1 while this coordinator runs the rounds.", status.is_leader)
     yield _create_labelled_gauge("replica_state", "1 for this replica's state.", "state", {own.state: 1})
     yield _create_gauge("disk_free_bytes", "Free space under the data directory.", own.free_bytes)
-    faults: dict[str, float] = {} if own.fault is None else {own.fault.cause: 1}
+    faults = {cause: own.fault is not None and own.fault.cause == cause for cause in get_args(FaultCause)}
     yield _create_labelled_gauge("replica_fault", "1 for what makes this replica worse than another.", "cause", faults)
     yield _create_gauge("disk_write_seconds", "Median duration of recent durable writes.", own.health.write_latency_s)
     yield _create_gauge("reached_hospitals", "Hospitals that reach this coordinator.", own.health.client_count)

@@ -18,6 +18,7 @@ from padsum.operations.client import (
     LEADER_TIMEOUT_S,
     REQUEST_TIMEOUT_S,
     CoordinatorsUnavailableError,
+    NoLeaderError,
     OperatorClient,
     ReplicaStatuses,
     describe_problem,
@@ -26,7 +27,7 @@ from padsum.operations.client import (
 from padsum.replication.errors import ReplicationError
 from padsum.replication.machine.recovery import get_majority
 from padsum.replication.machine.replica import FORCE_DURATION_S
-from padsum.transport.rpc import RpcUnavailableError
+from padsum.transport.rpc import RemoteError, RpcUnavailableError
 
 REJOIN_TIMEOUT_S = 120.0
 POLL_INTERVAL_S = 0.2
@@ -37,11 +38,12 @@ async def prune_aggregates(client: OperatorClient, before_round_id: int) -> int:
     statuses = await client.get_replica_statuses()
     if describe_problem(statuses) and any(status.own_replica.state == "disk full" for status in statuses.values()):
         await client.call_all(FreeDiskSpace(before_round_id), type(None), timeout_s=REQUEST_TIMEOUT_S)
-        await _wait_until(
-            client,
-            lambda statuses: None if find_leader_status(statuses) else describe_problem(statuses),
-            REJOIN_TIMEOUT_S,
-        )
+        # The deletion runs in the background, and nothing can be committed until it has freed enough.
+        deadline = get_monotonic_time() + REJOIN_TIMEOUT_S
+        while get_monotonic_time() < deadline:
+            with contextlib.suppress(RemoteError, NoLeaderError):
+                return await client.call_leader(PruneAggregates(before_round_id), int)
+            await asyncio.sleep(POLL_INTERVAL_S)
     return await client.call_leader(PruneAggregates(before_round_id), int)
 
 

@@ -12,6 +12,7 @@ MAX_FETCHED_RECORD_COUNT = 512
 BATCH_BLOB_BYTES = 16 * 2**20
 
 Index = Annotated[int, Meta(ge=1, le=10**12 - 1)]
+FaultCause = Literal["disk", "link", "route", "etcd"]
 RecoveryBasis = Literal["quorum", "forced"]
 # The random ID of a process, and the number of promises that it has withdrawn.
 Incarnation = tuple[str, int]
@@ -148,7 +149,7 @@ class Health(Struct, frozen=True, kw_only=True):
 class Fault(Struct, frozen=True):
     """Why a replica is clearly worse than another."""
 
-    cause: Literal["disk", "link", "route", "etcd"]
+    cause: FaultCause
     detail: str
 
 

@@ -62,7 +62,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
         self.changed = Notifier()
         self.snapshots = [Snapshot(log_format.initial_state)]
         self.progress = Progress(FORMAT_VERSION)
-        self._leader_pruned_index = 0
+        self._leader_pruned_index = self._released_index = 0
         self._write_error: str | None = None
         self._write_deadlines: list[float] = []
         self.free_bytes = RESERVED_BYTES
@@ -105,7 +105,12 @@ class ReplicaStore(Generic[EntryT, StateT]):
     @property
     def pruned_index(self) -> int:
         """The blobs of the entries before this index are released."""
-        return max(self.state.pruned_index, min(self._leader_pruned_index, self.state.index + 1))
+        return max(self.state.pruned_index, self._released_index, min(self._leader_pruned_index, self.state.index + 1))
+
+    def release_blobs(self, index: int) -> None:
+        """Prune before the committed entry `index` ahead of the log, which cannot grow while most disks are full."""
+        self._released_index = max(self._released_index, index)
+        self.changed.notify()
 
     def set_leader_pruned_index(self, index: int) -> None:
         """A replica with a full disk cannot catch up to the entry of a prune before it has deleted blobs."""
@@ -236,7 +241,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
         if index < self.state.index:
             logger.error("a recovery has dropped the committed entries %d..%d", index + 1, self.state.index)
             records = {record.entry.index: record for record in await self.read_records(index, 1)}
-            self.snapshots, self._records = [await self._read_snapshot(index)], records
+            self.snapshots, self._records, self._released_index = [await self._read_snapshot(index)], records, 0
         del self.snapshots[index + 1 - self.state.index :]
 
     async def write_blob(self, entry: EntryT, digest: bytes, data: bytes) -> None:
