@@ -98,6 +98,7 @@ async def relay(monkeypatch):
         (device_module, "FIRST_RETRY_DELAY_S"),
         (key_relay, "FORWARD_INTERVAL_S"),
         (seen_ids, "WRITE_INTERVAL_S"),
+        (seen_ids, "MAX_WRITE_INTERVAL_S"),
         (refill_timer, "DRAW_INTERVAL_S"),
         (standard, "DRAW_INTERVAL_S"),
     ):

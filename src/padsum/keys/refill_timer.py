@@ -25,6 +25,10 @@ class RefillTimer:
         self._stock_bytes = self._awaited_pad_bytes = 0
         self._is_growing = False
 
+    @property
+    def has_small_store(self) -> bool:
+        return self._interval_s < DRAW_INTERVAL_S
+
     def restart_ramp(self, now: float) -> None:
         """Call this when the buffer is lost, and for as long as no round needs it."""
         self._filling_since = now

@@ -17,14 +17,17 @@ from numpy.typing import NDArray
 from padsum.errors import PadsumError
 from padsum.keys.wire import split_key_ids
 from padsum.storage import append_durably, create_directory, remove_temporary_files, write_durably
+from padsum.tasks import wait_for_event
 
 # Version 2 appends fingerprints in the order of their arrival. Version 1 kept them sorted, and is only read.
 FILE_HEADER = b"padsum seen key IDs, version 2\n"
 VERSION_1_HEADER = b"padsum seen key IDs, version 1\n"
 SEGMENT_ID_COUNT = 32_768
 MAX_SEGMENT_COUNT = 128
-# The IDs that arrive within this time, from all links, share one write.
+# The IDs that arrive within this time, from all links, share one write. The longer time applies while none is urgent,
+# because frequent fsyncs delay those of the rounds.
 WRITE_INTERVAL_S = 0.1
+MAX_WRITE_INTERVAL_S = 0.6
 
 
 class SeenKeyIdsFullError(PadsumError):
@@ -58,13 +61,16 @@ class SeenKeyIds:
         self._max_segment_count = max_segment_count
         self._queue: list[tuple[int, bytes, asyncio.Future[bool]]] = []
         self._write_task: asyncio.Task[None] | None = None
+        self._has_urgent_ids = asyncio.Event()
         remove_temporary_files(directory)
         self._segments = [_read_segment(path) for path in sorted(directory.glob("*.ids"))]
 
-    async def admit_keys(self, peer_id: int, key_ids: bytes) -> bool:
+    async def admit_keys(self, peer_id: int, key_ids: bytes, is_urgent: bool = True) -> bool:
         """Record the IDs durably, and return whether all were new. Raise OSError if the disk fails."""
         future: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
         self._queue.append((peer_id, key_ids, future))
+        if is_urgent:
+            self._has_urgent_ids.set()
         if self._write_task is None or self._write_task.done():
             self._write_task = asyncio.create_task(self._write_queue())
         return await future
@@ -72,6 +78,7 @@ class SeenKeyIds:
     async def _write_queue(self) -> None:
         while self._queue:
             batch, self._queue = self._queue, []
+            self._has_urgent_ids.clear()
             try:
                 results = await asyncio.to_thread(self._admit_batch, [item[:2] for item in batch])
             except Exception as error:
@@ -83,6 +90,7 @@ class SeenKeyIds:
                     if not future.cancelled():
                         future.set_result(are_new)
             await asyncio.sleep(WRITE_INTERVAL_S)
+            await wait_for_event(self._has_urgent_ids, MAX_WRITE_INTERVAL_S - WRITE_INTERVAL_S)
 
     def _admit_batch(self, batch: Sequence[tuple[int, bytes]]) -> list[bool]:
         per_peer = [_compute_fingerprints(peer_id, key_ids) for peer_id, key_ids in batch]
