@@ -29,6 +29,9 @@ newest reachable log, with a warning. A log does not record the commit of its ow
 the last entry is its test round. So a replica that has not caught up reads to its head, as a recovery would. A backup
 takes only entries that are known to be committed, because a later backup must be able to extend it.
 
+Whether a leader is elected before the hospitals contradict the log depends on the order of the starts. If it was, it answered
+from the old log without any warning; the test found that on its third run. Such a leader now counts as none.
+
 ## Two full disks
 
 A prune is a log entry, and with two full disks no entry can be committed. The 96 MB that a replica reserves do not help if

@@ -22,6 +22,8 @@ time: the preview of the next round saw the links just emptied. And a real short
 Now a shortage is listed from when it delays a round until a round opens on time, and ahead of time only if no round is
 possible at all. The same run stayed healthy. A fixed hold time would have had to depend on the cadence.
 
+Rounds now treat a hospital as silent after about 0.3 s. The status waits 3 s, or every stall of a busy machine would flip it again.
+
 ## Expired key
 
 | Where the total lives | Result |

@@ -3,9 +3,10 @@ from unittest import mock
 import pytest
 
 from padsum.coordinator import operator
+from padsum.coordinator.maintenance_requests import GetLogPosition
 from padsum.coordinator.requests import GetModel, GetStatus
 from padsum.protocol.log import LogState
-from padsum.replication.errors import LeadershipLostError
+from padsum.replication.errors import LeadershipLostError, StorageUnavailableError
 from padsum.transport.rpc import NotLeaderError
 
 
@@ -20,3 +21,12 @@ async def test_deposed_leader_answers_as_a_follower(tmp_path, monkeypatch):
     assert not {term, term.leader} & set(build_status.call_args.args)
     with pytest.raises(NotLeaderError):
         await service.handle_request(GetModel())
+
+
+@pytest.mark.parametrize("request_", [GetModel(), GetLogPosition()])
+async def test_leader_does_not_answer_from_a_log_that_a_hospital_contradicts(tmp_path, request_):
+    leadership = mock.Mock(require_no_conflict=mock.AsyncMock(side_effect=StorageUnavailableError("a hospital holds")))
+    replica, term = mock.Mock(get_round_leadership=lambda: leadership), mock.AsyncMock()
+    service = operator.OperatorService(mock.MagicMock(data_directory=tmp_path), replica, mock.Mock(), lambda: term)
+    with pytest.raises(NotLeaderError, match="a hospital holds"):
+        await service.handle_request(request_)

@@ -146,6 +146,8 @@ class OperatorService:
             case requests.OfferRoster(signed_roster):
                 self.rosters.offer_roster(signed_roster)
                 return None
+            case maintenance_requests.GetLogPosition():
+                await self._confirm_term()
             case maintenance_requests.RestartCoordinator():
                 await check_restart(self._config)
             case maintenance_requests.FreeDiskSpace(before_round_id):
@@ -162,11 +164,12 @@ class OperatorService:
             raise NotLeaderError(str(error)) from None
 
     async def _confirm_term(self) -> LeaderTerm:
-        """A deposed leader must not answer from its outdated log."""
+        """Neither a deposed leader nor one whose log a hospital contradicts may answer as if that log were current."""
         if (term := self._get_term()) is not None:
             try:
                 with contextlib.suppress(LeadershipLostError):
                     await term.confirm()
+                    await self._replica.get_round_leadership().require_no_conflict()
                     return term
             except StorageUnavailableError as error:
                 raise NotLeaderError(str(error)) from None

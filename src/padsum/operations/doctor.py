@@ -201,6 +201,9 @@ def _check_data(config: HospitalConfig) -> Outcome:
 
 async def _check_coordinators(config: DialingConfig) -> Outcome:
     results = await probe_coordinators(config)
+    if isinstance(config, HospitalConfig):
+        # Every server relays to the leader.
+        return _summarize_probes(results, None in results or None in await probe_aggregators(config))
     # One coordinator has to be the first to start.
     return _summarize_probes(results, isinstance(config, CoordinatorConfig) or results.count(None) > len(results) / 2)
 

@@ -6,8 +6,8 @@ from tests.protocol.leader.test_machine import create_hello, create_leader
 def test_state_is_the_sites_decision_and_leaving_outlasts_the_session():
     leader, decisions = create_leader(), ["awaiting approval", "refused", "paused", "left", None]
 
-    def list_states():
-        return [hospital.state for hospital in describe_hospitals(leader, 1e-5, 0.0)[:6]]
+    def list_states(now=0.0):
+        return [hospital.state for hospital in describe_hospitals(leader, 1e-5, now)[:6]]
 
     for hospital_id, decision in enumerate(decisions):
         leader.handle_hello(hospital_id, create_hello(is_confirmed=True), 0.0)
@@ -18,4 +18,6 @@ def test_state_is_the_sites_decision_and_leaving_outlasts_the_session():
     leader.handle_disconnect(2, 0.0)
     leader.handle_disconnect(3, 0.0)
     leader.handle_traffic({4: 60.0}, set(), 60.0)
-    assert list_states()[2:5] == ["disconnected", "left", "silent"]
+    assert list_states(60.0)[2:5] == ["disconnected", "left", "silent"]
+    leader.timing.silent_since[4] = 59.5
+    assert list_states(60.0)[4] != "silent"

@@ -17,6 +17,8 @@ from padsum.transport.sessions import get_peer_protocol_versions
 
 MIN_TABLE_EPSILON = 0.005
 EPSILON_TABLE_LENGTH = 128
+# Rounds stop waiting much sooner. A stall of a busy machine must not change the verdict.
+MIN_REPORTED_SILENCE_S = 3.0
 _RELEASES = {1: "padsum 0.1.0", 2: "padsum 0.2.0"}
 
 
@@ -52,7 +54,7 @@ def _describe_hospital(member: Member, leader: Leader, is_live: bool, delta: flo
         state = "disconnected"
     elif penalty is not None and now < penalty.ends_at:
         state = "left out"
-    elif member.member_id in leader.timing.silent_ids:
+    elif now - leader.timing.silent_since.get(member.member_id, now) >= MIN_REPORTED_SILENCE_S:
         state = "silent"
     elif abstention is not None:
         state = abstention
