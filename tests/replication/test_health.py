@@ -38,7 +38,7 @@ def build_health(write_s=0.004, max_write_s=None, client_count=40, **fields):
         (build_health(0.2, client_count=27, etcd_silence_s=3.0, is_busy=True), build_health(), Degradation.NONE),
         (build_health(1.0, is_busy=True), build_health(), Degradation.DISK),
         (build_health(client_count=27, is_gaining_clients=True), build_health(), Degradation.NONE),
-        (build_health(1.0, is_link_slow=True), build_health(), Degradation.LINK),
+        (build_health(1.0, client_count=7, is_link_slow=True), build_health(), Degradation.LINK),
     ],
 )
 def test_replica_is_degraded_only_beside_a_clearly_better_one(own, other, expected):
@@ -60,13 +60,14 @@ def test_stalled_disk_gets_no_advice_to_prune():
 def test_unusual_wait_starts_a_probe_and_a_cluster_that_is_always_slow_is_seldom_probed():
     trigger = ProbeTrigger()
 
-    def count_probes(wait_s, commit_indexes):
+    def count_probes(wait_s, commit_indexes, has_work=True):
         ticks = range(round(wait_s / 0.1))
-        return sum(trigger.handle_tick(0.1, index, True, False) for index in commit_indexes for _ in ticks)
+        return sum(trigger.handle_tick(0.1, index, has_work, False) for index in commit_indexes for _ in ticks)
 
     assert count_probes(0.4, range(100)) == 0
     assert count_probes(0.8, [100]) == 1
-    assert count_probes(5.0, range(101, 200)) <= MAX_TOKEN_COUNT + 25 / TOKEN_INTERVAL_S
+    assert count_probes(0.8, [101], has_work=False) == 1
+    assert count_probes(5.0, range(102, 200)) <= MAX_TOKEN_COUNT + 25 / TOKEN_INTERVAL_S
 
 
 async def probe_links(monkeypatch, rates, get_busy_time=lambda: 0.0):

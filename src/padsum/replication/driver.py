@@ -57,11 +57,11 @@ class Driver(ABC, Generic[EntryT, StateT]):
         )
         self._peers = PeerSet(config, environment, self._store.recent_blob_sizes, self._advance_machine)
         self._etcd = environment.create_etcd(config)
+        self._link_probe = LinkProbe(self._peers, environment, environment.get_traffic_bytes)
         self._membership = EtcdMembership(
-            config, environment, self._etcd, self._peers, self._machine, self._advance_machine
+            config, environment, self._etcd, self._peers, self._machine, self._link_probe, self._advance_machine
         )
         self._transactions = TransactionRouter(self._etcd, self._peers, self._machine)
-        self._link_probe = LinkProbe(self._peers, environment, environment.get_traffic_bytes)
         self._leadership: Leadership[EntryT, StateT] | None = None
         # An unexpected error, which ends the process.
         self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()

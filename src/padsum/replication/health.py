@@ -24,7 +24,7 @@ MIN_CLIENT_SHARE = 0.8
 MAX_BUSY_SHARE = 0.5
 BUSY_DELAY_FACTOR = 10
 SETTLING_TIME_S = 10.0
-WRITE_SAMPLE_COUNT = 7
+WRITE_SAMPLE_COUNT = 5
 # The status names a fault once it has lasted this long.
 FAULT_DISPLAY_DELAY_S = 3.0
 
@@ -62,12 +62,13 @@ def find_fault(own: Health, others: Sequence[Health], min_client_count: int) -> 
         return Degradation.NONE, None
     max_client_count = max(other.client_count for other in others)
     route = Fault("route", f"it reaches {own.client_count} hospitals, and another coordinator {max_client_count}")
-    if own.client_count < min_client_count <= max_client_count:
-        return Degradation.NO_ROUTE, route
+    # A slow link also drops clients.
     if own.is_link_slow:
         rates = own.transfer_bytes_per_s or 0, max(other.transfer_bytes_per_s or 0 for other in others)
         own_rate, best_rate = (f"{rate * 8 / 1e6:.3g} Mbit/s" for rate in rates)
         return Degradation.LINK, Fault("link", f"it transfers {own_rate}, and another coordinator {best_rate}")
+    if own.client_count < min_client_count <= max_client_count:
+        return Degradation.NO_ROUTE, route
     if own.client_count + 1 < MIN_CLIENT_SHARE * max_client_count and not (own.is_busy or own.is_gaining_clients):
         return Degradation.ROUTE, route
     factor, best_silence_s = BUSY_DELAY_FACTOR if own.is_busy else 1, min(other.etcd_silence_s for other in others)

@@ -41,32 +41,52 @@ TOKEN_INTERVAL_S = 20.0
 logger = logging.getLogger(__name__)
 
 
+class CommitWaits:
+    """The recent waits for a commit, and the current one."""
+
+    def __init__(self) -> None:
+        self.current_s = self.probed_s = 0.0
+        self._recent_s: deque[float] = deque([0.0], maxlen=WAIT_SAMPLE_COUNT)
+
+    @property
+    def is_unusual(self) -> bool:
+        usual_s = max(sorted(self._recent_s)[len(self._recent_s) * 9 // 10], self.probed_s)
+        return self.current_s > max(UNUSUAL_WAIT_FACTOR * usual_s, MIN_UNUSUAL_WAIT_S)
+
+    def end_wait(self) -> None:
+        if self.current_s:
+            self._recent_s.append(self.current_s)
+        self.current_s = self.probed_s = 0.0
+
+
 class ProbeTrigger:
     """Decides when a replica asks for a probe."""
 
     def __init__(self) -> None:
-        self._waits_s: deque[float] = deque([0.0], maxlen=WAIT_SAMPLE_COUNT)
-        self._wait_s = self._probed_wait_s = 0.0
-        self._commit_index = self._unprobed_count = 0
+        # A slow link also delays the start of the next work. Between paced rounds, only the busy time tells.
+        self._total_waits, self._busy_waits = CommitWaits(), CommitWaits()
+        self._commit_index: int | None = None
+        self._unprobed_count = 0
         self._token_count = float(MAX_TOKEN_COUNT)
 
-    def handle_tick(self, tick_s: float, commit_index: int, is_waiting: bool, is_lagging: bool) -> bool:
-        """Return whether to probe now. `is_waiting` is true while a commit is expected."""
+    def handle_tick(self, tick_s: float, commit_index: int | None, has_work: bool, is_lagging: bool) -> bool:
+        """Return whether to probe now. `commit_index` is None unless this replica leads."""
         self._token_count = min(self._token_count + tick_s / TOKEN_INTERVAL_S, MAX_TOKEN_COUNT)
+        all_waits = self._total_waits, self._busy_waits
         if commit_index != self._commit_index:
-            if self._wait_s:
-                self._waits_s.append(self._wait_s)
-                self._unprobed_count += 1
-            self._commit_index, self._wait_s, self._probed_wait_s = commit_index, 0.0, 0.0
-        self._wait_s += tick_s * is_waiting
-        usual_s = max(sorted(self._waits_s)[len(self._waits_s) * 9 // 10], self._probed_wait_s)
-        is_unusual = self._wait_s > max(UNUSUAL_WAIT_FACTOR * usual_s, MIN_UNUSUAL_WAIT_S)
+            self._commit_index, self._unprobed_count = commit_index, self._unprobed_count + 1
+            for waits in all_waits:
+                waits.end_wait()
+        self._total_waits.current_s += tick_s * (commit_index is not None)
+        self._busy_waits.current_s += tick_s * has_work
+        is_unusual = any(waits.is_unusual for waits in all_waits)
         is_routine = is_lagging or self._unprobed_count >= MAX_UNPROBED_COMMIT_COUNT
         # A routine probe leaves the other tokens to unusual waits.
         if not (is_unusual or is_routine) or self._token_count < (1 if is_unusual else MAX_TOKEN_COUNT):
             return False
-        self._token_count -= 1
-        self._probed_wait_s, self._unprobed_count = self._wait_s, 0
+        self._token_count, self._unprobed_count = self._token_count - 1, 0
+        for waits in all_waits:
+            waits.probed_s = waits.current_s
         return True
 
 
@@ -87,6 +107,10 @@ class LinkProbe:
     @property
     def is_slow(self) -> bool:
         return self._slow_count >= SLOW_PROBE_COUNT
+
+    @property
+    def is_suspected(self) -> bool:
+        return self._slow_count > 0
 
     def request_probe(self) -> None:
         self.number = max(self.number, self.measured_number + 1)

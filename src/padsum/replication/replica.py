@@ -200,7 +200,7 @@ class Replica(Driver[EntryT, StateT]):
             is_lagging = (
                 machine.view.own.is_voter and leader.local.committed.index > self.state.index + MAX_FOLLOWER_LAG
             )
-            commit_index = 0 if machine.leader is None else machine.leader.head.index
+            commit_index = None if machine.leader is None else machine.leader.head.index
             if trigger.handle_tick(tick_s, commit_index, self._is_commit_expected(), is_lagging and fault is None):
                 self._link_probe.request_probe()
 

@@ -11,10 +11,12 @@ from padsum.errors import PadsumError
 from padsum.replication.environment import Environment
 from padsum.replication.errors import EtcdError
 from padsum.replication.etcd.process import EtcdProcess
+from padsum.replication.machine.handover import select_successor
 from padsum.replication.machine.recovery import get_majority
 from padsum.replication.machine.replica import ReplicaMachine
-from padsum.replication.messages import AddEtcdLearner, Generation, PromoteEtcdLearner
+from padsum.replication.messages import AddEtcdLearner, Degradation, Generation, PromoteEtcdLearner
 from padsum.replication.peers import PeerSet
+from padsum.replication.probing import LinkProbe
 from padsum.tasks import Notifier
 
 RETRY_INTERVAL_S = 0.25
@@ -39,11 +41,12 @@ class EtcdMembership:
         etcd: EtcdProcess,
         peers: PeerSet,
         machine: ReplicaMachine,
+        link_probe: LinkProbe,
         on_change: Callable[[], None],
     ) -> None:
         self._config, self._environment = config, environment
         self._etcd, self._peers, self._machine = etcd, peers, machine
-        self._on_change = on_change
+        self._link_probe, self._on_change = link_probe, on_change
         self._leader_id: str | None = None
         self._leader_changed_at = 0.0
         self._urls = {peer.coordinator_id: f"https://{peer.etcd_peer_address}" for peer in config.peers}
@@ -103,19 +106,32 @@ class EtcdMembership:
             self._leader_id, self._leader_changed_at = leader_id, get_monotonic_time()
             self._on_change()
 
+    def _select_leader_id(self) -> int | None:
+        """Return the replica whose member should lead etcd. At the coordinators' leader it saves a round trip."""
+        machine, view = self._machine, self._machine.view
+        if (
+            (role := machine.leader) is not None
+            and role.handover.successor_id is None
+            and self._link_probe.is_suspected
+        ):
+            # The queues of a slow link grow, and a successor could take no term while etcd's leader is behind them.
+            successor = select_successor(role.list_candidates(view), role.head.index)
+            return None if successor is None or successor.local.degradation else successor.replica_id
+        if (leader := machine.find_leader(view.reports)) is None:
+            return None
+        return leader.replica_id if leader.successor_id is None else leader.successor_id
+
     async def _move_leadership(self) -> None:
-        """Keep etcd's leader at the coordinators' leader or its successor. That saves a round trip per commit."""
         etcd = self._etcd
         while True:
             await asyncio.sleep(self._environment.tick_s)
-            leader = self._machine.find_leader(self._machine.view.reports)
             is_settled = get_monotonic_time() >= self._leader_changed_at + LEADERSHIP_TRANSFER_INTERVAL_S
-            if leader is None or not (etcd.status and etcd.status.is_leader and is_settled):
+            if not (etcd.status and etcd.status.is_leader and is_settled) or (key := self._select_leader_id()) is None:
                 continue
-            target = self._peers.heartbeats.get(
-                leader.replica_id if leader.successor_id is None else leader.successor_id
-            )
+            target = self._peers.heartbeats.get(key)
             if target is None or target.status.health.etcd_silence_s > MAX_TRANSFER_TARGET_SILENCE_S:
+                continue
+            if target.report.local.degradation == Degradation.LINK:
                 continue
             if (member_id := target.report.local.etcd_member_id) is not None:
                 with contextlib.suppress(EtcdError):
