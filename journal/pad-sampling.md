@@ -21,3 +21,17 @@ Each lane wastes its last 4 bytes, and its steps are sequential NumPy calls. Wit
 **Rejected.** Merging quotients pairwise needs only a logarithmic number of calls, but their ranges do not fill a word, so
 rejections are up to 256 times likelier and a margin returns. Reducing long words without rejection is only statistically
 uniform, and would have weakened the theorem.
+
+## Merging lanes after all
+
+The 257 sequential steps were 5% of a hospital's CPU time. The objection to merging assumed that every step fills the word. If a step
+instead takes just enough key bits to leave a range between 2^31 and 2^32, two states multiply to between 2^62 and 2^64, and a merge
+rejects with probability below 2^-30 for any prime. A pad now starts with one lane per 16 to 32 words, and halves them with one merge and one
+ordinary step per level. Only the last lane's state is wasted. Medians of 30 alternating calls after a cache flush, on a loaded machine:
+
+| Prime, symbols, pads | Steps | Pad bytes | ms |
+|---|---|---|---|
+| 59, 5,007, 39 | about 250 to 31 | 3,884 to 3,852 | 1.99 to 1.41 |
+| 59, 5,007, 5 | about 250 to 31 | the same | 0.79 to 0.53 |
+| 307, 3,300, 600 | about 250 to 32 | 3,528 to 3,512 | 13.2 to 11.6 |
+| 59, 50,007, 39 | about 250 to 41 | 38,581 to 38,378 | 8.98 to 9.25 |

@@ -7,6 +7,7 @@ tags reveal nothing.
 """
 
 from collections.abc import Collection, Mapping, Sequence
+from functools import lru_cache
 from typing import TypeAlias
 
 import numpy as np
@@ -28,6 +29,7 @@ def get_payload_size(scheme: Scheme, row_count: int) -> int:
     return sum(segment.field.get_encoded_size(row_count * segment.row_length) for segment in scheme.segments)
 
 
+@lru_cache(maxsize=8)
 def get_tag_size(scheme: Scheme) -> int:
     """Return the bytes of one row's tags in all segments."""
     return sum(segment.tag_length * segment.field.dtype.itemsize for segment in scheme.segments)

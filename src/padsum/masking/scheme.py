@@ -28,6 +28,9 @@ class Scheme(Protocol):
     stripe_count: int
     masked_row_count: int
 
+    def __hash__(self) -> int:
+        """A scheme never changes, so caches may use it as a key."""
+
     def get_recipient_ids(self, sender_id: int, skipped_ids: Collection[int]) -> tuple[int, ...]:
         """Return the peers for which the sender draws a pad. Raise SchemeError if the skips are not allowed.
 

@@ -1,6 +1,7 @@
 """A contributor's manifest: its creation, the leader's checks, and its division into one part per holder."""
 
 from collections.abc import Collection, Sequence
+from functools import lru_cache
 from itertools import chain
 from typing import NamedTuple
 
@@ -27,6 +28,7 @@ class ManifestPart(NamedTuple):
     tag: bytes
 
 
+@lru_cache(maxsize=8)
 def _get_max_key_id_bytes(scheme: Scheme) -> int:
     return KEY_ID_BYTES * (get_pad_bytes(scheme) // MIN_KEY_BYTES + 3)
 
