@@ -12,8 +12,7 @@ budget, and nothing mentioned the second.
 | Every leader, while the current version is still the recovery's | Chosen. No format changes, and a crash cannot skip it. |
 
 The list of what is lost compares the newest remaining log with the signed entries that hospitals show. An entry does not
-name its job, so hospitals add their model's task ID. That is unsigned, and only printed. A hospital that has restarted
-since holds no model, and names none.
+name its job, so hospitals add the ID of theirs. That is unsigned, and only printed.
 
 ## `--job 2` meant different jobs
 

@@ -8,7 +8,8 @@ The rounds come from the log, so a new leader knows them, and they are read only
 
 A plain share would also name every hospital for 20 rounds after an outage, which is an hour at the default cadence. So its
 longest absence is not counted. In 1,000 scripted rounds with 5 of 40 hospitals absent at random, the rule named one that missed three rounds
-in five in every window, and never a healthy one, nor one with outages of 25 and 200 rounds.
+in five in every window, and never a healthy one, nor one with outages of 25 and 200 rounds. On processes, with 20 hospitals and one's links
+at 0.12 of the others' rate, it read "hospital 10 in 15 of the last 40 rounds". At 0.35 that one was in 140 of 149 rounds, and not named.
 
 ## A second copy of a coordinator
 

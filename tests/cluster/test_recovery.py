@@ -1,8 +1,12 @@
 """All coordinators lose their disks after a backup, a stopped job and a later job."""
 
 import json
+import pty
 import shutil
+import subprocess
+import sys
 
+from padsum.launcher.process import stop_processes
 from padsum.learning.weights import load_weights
 from tests.support.cluster import BACKBONE, FEATURE_COUNT, run_padsum, start_cluster
 from tests.support.waiting import wait_until
@@ -16,6 +20,14 @@ def start_job(cluster, name):
     return cluster.wait_for_rounds(2).job.job_id
 
 
+def stop_job_on_terminal(directory, answer):
+    """Return the exit code."""
+    controller, terminal = pty.openpty()
+    with open(controller, "wb", buffering=0) as keyboard, open(terminal, "rb") as stdin:
+        keyboard.write(answer)
+        return subprocess.run([sys.executable, "-m", "padsum", "job", "stop", directory], stdin=stdin).returncode
+
+
 def list_jobs(directory):
     return [(job["number"], job["name"]) for job in json.loads(run_padsum("job", "list", directory, "--json").stdout)]
 
@@ -27,7 +39,9 @@ def test_recovery_lists_the_lost_job_and_leaves_the_stopped_one_paused(tmp_path)
         run_padsum("backup", directory, backup_directory)
         run_padsum("export", backup_directory, "-o", model_path)
         expected_weights = load_weights(model_path)
-        run_padsum("job", "stop", directory)
+        assert stop_job_on_terminal(directory, b"n\n") == 1
+        assert cluster.get_status().job_state == "running"
+        assert stop_job_on_terminal(directory, b"y\n") == 0
         # This hospital never sees the first job again, so it cannot count the jobs.
         cluster.nodes["hospital-0"].kill()
         shutil.rmtree(directory / "hospital-0/data/models")
@@ -35,6 +49,7 @@ def test_recovery_lists_the_lost_job_and_leaves_the_stopped_one_paused(tmp_path)
         cluster.start(["hospital-0"])
         cluster.wait_for_inclusion(0)
         assert list_jobs(directory / "hospital-0") == [(2, "lost")]
+        stop_processes(cluster.list_hospitals())
         for name in COORDINATOR_NAMES:
             cluster.nodes[name].kill()
         for name in COORDINATOR_NAMES:

@@ -70,6 +70,11 @@ class Site:
         self._metrics_port: int | None = None
         self._links: tuple[LinkStatus, ...] = ()
 
+    @property
+    def job_id(self) -> str:
+        """The ID of the last job that this site has seen, also before a restart."""
+        return "" if self._job is None else self._job.job_id
+
     def set_trust(self, trust: Trust) -> None:
         self._verifier, self._observed = JobVerifier(trust), None
 

@@ -81,7 +81,7 @@ async def apply_retention(config: OperatorConfig, backup_directory: Path, retent
     """
     backup, oldest_wall_time = BackupLog(backup_directory, config), time.time() - retention_days * SECONDS_PER_DAY
     oldest = await bisect_saved_rounds(backup, lambda entry, _: entry.wall_time >= oldest_wall_time)
-    async with OperatorClient(config) as client:
+    async with OperatorClient(config, needs_leader=False) as client:
         await _require_same_log(client, backup_directory, backup.state)
         return await prune_aggregates(client, backup.state.round_id if oldest is None else oldest[1].round_id)
 

@@ -82,7 +82,7 @@ class BlobPart(BaseMessage, frozen=True):
 class Witness(BaseMessage, frozen=True):
     """The latest log entry on the hospital's disk, for any coordinator that asks. None after a disk loss.
 
-    `task_id` is that of the hospital's model, so that an operator learns which job a recovery would lose.
+    `task_id` begins with the ID of the hospital's job, so that an operator learns which job a recovery would lose.
     """
 
     entry: Entry | None
