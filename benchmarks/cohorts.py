@@ -1,11 +1,12 @@
 """Synthetic feature cohorts, from which any number of fresh patients can be drawn, and ways to divide a data set."""
 
 from dataclasses import dataclass, replace
+from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.datasets.dataset import Dataset, Examples, assume_one_image_per_patient
+from padsum.datasets.dataset import Dataset, Examples, assume_one_image_per_patient, load_dataset
 from padsum.learning.job import JobSpec
 
 
@@ -44,6 +45,16 @@ def create_cohort(
     directions *= (separations / np.linalg.norm(directions, axis=1))[:, None]
     offset = generator.standard_normal(feature_count) * np.linalg.norm(deviations) / feature_count**0.5
     return Cohort(prevalences, *(array.astype(np.float32) for array in (directions, deviations, offset)))
+
+
+def open_dataset(source: str, seed: int) -> Dataset:
+    """`source` is an imported data set, or a cohort of 40,000 train patients: PREVALENCE, or LOW,HIGH for 14 labels."""
+    if Path(source).is_dir():
+        return load_dataset(Path(source))
+    prevalences = np.array(source.split(","), float)
+    prevalences = np.geomspace(prevalences[0], prevalences[1], 14) if len(prevalences) > 1 else prevalences
+    cohort = create_cohort(prevalences, np.full(len(prevalences), 2.0), 64, seed)
+    return cohort.draw_dataset(40_000, 6_000, np.random.default_rng(seed))
 
 
 def build_job(dataset: Dataset, round_count: int, unit_count: int = 1) -> JobSpec:

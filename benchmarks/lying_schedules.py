@@ -9,7 +9,6 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
 from functools import partial
-from pathlib import Path
 from typing import Annotated, Any, TypeAlias
 from unittest.mock import patch
 
@@ -17,8 +16,8 @@ import numpy as np
 import typer
 from numpy.typing import NDArray
 
-from benchmarks.cohorts import build_job, create_cohort, partition_by_prevalence
-from padsum.datasets.dataset import Dataset, load_dataset
+from benchmarks.cohorts import build_job, open_dataset, partition_by_prevalence
+from padsum.datasets.dataset import Dataset
 from padsum.datasets.partition import partition_dataset
 from padsum.errors import PadsumError
 from padsum.learning import contributor, encoding
@@ -214,15 +213,6 @@ def measure_split(
         )
         for name, estimates in observer.iterate_estimates(kinds)
     }
-
-
-def open_dataset(source: str, seed: int) -> Dataset:
-    if Path(source).is_dir():
-        return load_dataset(Path(source))
-    prevalences = np.array(source.split(","), float)
-    prevalences = np.geomspace(prevalences[0], prevalences[1], 14) if len(prevalences) > 1 else prevalences
-    cohort = create_cohort(prevalences, np.full(len(prevalences), 2.0), 64, seed)
-    return cohort.draw_dataset(1000 * HOSPITAL_COUNT, 150 * HOSPITAL_COUNT, np.random.default_rng(seed))
 
 
 def _measure_source(source: str, options: dict[str, Any], seed: int) -> dict[str, float]:

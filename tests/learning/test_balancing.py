@@ -1,7 +1,8 @@
 import numpy as np
 import pytest
 
-from benchmarks.lying_schedules import measure_split, open_dataset
+from benchmarks.cohorts import open_dataset
+from benchmarks.lying_schedules import measure_split
 from padsum.learning.balancing import build_evaluation_values, build_final_values
 from padsum.learning.final.statistic import CALIBRATION_THRESHOLDS, ROW_LENGTH
 from padsum.learning.job import PrivacySettings

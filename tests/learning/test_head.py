@@ -3,23 +3,37 @@ import pytest
 
 from padsum.datasets.dataset import Examples
 from padsum.learning.exact_product import ExactProduct
-from padsum.learning.head import BuiltinHead, compute_mean_product, get_centered_sensitivity
+from padsum.learning.head import BuiltinHead, compute_feature_scales
 from tests.support.learning import NO_PRIVACY, build_examples, build_job
 
 
-@pytest.mark.parametrize("label_count", [2, 14])
-def test_sensitivity_of_local_centering_holds_and_is_nearly_reached(label_count):
-    generator, distances = np.random.default_rng(0), []
-    for patient_count in [1, 2, 5, 1000] * 2000:
-        vectors = generator.normal(size=(4, 2))
-        mean_input, mean_error, added_input, added_error = vectors / np.linalg.norm(vectors, axis=1, keepdims=True)
-        input_sum, error_sum = (mean * patient_count * generator.random() for mean in (mean_input, mean_error))
-        change = np.outer(added_input, added_error) + compute_mean_product(
-            input_sum, error_sum, patient_count, label_count
-        )
-        change -= compute_mean_product(input_sum + added_input, error_sum + added_error, patient_count + 1, label_count)
-        distances.append(np.linalg.norm(change))
-    assert 0.85 < max(distances) / get_centered_sensitivity(label_count) <= 1
+@pytest.mark.parametrize("label_count", [1, 3])
+def test_balanced_gradients_and_spreads_have_sensitivity_one(label_count):
+    head, generator, distances = BuiltinHead(build_job(label_count, parameter_count=1)), np.random.default_rng(0), []
+    parameters, scales = np.zeros(head.parameter_count, np.float32), generator.lognormal(0, 2, 24).astype(np.float32)
+    for _ in range(300):
+        image_counts = generator.integers(1, generator.choice([2, 4]), generator.choice([2, 10, 400]))
+        row_count, start = image_counts.sum(), image_counts[0]
+        labels = generator.choice([-1, 0, 1], (row_count, label_count), p=generator.dirichlet([0.1, 0.2, 0.2]))
+        signs = generator.choice([-1, 1], (row_count, 1), p=generator.dirichlet([0.2, 0.2]))
+        labels[:start], signs[:start] = generator.integers(2), generator.choice([-1, 1])
+        examples = Examples(signs.astype(np.float32) * np.ones(24, np.float32), labels.astype(np.int8))
+        weights = np.repeat(1 / image_counts, image_counts).astype(np.float32)
+        parts = [(examples.select_rows(rows), weights[rows]) for rows in (slice(None), slice(start, None))]
+        gradients = [head.sum_clipped_gradients(parameters, *part, 0.01, scales) for part in parts]
+        spreads = [head.sum_spreads(*part) for part in parts]
+        distances.append([np.linalg.norm(np.subtract(*pair)) for pair in (gradients, spreads)])
+    assert np.min(np.max(distances, axis=0)) > 0.85
+    assert np.max(distances) <= 1
+
+
+def test_feature_scales_follow_the_spreads_unless_noise_explains_them():
+    spreads = np.resize([100.0, 400.0], 500)
+    scales = compute_feature_scales(spreads, 0)
+    assert scales[0] / scales[1] == pytest.approx(2)
+    assert np.linalg.norm(spreads * scales) == pytest.approx(np.linalg.norm(spreads))
+    assert compute_feature_scales(np.random.default_rng(0).normal(20, 5, 500), 5) == pytest.approx(1, abs=0.1)
+    assert compute_feature_scales(np.zeros(500), 0) == pytest.approx(1)
 
 
 def test_preconditioning_keeps_the_common_part_of_the_units_and_shrinks_the_rest():

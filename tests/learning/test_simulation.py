@@ -113,7 +113,7 @@ def test_estimates_recover_updates_only_without_noise(is_private):
     for saved_round in simulate_rounds(model, contributors, Participation(3, join_rounds={0: 45})):
         probe.observe_round(saved_round)
     cosines = {score.estimate: score.max_cosine for score in probe.compute_scores() if not score.uses_head_structure}
-    assert set(cosines) == {"least squares", "leading directions", "late join", "repeated round"}
+    assert set(cosines) == {"least squares", "leading directions", "known directions", "late join", "repeated round"}
     if is_private:
         assert max(cosines.values()) < 0.3
     else:

@@ -20,15 +20,14 @@ from padsum.masking.task import IntegerVector
 COUNT_WEIGHT: Final = 0.3
 FEATURE_WEIGHT: Final = math.sqrt(1 - COUNT_WEIGHT**2)
 BIAS_INPUT: Final = 0.3
-_MAX_INPUT_NORM: Final = math.hypot(1, BIAS_INPUT)
 # Under a bound on a hospital's norm, two parts of its sum are scaled down, because they mostly reflect its prevalences:
 # the bias input's, and the differences between one label's units.
 _BOUNDED_BIAS_SCALE: Final = 0.4
 _BOUNDED_UNIT_SCALE: Final = 0.2
 NEGATIVE_SLOPE: Final = 0.5
-# Bounds on the norms of a hospital's mean input and mean error, which halve the sensitivity of local centering.
-_MAX_MEAN_INPUT: Final = 0.3
-_MAX_MEAN_ERROR: Final = 0.5
+# Added to each class when balancing, so that a hospital with one class still contributes (journal/private-head.md).
+_PSEUDO_PATIENT_COUNT: Final = 16
+_MAX_DEVIATION_NORM: Final = 0.75  # Of a record's unit features from the hospital's mean.
 _INITIAL_DEVIATION: Final = 0.1
 _BATCH_SIZE: Final = 512
 
@@ -71,31 +70,49 @@ class BuiltinHead:
         total[-1] = weights.sum(dtype=np.float64) * COUNT_WEIGHT
         return total
 
+    def sum_spreads(self, examples: Examples, weights: FloatArray) -> NDArray[np.float64]:
+        """Return the weighted sum of the unit features' absolute deviations from their mean, with sensitivity 1.
+
+        A new patient moves the mean of n others by less than 2 / n, and so their deviations by less than 2 in total.
+        """
+        mean = self.sum_unit_features(examples, weights)[:-1] / (FEATURE_WEIGHT * weights.sum(dtype=np.float64))
+        total = np.zeros(self.center_count)
+        for rows in _iterate_batches(len(examples)):
+            deviations = np.abs(_normalize_rows(examples.features[rows]) - mean.astype(np.float32))
+            total += weights[rows] / np.maximum(_compute_row_norms(deviations) / _MAX_DEVIATION_NORM, 1) @ deviations
+        return total / (2 + _MAX_DEVIATION_NORM)
+
     def sum_clipped_gradients(
-        self, parameters: FloatArray, examples: Examples, weights: FloatArray, clip_norm: float
+        self,
+        parameters: FloatArray,
+        examples: Examples,
+        weights: FloatArray,
+        clip_norm: float,
+        feature_scales: FloatArray | None = None,
     ) -> FloatArray:
         """Return the weighted sum of the records' negative loss gradients, clipped to `clip_norm` and divided by it.
 
-        The axes of the result are the input, the label and the label's unit.
+        The axes of the result are the input, the label and the label's unit. Under a bound on the hospital's norm the
+        classes are balanced, since the hospital's prevalences would otherwise use up the bound.
         """
         total = np.zeros(self._matrix_shape, np.float32)
-        input_sum = np.zeros(self.center_count + 1, np.float32)
         product = self._build_product(parameters, np.float32)
+        factors = (
+            _compute_class_factors(examples.labels, weights)
+            if self._is_bounded
+            else np.ones((len(examples), 1), np.float32)
+        )
         for rows in _iterate_batches(len(examples)):
             inputs, unit_errors, logits = self._run_forward(parameters, product, examples.features[rows])
+            if feature_scales is not None:
+                inputs[:, :-1] *= feature_scales
             labels = examples.labels[rows]
             errors = np.where(labels == MISSING_LABEL, np.float32(0), labels - _apply_sigmoid(logits))
             unit_errors *= errors[:, :, None]
-            unit_errors = unit_errors.reshape(len(inputs), -1)
             # A record's gradient is the outer product of two rows, so its norm is the product of theirs.
-            norms = _MAX_INPUT_NORM * _compute_row_norms(unit_errors)
-            unit_errors *= (weights[rows] / np.maximum(norms, clip_norm))[:, None]
-            total += inputs.T @ unit_errors
-            input_sum += weights[rows] @ inputs
-        if self._is_bounded and self._label_count > 1:
-            error_sum, patient_count = total[-1] / BIAS_INPUT, float(weights.sum())
-            total[:-1] -= compute_mean_product(input_sum[:-1], error_sum, patient_count, self._label_count)
-            total /= get_centered_sensitivity(self._label_count)
+            norms = _compute_row_norms(inputs) * _compute_row_norms(unit_errors.reshape(len(inputs), -1))
+            unit_errors *= (factors[rows] * (weights[rows] / np.maximum(norms, clip_norm))[:, None])[:, :, None]
+            total += inputs.T @ unit_errors.reshape(len(inputs), -1)
         groups = total.reshape(len(total), self._label_count, -1)
         if self._is_bounded:
             groups[-1] *= _BOUNDED_BIAS_SCALE / self._label_count**0.75
@@ -104,7 +121,7 @@ class BuiltinHead:
             groups += common_part[:, :, None] * self.output_weights
         return groups
 
-    def precondition_total(self, total: IntegerVector) -> FloatArray:
+    def precondition_total(self, total: IntegerVector, feature_scales: FloatArray | None = None) -> FloatArray:
         """Return a sum of bounded gradients with less noise between a label's units, and a faster bias.
 
         Integer sums and single float32 operations give the same bits on every machine.
@@ -116,6 +133,8 @@ class BuiltinHead:
         result *= np.float32(_BOUNDED_UNIT_SCALE)
         result += common_part[:, :, None] * self._signs.astype(np.float32)
         result[-1] *= np.float32(math.sqrt(self._label_count))
+        if feature_scales is not None:
+            result[:-1] *= feature_scales[:, None, None]
         return result.ravel()
 
     def select_label(self, updates: FloatArray, label_index: int) -> FloatArray:
@@ -155,25 +174,29 @@ def get_parameter_count(job: JobSpec) -> int:
     return BuiltinHead(job).parameter_count if job.has_builtin_head else job.parameter_count
 
 
-def compute_mean_product(
-    input_sum: FloatArray, error_sum: FloatArray, patient_count: float, label_count: int
-) -> FloatArray:
-    """Return the part of a dense layer's summed gradient that the hospital's mean input and mean error explain.
+def compute_feature_scales(spread_sums: NDArray[np.float64], noise_deviation: float) -> FloatArray:
+    """Return the factors on a gradient's inputs, from the noisy sum of `sum_spreads`. They keep the inputs' mean norm.
 
-    With several labels it mostly reflects the other labels' prevalences, and would use up the hospital's norm bound.
-    Each patient must add a norm of at most 1 to each sum.
+    Both the hospitals and the optimizer apply them, so each feature's step is inversely proportional to its spread.
+    Exact sums and correctly rounded operations give the same bits on every machine.
     """
-    scale = (1 - 1 / label_count) * patient_count
-    for total, limit in ((input_sum, _MAX_MEAN_INPUT), (error_sum, _MAX_MEAN_ERROR)):
-        scale /= max(patient_count, float(np.linalg.norm(total)) / limit)
-    return np.outer(input_sum * np.float32(scale), error_sum)
+    mean = math.fsum(spread_sums.tolist()) / len(spread_sums)
+    squared_distance = math.fsum(np.square(spread_sums - mean).tolist())
+    # The James-Stein estimate: differences that are mostly noise give equal scales.
+    reliability = max(1 - len(spread_sums) * noise_deviation * noise_deviation / max(squared_distance, 1e-30), 0.0)
+    spreads = np.maximum(mean + (spread_sums - mean) * reliability, max(mean / 4, noise_deviation, 1e-9))
+    typical_spread = math.fsum(np.square(spreads).tolist()) / math.fsum(spreads.tolist())
+    return np.sqrt(typical_spread / spreads).astype(np.float32)
 
 
-def get_centered_sensitivity(label_count: int) -> float:
-    """Return how far one patient can move a sum less its `compute_mean_product` (docs/privacy.md)."""
-    inputs, errors = _MAX_MEAN_INPUT, _MAX_MEAN_ERROR
-    product_sensitivity = errors * math.hypot(1, inputs) + inputs * math.hypot(1, errors) + inputs * errors
-    return 1 + (1 - 1 / label_count) * product_sensitivity
+def _compute_class_factors(labels: NDArray[np.int8], weights: FloatArray) -> FloatArray:
+    """Return factors (row, label) that give both classes about the same total weight, with sensitivity 1.
+
+    Each is half of the other class's share, so a new patient adds at most 1/2, and reweights the others by at most 1/2.
+    """
+    negative_counts, positive_counts = (weights @ (labels == value) + _PSEUDO_PATIENT_COUNT for value in (0, 1))
+    counts = np.where(labels == 1, negative_counts, positive_counts)
+    return np.asarray(counts / (2 * (float(weights.sum()) + 2 * _PSEUDO_PATIENT_COUNT)), np.float32)
 
 
 def _iterate_batches(row_count: int) -> Iterator[slice]:

@@ -17,6 +17,7 @@ MAX_PARAMETER_COUNT: Final = 32_000_000
 MAX_ROUNDS: Final = 100_000_000
 MAX_EPSILON: Final = 500
 _DEFAULT_CLIP_NORM: Final = 0.5
+_BOUNDED_CLIP_NORM: Final = 0.2  # At it, small hospitals too reach the bound on their norm.
 
 HospitalLevel = Literal["off", "label", "vector"]  # From the weakest to the strongest.
 OptimizerName = Literal["fedavg", "momentum", "adam"]
@@ -137,6 +138,8 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """Return the bound on a record's gradient if `clips_patients`, or else on a plug-in's whole update."""
         if self.clip_norm is not None:
             return self.clip_norm
+        if self.has_builtin_head and self.hospital_level != "off":
+            return _BOUNDED_CLIP_NORM
         # The noise that a plug-in's parameters collect over a job grows with clip_norm * rounds.
         is_private_plugin = self.has_plugin and not self.clips_patients and self.privacy.enabled
         return min(1 / self.rounds, _DEFAULT_CLIP_NORM) if is_private_plugin else _DEFAULT_CLIP_NORM

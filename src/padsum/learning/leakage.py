@@ -26,6 +26,7 @@ from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 MAX_VALUE_COUNT: Final = 500_000_000  # The sums of all training rounds stay in memory, as float32.
 _SEGMENT_COUNT: Final = 6
 _DIRECTION_COUNTS: Final = (1, 3, 10, 30)
+_KNOWN_DIRECTION_COUNT: Final = 10
 _JUMP_WINDOWS: Final = (1, 5, 25)
 
 
@@ -146,6 +147,12 @@ class LeakageProbe:
             observed_sums = self._head.project_onto_mean_unit(sums) if is_structured else sums
             estimates = weights @ observed_sums
             self._record_cosines("least squares", is_structured, hospital_ids, estimates, targets)
+            if end_segment - first_segment == len(self._exact_sums):
+                # This observer is told more than the sums show: the leading directions of the true updates.
+                true_rows = self._head.project_onto_mean_unit(targets) if is_structured else targets
+                directions = _find_leading_directions(true_rows, _KNOWN_DIRECTION_COUNT)
+                projected = estimates @ directions.T @ directions
+                self._record_cosines("known directions", is_structured, hospital_ids, projected, targets)
             for rows in (estimates, observed_sums):
                 directions = _find_leading_directions(rows, max(_DIRECTION_COUNTS))
                 for count in _DIRECTION_COUNTS:

@@ -88,9 +88,14 @@ def _sum_patients(model: GlobalModel, examples: Examples, trainer: Plugin | None
         groups = _sum_module_values(model, examples, weights, cast(GradientTrainer, trainer)).reshape(1, 1, -1)
     elif kind == "training":
         head = BuiltinHead(job)
-        groups = head.sum_clipped_gradients(model.parameters, examples, weights, job.get_clip_norm())
+        groups = head.sum_clipped_gradients(
+            model.parameters, examples, weights, job.get_clip_norm(), model.feature_scales
+        )
     elif kind == "centering":
-        groups = BuiltinHead(job).sum_unit_features(examples, weights).reshape(1, 1, -1)
+        head = BuiltinHead(job)
+        groups = head.sum_unit_features(examples, weights).reshape(1, 1, -1)
+        if model.progress.measures_spreads:
+            groups = np.stack([groups[0], np.append(head.sum_spreads(examples, weights), 0)[None]], 1) / math.sqrt(2)
     elif kind == "evaluation":
         return _evaluate_parameters(model, examples, trainer, weights)
     else:

@@ -24,6 +24,7 @@ _BUILTIN_ADAM_OFFSET: Final = 0.005
 _PLUGIN_ADAM_OFFSET: Final = 1e-6
 # Makes the same learning rates apply to bounded hospitals, whose sums say nothing of their numbers of patients.
 _BOUNDED_DIRECTION_SCALE: Final = 0.012
+_BALANCED_DIRECTION_SCALE: Final = 0.0066
 # A bounded sum does not shrink near the optimum, so momentum may span only a small share of a short job.
 _BOUNDED_MOMENT_SHARE: Final = 0.007
 
@@ -41,6 +42,9 @@ def get_direction_scale(progress: JobProgress, participant_count: int) -> float:
         # The mean weight per hospital is known from the centering round, so no later round reveals counts.
         return progress.centering_update_count / max(progress.centering_weight, 1.0) / participant_count
     noise_factor = 1 if job.can_share_noise else math.sqrt(MIN_HONEST_PARTICIPANTS)
+    if job.has_builtin_head and progress.format_version > 2:
+        # With fewer hospitals or more labels, a label's direction has more noise, so it takes shorter steps.
+        return _BALANCED_DIRECTION_SCALE / math.sqrt(len(job.labels) * participant_count) / noise_factor
     label_factor = math.sqrt(math.sqrt(math.sqrt(len(job.labels))))
     return _BOUNDED_DIRECTION_SCALE / label_factor / noise_factor / participant_count
 

@@ -14,7 +14,7 @@ import torch
 from torch import Tensor, nn
 from torch.func import functional_call, grad, vmap
 
-from padsum.learning.head import compute_mean_product, get_centered_sensitivity
+from padsum.learning.pytorch.centering import compute_mean_product, get_centered_sensitivity
 from padsum.learning.pytorch.network import Network
 from padsum.learning.trainer import MISSING_LABEL
 
