@@ -3,14 +3,14 @@ import pytest
 
 from padsum.datasets.dataset import Examples
 from padsum.learning.exact_product import ExactProduct
-from padsum.learning.head import BuiltinHead, compute_feature_scales
+from padsum.learning.head import BuiltinHead
 from tests.support.learning import NO_PRIVACY, build_examples, build_job
 
 
 @pytest.mark.parametrize("label_count", [1, 3])
-def test_balanced_gradients_and_spreads_have_sensitivity_one(label_count):
+def test_balanced_gradients_have_sensitivity_one(label_count):
     head, generator, distances = BuiltinHead(build_job(label_count, parameter_count=1)), np.random.default_rng(0), []
-    parameters, scales = np.zeros(head.parameter_count, np.float32), generator.lognormal(0, 2, 24).astype(np.float32)
+    parameters = np.zeros(head.parameter_count, np.float32)
     for _ in range(300):
         image_counts = generator.integers(1, generator.choice([2, 4]), generator.choice([2, 10, 400]))
         row_count, start = image_counts.sum(), image_counts[0]
@@ -20,20 +20,9 @@ def test_balanced_gradients_and_spreads_have_sensitivity_one(label_count):
         examples = Examples(signs.astype(np.float32) * np.ones(24, np.float32), labels.astype(np.int8))
         weights = np.repeat(1 / image_counts, image_counts).astype(np.float32)
         parts = [(examples.select_rows(rows), weights[rows]) for rows in (slice(None), slice(start, None))]
-        gradients = [head.sum_clipped_gradients(parameters, *part, 0.01, scales) for part in parts]
-        spreads = [head.sum_spreads(*part) for part in parts]
-        distances.append([np.linalg.norm(np.subtract(*pair)) for pair in (gradients, spreads)])
-    assert np.min(np.max(distances, axis=0)) > 0.85
-    assert np.max(distances) <= 1
-
-
-def test_feature_scales_follow_the_spreads_unless_noise_explains_them():
-    spreads = np.resize([100.0, 400.0], 500)
-    scales = compute_feature_scales(spreads, 0)
-    assert scales[0] / scales[1] == pytest.approx(2)
-    assert np.linalg.norm(spreads * scales) == pytest.approx(np.linalg.norm(spreads))
-    assert compute_feature_scales(np.random.default_rng(0).normal(20, 5, 500), 5) == pytest.approx(1, abs=0.1)
-    assert compute_feature_scales(np.zeros(500), 0) == pytest.approx(1)
+        larger, smaller = (head.sum_clipped_gradients(parameters, *part, 0.01) for part in parts)
+        distances.append(np.linalg.norm(larger - smaller))
+    assert 0.85 < max(distances) <= 1
 
 
 def test_preconditioning_keeps_the_common_part_of_the_units_and_shrinks_the_rest():

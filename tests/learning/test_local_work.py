@@ -38,8 +38,8 @@ def test_one_patient_moves_the_values_by_at_most_one(kind, label_count, level, i
             arrays = features, labels, np.minimum(np.arange(len(labels)), count)
             smaller = compute_hospital_values(model, *(array[:count] for array in arrays))
             distances.append(np.linalg.norm(compute_hospital_values(model, *arrays) - smaller))
-    is_locally_centered = (kind, label_count, level) == ("training", 14, "label")  # test_head.py has its worst case.
-    assert (0.4 if is_locally_centered else 0.75) < max(distances) <= 1.00001
+    is_balanced = (kind, level) == ("training", "label")  # test_head.py has its worst case.
+    assert (0.25 if is_balanced else 0.75) < max(distances) <= 1.00001
 
 
 @pytest.mark.parametrize("label_count", [1, 14])

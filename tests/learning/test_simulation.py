@@ -115,6 +115,7 @@ def test_estimates_recover_updates_only_without_noise(is_private):
     cosines = {score.estimate: score.max_cosine for score in probe.compute_scores() if not score.uses_head_structure}
     assert set(cosines) == {"least squares", "leading directions", "known directions", "late join", "repeated round"}
     if is_private:
-        assert max(cosines.values()) < 0.3
+        # Ten true directions nearly span the updates of 16 hospitals, so noise alone gives that estimate high cosines.
+        assert max(value for name, value in cosines.items() if name != "known directions") < 0.3
     else:
         assert min(cosines["least squares"], cosines["leading directions"], cosines["repeated round"]) > 0.9

@@ -221,8 +221,7 @@ def build_statistic_layout(progress: JobProgress) -> StatisticLayout:
     if progress.kind == "centering":
         # After a projection, the count has a larger share of the norm if the features cancel.
         is_projected = progress.job.hospital_level != "off" and progress.format_version > 1
-        value_count = (progress.job.feature_count + 1) * (1 + progress.measures_spreads)
-        return StatisticLayout(value_count, 1.0 if is_projected else head.COUNT_WEIGHT)
+        return StatisticLayout(progress.job.feature_count + 1, 1.0 if is_projected else head.COUNT_WEIGHT)
     if progress.format_version < 3:
         return StatisticLayout(*histograms.get_layout(progress))
     label_count = len(progress.job.labels)

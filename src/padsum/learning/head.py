@@ -20,6 +20,7 @@ from padsum.masking.task import IntegerVector
 COUNT_WEIGHT: Final = 0.3
 FEATURE_WEIGHT: Final = math.sqrt(1 - COUNT_WEIGHT**2)
 BIAS_INPUT: Final = 0.3
+_MAX_INPUT_NORM: Final = math.hypot(1, BIAS_INPUT)
 # Under a bound on a hospital's norm, two parts of its sum are scaled down, because they mostly reflect its prevalences:
 # the bias input's, and the differences between one label's units.
 _BOUNDED_BIAS_SCALE: Final = 0.4
@@ -27,7 +28,6 @@ _BOUNDED_UNIT_SCALE: Final = 0.2
 NEGATIVE_SLOPE: Final = 0.5
 # Added to each class when balancing, so that a hospital with one class still contributes (journal/private-head.md).
 _PSEUDO_PATIENT_COUNT: Final = 16
-_MAX_DEVIATION_NORM: Final = 0.75  # Of a record's unit features from the hospital's mean.
 _INITIAL_DEVIATION: Final = 0.1
 _BATCH_SIZE: Final = 512
 
@@ -70,25 +70,8 @@ class BuiltinHead:
         total[-1] = weights.sum(dtype=np.float64) * COUNT_WEIGHT
         return total
 
-    def sum_spreads(self, examples: Examples, weights: FloatArray) -> NDArray[np.float64]:
-        """Return the weighted sum of the unit features' absolute deviations from their mean, with sensitivity 1.
-
-        A new patient moves the mean of n others by less than 2 / n, and so their deviations by less than 2 in total.
-        """
-        mean = self.sum_unit_features(examples, weights)[:-1] / (FEATURE_WEIGHT * weights.sum(dtype=np.float64))
-        total = np.zeros(self.center_count)
-        for rows in _iterate_batches(len(examples)):
-            deviations = np.abs(_normalize_rows(examples.features[rows]) - mean.astype(np.float32))
-            total += weights[rows] / np.maximum(_compute_row_norms(deviations) / _MAX_DEVIATION_NORM, 1) @ deviations
-        return total / (2 + _MAX_DEVIATION_NORM)
-
     def sum_clipped_gradients(
-        self,
-        parameters: FloatArray,
-        examples: Examples,
-        weights: FloatArray,
-        clip_norm: float,
-        feature_scales: FloatArray | None = None,
+        self, parameters: FloatArray, examples: Examples, weights: FloatArray, clip_norm: float
     ) -> FloatArray:
         """Return the weighted sum of the records' negative loss gradients, clipped to `clip_norm` and divided by it.
 
@@ -104,13 +87,11 @@ class BuiltinHead:
         )
         for rows in _iterate_batches(len(examples)):
             inputs, unit_errors, logits = self._run_forward(parameters, product, examples.features[rows])
-            if feature_scales is not None:
-                inputs[:, :-1] *= feature_scales
             labels = examples.labels[rows]
             errors = np.where(labels == MISSING_LABEL, np.float32(0), labels - _apply_sigmoid(logits))
             unit_errors *= errors[:, :, None]
             # A record's gradient is the outer product of two rows, so its norm is the product of theirs.
-            norms = _compute_row_norms(inputs) * _compute_row_norms(unit_errors.reshape(len(inputs), -1))
+            norms = _MAX_INPUT_NORM * _compute_row_norms(unit_errors.reshape(len(inputs), -1))
             unit_errors *= (factors[rows] * (weights[rows] / np.maximum(norms, clip_norm))[:, None])[:, :, None]
             total += inputs.T @ unit_errors.reshape(len(inputs), -1)
         groups = total.reshape(len(total), self._label_count, -1)
@@ -121,7 +102,7 @@ class BuiltinHead:
             groups += common_part[:, :, None] * self.output_weights
         return groups
 
-    def precondition_total(self, total: IntegerVector, feature_scales: FloatArray | None = None) -> FloatArray:
+    def precondition_total(self, total: IntegerVector) -> FloatArray:
         """Return a sum of bounded gradients with less noise between a label's units, and a faster bias.
 
         Integer sums and single float32 operations give the same bits on every machine.
@@ -133,8 +114,6 @@ class BuiltinHead:
         result *= np.float32(_BOUNDED_UNIT_SCALE)
         result += common_part[:, :, None] * self._signs.astype(np.float32)
         result[-1] *= np.float32(math.sqrt(self._label_count))
-        if feature_scales is not None:
-            result[:-1] *= feature_scales[:, None, None]
         return result.ravel()
 
     def select_label(self, updates: FloatArray, label_index: int) -> FloatArray:
@@ -172,21 +151,6 @@ class BuiltinHead:
 def get_parameter_count(job: JobSpec) -> int:
     """Return the length of the job's parameter vector. The built-in head only approximates `job.parameter_count`."""
     return BuiltinHead(job).parameter_count if job.has_builtin_head else job.parameter_count
-
-
-def compute_feature_scales(spread_sums: NDArray[np.float64], noise_deviation: float) -> FloatArray:
-    """Return the factors on a gradient's inputs, from the noisy sum of `sum_spreads`. They keep the inputs' mean norm.
-
-    Both the hospitals and the optimizer apply them, so each feature's step is inversely proportional to its spread.
-    Exact sums and correctly rounded operations give the same bits on every machine.
-    """
-    mean = math.fsum(spread_sums.tolist()) / len(spread_sums)
-    squared_distance = math.fsum(np.square(spread_sums - mean).tolist())
-    # The James-Stein estimate: differences that are mostly noise give equal scales.
-    reliability = max(1 - len(spread_sums) * noise_deviation * noise_deviation / max(squared_distance, 1e-30), 0.0)
-    spreads = np.maximum(mean + (spread_sums - mean) * reliability, max(mean / 4, noise_deviation, 1e-9))
-    typical_spread = math.fsum(np.square(spreads).tolist()) / math.fsum(spreads.tolist())
-    return np.sqrt(typical_spread / spreads).astype(np.float32)
 
 
 def _compute_class_factors(labels: NDArray[np.int8], weights: FloatArray) -> FloatArray:

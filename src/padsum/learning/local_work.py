@@ -88,14 +88,9 @@ def _sum_patients(model: GlobalModel, examples: Examples, trainer: Plugin | None
         groups = _sum_module_values(model, examples, weights, cast(GradientTrainer, trainer)).reshape(1, 1, -1)
     elif kind == "training":
         head = BuiltinHead(job)
-        groups = head.sum_clipped_gradients(
-            model.parameters, examples, weights, job.get_clip_norm(), model.feature_scales
-        )
+        groups = head.sum_clipped_gradients(model.parameters, examples, weights, job.get_clip_norm())
     elif kind == "centering":
-        head = BuiltinHead(job)
-        groups = head.sum_unit_features(examples, weights).reshape(1, 1, -1)
-        if model.progress.measures_spreads:
-            groups = np.stack([groups[0], np.append(head.sum_spreads(examples, weights), 0)[None]], 1) / math.sqrt(2)
+        groups = BuiltinHead(job).sum_unit_features(examples, weights).reshape(1, 1, -1)
     elif kind == "evaluation":
         return _evaluate_parameters(model, examples, trainer, weights)
     else:

@@ -84,11 +84,6 @@ class GlobalModel:
         """The parameters of `progress.best_evaluation`."""
         return self._arrays.get("best_parameters")
 
-    @property
-    def feature_scales(self) -> FloatArray | None:
-        """The preconditioner of the built-in head's gradients, from the centering round."""
-        return self._arrays.get("feature_scales")
-
     @cached_property
     def task(self) -> Task:
         return encoding.build_task(self.progress)
@@ -173,7 +168,7 @@ class GlobalModel:
         if self.progress.format_version == 1 and (best := progress.best_evaluation) and best.mean_auc is not None:
             progress = replace(progress, highest_evaluation=best)
         state = _create_state(job)
-        kept_names = {"parameters", "best_parameters", "feature_scales", *state}
+        kept_names = {"parameters", "best_parameters", *state}
         return GlobalModel(progress, state | {name: self._arrays[name] for name in kept_names & set(self._arrays)})
 
     def _iterate_parts(self) -> Iterator[bytes | memoryview]:
@@ -263,8 +258,6 @@ def load_model(data: bytes) -> GlobalModel:
     expected_lengths["parameters"] = parameter_count
     if stored.progress.best_evaluation is not None:
         expected_lengths["best_parameters"] = parameter_count
-    if "feature_scales" in arrays and job.has_builtin_head:
-        expected_lengths["feature_scales"] = job.feature_count
     lengths = {name: len(array) for name, array in arrays.items()}
     if lengths != expected_lengths:
         raise ModelError(f"the model has array lengths {lengths}; its job needs {expected_lengths}")

@@ -126,11 +126,6 @@ class JobProgress(msgspec.Struct, frozen=True):
         return self.format_version > 1 and self.job.privacy.enabled
 
     @property
-    def measures_spreads(self) -> bool:
-        """Whether a centering round has a second half, at the same cost again, from which the feature scales follow."""
-        return self.format_version > 2 and self.job.has_builtin_head and self.job.hospital_level == "label"
-
-    @property
     def final_round_count(self) -> int:
         has_final = self.format_version > 1 and self.evaluation_interval and self.job.rounds >= MIN_FINAL_JOB_ROUNDS
         return len(FINAL_KINDS) if has_final else 0
@@ -165,7 +160,7 @@ class JobProgress(msgspec.Struct, frozen=True):
     def max_round_cost(self) -> float:
         """The cost of the next round at full weight. It depends only on the round's kind and the signed settings."""
         if self.kind == "centering":
-            return self.budget * CENTERING_SHARE * (1 + self.measures_spreads)
+            return self.budget * CENTERING_SHARE
         return self._share_budget(self.budget, self.job.rounds)
 
     @property

@@ -42,9 +42,9 @@ def apply_round(
                 adaptive_step=encoding.choose_adaptive_step(base.job, quantizer, total, participant_count),
             )
             scale = optimizers.get_direction_scale(base, participant_count)
-            job, scales = base.job, arrays.get("feature_scales")
+            job = base.job
             is_preconditioned = job.has_builtin_head and job.hospital_level != "off" and job.block_count == 1
-            values = head.BuiltinHead(job).precondition_total(total, scales) if is_preconditioned else total
+            values = head.BuiltinHead(job).precondition_total(total) if is_preconditioned else total
             return progress, apply_training(base, arrays, values, quantizer.step, scale)
         case "evaluation":
             return _choose_best(record_evaluation(base, progress, total, summary, quantizer.step), arrays)
@@ -56,10 +56,6 @@ def apply_centering(
     base: JobProgress, progress: JobProgress, arrays: Arrays, total: IntegerVector, summary: RoundSummary, step: float
 ) -> RoundResult:
     values, deviation = encoding.build_statistic_layout(base).decode_total(total, step)
-    changed = {}
-    if base.measures_spreads:
-        (values, spread_sums), deviation = np.split(values * math.sqrt(2), 2), deviation * math.sqrt(2)
-        changed["feature_scales"] = head.compute_feature_scales(spread_sums[:-1], deviation)
     # A weight below the noise would amplify it, so tiny data sets get a shrunken center and smaller steps.
     weight = max(float(values[-1]) / head.COUNT_WEIGHT, 3 * deviation / head.COUNT_WEIGHT, 1.0)
     total_weight = progress.centering_weight + weight
@@ -76,7 +72,7 @@ def apply_centering(
     progress = replace(progress, centering_weight=total_weight, centering_update_count=update_count)
     if base.format_version > 2:
         progress = replace(progress, centering_round_id=summary.round_id)
-    return progress, changed | {"parameters": parameters}
+    return progress, {"parameters": parameters}
 
 
 def apply_training(
