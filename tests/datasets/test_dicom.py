@@ -1,11 +1,16 @@
+import io
 import itertools
 import shutil
 import subprocess
 
 import numpy as np
+import pydicom
 import pytest
 from PIL import Image
+from pydicom.datadict import dictionary_VR
+from pydicom.dataelem import RawDataElement
 from pydicom.dataset import Dataset
+from pydicom.tag import Tag
 from pydicom.uid import CTImageStorage
 
 from padsum.datasets.images import decode_image
@@ -81,7 +86,9 @@ def test_pipeline_equals_dcmtk(tmp_path, modality_transform, voi_transform):
         path.write_bytes(encode_variant(*variant))
         if index % 5 < 2:  # Implicit VR, and big endian.
             subprocess.run(["dcmconv", ["+ti", "+tb"][index % 5], path, path], check=True)
-        actual = decode_image(path.read_bytes(), 96).pixels
+        actual, metadata = decode_image(path.read_bytes(), 96)
+        assert metadata.has_polarity_conflict == (variant[-2:] == ("MONOCHROME1", "IDENTITY"))
+        actual = 1 - actual if metadata.has_polarity_conflict else actual  # DCMTK lets the shape decide.
         np.testing.assert_allclose(actual, render_with_dcmtk(path, voi_transform), atol=0.02, err_msg=str(variant))
 
 
@@ -135,3 +142,51 @@ def test_modality_comes_from_its_element_or_the_sop_class(elements):
 def test_transform_outside_of_the_standard_is_refused(elements, message):
     with pytest.raises(ImageError, match=message):
         decode_image(encode_dicom(PIXELS, **elements), 96)
+
+
+def encode_irregular(keyword, value):
+    """Replace one element by the bytes `value`, or remove it."""
+    content = encode_dicom(PIXELS.astype(np.uint16) * 16, bits_stored=12, WindowCenter=2048, WindowWidth=4096)
+    dicom, file = pydicom.dcmread(io.BytesIO(content)), io.BytesIO()
+    target, is_implicit = dicom.file_meta if keyword == "TransferSyntaxUID" else dicom, dicom.original_encoding[0]
+    target.pop(keyword, None)
+    if value is not None:
+        target[keyword] = RawDataElement(
+            Tag(keyword), dictionary_VR(keyword)[:2], len(value), value, 0, is_implicit, True
+        )
+    pydicom.dcmwrite(file, dicom, implicit_vr=is_implicit, little_endian=True, force_encoding=True)
+    return file.getvalue()
+
+
+@pytest.mark.filterwarnings("ignore:Invalid value")
+@pytest.mark.parametrize(
+    ("keyword", "value"),
+    [
+        *itertools.product(["BitsStored", "SamplesPerPixel", "TransferSyntaxUID", "HighBit"], [None, b""]),
+        ("WindowCenter", b"2048,0"),
+        ("WindowCenter", b"\\2048 "),
+        ("RescaleSlope", b"1,0 "),
+        ("NumberOfFrames", b"1\\1 "),
+        ("PhotometricInterpretation", b" monochrome2"),
+        ("VOILUTSequence", b"\xfe\xff\x00\xe0\0\0\0\0"),
+    ],
+)
+def test_irregular_element_with_one_meaning_is_read(keyword, value):
+    np.testing.assert_allclose(
+        decode_image(encode_irregular(keyword, value), 96).pixels, stretch_range(PIXELS), atol=1e-3
+    )
+
+
+@pytest.mark.filterwarnings("ignore:Invalid value")
+@pytest.mark.parametrize(
+    ("keyword", "value"),
+    [
+        *itertools.product(["Rows", "PixelRepresentation", "PhotometricInterpretation"], [None, b""]),
+        *itertools.product(["WindowCenter", "RescaleSlope", "NumberOfFrames"], [b"N/A ", b"40,400"]),
+        ("WindowWidth", b"NaN "),
+        ("PixelPaddingValue", b"\xff"),
+    ],
+)
+def test_unreadable_element_is_named(keyword, value):
+    with pytest.raises(ImageError, match=f"^the DICOM file.* {keyword}"):
+        decode_image(encode_irregular(keyword, value), 96)

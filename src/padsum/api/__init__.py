@@ -1,16 +1,22 @@
 """The Python interface for researchers, which the command line uses too. See docs/data-and-models.md."""
 
+from padsum.api.data import import_data
 from padsum.api.federation import build_job, export_model, fetch_model, read_history, start_job, wait_for_job
-from padsum.api.models import save_model
+from padsum.api.models import load_model, save_model
+from padsum.api.prediction import Predictions, predict
 from padsum.api.reports import build_report, save_report
 from padsum.api.simulation import SimulationResult, simulate_job
 
 __all__ = [
+    "Predictions",
     "SimulationResult",
     "build_job",
     "build_report",
     "export_model",
     "fetch_model",
+    "import_data",
+    "load_model",
+    "predict",
     "read_history",
     "save_model",
     "save_report",

@@ -1,9 +1,16 @@
 """Model files."""
 
+from pathlib import Path
+
 from padsum.api.calls import PathLike, check_output_path
 from padsum.errors import PadsumError
-from padsum.learning.weights import Weights, serialize_weights
+from padsum.learning.weights import Weights, load_weights, serialize_weights
 from padsum.storage import write_durably
+
+
+def load_model(path: PathLike) -> Weights:
+    """Read a safetensors file from `save_model` or `padsum export`. This runs none of the model's code."""
+    return load_weights(Path(path))
 
 
 def save_model(

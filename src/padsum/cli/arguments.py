@@ -21,3 +21,6 @@ PrevalenceOption = Annotated[
         help="The share of positives to assume: NUMBER, LABEL=NUMBER or an imported data set. Repeatable.",
     ),
 ]
+TrustMonochromeOption = Annotated[
+    bool, typer.Option("--trust-monochrome1", help="Invert MONOCHROME1 images despite PresentationLUTShape=IDENTITY.")
+]

@@ -1,12 +1,11 @@
 """`padsum data`: import, check, split and draw data sets."""
 
-import dataclasses
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
-from padsum.cli.arguments import WorkersOption
+from padsum.cli.arguments import TrustMonochromeOption, WorkersOption
 from padsum.cli.progress import show_progress
 from padsum.errors import ConfigError, PadsumError
 
@@ -90,6 +89,7 @@ def import_data(
     views: ViewOption = None,
     view_column: ViewColumnOption = None,
     modalities: ModalityOption = None,
+    trust_monochrome1: TrustMonochromeOption = False,
     metadata_paths: MetadataOption = None,
     validation_fraction: ValidationFractionOption = 0.1,
     test_fraction: TestFractionOption = 0.1,
@@ -128,6 +128,8 @@ def import_data(
         print(f"Skipped {len(report.source.problems)} inputs; {output_directory / PROBLEMS_NAME} lists them.")
     example_count, embedded_count = len(report.source.labels), report.source.embedded_count
     print(f"Imported {example_count} examples ({embedded_count} newly embedded) to {output_directory}.")
+    if output_directory.stat().st_uid == 0:
+        print(f"note: Only root can read it. If the hospital runs as USER, run `chown -R USER: {output_directory}`.")
 
 
 @app.command("check")
@@ -149,6 +151,7 @@ def check_data(
     views: ViewOption = None,
     view_column: ViewColumnOption = None,
     modalities: ModalityOption = None,
+    trust_monochrome1: TrustMonochromeOption = False,
     metadata_paths: MetadataOption = None,
     validation_fraction: ValidationFractionOption = 0.1,
     test_fraction: TestFractionOption = 0.1,
@@ -249,13 +252,9 @@ def synthesize_data(
 
 def _build_options(context: typer.Context) -> "SourceOptions":
     """Each field of SourceOptions is a parameter of the command."""
-    from padsum.datasets.source import SourceOptions
+    from padsum.datasets.source import build_options
 
-    values = {field.name: context.params[field.name] for field in dataclasses.fields(SourceOptions)}
-    # `context.params` holds paths as strings.
-    values |= {name: values[name] and Path(values[name]) for name in ("labels_path", "label_map_path")}
-    values["metadata_paths"] = tuple(map(Path, values["metadata_paths"] or ()))
-    return SourceOptions(**{name: value for name, value in values.items() if value is not None})
+    return build_options(context.params)
 
 
 def _print_findings(report: "SourceReport") -> None:

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from padsum.datasets.dataset import DataError
 from padsum.datasets.images import PREPROCESSING_VERSION
 
-CACHE_FORMAT_VERSION: Final = 2
+CACHE_FORMAT_VERSION: Final = 3
 
 
 class ItemAttributes(NamedTuple):
@@ -22,6 +22,7 @@ class ItemAttributes(NamedTuple):
     patient_digest: bytes
     modality: str
     view: str
+    has_polarity_conflict: bool
 
 
 class EmbeddingCache:
@@ -35,14 +36,15 @@ class EmbeddingCache:
         self._connection = sqlite3.connect(path, timeout=60)
         with self._run_transaction() as connection:
             (version,) = connection.execute("PRAGMA user_version").fetchone()
-            if version < CACHE_FORMAT_VERSION:  # Format 1 holds features of PREPROCESSING_VERSION 1 only.
+            if version < CACHE_FORMAT_VERSION:  # Its features are of an earlier PREPROCESSING_VERSION.
                 connection.executescript(f"""
                     PRAGMA page_size = 16384;
                     PRAGMA journal_mode = WAL;
                     BEGIN;
                     DROP TABLE IF EXISTS embeddings;
                     CREATE TABLE embeddings (
-                        key BLOB PRIMARY KEY, patient_digest BLOB, modality TEXT, view TEXT, features BLOB
+                        key BLOB PRIMARY KEY, patient_digest BLOB, modality TEXT, view TEXT,
+                        has_polarity_conflict INTEGER, features BLOB
                     );
                     PRAGMA user_version = {CACHE_FORMAT_VERSION};
                     COMMIT;
@@ -54,7 +56,7 @@ class EmbeddingCache:
     def find_attributes(self, digest: bytes) -> ItemAttributes | None:
         """Return None if `digest` is not cached."""
         with self._run_transaction() as connection:
-            query = "SELECT patient_digest, modality, view FROM embeddings WHERE key = ?"
+            query = "SELECT patient_digest, modality, view, has_polarity_conflict FROM embeddings WHERE key = ?"
             rows = connection.execute(query, (self._key_prefix + digest,)).fetchall()
         return ItemAttributes(*rows[0]) if rows else None
 
@@ -70,7 +72,7 @@ class EmbeddingCache:
         """Commit rows of (content digest, attributes, little-endian float32 features)."""
         with self._run_transaction() as connection:
             connection.executemany(
-                "INSERT OR IGNORE INTO embeddings VALUES (?, ?, ?, ?, ?)",
+                "INSERT OR IGNORE INTO embeddings VALUES (?, ?, ?, ?, ?, ?)",
                 ((self._key_prefix + digest, *attributes, features) for digest, attributes, features in rows),
             )
 

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from pydicom.pixels.decoders.base import get_decoder
 from pydicom.pixels.processing import apply_color_lut
 
+from padsum.datasets.dicom_elements import complete_pixel_description, get_code, get_number, get_table_item
 from padsum.datasets.pixels import (
     GrayTransform,
     ImageError,
@@ -44,10 +45,7 @@ class _LookupTable:
 
 def decode_dicom(content: bytes) -> tuple[NDArray[Any], GrayTransform, ImageMetadata]:
     dicom = pydicom.dcmread(io.BytesIO(content))
-    if "PixelData" not in dicom:
-        raise ImageError("the DICOM file has no pixel data")
-    if (frame_count := int(dicom.get("NumberOfFrames") or 1)) != 1:
-        raise ImageError(f"the DICOM file has NumberOfFrames={frame_count}; expected 1")
+    complete_pixel_description(dicom)
     check_pixel_count(dicom.Columns, dicom.Rows)
     transfer_syntax = dicom.file_meta.TransferSyntaxUID
     if not get_decoder(transfer_syntax).is_available:
@@ -59,26 +57,16 @@ def decode_dicom(content: bytes) -> tuple[NDArray[Any], GrayTransform, ImageMeta
         pixels = apply_color_lut(pixels, dicom)[..., :3]
     transform = _create_gray_transform(dicom, pixels) if pixels.ndim == 2 else convert_to_gray
     patient_id, view = (str(dicom.get(keyword) or "") for keyword in ("PatientID", "ViewPosition"))
-    return pixels, transform, ImageMetadata(patient_id, _get_modality(dicom), view)
+    presentation = dicom.PhotometricInterpretation, get_code(dicom, "PresentationLUTShape")
+    has_conflict = presentation == ("MONOCHROME1", "IDENTITY")
+    return pixels, transform, ImageMetadata(patient_id, _get_modality(dicom), view, has_conflict)
 
 
 def _get_modality(dicom: pydicom.Dataset) -> str:
-    if modality := _get_code(dicom, "Modality"):
+    if modality := get_code(dicom, "Modality"):
         return modality
     class_name = getattr(dicom.get("SOPClassUID"), "name", "")
     return next((modality for name, modality in _MODALITIES_BY_CLASS_NAME.items() if name in class_name), "")
-
-
-def _get_code(dicom: pydicom.Dataset, keyword: str) -> str:
-    return str(dicom.get(keyword) or "").strip().upper()
-
-
-def _get_number(dicom: pydicom.Dataset, keyword: str) -> float | None:
-    """Return the first value of an element, or None if the element is absent or empty."""
-    if keyword not in dicom or dicom[keyword].is_empty:
-        return None
-    element = dicom[keyword]
-    return float(element.value[0] if element.VM > 1 else element.value)
 
 
 def _find_functional_group(dicom: pydicom.Dataset, keyword: str) -> pydicom.Dataset:
@@ -91,7 +79,7 @@ def _find_functional_group(dicom: pydicom.Dataset, keyword: str) -> pydicom.Data
 
 
 def _read_stored_values(dicom: pydicom.Dataset) -> NDArray[Any]:
-    shift = max(int(dicom.get("HighBit") or 0) + 1 - int(dicom.BitsStored), 0)
+    shift = max(dicom.HighBit + 1 - dicom.BitsStored, 0)
     # pydicom ignores HighBit, and clears the bits above BitsStored.
     dicom.BitsStored += shift
     pixels = dicom.pixel_array
@@ -116,7 +104,7 @@ def _create_gray_transform(dicom: pydicom.Dataset, pixels: NDArray[Any]) -> Gray
 
 
 def _find_padding(dicom: pydicom.Dataset, values: NDArray[Any]) -> NDArray[np.bool_] | None:
-    value, range_limit = _get_number(dicom, "PixelPaddingValue"), _get_number(dicom, "PixelPaddingRangeLimit")
+    value, range_limit = get_number(dicom, "PixelPaddingValue"), get_number(dicom, "PixelPaddingRangeLimit")
     if value is None:
         return None
     is_signed = dicom.PixelRepresentation == 1
@@ -141,11 +129,11 @@ def _apply_modality_transform(
 ) -> tuple[NDArray[np.float64], float, float]:
     """PS3.3 C.11.1. Also return the least and the greatest possible output."""
     is_signed = dicom.PixelRepresentation == 1
-    if items := dicom.get("ModalityLUTSequence"):
-        table = _read_lookup_table(dicom, items[0], is_signed)
+    if item := get_table_item(dicom, "ModalityLUTSequence"):
+        table = _read_lookup_table(dicom, item, is_signed)
         return table.map_values(values), 0, table.max_output
     group = _find_functional_group(dicom, "PixelValueTransformationSequence")
-    slope, intercept = _get_number(group, "RescaleSlope") or 1, _get_number(group, "RescaleIntercept") or 0
+    slope, intercept = get_number(group, "RescaleSlope") or 1, get_number(group, "RescaleIntercept") or 0
     min_stored = -(2 ** (dicom.BitsStored - 1)) if is_signed else 0
     limits = [value * slope + intercept for value in (min_stored, min_stored + 2**dicom.BitsStored - 1)]
     return values * slope + intercept, min(limits), max(limits)
@@ -156,11 +144,11 @@ def _apply_voi_transform(
 ) -> NDArray[np.float64]:
     """PS3.3 C.11.2, onto [0, 1]. A window whose width the standard forbids counts as absent."""
     group = _find_functional_group(dicom, "FrameVOILUTSequence")
-    if items := group.get("VOILUTSequence"):
-        table = _read_lookup_table(dicom, items[0], has_signed_input=minimum < 0)
+    if item := get_table_item(group, "VOILUTSequence"):
+        table = _read_lookup_table(dicom, item, has_signed_input=minimum < 0)
         return table.map_values(values) / table.max_output
-    center, width = _get_number(group, "WindowCenter"), _get_number(group, "WindowWidth")
-    function = _get_code(group, "VOILUTFunction") or "LINEAR"
+    center, width = get_number(group, "WindowCenter"), get_number(group, "WindowWidth")
+    function = get_code(group, "VOILUTFunction") or "LINEAR"
     if center is None or width is None or width <= 0 or (function == "LINEAR" and width < 1):
         return (values - minimum) / (maximum - minimum)
     if function == "SIGMOID":
@@ -173,12 +161,11 @@ def _apply_voi_transform(
 
 
 def _apply_presentation_transform(dicom: pydicom.Dataset, values: NDArray[np.float64]) -> NDArray[np.float64]:
-    """An explicit PresentationLUTShape includes the inversion of MONOCHROME1, so they never both apply."""
-    implied_shape = "INVERSE" if dicom.PhotometricInterpretation == "MONOCHROME1" else "IDENTITY"
-    shape = _get_code(dicom, "PresentationLUTShape") or implied_shape
+    """INVERSE includes the inversion of MONOCHROME1, so they never both apply. Callers vet a polarity conflict."""
+    shape = get_code(dicom, "PresentationLUTShape") or "IDENTITY"
     if shape not in ("IDENTITY", "INVERSE"):
         raise ImageError(f"the DICOM file has PresentationLUTShape={shape!r}; expected IDENTITY or INVERSE")
-    return -values if shape == "INVERSE" else values
+    return -values if shape == "INVERSE" or dicom.PhotometricInterpretation == "MONOCHROME1" else values
 
 
 def _read_lookup_table(dicom: pydicom.Dataset, item: pydicom.Dataset, has_signed_input: bool) -> _LookupTable:

@@ -28,6 +28,7 @@ from padsum.datasets.images import DecodedImage, decode_image, read_image_file
 from padsum.datasets.pixels import ImageError, prepare_pixels, quantize_pixels
 from padsum.datasets.source import SourceItem
 from padsum.datasets.splits import DIGEST_SIZE, hash_patient_id
+from padsum.resources import get_available_memory, get_whole_core_count
 
 _BATCH_SIZE: Final = 32
 _MIN_ITEMS_PER_WORKER: Final = 64
@@ -109,7 +110,7 @@ class _BatchReader:
             return ReadItem(digest, attributes, image=image), None
         backbone = self._get_backbone()
         pixels, metadata = decode_item(backbone.image_size if backbone else _CHECK_IMAGE_SIZE)
-        attributes = ItemAttributes(hash_patient_id(metadata.patient_id), metadata.modality, metadata.view)
+        attributes = ItemAttributes(hash_patient_id(metadata.patient_id), *metadata[1:])
         return ReadItem(digest, attributes, image=image), pixels
 
     def _get_backbone(self) -> Backbone | None:
@@ -124,8 +125,8 @@ class _BatchReader:
 def choose_worker_count(item_count: int) -> int:
     """One worker per core, limited by the work and by memory. A worker is about as large as this process."""
     worker_bytes = psutil.Process().memory_info().rss + _WORKER_MARGIN_BYTES
-    memory_limit = psutil.virtual_memory().available // 2 // worker_bytes
-    return max(1, min(len(os.sched_getaffinity(0)), item_count // _MIN_ITEMS_PER_WORKER, int(memory_limit)))
+    memory_limit = get_available_memory() // 2 // worker_bytes
+    return max(1, min(get_whole_core_count(), item_count // _MIN_ITEMS_PER_WORKER, int(memory_limit)))
 
 
 def read_items(

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from functools import lru_cache
 from typing import Final
 
+from padsum.datasets.cache import ItemAttributes
 from padsum.datasets.names import normalize_name
 from padsum.datasets.source import SourceOptions
 
@@ -67,3 +68,12 @@ def describe_modality_problem(modality: str, selected_modalities: Sequence[str])
     if modality in _RADIOGRAPH_MODALITIES or modality in selected_modalities:
         return None
     return f"Modality={modality!r} is not a radiograph (CR, DX or RG); --modality selects the modalities to use"
+
+
+def describe_polarity_problem(attributes: ItemAttributes, trust_monochrome1: bool) -> str | None:
+    if trust_monochrome1 or not attributes.has_polarity_conflict:
+        return None
+    return (
+        "PhotometricInterpretation=MONOCHROME1 contradicts PresentationLUTShape=IDENTITY; "
+        "pass --trust-monochrome1 if bones have low values in such files"
+    )

@@ -12,7 +12,7 @@ from PIL import Image, ImageOps, UnidentifiedImageError
 from padsum.datasets.pixels import REDUCING_GAP, ImageError, ImageMetadata, check_pixel_count, prepare_pixels
 
 # Part of every cache key: increment it when decoding or resizing changes.
-PREPROCESSING_VERSION: Final = 2
+PREPROCESSING_VERSION: Final = 3
 IMAGE_SUFFIXES: Final = (".png", ".jpg", ".jpeg", ".dcm", ".dicom")
 MAX_FILE_BYTES: Final = 256 * 2**20
 _DICOM_MAGIC: Final = b"DICM"

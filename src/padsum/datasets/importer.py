@@ -21,6 +21,7 @@ from padsum.datasets.dataset import SPLIT_NAMES, DataError, Dataset, Examples, l
 from padsum.datasets.directory_source import open_directory_source
 from padsum.datasets.embedding import EmbeddingTarget, ReadItem, ReadResult, choose_worker_count, read_items
 from padsum.datasets.label_map import read_label_map
+from padsum.datasets.ownership import inherit_owner
 from padsum.datasets.policy import Selection
 from padsum.datasets.report import PATIENT_ID_HINT, ProgressCallback, SourceReport, build_report
 from padsum.datasets.source import Source, SourceOptions
@@ -92,6 +93,7 @@ def import_dataset(
     target = EmbeddingTarget(backbone_name if backbone else None, identity, cache_path, kept_size)
     worker_count = worker_count or (choose_worker_count(len(source.labels)) if backbone else 1)
     with (
+        inherit_owner(output_directory),
         lock_directory(output_directory),
         closing(EmbeddingCache(cache_path, identity)) as cache,
         tempfile.TemporaryFile(dir=output_directory) as spool,

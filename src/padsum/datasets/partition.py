@@ -1,5 +1,6 @@
 """An uneven partition of one data set over simulated hospitals."""
 
+from collections.abc import Sequence
 from dataclasses import replace
 from pathlib import Path
 from typing import Final
@@ -8,16 +9,22 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.datasets.dataset import SPLIT_NAMES, DataError, Dataset, Examples
+from padsum.datasets.ownership import inherit_owner
 from padsum.datasets.writer import stream_rows, write_datasets
 from padsum.errors import ConfigError
 from padsum.storage import lock_directory
 
 DEFAULT_CONCENTRATION: Final = 0.5
 _MIN_TRAIN_PATIENTS: Final = 8
+_FITTING_STEP_COUNT: Final = 200
 
 
 def partition_dataset(
-    dataset: Dataset, hospital_count: int, seed: int = 0, concentration: float = DEFAULT_CONCENTRATION
+    dataset: Dataset,
+    hospital_count: int,
+    seed: int = 0,
+    concentration: float = DEFAULT_CONCENTRATION,
+    site_sizes: Sequence[float] | None = None,
 ) -> list[Dataset]:
     """Return one data set in memory per hospital, as `assign_rows` divides them."""
     return [
@@ -27,24 +34,25 @@ def partition_dataset(
             validation=dataset.validation.select_rows(rows["validation"]),
             test=dataset.test.select_rows(rows["test"]),
         )
-        for rows in assign_rows(dataset, hospital_count, seed, concentration)
+        for rows in assign_rows(dataset, hospital_count, seed, concentration, site_sizes)
     ]
 
 
 def write_partition(dataset: Dataset, directories: list[Path], seed: int, concentration: float) -> list[int]:
     """Stream one part into each of `directories`, and return the parts' train example counts."""
     parts = assign_rows(dataset, len(directories), seed, concentration)
-    with lock_directory(directories[0]):
+    with inherit_owner(directories[0]), lock_directory(directories[0]):
         write_datasets([stream_rows(path, dataset, rows) for path, rows in zip(directories, parts, strict=True)])
     return [len(rows["train"]) for rows in parts]
 
 
 def assign_rows(
-    dataset: Dataset, hospital_count: int, seed: int, concentration: float
+    dataset: Dataset, hospital_count: int, seed: int, concentration: float, site_sizes: Sequence[float] | None = None
 ) -> list[dict[str, NDArray[np.intp]]]:
     """Give each patient to one hospital.
 
     Each class is divided in Dirichlet(`concentration`) shares: a lower value makes sizes and prevalences more uneven.
+    With `site_sizes`, the shares are rescaled so that the hospitals' expected sizes have those proportions.
     A patient's class is their rarest positive label. Every hospital gets 8 train patients if there are enough.
     If the patients are unknown, rows are divided instead, and the patients of the parts are unknown too.
     """
@@ -57,11 +65,19 @@ def assign_rows(
     positive_counts = (dataset.train.labels == 1).sum(axis=0)
     shares = generator.dirichlet(np.full(hospital_count, concentration), size=len(dataset.label_names) + 1)
 
-    def divide_rows(examples: Examples, min_count: int) -> list[NDArray[np.intp]]:
+    def classify_patients(examples: Examples) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
         count, patient_numbers = _number_patients(examples)
         labels = np.zeros((count, len(dataset.label_names)), np.int8)
         np.maximum.at(labels, patient_numbers, examples.labels)
-        classes = _choose_classes(labels, positive_counts)
+        return _choose_classes(labels, positive_counts), patient_numbers
+
+    if site_sizes is not None:
+        class_counts = np.bincount(classify_patients(dataset.train)[0], minlength=len(shares))
+        shares = _fit_shares(shares, class_counts, np.array(site_sizes, float))
+
+    def divide_rows(examples: Examples, min_count: int) -> list[NDArray[np.intp]]:
+        classes, patient_numbers = classify_patients(examples)
+        count = len(classes)
         owners = np.empty(count, int)
         for class_index, class_shares in enumerate(shares):
             is_member = classes == class_index
@@ -74,6 +90,19 @@ def assign_rows(
     train_parts = divide_rows(dataset.train, min(_MIN_TRAIN_PATIENTS, patient_count // hospital_count))
     parts = zip(train_parts, divide_rows(dataset.validation, 0), divide_rows(dataset.test, 0), strict=True)
     return [dict(zip(SPLIT_NAMES, rows, strict=True)) for rows in parts]
+
+
+def _fit_shares(
+    shares: NDArray[np.float64], class_counts: NDArray[np.intp], site_sizes: NDArray[np.float64]
+) -> NDArray[np.float64]:
+    """Iterative proportional fitting, which keeps the odds ratios between the hospitals' prevalences."""
+    if not ((site_sizes > 0) & np.isfinite(site_sizes)).all():
+        raise ConfigError(f"site_sizes={site_sizes.tolist()} must be positive")
+    shares = shares + 1e-12
+    for _ in range(_FITTING_STEP_COUNT):
+        shares *= site_sizes / (class_counts @ shares)
+        shares /= shares.sum(axis=1, keepdims=True)
+    return shares
 
 
 def _number_patients(examples: Examples) -> tuple[int, NDArray[np.intp]]:

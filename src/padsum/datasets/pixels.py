@@ -28,6 +28,7 @@ class ImageMetadata(NamedTuple):
     patient_id: str = ""
     modality: str = ""
     view: str = ""
+    has_polarity_conflict: bool = False  # MONOCHROME1 with PresentationLUTShape=IDENTITY.
 
 
 def check_pixel_count(width: int, height: int) -> None:

@@ -9,7 +9,12 @@ from numpy.typing import NDArray
 
 from padsum.datasets.dataset import SPLIT_NAMES
 from padsum.datasets.embedding import ReadResult
-from padsum.datasets.filters import describe_exclusion, describe_filter_problem, normalize_view
+from padsum.datasets.filters import (
+    describe_exclusion,
+    describe_filter_problem,
+    describe_polarity_problem,
+    normalize_view,
+)
 from padsum.datasets.source import Source, SourceOptions
 from padsum.datasets.splits import DIGEST_SIZE, assign_splits, find_split_conflicts, hash_patient_id, number_patients
 
@@ -58,7 +63,9 @@ def build_report(
         item_patients = (hash_patient_id(source.patient_ids[index]), result.attributes.patient_digest)
         if exclusion := describe_exclusion(view, modality, options):
             exclusion_counts[exclusion] += 1
-        elif problem := describe_filter_problem(view, modality, options):
+        elif (problem := describe_filter_problem(view, modality, options)) or (
+            problem := describe_polarity_problem(result.attributes, options.trust_monochrome1)
+        ):
             problems.append(f"{source.get_item_name(index)}: {problem}")
         elif not any(item_patients) and not options.one_image_per_patient:
             problems.append(f"{source.get_item_name(index)}: no patient ID; {PATIENT_ID_HINT}")

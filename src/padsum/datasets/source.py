@@ -1,9 +1,10 @@
 """What an import reads, in one form for every kind of input."""
 
+import os
 import re
 from collections import Counter
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass, field, fields
 from pathlib import Path
 from typing import Any, Final, TypeAlias
 
@@ -66,6 +67,7 @@ class SourceOptions:
     vote: VoteRule = "none"
     views: tuple[str, ...] = ()
     modalities: tuple[str, ...] = ()
+    trust_monochrome1: bool = False
 
     def __post_init__(self) -> None:
         fractions = (self.validation_fraction, self.test_fraction)
@@ -115,3 +117,13 @@ class Source:
     exclusion_counts: Counter[str] = field(default_factory=Counter)
     problems: list[str] = field(default_factory=list)
     notes: list[str] = field(default_factory=list)
+
+
+def build_options(values: Mapping[str, Any]) -> SourceOptions:
+    """Take the fields of SourceOptions from `values`. A path may be a string, and one item may stand for a tuple."""
+    options = {item.name: value for item in fields(SourceOptions) if (value := values.get(item.name)) is not None}
+    for name in options.keys() & {"label_names", "metadata_paths", "views", "modalities"}:
+        options[name] = (options[name],) if isinstance(options[name], str | os.PathLike) else tuple(options[name])
+    options |= {name: Path(options[name]) for name in ("labels_path", "label_map_path") if name in options}
+    options["metadata_paths"] = tuple(map(Path, options.get("metadata_paths", ())))
+    return SourceOptions(**options)

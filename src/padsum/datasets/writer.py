@@ -28,6 +28,7 @@ from padsum.datasets.dataset import (
     is_dataset,
     read_manifest,
 )
+from padsum.datasets.ownership import inherit_owner
 from padsum.storage import create_directory, sync_directory, write_durably
 
 _BATCH_SIZE: Final = 512
@@ -45,8 +46,14 @@ class DatasetStream:
 
 def write_datasets(streams: Sequence[DatasetStream]) -> None:
     """Write one batch at a time, into sibling directories. One atomic step replaces all existing data sets."""
-    for stream in streams:
-        check_replaceable(stream.directory)
+    with ExitStack() as stack:
+        for stream in streams:
+            check_replaceable(stream.directory)
+            stack.enter_context(inherit_owner(stream.directory))
+        _replace_datasets(streams)
+
+
+def _replace_datasets(streams: Sequence[DatasetStream]) -> None:
     revision = secrets.token_hex(_REVISION_BYTES)
     try:
         for stream in streams:

@@ -1,8 +1,10 @@
 import json
+import re
 from dataclasses import replace
 
 import numpy as np
 import pytest
+from PIL import Image
 from scipy.special import expit
 
 from padsum.datasets.backbones.backbone import embed_images
@@ -61,13 +63,23 @@ def test_onnx_backbone_takes_any_batch_size(tmp_path, input_shape, flatten):
     check_export(f"onnx:{tmp_path}/model.onnx@48")
 
 
+@pytest.mark.parametrize("domain", ["", "ai.onnx"])
 @pytest.mark.parametrize("opset_version", [9, 11, 21])
-def test_onnx_backbone_of_another_opset(tmp_path, opset_version):
+def test_onnx_backbone_of_another_opset(tmp_path, opset_version, domain):
     write_onnx_backbone(tmp_path / "model.onnx")
     model = onnx.load(tmp_path / "model.onnx")
-    model.opset_import[0].version = opset_version
+    model.opset_import[0].version, model.opset_import[0].domain = opset_version, domain
     onnx.save(model, tmp_path / "model.onnx")
     check_export(f"onnx:{tmp_path}/model.onnx")
+
+
+def test_preprocessing_in_the_metadata_reproduces_that_of_predict():
+    metadata = onnxruntime.InferenceSession(serialize_onnx_model(create_case("builtin")[0])).get_modelmeta()
+    (code,) = re.findall(r"image\.convert.*reducing_gap=3\)", metadata.custom_metadata_map["preprocessing"])
+    image = Image.fromarray(draw_image()).resize((1000, 700))
+    pixels = np.asarray(eval(code, {"image": image, "Image": Image}))
+    expected = prepare_pixels(np.asarray(image), 96)
+    np.testing.assert_allclose((pixels - pixels.min()) / np.ptp(pixels), expected, atol=1e-5)
 
 
 def test_timm_backbone():

@@ -1,5 +1,6 @@
 """Construction of one ONNX graph from operators and whole models."""
 
+import copy
 from collections.abc import Iterable
 from typing import Any, Final
 
@@ -17,7 +18,7 @@ class GraphBuilder:
 
     def __init__(self, models: Iterable[onnx.ModelProto] = ()) -> None:
         """`models` are those that will be added. All are converted to the highest of their operator set versions."""
-        versions = [opset.version for model in models for opset in model.opset_import if not opset.domain]
+        versions = [opset.version for model in models for opset in model.opset_import if _is_default(opset)]
         self._nodes: list[onnx.NodeProto] = []
         self._initializers: list[onnx.TensorProto] = []
         self._functions: list[onnx.FunctionProto] = []
@@ -33,6 +34,7 @@ class GraphBuilder:
 
     def add_model(self, model: onnx.ModelProto, operand: str, row_shape: tuple[int, ...]) -> str:
         """Apply a foreign model to `operand` (batch, *row_shape). Return its flattened first output."""
+        model = _remove_domain_alias(model)
         if any(not opset.domain and opset.version < self._opset_versions[""] for opset in model.opset_import):
             model = onnx.version_converter.convert_version(model, self._opset_versions[""])
         output = f"model_{len(self._nodes)}"
@@ -92,3 +94,15 @@ class GraphBuilder:
 
 def describe_tensor(name: str, shape: tuple[int | str | None, ...]) -> onnx.ValueInfoProto:
     return helper.make_tensor_value_info(name, onnx.TensorProto.FLOAT, shape)
+
+
+def _is_default(item: onnx.OperatorSetIdProto | onnx.NodeProto) -> bool:
+    return item.domain in ("", "ai.onnx")
+
+
+def _remove_domain_alias(model: onnx.ModelProto) -> onnx.ModelProto:
+    """The default domain has two names, and a graph with both would get two operator set versions."""
+    model = copy.deepcopy(model)
+    for item in filter(_is_default, (*model.opset_import, *model.graph.node)):
+        item.domain = ""
+    return model

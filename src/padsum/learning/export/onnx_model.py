@@ -27,6 +27,11 @@ INPUT_NAME: Final = "images"
 OUTPUT_NAME: Final = "probabilities"
 MAX_DIFFERENCE: Final = 1e-4
 _PROBE_IMAGE_COUNT: Final = 3
+_PREPROCESSING: Final = (
+    "Gray float32 with bright bones; resize to {size} x {size} with an antialiased Lanczos filter, as Pillow's "
+    "image.convert('F').resize(({size}, {size}), Image.Resampling.LANCZOS, reducing_gap=3); then stretch the minimum "
+    "and maximum to 0 and 1. Another filter, such as bilinear, changes the probabilities."
+)
 
 
 def serialize_onnx_model(weights: Weights, backbone_name: str | None = None, trainer_path: str | None = None) -> bytes:
@@ -87,6 +92,7 @@ def _build_model(
     )
     metadata = {"labels": json.dumps(job.labels), "backbone": job.backbone, "job_name": job.name}
     metadata["assumed_prevalences"] = json.dumps([item and item.get_prevalence() for item in weights.calibration])
+    metadata["preprocessing"] = _PREPROCESSING.format(size=size)
     onnx.helper.set_model_props(model, metadata | {"round_count": str(weights.round_count)})
     return model
 
