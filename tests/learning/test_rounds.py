@@ -1,3 +1,5 @@
+from itertools import product
+
 import numpy as np
 import pytest
 
@@ -7,7 +9,8 @@ from padsum.learning.model import create_model
 from padsum.learning.quantizer import CLIP_SYMBOL_COUNT
 from padsum.learning.scoring import compute_label_aucs
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
-from tests.support.learning import NO_PRIVACY, build_dataset, build_job
+from padsum.protocol.model import RoundSummary
+from tests.support.learning import NO_PRIVACY, advance_to, build_dataset, build_job
 
 DATASET = build_dataset()
 FAULTY_ID = 3
@@ -37,19 +40,38 @@ def test_one_hospitals_clip_symbols_do_not_inflate_the_step(privacy):
     assert compute_label_aucs(saved_rounds[-1].model, DATASET.test)[0] > 0.93
 
 
-def test_sum_with_random_bytes_is_not_applied_and_its_sender_is_named():
+@pytest.mark.parametrize(
+    ("kind", "participant_count"),
+    [("training", 14), *product(["centering", "evaluation", "calibration", "test"], [14, 400])],
+)
+def test_sum_with_random_bytes_is_not_applied_and_uses_no_round(kind, participant_count):
+    model = advance_to(create_model(build_job()), kind)
+    total = np.random.default_rng(0).integers(-127, 128, model.task.length, np.int32)
+    round_encoding, round_id = model.plan_encoding(participant_count - 4), model.round_count + 1
+    rejected = model.apply_aggregate(total, RoundSummary(round_id, participant_count, round_id, round_encoding, (3, 4)))
+    assert rejected.parameters is model.parameters
+    assert (rejected.rejected_round_id, rejected.round_count, rejected.task) == (
+        round_id,
+        model.round_count,
+        model.task,
+    )
+    assert rejected.progress.spent_costs[model.progress.split] > model.progress.get_spent_cost(model.progress.split)
+    assert rejected.progress.rejected_sums.format_problem().endswith("all include hospital-3, hospital-4")
+
+
+@pytest.mark.parametrize(("first_faulty_round", "min_auc"), [(0, 0.85), (1, 0.92), (30, 0.92)])
+def test_hospital_that_always_sends_random_bytes_is_suspended_and_the_job_learns(first_faulty_round, min_auc):
+    """A repeated centering round has a third of the weight, which this small data set notices."""
+
     def corrupt_symbols(symbols, model):
-        if model.round_count % 2 == 0:
+        if model.round_count >= first_faulty_round:
             symbols[:] = np.random.default_rng(0).integers(-127, 128, len(symbols))
 
     saved_rounds = simulate_faulty_job(build_job(rounds=81), corrupt_symbols)
-    faulty_rounds = [item for item in saved_rounds[::2] if FAULTY_ID in item.exact_values]
-    assert {item.base_model.progress.kind for item in faulty_rounds} == {"centering", "training", "evaluation"}
-    for item in faulty_rounds:
-        assert item.model.parameters is item.base_model.parameters
-        assert item.model.progress.evaluations == item.base_model.progress.evaluations
-    assert saved_rounds[1].base_model.progress.kind == "centering"
     model = saved_rounds[-1].model
-    assert model.progress.rejected_sums.count == len(faulty_rounds)
-    assert model.progress.rejected_sums.format_problem().endswith(f"all include hospital-{FAULTY_ID}")
-    assert compute_label_aucs(model, DATASET.test)[0] > 0.9
+    for item in saved_rounds:
+        if FAULTY_ID in item.exact_values and item.base_model.round_count >= first_faulty_round:
+            assert item.model.parameters is item.base_model.parameters
+    assert set().union(*(item.exact_values for item in saved_rounds[-10:])) == set(range(24)) - {FAULTY_ID}
+    assert model.progress.final_evaluation.test is not None
+    assert compute_label_aucs(model, DATASET.test)[0] > min_auc

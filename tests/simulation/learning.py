@@ -38,7 +38,9 @@ class TinyModel:
     def serialize(self):
         return msgspec.msgpack.encode(self.steps)
 
-    def plan_encoding(self, honest_count):
+    rejected_round_id = None
+
+    def plan_encoding(self, honest_count, weight_limit=1.0):
         return bytes([honest_count % 256])
 
     def predict_deviation(self, encoding, participant_count):
@@ -69,6 +71,9 @@ class Contributor:
 
     def choose_duration(self, contribution, duration_s):
         return duration_s
+
+    def get_weight(self, model):
+        return 1.0
 
     def get_remaining_cost(self):
         return 1.0

@@ -59,10 +59,18 @@ def add_member(
     else:
         # `convert_table` makes only strings absolute. A relative path in node.toml would start at the bundle.
         learning = build_table(authority.federation.learning) | ({"data": str(data_path)} if data_path else {})
+        roster = authority.read_roster().roster
+        # Any removed hospital may be this site, whose patients would otherwise get a new lifetime budget.
+        learning["former_hospital_ids"] = sorted(set(range(roster.next_hospital_id)).difference(roster.hospital_ids))
         table = {"name": name, "request": request_path, "learning": learning}
         spec = convert_table(merge_tables(table, overrides), HospitalSpec, "member add")
         config = add_hospital(authority, spec)
     print(f"Added {config.name} in roster version {config.roster.version}. Its bundle is {directory / config.name}.")
+    if isinstance(spec, HospitalSpec) and spec.learning and spec.learning.former_hospital_ids:
+        print(
+            f"Its lifetime privacy budget is charged for the removed IDs {list(spec.learning.former_hospital_ids)}. "
+            "Delete those that were other sites from learning.former_hospital_ids in its node.toml."
+        )
     _print_fingerprints(config, spec.request)
     if not offline:
         publish_members(directory)

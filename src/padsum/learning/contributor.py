@@ -27,11 +27,12 @@ from padsum.learning.privacy.hospital_bound import compute_list_weight
 from padsum.learning.privacy.noise import NoiseSource
 from padsum.learning.privacy.readiness import ReadinessSchedule
 from padsum.learning.progress import RoundKind
-from padsum.learning.quantizer import Quantizer
+from padsum.learning.quantizer import CLIP_SYMBOL_COUNT, Quantizer
 from padsum.learning.settings import LearningSettings
 from padsum.learning.trainer import FloatArray, Plugin, Trainer, TrainerContext, create_context, describe_plugin
 from padsum.masking.policy import Policy
 from padsum.protocol.roster import Roster
+from padsum.protocol.weights import PROBE_LIMIT
 from padsum.storage import create_directory, write_durably
 
 FEEDBACK_NAME = "feedback.msgpack"
@@ -94,6 +95,10 @@ class Contributor:
         """Return what is left of the lifetime budget. It depends on the uploads alone, not on any record."""
         return self._budget.get_remaining_cost()
 
+    def get_weight(self, model: GlobalModel) -> float:
+        """Return the highest weight that the budget affords for the next upload. No record affects it either."""
+        return self._budget.get_weight(model.progress)
+
     def check_job(self, model: GlobalModel, closed_round_count: int | None = None) -> None:
         """Raise JobRefusedError unless this hospital can take part. `closed_round_count` is the log's count."""
         self._verifier.verify_model(model)
@@ -146,7 +151,10 @@ class Contributor:
         honest_count = honest_count or self._honest_count
         quantizer = model.build_quantizer(round_encoding, honest_count)
         quantizer.check_step()
-        weight = self._budget.charge_upload(progress)
+        if (weight_limit := encoding.get_weight_limit(round_encoding)) == PROBE_LIMIT:
+            value_count = model.task.length - CLIP_SYMBOL_COUNT * quantizer.counts_clipping
+            return quantizer.quantize(np.zeros(value_count, np.float32), NoiseSource())
+        weight = self._budget.charge_upload(progress, weight_limit)
         min_participants = honest_count + self._collusion_threshold
         weight *= compute_list_weight(progress.job, progress.kind, min_participants, self.hospital_count)
         if progress.kind != "training":

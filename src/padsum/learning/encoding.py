@@ -40,6 +40,7 @@ class RoundEncoding(msgspec.Struct, frozen=True, array_like=True):
     step: Annotated[float, msgspec.Meta(ge=_MIN_STEP, le=_MAX_STEP)]
     honest_count: Annotated[int, msgspec.Meta(ge=2)]
     noise_deviation: float  # The plan hash covers it, so all participants of one sum size their noise alike.
+    weight_limit: Annotated[float, msgspec.Meta(ge=0, le=1)] = 1.0
 
 
 def decode_encoding(data: bytes) -> RoundEncoding:
@@ -47,6 +48,10 @@ def decode_encoding(data: bytes) -> RoundEncoding:
         return msgspec.msgpack.decode(data, type=RoundEncoding)
     except msgspec.DecodeError as error:
         raise PadsumError(f"the round's encoding is malformed: {error}") from error
+
+
+def get_weight_limit(data: bytes) -> float:
+    return decode_encoding(data).weight_limit if data else 1.0
 
 
 def get_trained_count(job: JobSpec) -> int:
@@ -168,7 +173,7 @@ def choose_adaptive_step(job: JobSpec, quantizer: Quantizer, total: IntegerVecto
 
 
 def compute_norm_ratio(
-    progress: JobProgress, quantizer: Quantizer, total: IntegerVector, participant_count: int
+    progress: JobProgress, quantizer: Quantizer, total: IntegerVector, participant_count: int, weight_limit: float = 1.0
 ) -> float:
     """Return the norm of the summed values over a bound that honest sums exceed with probability below 1e-13."""
     job = progress.job
@@ -183,11 +188,20 @@ def compute_norm_ratio(
         squared_norm += int(np.einsum("i,i", part, part))
     signal = participant_count * get_norm_bound(progress) / quantizer.step
     signal *= job.block_count if is_training else 1
+    # Error feedback carries values from rounds with other limits.
+    signal *= bool(weight_limit) if job.has_feedback else weight_limit
     # Stochastic rounding has a variance of up to 1/4.
     variance = quantizer.noise_steps * quantizer.noise_steps + (1 / 12 if quantizer.is_noise_shared else 1 / 4)
     deviation = math.sqrt(participant_count * variance)
     noise = deviation * (math.sqrt(len(values)) + _IMPLAUSIBLE_DEVIATIONS)
-    return math.sqrt(squared_norm / (noise * noise + signal * (signal + 2 * _IMPLAUSIBLE_DEVIATIONS * deviation)))
+    ratio = math.sqrt(squared_norm / (noise * noise + signal * (signal + 2 * _IMPLAUSIBLE_DEVIATIONS * deviation)))
+    if is_training or progress.format_version < 3:
+        return ratio
+    # The repeats of a statistic differ only by noise, which is a much lower bound than that of the values.
+    layout = build_statistic_layout(progress)
+    free_count = (layout.repeat_count - 1) * layout.value_count
+    scatter = layout.decode_total(total, 1.0)[1]
+    return max(ratio, scatter / (deviation * (1 + _IMPLAUSIBLE_DEVIATIONS / math.sqrt(free_count))))
 
 
 @dataclass(frozen=True)

@@ -84,6 +84,10 @@ class GlobalModel:
         """The parameters of `progress.best_evaluation`."""
         return self._arrays.get("best_parameters")
 
+    @property
+    def rejected_round_id(self) -> int | None:
+        return None if self.progress.rejected_sums is None else self.progress.rejected_sums.last_round_id
+
     @cached_property
     def task(self) -> Task:
         return encoding.build_task(self.progress)
@@ -98,8 +102,9 @@ class GlobalModel:
     def serialize(self) -> bytes:
         return b"".join(self._iterate_parts())
 
-    def plan_encoding(self, honest_count: int) -> bytes:
-        return msgspec.msgpack.encode(encoding.plan_encoding(self.progress, honest_count))
+    def plan_encoding(self, honest_count: int, weight_limit: float = 1.0) -> bytes:
+        planned = encoding.plan_encoding(self.progress, honest_count)
+        return msgspec.msgpack.encode(replace(planned, weight_limit=weight_limit))
 
     def build_quantizer(self, round_encoding: bytes = b"", honest_count: int | None = None) -> Quantizer:
         """Return the next round's quantizer. A hospital passes its own `honest_count`, which replaces the leader's."""
@@ -162,6 +167,7 @@ class GlobalModel:
             revision=revision,
             signed_job=signed_job,
             format_version=FORMAT_VERSION,
+            unsaved_costs=self.progress.list_unsaved_costs(),
         )
         if (job.bits, job.block_count) != (self.job.bits, self.job.block_count) or job.privacy.enabled:
             progress = replace(progress, adaptive_step=0.0)

@@ -22,6 +22,8 @@ COST_TOLERANCE: Final = 1e-6  # Exceeds the relative rounding error of a sum of 
 # A hospital's later uploads on one version have falling weights, so all of them cost less than 6 rounds together.
 FULL_WEIGHT_ATTEMPT_COUNT: Final = 3
 _MAX_CHARGED_ATTEMPT_COUNT: Final = 6
+# One centering or test sum reveals no single hospital, but the difference of two does, so repeats get little weight.
+_MAX_REPEATED_COST_RATIO: Final = 1.25
 CENTERING_SHARE: Final = 0.015
 _CENTERING_ATTEMPT_COUNT: Final = 3
 _DEFAULT_EVALUATION_COUNT: Final = 10
@@ -88,6 +90,10 @@ class JobProgress(msgspec.Struct, frozen=True):
     final_evaluation: FinalEvaluation | None = None
     participation: dict[Split, ParticipationCosts] = {}
     centering_round_id: int | None = None
+    # By split, the spent cost if 1, 2, ... rounds were closed and lost before the job's settings changed.
+    unsaved_costs: dict[Split, tuple[Amount, ...]] = {}
+    # The last round that counted, if later ones were saved but not applied.
+    counted_round_id: int | None = None
 
     @property
     def is_finished(self) -> bool:
@@ -147,8 +153,8 @@ class JobProgress(msgspec.Struct, frozen=True):
         if not interval or not self.training_count or not remaining_count:
             return "training"
         if remaining_count <= self.final_round_count:
-            final = self.final_evaluation
-            is_calibrated = final is not None and final.validation.round_id == self.last_round_id
+            final, counted_round_id = self.final_evaluation, self.counted_round_id or self.last_round_id
+            is_calibrated = final is not None and final.validation.round_id == counted_round_id
             return "test" if is_calibrated and remaining_count == 1 else "calibration"
         return "evaluation" if (remaining_count - self.final_round_count) % interval == 1 else "training"
 
@@ -179,7 +185,10 @@ class JobProgress(msgspec.Struct, frozen=True):
         The noise is fixed, so a hospital reaches a cost below `max_round_cost` by scaling its values down. No number of
         abandoned rounds exhausts the budget.
         """
-        if self.kind == "centering":
+        is_repeat = self.kind in ("centering", "test") and spent_cost and self.job.hospital_level != "off"
+        if is_repeat and self.format_version > 2:
+            share = (_MAX_REPEATED_COST_RATIO * self.max_round_cost - spent_cost) / 2
+        elif self.kind == "centering":
             share = (_CENTERING_ATTEMPT_COUNT * self.max_round_cost - spent_cost) / 2
         else:
             share = self._share_budget(self.budget - spent_cost, self.remaining_round_count)
@@ -188,13 +197,61 @@ class JobProgress(msgspec.Struct, frozen=True):
     def get_spent_cost(self, split: Split, closed_round_count: int = 0) -> float:
         """Return the cost so far, with the rounds closed since this version if `closed_round_count` is higher."""
         cost = min(self.spent_costs.get(split, 0.0), self.budget)
+        unsaved_count = min(closed_round_count - self.closed_round_count, _MAX_CHARGED_ATTEMPT_COUNT)
+        if unsaved_count > 0 and (costs := self.unsaved_costs.get(split)):
+            earlier_cost = min(costs[:unsaved_count][-1], self.budget)
+        else:
+            earlier_cost = 0.0
         if split == self.split:
-            for _ in range(min(closed_round_count - self.closed_round_count, _MAX_CHARGED_ATTEMPT_COUNT)):
+            for _ in range(unsaved_count):
                 cost += self.compute_round_cost(cost)
-        return cost
+        return max(cost, earlier_cost)
+
+    def list_unsaved_costs(self) -> dict[Split, tuple[float, ...]]:
+        """Return `unsaved_costs` for a change of the settings, after which the next round may read another split."""
+        counts = range(self.closed_round_count + 1, self.closed_round_count + _MAX_CHARGED_ATTEMPT_COUNT + 1)
+        splits = (split for split in SPLITS if self.budget and (split == self.split or split in self.unsaved_costs))
+        return {split: tuple(self.get_spent_cost(split, count) for count in counts) for split in splits}
+
+    def charge_unsaved_rounds(self, closed_round_count: int) -> "JobProgress":
+        """Charge every hospital for the rounds that were closed since this version, up to `closed_round_count`."""
+        spent_costs, participation = dict(self.spent_costs), dict(self.participation)
+        for split in SPLITS:
+            if (cost := self.get_spent_cost(split, closed_round_count) - self.get_spent_cost(split)) > 0:
+                spent_costs[split] = self.get_spent_cost(split, closed_round_count)
+                costs = participation.get(split) or ParticipationCosts(self.get_spent_cost(split))
+                participation[split] = costs.add_rounds(cost, 1, ())
+        count = max(closed_round_count, self.closed_round_count)
+        return replace(
+            self, spent_costs=spent_costs, participation=participation, closed_round_count=count, unsaved_costs={}
+        )
 
     def record_round(self, summary: RoundSummary) -> "JobProgress":
         """Count a saved round, and charge it and every round attempted since the previous one."""
+        if not self.unsaved_costs:
+            return self._charge_round(summary)
+        # Any of the lost rounds may have been closed under the earlier settings.
+        lost_count = max(summary.closed_round_count - 1 - self.closed_round_count, 0)
+        progress = self.charge_unsaved_rounds(self.closed_round_count + lost_count)
+        last_round_id = None if self.last_round_id is None else self.last_round_id + lost_count
+        return replace(progress, last_round_id=last_round_id)._charge_round(summary)
+
+    def skip_round(self, summary: RoundSummary, is_probe: bool) -> "JobProgress":
+        """Record a saved round that is not applied, and so is none of the job's `rounds`. A probe costs nothing."""
+        progress = (
+            self.charge_unsaved_rounds(summary.closed_round_count - 1) if is_probe else self.record_round(summary)
+        )
+        return replace(
+            progress,
+            round_count=self.round_count,
+            centering_count=self.centering_count,
+            training_count=self.training_count,
+            last_round_id=summary.round_id,
+            closed_round_count=summary.closed_round_count,
+            counted_round_id=self.counted_round_id or self.last_round_id,
+        )
+
+    def _charge_round(self, summary: RoundSummary) -> "JobProgress":
         attempt_count = max(summary.closed_round_count - self.closed_round_count, 1)
         if self.last_round_id is not None:
             attempt_count = max(attempt_count, summary.round_id - self.last_round_id)
@@ -211,6 +268,7 @@ class JobProgress(msgspec.Struct, frozen=True):
             centering_count=self.centering_count + (self.kind == "centering"),
             training_count=self.training_count + (self.kind == "training"),
             last_round_id=summary.round_id,
+            counted_round_id=None,
             closed_round_count=summary.closed_round_count,
             spent_costs=self.spent_costs | {self.split: spent_cost},
         )

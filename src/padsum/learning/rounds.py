@@ -18,6 +18,7 @@ from padsum.learning.quantizer import Quantizer, iterate_chunks
 from padsum.learning.trainer import FloatArray
 from padsum.masking.task import IntegerVector
 from padsum.protocol.model import RoundSummary
+from padsum.protocol.weights import PROBE_LIMIT
 
 Arrays: TypeAlias = Mapping[str, FloatArray]
 RoundResult: TypeAlias = tuple[JobProgress, Arrays]  # The next progress, and the arrays that have changed.
@@ -29,9 +30,14 @@ _SIGNIFICANT_DEVIATIONS: Final = 2
 def apply_round(
     base: JobProgress, arrays: Arrays, total: IntegerVector, summary: RoundSummary, quantizer: Quantizer
 ) -> RoundResult:
-    progress, participant_count = base.record_round(summary), summary.participant_count
-    if (norm_ratio := encoding.compute_norm_ratio(base, quantizer, total, participant_count)) > 1:
+    participant_count, weight_limit = summary.participant_count, encoding.get_weight_limit(summary.encoding)
+    if (norm_ratio := encoding.compute_norm_ratio(base, quantizer, total, participant_count, weight_limit)) > 1:
+        is_counted = base.format_version < 3
+        progress = base.record_round(summary) if is_counted else base.skip_round(summary, weight_limit == PROBE_LIMIT)
         return _reject_sum(progress, summary, norm_ratio), {}
+    if weight_limit == PROBE_LIMIT:
+        return base.skip_round(summary, is_probe=True), {}
+    progress = base.record_round(summary)
     match base.kind:
         case "centering":
             return apply_centering(base, progress, arrays, total, summary, quantizer.step)

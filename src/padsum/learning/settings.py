@@ -12,7 +12,8 @@ class LearningSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A hospital refuses a job that names another `trainer` or promises less than `privacy`.
 
     `data` is an imported data set. `lifetime_epsilon` limits all jobs together, so that a coordinator cannot renew the
-    budget by starting new jobs; the default covers eight jobs at epsilon 8.
+    budget by starting new jobs; the default covers eight jobs at epsilon 8. What `former_hospital_ids` have spent
+    counts too, because a site that was removed rejoins under a new ID.
     """
 
     data: Path | None = None
@@ -20,6 +21,7 @@ class LearningSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     trainer_timeout_s: float = 900.0
     privacy: PrivacySettings = PrivacySettings()
     lifetime_epsilon: float = 32.0
+    former_hospital_ids: tuple[int, ...] = ()
 
     def __post_init__(self) -> None:
         check_range("learning.trainer_timeout_s", self.trainer_timeout_s, 0.1, 86_400)

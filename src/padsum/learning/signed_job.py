@@ -1,5 +1,6 @@
 """What an operator signs to start or change a job."""
 
+from collections.abc import Iterable
 from typing import Annotated, Literal
 
 import msgspec
@@ -23,8 +24,9 @@ class ParticipationCosts(msgspec.Struct, frozen=True):
     unlisted_cost: Amount
     listed_costs: dict[int, Amount] = {}
 
-    def get_hospital_cost(self, hospital_id: int) -> float:
-        return self.unlisted_cost + self.listed_costs.get(hospital_id, 0.0)
+    def get_hospital_cost(self, hospital_ids: Iterable[int]) -> float:
+        """`hospital_ids` are all that one site may have had."""
+        return self.unlisted_cost + sum(self.listed_costs.get(key, 0.0) for key in hospital_ids)
 
     def add_rounds(self, cost: float, unlisted_count: int, participant_ids: tuple[int, ...]) -> "ParticipationCosts":
         changed_costs = {key: self.listed_costs.get(key, 0.0) + cost for key in sorted(participant_ids)}

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.datasets.dataset import Dataset, assume_one_image_per_patient
+from padsum.errors import PadsumError
 from padsum.learning.contributor import Contribution, Contributor
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
@@ -16,7 +17,11 @@ from padsum.learning.settings import LearningSettings
 from padsum.learning.trainer import Plugin
 from padsum.masking.policy import create_policy
 from padsum.masking.task import IntegerVector
+from padsum.protocol.leader.suspects import SuspectSearch
 from padsum.protocol.model import RoundSummary
+from padsum.protocol.weights import PROBE_LIMIT, choose_weight_limit
+
+_MAX_SKIPPED_COUNT = 2000
 
 
 @dataclass(frozen=True)
@@ -80,27 +85,43 @@ def simulate_rounds(
             return None
         return slow_contributions.pop(hospital_id)[1]
 
+    suspects, round_id = SuspectSearch(participation.seed), model.progress.closed_round_count
+    suspended_ids: set[int] = set()
+    skipped_count = 0
     while not model.is_finished:
+        round_id += 1
+        if skipped_count > _MAX_SKIPPED_COUNT:
+            raise PadsumError(f"{_MAX_SKIPPED_COUNT} sums in a row were not applied")
         absent_ids = generator.choice(len(contributors), participation.dropout_count, replace=False)
         versions.append(model)
         while len(versions) > 1 and not versions[0].can_overlap(len(versions) - 1):
             versions.popleft()
+        weights = {
+            hospital_id: contributor.get_weight(model)
+            for hospital_id, contributor in enumerate(contributors)
+            if model.round_count >= participation.join_rounds.get(hospital_id, 0) and hospital_id not in suspended_ids
+        }
+        weight_limit, uninvited_ids = choose_weight_limit(weights, len(weights), policy.min_participants)
+        invited_ids = weights.keys() - uninvited_ids
+        if draw := suspects.draw_exclusions(round_id, invited_ids, policy.min_participants):
+            invited_ids -= draw.excluded_ids
+            weight_limit = PROBE_LIMIT if draw.is_probe else weight_limit
         contributions = {
             hospital_id: contribution
-            for hospital_id in range(len(contributors))
-            if model.round_count >= participation.join_rounds.get(hospital_id, 0)
-            and (contribution := get_contribution(hospital_id, hospital_id in absent_ids))
+            for hospital_id in sorted(invited_ids)
+            if (contribution := get_contribution(hospital_id, hospital_id in absent_ids))
         }
         exact_values = {key: item.values for key, item in contributions.items() if item.values is not None}
         min_participants = max(len(contributions) - participation.margin_count, policy.min_participants)
         honest_count = min_participants - policy.collusion_threshold
-        encoding = model.plan_encoding(honest_count)
+        encoding = model.plan_encoding(honest_count, weight_limit)
         total = np.zeros(model.task.length, np.int32)
         for hospital_id, contribution in contributions.items():
             total += contributors[hospital_id].encode(contribution, model, encoding, honest_count)
             contributors[hospital_id].record_round_outcome(included=True)
-        round_id = model.round_count + 1
         summary = RoundSummary(round_id, len(contributions), round_id, encoding, tuple(contributions))
         next_model = model.apply_aggregate(total, summary)
+        suspended_ids.update(suspects.record_outcome(draw, next_model.rejected_round_id == round_id))
         yield SavedRound(model, exact_values, total, encoding, next_model)
+        skipped_count = skipped_count + 1 if next_model.round_count == model.round_count else 0
         model = next_model

@@ -38,7 +38,7 @@ async def start_job(
     job = set_partition_count(job, (await client.get_roster()).next_hospital_id)
     job, parameters = await asyncio.to_thread(_load_initial_parameters, job, weights_path)
     with contextlib.suppress(NoJobError):
-        previous = await client.get_progress()
+        previous = (await client.get_progress()).charge_unsaved_rounds((await client.get_status()).closed_round_count)
     # The new job's statement repeats the costs in the previous one, so that statement must be authentic.
     if previous is not None and not _has_operator_signature(client, previous):
         previous = replace(previous, signed_job=None)

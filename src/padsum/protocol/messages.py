@@ -185,6 +185,7 @@ class Status(BaseMessage, frozen=True):
 
     With `is_ready`, it has an update for `task_id` that no plan up to `plan_round_id` has claimed.
     `training_s` is how long its last update took. `remaining_cost` is what is left of its lifetime privacy budget.
+    `weight` is the highest that it can afford for its next update.
     """
 
     ended_round_id: int
@@ -195,6 +196,7 @@ class Status(BaseMessage, frozen=True):
     training_s: Duration = 0.0
     remaining_cost: Annotated[float, msgspec.Meta(ge=0)] = math.inf
     abstention: Abstention | None = None
+    weight: Annotated[float, msgspec.Meta(ge=0, le=1)] = 1.0
 
 
 class StockReport(BaseMessage, frozen=True):

@@ -37,9 +37,13 @@ class Model(Protocol):
     def is_statistic_round(self) -> bool:
         """Whether the next round measures the federation instead of training, and so should cover all of it."""
 
+    @property
+    def rejected_round_id(self) -> int | None:
+        """The latest saved round whose sum healthy hospitals cannot have produced."""
+
     def serialize(self) -> bytes: ...
 
-    def plan_encoding(self, honest_count: int) -> bytes:
+    def plan_encoding(self, honest_count: int, weight_limit: float = 1.0) -> bytes:
         """Return the scale of a round whose list will have at least `honest_count` honest hospitals."""
 
     def predict_deviation(self, encoding: bytes, participant_count: int, /) -> float:

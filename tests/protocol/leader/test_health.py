@@ -49,15 +49,15 @@ def test_hospital_whose_pads_all_fail_is_suspended_instead_of_its_links():
     [event] = observe_round(health, 1, corrupt_pads=pads)
     assert isinstance(event, HospitalSuspended)
     assert not health.get_blocked_links(1)
-    assert health.select_usable_ids(HOSPITAL_IDS, 10, 1) == set(HOSPITAL_IDS) - {3}
-    assert health.select_usable_ids(HOSPITAL_IDS, 10, 1 + FIRST_SUSPENSION_S) == set(HOSPITAL_IDS)
+    assert health.get_suspended_ids(1) == {3}
+    assert health.get_suspended_ids(1 + FIRST_SUSPENSION_S) == set()
 
 
 def test_failure_of_most_hospitals_suspends_none():
     health = Health()
     for now in range(3):
         observe_round(health, now, failures=dict.fromkeys(HOSPITAL_IDS[:20], "no link has key"))
-    assert health.select_usable_ids(HOSPITAL_IDS, 10, 3) == set(HOSPITAL_IDS)
+    assert health.get_suspended_ids(3) == set()
 
 
 def observe_fault(health, hospital_id, now, is_fatal=False):
@@ -73,7 +73,7 @@ def test_intermittent_fault_stays_named_and_excludes_nobody():
     observe_fault(health, 3, now=0)
     observe_round(health, 1000)
     assert list(health.hospital_penalties) == [3] and "response in round 9" in health.hospital_penalties[3].reason
-    assert health.select_usable_ids(HOSPITAL_IDS, 10, 1) == set(HOSPITAL_IDS)
+    assert health.get_suspended_ids(1) == set()
     observe_round(health, FAULT_REPORT_S)
     assert not health.hospital_penalties
 
@@ -82,7 +82,7 @@ def test_fault_that_costs_a_round_suspends_for_a_doubling_time():
     health = Health()
     durations_s = [observe_fault(health, 3, now, is_fatal=True)[-1].duration_s for now in (0, 10_000)]
     assert durations_s == [FIRST_FAULT_SUSPENSION_S, 2 * FIRST_FAULT_SUSPENSION_S]
-    assert health.select_usable_ids(HOSPITAL_IDS, 10, 11_000) == set(HOSPITAL_IDS) - {3}
+    assert health.get_suspended_ids(11_000) == {3}
 
 
 def test_holder_that_misreports_most_pads_is_named_and_no_sender_or_link_is():
@@ -91,34 +91,40 @@ def test_holder_that_misreports_most_pads_is_named_and_no_sender_or_link_is():
     assert list(health.hospital_penalties) == [23] and not health.link_penalties
 
 
-@pytest.mark.parametrize("fault_probability", [1.0, 0.3])
-@pytest.mark.parametrize("faulty_id", [0, 11, 23])
-def test_search_for_a_fault_without_wrong_tags_blames_only_the_faulty_hospital(faulty_id, fault_probability):
-    health, generator = Health(), random.Random(faulty_id)
-    for _ in range(200):
-        member_ids = health.select_usable_ids(HOSPITAL_IDS, 14, 0)
+def run_search(health, is_wrong, round_count):
+    """Return the members of each round, and whether it was a probe."""
+    rounds = []
+    for round_id in range(1, round_count + 1):
+        member_ids = set(HOSPITAL_IDS) - health.get_suspended_ids(0)
+        if draw := health.suspects.draw_exclusions(round_id, member_ids, 14):
+            member_ids -= draw.excluded_ids
         assert len(member_ids) >= 14
-        is_wrong = faulty_id in member_ids and generator.random() < fault_probability
-        wrong_sum_ids = tuple(member_ids) if is_wrong else ()
-        health.record_observations(RoundObservations(24, has_exact_sum=not is_wrong, wrong_sum_ids=wrong_sum_ids), 0)
-    assert list(health.hospital_penalties) == [faulty_id]
-    assert member_ids == set(HOSPITAL_IDS) - {faulty_id}
+        wrong_sum_ids = tuple(member_ids) if is_wrong(member_ids) else ()
+        observations = RoundObservations(24, has_exact_sum=not wrong_sum_ids, wrong_sum_ids=wrong_sum_ids, draw=draw)
+        health.record_observations(observations, 0)
+        rounds.append((member_ids, bool(draw and draw.is_probe)))
+    return rounds
 
 
-def test_search_finds_two_faulty_hospitals_and_calls_no_healthy_one_faulty():
-    health, generator, faulty_ids = Health(), random.Random(0), {3, 14}
-    for _ in range(400):
-        member_ids = health.select_usable_ids(HOSPITAL_IDS, 14, 0)
-        is_wrong = any(generator.random() < 0.3 for _ in member_ids & faulty_ids)
-        wrong_sum_ids = tuple(member_ids) if is_wrong else ()
-        health.record_observations(RoundObservations(24, has_exact_sum=not is_wrong, wrong_sum_ids=wrong_sum_ids), 0)
-    assert faulty_ids <= health.hospital_penalties.keys()
-    assert all(penalty.reason.startswith("suspected") for penalty in health.hospital_penalties.values())
+@pytest.mark.parametrize("fault_probability", [1.0, 0.3])
+@pytest.mark.parametrize("faulty_ids", [{0}, {11}, {23}, {3, 14}, {0, 1}, {7, 22}])
+def test_search_suspends_the_faulty_hospitals_and_no_other(faulty_ids, fault_probability):
+    health, generator = Health(), random.Random(min(faulty_ids))
+    rounds = run_search(health, lambda ids: any(generator.random() < fault_probability for _ in ids & faulty_ids), 1500)
+    assert health.hospital_penalties.keys() == faulty_ids
+    assert rounds[-1] == (set(HOSPITAL_IDS) - faulty_ids, False)
 
 
-def test_sums_that_are_always_wrong_blame_no_hospital():
-    health = Health()
-    for _ in range(50):
-        member_ids = tuple(health.select_usable_ids(HOSPITAL_IDS, 14, 0))
-        health.record_observations(RoundObservations(24, wrong_sum_ids=member_ids), 0)
+@pytest.mark.parametrize("fault_probability", [1.0, 0.3])
+def test_wrong_sums_that_no_hospital_causes_blame_none_and_do_not_stop_training(fault_probability):
+    health, generator = Health(), random.Random(0)
+    rounds = run_search(health, lambda _: generator.random() < fault_probability, 1000)
     assert not health.hospital_penalties
+    assert all(is_probe == (fault_probability == 1) for _, is_probe in rounds[-500:])
+
+
+def test_one_wrong_sum_costs_a_few_rounds():
+    outcomes = iter([True])
+    rounds = run_search(Health(), lambda _: next(outcomes, False), 60)
+    assert sum(is_probe for _, is_probe in rounds) <= 6
+    assert rounds[-1] == (set(HOSPITAL_IDS), False)

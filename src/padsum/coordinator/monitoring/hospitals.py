@@ -11,6 +11,7 @@ from padsum.learning.job import MAX_EPSILON
 from padsum.learning.privacy.accounting import compute_cost_limit
 from padsum.protocol.leader.machine import Leader
 from padsum.protocol.roster import Member
+from padsum.protocol.weights import can_afford_limit
 from padsum.scheduling.network import Floats
 from padsum.transport.framing import PROTOCOL_VERSION
 from padsum.transport.sessions import get_peer_protocol_versions
@@ -66,6 +67,8 @@ def _describe_hospital(member: Member, leader: Leader, is_live: bool, delta: flo
         is_finished = leader.history is None or leader.history.model.is_finished
         state = "idle" if is_finished or leader.state.job_status != "running" or report.problem else "training"
     problems = [penalty and penalty.reason, report and report.problem]
+    if report is not None and not can_afford_limit(report.weight, leader.planner.weight_limit):
+        problems.append("it has spent too much of this job's privacy budget to send a useful update")
     if session is not None and session.has_duplicate(now):
         problems.append("a second copy of this hospital is running")
     return HospitalStatus(

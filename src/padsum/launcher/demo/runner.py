@@ -197,7 +197,7 @@ async def _train_model(
 
             def report_status(status: FederationStatus) -> None:
                 nonlocal evaluated_round_count
-                report_progress(status.saved_round_count, job.rounds, describe_wait(status))
+                report_progress(status.job.round_count if status.job else 0, job.rounds, describe_wait(status))
                 for evaluation in status.job.evaluations if status.job else ():
                     if evaluation.round_count > evaluated_round_count:
                         evaluated_round_count = evaluation.round_count

@@ -11,13 +11,12 @@ from padsum.learning.privacy.ledger import PrivacyLedger
 from padsum.learning.progress import COST_TOLERANCE, FULL_WEIGHT_ATTEMPT_COUNT, SPLITS, JobProgress
 from padsum.learning.settings import LearningSettings
 from padsum.learning.signed_job import ParticipationCosts, Split
+from padsum.protocol.weights import can_afford_limit
 
 LEDGER_NAME: Final = "privacy-ledger.json"
 # One fsync covers up to 32 uploads, and a crash forfeits at most a thousandth of the budget or one round.
 _MAX_RESERVED_ROUNDS: Final = 32
 _RESERVED_ROUND_SHARE: Final = 0.001
-# One centering or test sum reveals no single hospital, but the difference of two does, so repeats get little weight.
-_MAX_REPEATED_COST_RATIO: Final = 1.25
 
 logger = logging.getLogger(__name__)
 
@@ -27,7 +26,7 @@ class HospitalBudget:
 
     def __init__(self, settings: LearningSettings, data_directory: Path | None, hospital_id: int) -> None:
         self._settings = settings
-        self._hospital_id = hospital_id
+        self._hospital_ids = {hospital_id, *settings.former_hospital_ids}
         self._is_stored = data_directory is not None
         self._ledger = PrivacyLedger(data_directory and data_directory / LEDGER_NAME)
         self._synchronized_jobs: dict[str, bool] = {}  # By job ID, whether the log's count was known.
@@ -39,10 +38,9 @@ class HospitalBudget:
         job_id, has_count = progress.job_id, closed_round_count is not None
         if job_id in self._synchronized_jobs and (self._synchronized_jobs[job_id] or not has_count):
             return
-        saved_costs = {split: progress.get_spent_cost(split) for split in SPLITS}
-        costs_by_job = {job_id: self._limit_costs(saved_costs, progress.participation)}
-        unsaved_cost = progress.get_spent_cost(progress.split, closed_round_count or 0) - saved_costs[progress.split]
-        costs_by_job[job_id][progress.split] += unsaved_cost
+        settled = progress.charge_unsaved_rounds(closed_round_count or 0)
+        spent_costs = {split: settled.get_spent_cost(split) for split in SPLITS}
+        costs_by_job = {job_id: self._limit_costs(spent_costs, settled.participation)}
         if progress.signed_job is not None:
             statement = progress.signed_job.decode_statement()
             for key in statement.earlier_costs.keys() - self._synchronized_jobs.keys():
@@ -78,22 +76,36 @@ class HospitalBudget:
         rest = max(progress.budget - self._ledger.get_job_cost(progress.split, progress.job_id), 0.0)
         self._ledger.reserve_cost(progress.split, progress.job_id, min(cost, rest), min(cost * round_count, rest))
 
-    def charge_upload(self, progress: JobProgress) -> float:
-        """Charge one upload, and return the weight by which its values must be scaled to cost no more."""
+    def get_weight(self, progress: JobProgress) -> float:
+        """Return the highest weight that the next upload can have."""
         if not progress.job.privacy.enabled:
             return 1.0
-        version = progress.job_id, progress.round_count
-        attempt_count = self._attempt_count + 1 if version == self._attempted_version else 1
-        spent_cost = self._ledger.get_job_cost(progress.split, progress.job_id)
-        cost = progress.compute_round_cost(spent_cost)
-        if progress.kind in ("centering", "test") and spent_cost and progress.job.hospital_level != "off":
-            cost = max(_MAX_REPEATED_COST_RATIO * progress.max_round_cost - spent_cost, 0.0) / 2
-        elif progress.kind != "centering":
-            cost *= min(FULL_WEIGHT_ATTEMPT_COUNT / attempt_count, 1) ** 2
+        cost = progress.compute_round_cost(self._ledger.get_job_cost(progress.split, progress.job_id))
+        weight = math.sqrt(cost / progress.max_round_cost)
+        if progress.kind == "centering" or (progress.kind == "test" and progress.job.hospital_level != "off"):
+            return weight
+        return weight * min(FULL_WEIGHT_ATTEMPT_COUNT / self._count_attempts(progress), 1)
+
+    def charge_upload(self, progress: JobProgress, weight_limit: float | None = None) -> float:
+        """Charge one upload, and return the weight by which its values must be scaled to cost no more.
+
+        Raise PadsumError if that weight is too low for the plan's `weight_limit`.
+        """
+        weight = self.get_weight(progress)
+        if weight_limit is not None:
+            if not can_afford_limit(weight, weight_limit):
+                raise PadsumError(
+                    f"the privacy budget affords weight={weight:.3g}, under half of weight_limit={weight_limit:.2g}"
+                )
+            weight = min(weight, weight_limit)
+        if not progress.job.privacy.enabled:
+            return weight
+        cost = weight * weight * progress.max_round_cost
         if not self._ledger.charge_cost(progress.split, progress.job_id, cost):
             raise PadsumError(f"round_cost={cost:.3g} is not reserved; the update is computed again")
-        self._attempted_version, self._attempt_count = version, attempt_count
-        return math.sqrt(cost / progress.max_round_cost)
+        self._attempt_count = self._count_attempts(progress)
+        self._attempted_version = progress.job_id, progress.round_count
+        return weight
 
     def charge_reload(self, progress: JobProgress, cost: float) -> bool:
         """Charge `cost` for stored error feedback and return True, unless later rounds would lose too much weight."""
@@ -108,9 +120,13 @@ class HospitalBudget:
     def flush(self) -> None:
         self._ledger.flush()
 
+    def _count_attempts(self, progress: JobProgress) -> int:
+        """Return the number of uploads on this version, with the next one."""
+        return self._attempt_count + 1 if (progress.job_id, progress.round_count) == self._attempted_version else 1
+
     def _limit_costs(self, costs: dict[Split, float], bounds: dict[Split, ParticipationCosts]) -> dict[Split, float]:
         """Return this hospital's part of the federation's `costs`, which is all of them for a split without a bound."""
         return {
-            split: min(cost, bounds[split].get_hospital_cost(self._hospital_id)) if split in bounds else cost
+            split: min(cost, bounds[split].get_hospital_cost(self._hospital_ids)) if split in bounds else cost
             for split, cost in costs.items()
         }

@@ -402,7 +402,8 @@ class Hospital:
         if status != sent:
             self._sent_status = status
             remaining_cost = max(self._updates.get_remaining_cost(), 0.0)
-            self._effects.append(Send(msgspec.structs.replace(status, remaining_cost=remaining_cost)))
+            weight = 1.0 if model is None else self._updates.get_weight(model)
+            self._effects.append(Send(msgspec.structs.replace(status, remaining_cost=remaining_cost, weight=weight)))
 
     def _report_stock(self, welcome: Welcome, now: float) -> None:
         if self._is_reading_stock:

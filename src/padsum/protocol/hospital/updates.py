@@ -30,6 +30,9 @@ class Encoder(Protocol):
 
     def get_remaining_cost(self) -> float: ...
 
+    def get_weight(self, model: Any) -> float:
+        """Return the highest weight that the privacy budget affords for the next update."""
+
     def record_round_outcome(self, included: bool) -> None:
         """Learn whether the last encoded update is in a saved round."""
 
@@ -82,6 +85,9 @@ class Updates:
 
     def get_remaining_cost(self) -> float:
         return self._encoder.get_remaining_cost()
+
+    def get_weight(self, model: Model) -> float:
+        return 1.0 if self._is_job_refused else self._encoder.get_weight(model)
 
     def is_ready(self, model: Model, now: float) -> bool:
         update = self._pending.get(model.task.task_id)

@@ -1,12 +1,12 @@
 """Keeps bad links and broken hospitals out of plans, for a time that grows while they stay bad."""
 
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from padsum.events import Event, HospitalSuspended, LinkQuarantined, MessageRefused
 from padsum.protocol.leader.pad_sets import PadSet
-from padsum.protocol.leader.suspects import SuspectSearch
+from padsum.protocol.leader.suspects import Draw, SuspectSearch
 from padsum.scheduling.decisions import Link
 
 FIRST_QUARANTINE_S = 60.0
@@ -40,6 +40,10 @@ class RoundObservations:
     has_exact_sum: bool = False
     # The list of a sum that failed its checksums although it could not overflow.
     wrong_sum_ids: tuple[int, ...] = ()
+    # A sum failed its checksums and could overflow, or was exact and impossible for healthy hospitals.
+    may_have_overflowed: bool = False
+    is_sum_rejected: bool = False
+    draw: Draw | None = None
 
     def record_fault(self, hospital_id: int, message_name: str, round_id: int, error: Exception) -> None:
         self.faults[hospital_id] = f"faulty: its {message_name} in round {round_id} was discarded: {error}"
@@ -61,20 +65,16 @@ class Penalty:
 class Health:
     """A penalty stays listed, and named in the status, until its link or hospital has worked again."""
 
-    def __init__(self) -> None:
+    def __init__(self, seed: int = 0) -> None:
         self.link_penalties: dict[Link, Penalty] = {}
         self.hospital_penalties: dict[int, Penalty] = {}
-        self._suspect_search = SuspectSearch()
+        self.suspects = SuspectSearch(seed)
 
     def get_blocked_links(self, now: float) -> set[Link]:
         return {link for link, penalty in self.link_penalties.items() if now < penalty.ends_at}
 
-    def select_usable_ids(self, live_ids: Collection[int], min_count: int, now: float) -> set[int]:
-        suspended_ids = {
-            hospital_id for hospital_id, penalty in self.hospital_penalties.items() if now < penalty.ends_at
-        }
-        usable_ids = set(live_ids) - suspended_ids
-        return usable_ids.difference(self._suspect_search.select_excluded_ids(len(usable_ids) - min_count))
+    def get_suspended_ids(self, now: float) -> set[int]:
+        return {hospital_id for hospital_id, penalty in self.hospital_penalties.items() if now < penalty.ends_at}
 
     def record_observations(self, observations: RoundObservations, now: float) -> list[Event]:
         """Penalize a hospital if most of its pads failed, and otherwise the links."""
@@ -98,11 +98,7 @@ class Health:
             if is_verified and not {link, link[::-1]} & bad_pads:
                 del self.link_penalties[link]
         events = self._penalize_links((pad for pad in bad_pads if failures.keys().isdisjoint(pad)), observations, now)
-        if observations.wrong_sum_ids:
-            self._suspect_search.record_wrong_sum(observations.wrong_sum_ids)
-        elif observations.has_exact_sum and (faulty_id := self._suspect_search.record_exact_sum()) is not None:
-            observations.faults[faulty_id] = "suspected: it alone was in every recent sum that failed its checksums"
-            observations.fatal_fault_ids.add(faulty_id)
+        self._record_sum(observations)
         events += self.record_faults(observations, now)
         if len(failures) > max(COMMON_CAUSE_FRACTION * observations.member_count, 2):
             return events
@@ -125,6 +121,15 @@ class Health:
                 events.append(HospitalSuspended(hospital_id, penalty.duration_s, reason))
         observations.faults.clear()
         return events
+
+    def _record_sum(self, observations: RoundObservations) -> None:
+        """An overflow starts no search, but during one a faulty hospital is its likely cause."""
+        has_failed = bool(observations.wrong_sum_ids) or observations.is_sum_rejected
+        has_failed |= observations.may_have_overflowed and observations.draw is not None
+        if has_failed or observations.has_exact_sum:
+            for faulty_id in self.suspects.record_outcome(observations.draw, has_failed):
+                observations.faults[faulty_id] = "suspected: sums are wrong or impossible when random plans include it"
+                observations.fatal_fault_ids.add(faulty_id)
 
     def _penalize_links(
         self, pads: Iterable[tuple[int, int]], observations: RoundObservations, now: float

@@ -14,16 +14,20 @@ from padsum.masking.task import Task
 from padsum.protocol.invitations import PlannedRound, create_planned_round
 from padsum.protocol.leader.health import Health
 from padsum.protocol.leader.sessions import Sessions
+from padsum.protocol.leader.suspects import Draw
 from padsum.protocol.leader.timing import Timing
 from padsum.protocol.leader.widths import WidthController
 from padsum.protocol.messages import StockReport
 from padsum.protocol.model import Model
 from padsum.protocol.stock_reports import decode_stock_report
+from padsum.protocol.weights import PROBE_LIMIT, choose_weight_limit, is_weight_low
 from padsum.scheduling.availability import HospitalState
 from padsum.scheduling.decisions import Overlap, Wait, WaitCause
 from padsum.scheduling.scheduler import Scheduler
 
 DECISION_INTERVAL_S_PER_HOSPITAL = 1e-5
+# After this long without a feasible round, the search for a faulty hospital excludes nobody from the next one.
+MAX_EXCLUSION_WAIT_S = 10.0
 
 
 class RoundPlanner:
@@ -34,6 +38,10 @@ class RoundPlanner:
         self.next_decision_at = -math.inf
         # Of the last plan.
         self.overlap = Overlap.NONE
+        self.draw: Draw | None = None
+        self.weight_limit = 1.0
+        self._low_weights: dict[int, float] = {}
+        self._blocked_since = math.inf
         self._term = term
         self._min_participants = policy.min_participants
         # The policy of the last plan, whose `min_participants` may exceed the federation's.
@@ -53,12 +61,19 @@ class RoundPlanner:
         self._scheduler.observe_stock(hospital_id, peer_ids, stock, now, report.drawn_round_id, max_age_s=max_age_s)
         sessions.record_expired_key(hospital_id, report.expired_bytes)
 
+    def observe_weight(self, hospital_id: int, weight: float) -> None:
+        if is_weight_low(weight):
+            self._low_weights[hospital_id] = weight
+        else:
+            self._low_weights.pop(hospital_id, None)
+
     def plan_round(
         self, round_id: int, model: Model, live_ids: Set[int], timeout_s: float, now: float
     ) -> PlannedRound | Wait:
         sessions, timing = self._sessions, self._timing
         self.next_decision_at = now + DECISION_INTERVAL_S_PER_HOSPITAL * len(sessions.member_ids)
-        usable_ids = self._health.select_usable_ids(live_ids, self._min_participants, now)
+        suspended_ids = self._health.get_suspended_ids(now)
+        uninvited_ids = self._choose_uninvited(round_id, suspended_ids, now)
         scheduler = self._scheduler
         ready_count = int(np.count_nonzero(scheduler.availability.rows["state"] == HospitalState.READY))
         task = self._narrow_task(model, ready_count)
@@ -72,16 +87,20 @@ class RoundPlanner:
             partial(compute_pad_bytes, task),
             partial(compute_pad_bytes, model.task),
             self._health.get_blocked_links(now),
-            excluded_ids=live_ids - usable_ids,
+            excluded_ids=suspended_ids.intersection(live_ids),
             awaits_all=model.is_statistic_round,
+            uninvited_ids=uninvited_ids,
         )
         timing.key_period_s = self._scheduler.period_s
         if isinstance(decision, Wait):
+            if decision.cause in (WaitCause.HOSPITALS, WaitCause.KEY_SHORTAGE):
+                self._blocked_since = min(self._blocked_since, now)
             timing.is_key_expiring |= decision.is_key_expiring
             if decision.cause == WaitCause.KEY_SHORTAGE:
                 self.widths.record_key_shortage(model.task)
             return decision
-        self.overlap = decision.overlap
+        self.overlap, self._blocked_since = decision.overlap, math.inf
+        weight_limit = PROBE_LIMIT if self.draw is not None and self.draw.is_probe else self.weight_limit
         self._policy = msgspec.structs.replace(self._policy, min_participants=decision.min_participants)
         return create_planned_round(
             round_id=round_id,
@@ -93,8 +112,21 @@ class RoundPlanner:
             layout=decision.layout,
             boot_nonces=sessions.get_boot_nonces(decision.layout.member_ids),
             timeout_s=timeout_s,
-            encoding=model.plan_encoding(self._policy.min_honest_participants),
+            encoding=model.plan_encoding(self._policy.min_honest_participants, weight_limit),
         )
+
+    def _choose_uninvited(self, round_id: int, suspended_ids: Set[int], now: float) -> set[int]:
+        """Set `weight_limit` and `draw`, and return the hospitals that they keep from sending an update."""
+        self.weight_limit, self.draw, suspects = 1.0, None, self._health.suspects
+        if not self._low_weights and not suspects.is_active:
+            return set()
+        states = self._scheduler.availability.rows["state"]
+        candidate_ids = set(np.flatnonzero(states >= HospitalState.TRAINING).tolist()) - suspended_ids
+        weights = {key: weight for key, weight in self._low_weights.items() if key in candidate_ids}
+        self.weight_limit, uninvited_ids = choose_weight_limit(weights, len(candidate_ids), self._min_participants)
+        min_count = len(candidate_ids) if now > self._blocked_since + MAX_EXCLUSION_WAIT_S else self._min_participants
+        self.draw = suspects.draw_exclusions(round_id, candidate_ids - uninvited_ids, min_count)
+        return uninvited_ids if self.draw is None else uninvited_ids | self.draw.excluded_ids
 
     def _narrow_task(self, model: Model, ready_count: int) -> Task:
         """The step follows the plan's minimum, so the noise in steps is nearly the same under the last plan's."""
