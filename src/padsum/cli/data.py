@@ -1,5 +1,6 @@
 """`padsum data`: import, check, split and draw data sets."""
 
+import dataclasses
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
 

@@ -26,7 +26,7 @@ def observe_readiness(contributor, model, duration_s, padding_s=0.0):
 
 @pytest.mark.parametrize(
     ("duration_s", "padding_s", "expected_s"),
-    [(0.001, 0, 0.1), (0.07, 0, 0.1), (0.19, 0, 0.4), (0.28, 0, 0.4), (0.1, 2, 3.2), (2.1, 0, 3.2)],
+    [(0.001, 0, 0.1), (0.07, 0, 0.1), (0.26, 0, 0.4), (0.28, 0, 0.4), (0.1, 2, 3.2), (2.1, 0, 3.2)],
 )
 def test_readiness_and_reported_duration_lie_on_the_grid(duration_s, padding_s, expected_s):
     observed = observe_readiness(build_contributor(), create_model(build_job()), duration_s, padding_s)
@@ -48,3 +48,9 @@ def test_one_more_image_does_not_show_even_at_a_grid_point():
             totals.append(sum(schedule.choose_duration("training", duration_s) for duration_s in durations_s))
         win_count += totals[1] > totals[0]
     assert win_count < 0.1 * trial_count
+
+
+def test_pause_during_one_computation_delays_it_by_whole_usual_durations():
+    schedule = ReadinessSchedule()
+    durations_s = [schedule.choose_duration("training", duration_s) for duration_s in (0.27, 0.27, 3.3, 0.27)]
+    assert durations_s == pytest.approx([0.4, 0.4, 3.6, 0.4])

@@ -15,8 +15,8 @@ _HISTORY_LENGTH: Final = 15
 
 
 def round_duration(duration_s: float) -> float:
-    """Round up to MIN_DURATION_S times a power of 2."""
-    return MIN_DURATION_S * 2.0 ** math.ceil(math.log2(max(duration_s / MIN_DURATION_S, 1)))
+    """Round up to MIN_DURATION_S times a power of sqrt(2). With the margin, no duration is more than doubled."""
+    return MIN_DURATION_S * math.exp2(math.ceil(2 * math.log2(max(duration_s / MIN_DURATION_S, 1))) / 2)
 
 
 class ReadinessSchedule:
@@ -34,4 +34,5 @@ class ReadinessSchedule:
         """Record a computation that took `duration_s`, and return the time from its start to its release."""
         durations_s = self._durations_s[kind]
         durations_s.append(duration_s)
-        return round_duration(max(duration_s, self._margin * statistics.median_low(durations_s)))
+        usual_s = round_duration(self._margin * statistics.median_low(durations_s))
+        return usual_s * max(math.ceil(duration_s / usual_s), 1)
