@@ -83,13 +83,15 @@ class Balancer:
         mean_load, loads = len(self.names) / max(len(names), 1), Counter(self.names.values())
         # The leader's link also carries a partial sum from each of the others, and its CPU has all other work.
         own_load = hospital_count if hospital_count >= LARGE_ROSTER_SIZE else len(names)
-        loads[self._own_name] += own_load if is_spread else -hospital_count
+        loads[self._own_name] += own_load
         moves = {}
         for hospital_id, round_trips_s in self.round_trips_s.items():
             current = self.names[hospital_id]
             candidates = [name for name in names if name in round_trips_s]
             candidates = candidates or [name for name in sorted(usable_names) if name in round_trips_s]
-            if not is_spread and current in usable_names and (is_spread is None or self._own_name not in candidates):
+            if is_spread is False and self._own_name in candidates:
+                candidates = [self._own_name]
+            elif not is_spread and current in usable_names:
                 continue
             near_limit_s = get_near_limit(round_trips_s[name] for name in candidates if name != self._own_name)
             loads[current] -= 1

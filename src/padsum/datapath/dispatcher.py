@@ -1,9 +1,10 @@
 """The leader's end of the data path for one term: which aggregator holds each session, blob and upload."""
 
 import itertools
+import logging
 import math
 import statistics
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -35,6 +36,8 @@ MAX_TRAFFIC_INTERVAL_S = 0.25
 ROUND_TRIP_SAMPLE_COUNT = 20
 # After a wrong partial sum, an aggregator only relays for this long.
 DISTRUST_S = 3600.0
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(eq=False)
@@ -186,8 +189,11 @@ class Dispatcher:
             self._end_round(round_id, now)
         if self.holds_rounds:
             responsive_ids = self._sessions.keys() - self._leader.timing.silent_ids
-            for hospital_id, name in self._moves.pop_due_moves(responsive_ids, self._leader.is_idle, now).items():
+            moves = self._moves.pop_due_moves(responsive_ids, self._leader.is_idle, now)
+            for hospital_id, name in moves.items():
                 self.send_message([hospital_id], self._build_redirect(name))
+            if moves:
+                logger.info("hospitals move to other aggregators: %s", dict(Counter(moves.values())))
 
     def send_message(self, hospital_ids: Iterable[int], message: CoordinatorMessage) -> None:
         """Each aggregator gets the message once. Hospitals without a session get nothing."""
@@ -245,7 +251,7 @@ class Dispatcher:
         elif session := self._leader.sessions.get_session(hospital_id):
             # Heartbeats end at the aggregator, so only it knows when the other copy was last heard.
             session.heard_at = max(session.heard_at, now - self._silences_s.get(hospital_id, 0.0))
-        target_name = None if previous or hello.round_ids else self._moves.targets.pop(hospital_id, None)
+        target_name = None if previous else self._moves.targets.pop(hospital_id, None)
         if target_name not in (None, aggregator.name) and any(item.name == target_name for item in self._attachments):
             aggregator.link.send(messages.Deliver([connection_id], encode_message(self._build_redirect(target_name))))
             return

@@ -17,6 +17,8 @@ FAILURE_TIMEOUT_S = 3.0
 # The beacons of a new term and the handshakes after a reset arrive in any order, so the preferred route is awaited for
 # this long plus two round trips.
 PREFERENCE_DELAY_S = 0.3
+# A session lasts this long before standby routes are dialed again, so that an unstable link costs one handshake each.
+STANDBY_DELAY_S = 5.0
 SURVEY_PROBE_COUNT = 4
 SURVEY_INTERVAL_S = 0.5
 # The probes also keep a connection in the tables of firewalls.
@@ -60,7 +62,8 @@ class Routes:
         self._assigned_name: str | None = None
         self._is_redirected = False
         self._last_session: tuple[str, Beacon] | None = None
-        self._session_at = -math.inf
+        # When the current route was chosen, and when it last worked.
+        self._chosen_at = self._session_at = -math.inf
         self._waiting_since = math.inf
 
     @property
@@ -125,9 +128,9 @@ class Routes:
             if name in terms or name not in self.dialed_names:
                 route.usable_at = now
         self._choose_route(terms, now)
-        if self.current_name is not None and self.beacon is not None:
+        if self.current_name in terms and self.beacon is not None:
             self._last_session, self._session_at = (self.current_name, self.beacon), now
-        self.dialed_names = self._select_dialed_names(now) if self._is_roster_large else set(self._routes)
+        self.dialed_names = self._select_dialed_names(self.current_name in terms, now)
 
     def _compute_rank(self, name: str) -> bytes:
         return compute_digest(f"{name} {self._hospital_id}".encode())
@@ -153,11 +156,13 @@ class Routes:
         self._waiting_since = min(self._waiting_since, now)
         name = min(self._sort_names(names), key=lambda name: (self._is_draining(name), name != preferred_name))
         preferred = self._routes.get(preferred_name)
-        if preferred_name not in names and preferred and preferred.usable_at + FAILURE_TIMEOUT_S > self._session_at:
-            delay_s = PREFERENCE_DELAY_S + 2 * min(self._routes[name].round_trips_s, default=0.0)
-            if now < self._waiting_since + delay_s:
-                return
-        self.current_name, self._is_redirected, self._waiting_since = name, False, math.inf
+        is_expected = preferred is not None and preferred.usable_at + FAILURE_TIMEOUT_S > self._session_at
+        if is_expected and preferred_name not in names and now < self._waiting_since + self._get_delay(name):
+            return
+        self.current_name, self._is_redirected, self._waiting_since, self._chosen_at = name, False, math.inf, now
+
+    def _get_delay(self, name: str) -> float:
+        return PREFERENCE_DELAY_S + 2 * min(self._routes[name].round_trips_s, default=0.0)
 
     def _is_draining(self, name: str) -> bool:
         return (beacon := self._routes[name].beacon) is not None and beacon.is_draining
@@ -182,14 +187,23 @@ class Routes:
 
         return sorted(names, key=get_rank)
 
-    def _select_dialed_names(self, now: float) -> set[str]:
+    def _select_dialed_names(self, has_session: bool, now: float) -> set[str]:
         """Routes that have failed or are not yet measured are dialed besides the ones that are kept."""
-        leader_name = self._get_leader_name(self.current_name) if self.current_name and self._is_redirected else None
-        first_names = (self.current_name, self._assigned_name or leader_name)
+        last_name, last_beacon = self._last_session or ("", Beacon(None))
+        is_direct = self._is_redirected or not self._is_roster_large
+        preferred_name = self._assigned_name or (f"coordinator-{last_beacon.leader_id}" if is_direct else "")
+        first_names = [name for name in (last_name, preferred_name) if name in self._routes]
+        if has_session:
+            needs_standby = now >= self._chosen_at + STANDBY_DELAY_S
+        else:
+            is_reconnecting = last_name in self._routes and self._routes[last_name].beacon is None
+            needs_standby = not is_reconnecting or now >= self._session_at + self._get_delay(last_name)
         names = {name for name, route in self._routes.items() if len(route.round_trips_s) < SURVEY_PROBE_COUNT}
-        working_count = 0
+        kept_count = KEPT_CONNECTION_COUNT if self._is_roster_large else len(self._routes)
         for name in dict.fromkeys([*first_names, *self._sort_names(self._routes)]):
-            if name is not None and name in self._routes and working_count < KEPT_CONNECTION_COUNT:
+            route = self._routes[name]
+            has_failed = now >= route.usable_at + FAILURE_TIMEOUT_S
+            if kept_count and (needs_standby or has_failed or route.beacon is not None or name in first_names):
                 names.add(name)
-                working_count += now < self._routes[name].usable_at + FAILURE_TIMEOUT_S
+                kept_count -= not has_failed
         return names
