@@ -7,8 +7,7 @@ from collections.abc import AsyncIterator
 import msgspec
 from aiohttp import web
 
-from padsum.errors import PadsumError
-from padsum.transport.server import LISTEN_BACKLOG
+from padsum.transport.listener import listen
 from padsum.transport.tls import Address
 
 KEEPALIVE_TIMEOUT_S = 3600.0
@@ -34,10 +33,8 @@ async def serve_application(
     )
     await runner.setup()
     try:
-        try:
-            await web.TCPSite(runner, address.host, address.port, ssl_context=context, backlog=LISTEN_BACKLOG).start()
-        except OSError as error:
-            raise PadsumError(f"cannot listen on {setting_name}={address}: {error}") from None
-        yield runner.addresses[0][1]
+        assert runner.server is not None
+        async with listen(address, context, runner.server, setting_name) as port:
+            yield port
     finally:
         await runner.cleanup()

@@ -1,0 +1,111 @@
+"""Listening sockets. Peers without a certificate cannot use up the descriptors that the node needs for its files."""
+
+import asyncio
+import contextlib
+import logging
+import resource
+import socket
+import ssl
+from collections.abc import AsyncIterator, Callable
+
+from padsum.errors import PadsumError
+from padsum.transport.connection import CONNECT_TIMEOUT_S
+from padsum.transport.tls import Address
+
+SHUTDOWN_TIMEOUT_S = 2.0
+LISTEN_BACKLOG = 4096
+ACCEPT_RETRY_S = 0.1
+CLOSURE_CHECK_INTERVAL_S = 5.0
+# This share of the descriptor limit is left to files and outgoing connections.
+RESERVED_DESCRIPTOR_FRACTION = 0.25
+# Either one listens on both families, as in etcd, because a name may have addresses of either.
+WILDCARD_HOSTS = ("0.0.0.0", "::")
+
+ProtocolFactory = Callable[[], asyncio.BaseProtocol]
+
+logger = logging.getLogger(__name__)
+# The connections whose peer has shown no certificate, oldest first. The limit is per process, and so is this.
+_anonymous_connections: dict[asyncio.Task[None], None] = {}
+
+
+@contextlib.asynccontextmanager
+async def listen(
+    address: Address, context: ssl.SSLContext | None, create_protocol: ProtocolFactory, setting_name: str = ""
+) -> AsyncIterator[int]:
+    """Yield the bound port, and accept connections until the block ends. `setting_name` is the key of `address`."""
+    host = None if address.host in WILDCARD_HOSTS and address.port else address.host
+    try:
+        server = await asyncio.get_running_loop().create_server(
+            create_protocol, host, address.port, start_serving=False
+        )
+    except OSError as error:
+        raise PadsumError(f"cannot listen on {setting_name and f'{setting_name}='}{address}: {error}") from None
+    with contextlib.closing(server), contextlib.ExitStack() as stack:
+        listeners = [stack.enter_context(socket.socket(fileno=socket.dup(item.fileno()))) for item in server.sockets]
+        for listener in listeners:
+            listener.setblocking(False)
+            listener.listen(LISTEN_BACKLOG)
+        tasks = {asyncio.create_task(_accept_sockets(item, context, create_protocol)) for item in listeners}
+        try:
+            yield listeners[0].getsockname()[1]
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.wait(tasks)
+
+
+async def _accept_sockets(
+    listener: socket.socket, context: ssl.SSLContext | None, create_protocol: ProtocolFactory
+) -> None:
+    async with asyncio.TaskGroup() as tasks:
+        while True:
+            try:
+                tcp_socket = await _admit_socket((await asyncio.get_running_loop().sock_accept(listener))[0])
+            except OSError as error:
+                logger.warning("cannot accept a connection: %s", error)
+                await asyncio.sleep(ACCEPT_RETRY_S)
+                continue
+            task = tasks.create_task(_open_connection(tcp_socket, context, create_protocol))
+            _anonymous_connections[task] = None
+            task.add_done_callback(_anonymous_connections.pop)
+            # A task that is cancelled before its first step would not close its socket.
+            await asyncio.sleep(0)
+
+
+async def _admit_socket(tcp_socket: socket.socket) -> socket.socket:
+    """The kernel allocates the lowest free descriptor, so a high one shows that all below it are in use."""
+    limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    if not 0 < limit * (1 - RESERVED_DESCRIPTOR_FRACTION) <= tcp_socket.fileno():
+        return tcp_socket
+    with tcp_socket:
+        if not _anonymous_connections:
+            raise OSError(f"the connections are close to the descriptor limit of {limit}")
+        oldest = next(iter(_anonymous_connections))
+        oldest.cancel()
+        await asyncio.wait([oldest])
+        # The event loop closes its descriptor in the next iteration, and the copy then takes that number.
+        await asyncio.sleep(0)
+        return tcp_socket.dup()
+
+
+async def _open_connection(
+    tcp_socket: socket.socket, context: ssl.SSLContext | None, create_protocol: ProtocolFactory
+) -> None:
+    """Return once the connection is authenticated or has ended. A cancellation before that closes it."""
+    try:
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
+            create_protocol,
+            tcp_socket,
+            ssl=context,
+            ssl_handshake_timeout=None if context is None else CONNECT_TIMEOUT_S,
+            ssl_shutdown_timeout=None if context is None else SHUTDOWN_TIMEOUT_S,
+        )
+    except OSError:
+        return
+    if not transport.is_closing() and not transport.get_extra_info("peercert"):
+        try:
+            while not transport.is_closing():
+                await asyncio.sleep(CLOSURE_CHECK_INTERVAL_S)
+        finally:
+            transport.abort()

@@ -1,0 +1,102 @@
+"""Listening and dialing on real sockets: descriptor limits, and names with several addresses."""
+
+import asyncio
+import contextlib
+import os
+import resource
+import socket
+import subprocess
+import sys
+
+import pytest
+
+from padsum.config.federation import Federation
+from padsum.config.nodes import load_coordinator_config
+from padsum.operations.provision import provision_federation
+from padsum.transport.connection import connect
+from padsum.transport.listener import listen
+from padsum.transport.tls import Address, Identity, create_client_context, create_server_context
+from tests.support.waiting import WAIT_TIMEOUT_S
+
+SERVER_IDENTITY = Identity("coordinator", "0")
+DESCRIPTOR_LIMIT = 128
+# Answers each frame after opening a file, as a coordinator does for a blob. Its second port has no TLS.
+SERVER_SCRIPT = f"""
+import asyncio, resource, sys, uvloop
+from pathlib import Path
+from padsum.config.nodes import load_coordinator_config
+from padsum.transport.connection import Connection
+from padsum.transport.listener import listen
+from padsum.transport.tls import Address, create_server_context
+
+def answer(connection):
+    with open(sys.executable, "rb") as file:
+        connection.send(file.read(1))
+
+async def main():
+    context, address = create_server_context(load_coordinator_config(Path(sys.argv[1])).credentials), Address("127.0.0.1", 0)
+    async with listen(address, context, lambda: Connection(on_open=answer)) as port:
+        async with listen(address, None, asyncio.Protocol) as plain_port:
+            print(port, plain_port, flush=True)
+            await asyncio.Future()
+
+resource.setrlimit(resource.RLIMIT_NOFILE, ({DESCRIPTOR_LIMIT}, {DESCRIPTOR_LIMIT}))
+uvloop.run(main())
+"""
+
+
+@pytest.fixture(scope="module")
+def config(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("federation")
+    provision_federation(Federation(hospital_count=11), directory)
+    return load_coordinator_config(directory / "coordinator-0")
+
+
+def has_ipv6_loopback():
+    with contextlib.suppress(OSError), socket.create_server(("::1", 0), family=socket.AF_INET6):
+        return True
+    return False
+
+
+@pytest.mark.parametrize("port_index", [0, 1], ids=["TLS port", "plain port"])
+async def test_idle_connections_leave_descriptors_for_files_and_for_members(config, port_index):
+    command = [sys.executable, "-c", SERVER_SCRIPT, config.bundle_directory]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as server, contextlib.ExitStack() as stack:
+        stack.callback(server.kill)
+        ports = [int(word) for word in server.stdout.readline().split()]
+        for _ in range(2 * DESCRIPTOR_LIMIT):
+            stack.enter_context(socket.create_connection(("127.0.0.1", ports[port_index])))
+        async with asyncio.timeout(WAIT_TIMEOUT_S):
+            address, context = Address("127.0.0.1", ports[0]), create_client_context(config.credentials)
+            connection = await connect(address, context, SERVER_IDENTITY)
+            assert len(await connection.receive()) == 1
+            connection.abort()
+        assert len(os.listdir(f"/proc/{server.pid}/fd")) < resource.prlimit(server.pid, resource.RLIMIT_NOFILE)[0] - 16
+
+
+async def test_name_whose_first_address_drops_packets_is_reached(config, monkeypatch):
+    async with listen(Address("127.0.0.1", 0), create_server_context(config.credentials), asyncio.Protocol) as port:
+        with contextlib.ExitStack() as stack:
+            # A listener with a full accept queue drops SYN packets.
+            blackhole = stack.enter_context(socket.create_server(("127.0.0.1", 0), backlog=0)).getsockname()
+            for _ in range(3):
+                client = stack.enter_context(socket.socket())
+                client.setblocking(False)
+                client.connect_ex(blackhole)
+
+            async def resolve_name(*arguments, **options):
+                addresses = (blackhole, ("127.0.0.1", port))
+                return [(socket.AF_INET, socket.SOCK_STREAM, socket.IPPROTO_TCP, "", item) for item in addresses]
+
+            monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", resolve_name)
+            context = create_client_context(config.credentials)
+            (await connect(Address("coordinator.test", port), context, SERVER_IDENTITY)).abort()
+
+
+@pytest.mark.skipif(not has_ipv6_loopback(), reason="this machine has no IPv6")
+@pytest.mark.parametrize("wildcard", ["0.0.0.0", "::"])
+async def test_wildcard_address_listens_on_both_families(config, wildcard):
+    address, context = Address(wildcard, config.listen_address.port), create_client_context(config.credentials)
+    async with listen(address, create_server_context(config.credentials), asyncio.Protocol) as port:
+        for host in ("127.0.0.1", "::1"):
+            (await connect(Address(host, port), context, SERVER_IDENTITY)).abort()
