@@ -34,7 +34,8 @@ def answer(connection):
         connection.send(file.read(1))
 
 async def main():
-    context, address = create_server_context(load_coordinator_config(Path(sys.argv[1])).credentials), Address("127.0.0.1", 0)
+    context = create_server_context(load_coordinator_config(Path(sys.argv[1])).credentials)
+    address = Address("127.0.0.1", 0)
     async with listen(address, context, lambda: Connection(on_open=answer)) as port:
         async with listen(address, None, asyncio.Protocol) as plain_port:
             print(port, plain_port, flush=True)

@@ -13,7 +13,6 @@ from padsum.coordinator.term import LeaderTerm
 from padsum.datapath import messages
 from padsum.datapath.aggregator import IDLE_TICK_S, Aggregator
 from padsum.datapath.dispatcher import AggregatorLink
-from padsum.datapath.routes import LARGE_ROSTER_SIZE
 from padsum.datapath.silence import LINK_TIMEOUT_S, get_silence_timeout
 from padsum.datapath.status import AggregatorStatus
 from padsum.events import MessageRefused, Observer
@@ -60,10 +59,9 @@ class HospitalConnections:
         self._send_link_states()
 
     def count_hospitals(self) -> int:
-        """Count those that reach this machine. In a large roster none dials the leader, so any route counts."""
-        if len(self._get_roster().roster.hospitals) < LARGE_ROSTER_SIZE:
-            return len(self.service.aggregator.get_present_ids())
-        return len(frozenset[int]().union(*(link.hospital_ids for link in self._links.values())))
+        """Count those that can reach this machine, whether or not they keep a connection to it."""
+        present_ids = self.service.aggregator.get_present_ids()
+        return len(present_ids.union(*(link.hospital_ids for link in self._links.values())))
 
     def list_aggregators(self) -> list[AggregatorStatus]:
         """Only the leader knows the sessions and problems."""

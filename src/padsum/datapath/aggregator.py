@@ -6,7 +6,7 @@ blobs. Its connections outlive a change of leader. It keeps nothing that a resta
 
 import contextlib
 import itertools
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Protocol
@@ -30,6 +30,7 @@ from padsum.protocol.messages import (
     Hello,
     Probe,
     Refusal,
+    RouteReport,
     Witness,
     decode_hospital_message,
     encode_message,
@@ -80,6 +81,8 @@ class HospitalConnection:
     certificate_expires_at: datetime | None
     meter: SilenceMeter = field(default_factory=SilenceMeter)
     has_session: bool = False
+    # The aggregators that the hospital reaches, as it last reported on this connection.
+    route_names: Container[str] = ()
     refusal_count: int = 0
     beacon_due_at: float = 0.0
 
@@ -163,9 +166,14 @@ class Aggregator:
         roster_bytes = MAX_ROSTER_BYTES_PER_HOSPITAL * len(self._get_roster().hospitals)
         return BASE_FRAME_LIMIT_BYTES + roster_bytes + self._upload_limit_bytes
 
-    def get_present_ids(self) -> frozenset[int]:
-        connections = self.connections.values()
-        return frozenset(item.hospital_id for item in connections if item.meter.silence_s < PRESENCE_TIMEOUT_S)
+    def get_present_ids(self, coordinator_id: int | None = None) -> frozenset[int]:
+        """Return the connected hospitals, or those of them that report a route of their own to that coordinator."""
+        name = f"coordinator-{coordinator_id}"
+        return frozenset(
+            item.hospital_id
+            for item in self.connections.values()
+            if item.meter.silence_s < PRESENCE_TIMEOUT_S and (coordinator_id is None or name in item.route_names)
+        )
 
     def add_connection(
         self, hospital_id: int, channel: HospitalChannel, certificate_expires_at: datetime | None
@@ -215,6 +223,8 @@ class Aggregator:
         elif isinstance(message, Upload) and self._add_upload(attachment, connection.hospital_id, message):
             attachment.uplink.link.send(messages.UploadAdded(*source, replace(message, payload=b"")))
         else:
+            if isinstance(message, RouteReport):
+                connection.route_names = message.round_trips_s
             attachment.uplink.link.send(messages.Received(*source, message), len(frame))
 
     def add_uplink(self, coordinator_id: int, link: Link[messages.Notice]) -> Uplink:
@@ -230,7 +240,7 @@ class Aggregator:
         """Raise PadsumError for an invalid roster or plan."""
         if isinstance(command, messages.LinkState):
             uplink.term, uplink.needs_witnesses = command.term, command.needs_witnesses
-            present_ids = self.get_present_ids()
+            present_ids = self.get_present_ids(uplink.coordinator_id)
             changed_ids = None if present_ids == uplink.reported_ids else present_ids
             uplink.reported_ids = present_ids
             uplink.link.send(messages.Presence(command.sent_at, changed_ids, self.is_draining, self.is_degraded))

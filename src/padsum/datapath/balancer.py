@@ -14,6 +14,7 @@ PERSISTENCE_S = 3.0
 SPREAD_ROUND_TRIP_COUNT = 10
 # Below this share of the time between rounds, uploads are not what limits the rate.
 SPREAD_PERIOD_FRACTION = 0.5
+PRIOR_LINK_BYTES_PER_S = 125e6
 # An aggregator is slow if its uploads take this multiple of the median of the other aggregators, plus a margin.
 SLOW_FACTOR = 2.0
 SLOW_MARGIN_S = 0.25
@@ -50,6 +51,11 @@ class Balancer:
     def is_slow(self, name: str, now: float) -> bool:
         return name in self._slowness and now < self._slowness[name].avoided_until
 
+    def estimate_load(self, upload_bytes: int, link_round_trips_s: Mapping[str, float]) -> None:
+        """Spread unpaced rounds before any measurement if even a fast link would need long for their uploads."""
+        if upload_bytes / PRIOR_LINK_BYTES_PER_S > max(self._get_relay_cost(link_round_trips_s), SLOW_MARGIN_S):
+            self.is_upload_bound = True
+
     def record_round(
         self, latencies_s: Mapping[str, float], link_round_trips_s: Mapping[str, float], opened_at: float, now: float
     ) -> None:
@@ -58,10 +64,7 @@ class Balancer:
         self._collected_at = now
         # This is about what the uploads would take through one aggregator.
         total_s = sum(min(latency_s, now - opened_at) for latency_s in latencies_s.values())
-        relay_s = statistics.median(
-            [item for name, item in link_round_trips_s.items() if name != self._own_name] or [0]
-        )
-        is_bound = total_s > max(SPREAD_ROUND_TRIP_COUNT * relay_s, SPREAD_PERIOD_FRACTION * period_s)
+        is_bound = total_s > max(self._get_relay_cost(link_round_trips_s), SPREAD_PERIOD_FRACTION * period_s)
         if self._verdict is None or self._verdict[0] != is_bound:
             self._verdict = is_bound, opened_at
         if now >= self._verdict[1] + PERSISTENCE_S:
@@ -104,6 +107,10 @@ class Balancer:
                 moves[hospital_id] = target
             loads[moves.get(hospital_id, current)] += 1
         return moves
+
+    def _get_relay_cost(self, link_round_trips_s: Mapping[str, float]) -> float:
+        round_trips_s = [item for name, item in link_round_trips_s.items() if name != self._own_name]
+        return SPREAD_ROUND_TRIP_COUNT * statistics.median(round_trips_s or [0.0])
 
     @staticmethod
     def _record_speed(slowness: _Slowness, is_slow: bool, opened_at: float, now: float) -> None:

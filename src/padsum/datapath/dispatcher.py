@@ -171,6 +171,10 @@ class Dispatcher:
         for hospital_id in [key for key in leader.timing.silent_ids if silences_s.get(key, 0) >= session_timeout_s]:
             self._end_session(hospital_id, now, "the session has timed out")
         roster = leader.sessions.roster
+        if self._balancer.is_upload_bound is None and leader.history is not None and not leader.timing.period_s:
+            self._balancer.estimate_load(
+                leader.history.model.task.length * len(roster.hospitals), self._get_round_trips()
+            )
         self._is_spread = self._balancer.is_spread(len(roster.hospitals), bool(roster.aggregator_ids))
         usable_names = {
             item.name for item in self._attachments if not item.is_draining and not self._find_problem(item, now)
@@ -189,7 +193,8 @@ class Dispatcher:
             self._end_round(round_id, now)
         if self.holds_rounds:
             responsive_ids = self._sessions.keys() - self._leader.timing.silent_ids
-            moves = self._moves.pop_due_moves(responsive_ids, self._leader.is_idle, now)
+            leader = self._leader
+            moves = self._moves.pop_due_moves(responsive_ids, leader.timing.transferring_ids, leader.is_idle, now)
             for hospital_id, name in moves.items():
                 self.send_message([hospital_id], self._build_redirect(name))
             if moves:
@@ -235,6 +240,9 @@ class Dispatcher:
         if aggregator.is_degraded or self._balancer.is_slow(aggregator.name, now):
             return "uploads through it are slow"
         return ""
+
+    def _get_round_trips(self) -> dict[str, float]:
+        return {aggregator.name: aggregator.round_trip_s for aggregator in self._attachments}
 
     def _build_redirect(self, name: str) -> Redirect:
         return Redirect(None if name == self._own_name and not self._is_spread else name)
@@ -286,8 +294,7 @@ class Dispatcher:
         if isinstance(message, KeyReport):
             self._handle_key_report(hospital_id, message)
         elif isinstance(message, RouteReport):
-            previous = self._balancer.round_trips_s.get(hospital_id, {})
-            self._moves.is_outdated |= previous.keys() != message.round_trips_s.keys()
+            self._moves.is_outdated |= self._balancer.round_trips_s.get(hospital_id) != message.round_trips_s
             self._balancer.round_trips_s[hospital_id] = message.round_trips_s
         elif isinstance(message, SessionMessage):
             if isinstance(message, Upload) and message.round_id in self._upload_times:
@@ -330,8 +337,7 @@ class Dispatcher:
                 latencies_s[name].append(upload_times.get(hospital_id, math.inf) - round_.started_at)
         # Fewer uploads would measure a hospital instead of its aggregator.
         medians_s = {name: statistics.median_low(values) for name, values in latencies_s.items() if len(values) >= 3}
-        round_trips_s = {aggregator.name: aggregator.round_trip_s for aggregator in self._attachments}
-        self._balancer.record_round(medians_s, round_trips_s, round_.started_at, now)
+        self._balancer.record_round(medians_s, self._get_round_trips(), round_.started_at, now)
 
     def _send_blob(self, sessions: list[_Session], blob: Blob) -> None:
         requests = defaultdict[tuple[_Attachment, int], list[int]](list)

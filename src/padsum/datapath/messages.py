@@ -88,7 +88,7 @@ class LinkOpened(_Message, frozen=True):
 
 
 class Presence(_Message, frozen=True):
-    """Answers a LinkState. `hospital_ids` are the connected hospitals, or None if they are unchanged."""
+    """Answers a LinkState. `hospital_ids` say that they reach this coordinator too; None if they are unchanged."""
 
     sent_at: float
     hospital_ids: frozenset[HospitalId] | None

@@ -1,7 +1,7 @@
 """When hospitals move between aggregators. They move while no round is active, so that a move loses no round."""
 
 import math
-from collections.abc import Collection, Container
+from collections.abc import Collection, Container, Set
 
 from padsum.datapath.balancer import Balancer
 
@@ -62,10 +62,15 @@ class Moves:
         )
         self.is_outdated = bool(self.targets)
 
-    def pop_due_moves(self, responsive_ids: Container[int], is_idle: bool, now: float) -> dict[int, str]:
+    def pop_due_moves(
+        self, responsive_ids: Container[int], transferring_ids: Set[int], is_idle: bool, now: float
+    ) -> dict[int, str]:
         """Return the hospitals to redirect now. The others are redirected at their next Hello."""
-        if self._started_at + PAUSE_FACTOR * (now - self._started_at) > self._next_plan_at and self._moving_ids:
-            self._next_plan_at = self._started_at + PAUSE_FACTOR * (now - self._started_at)
+        if self._moving_ids:
+            self._next_plan_at = max(self._next_plan_at, self._started_at + PAUSE_FACTOR * (now - self._started_at))
+            # A Redirect waits behind the last aggregate. A few slow hospitals do not delay the rounds.
+            if len(self._moving_ids & transferring_ids) > MIN_MOVED_FRACTION * len(self._balancer.names):
+                self._timeout_at = max(self._timeout_at, now + MOVE_TIMEOUT_S)
         if now >= self._timeout_at:
             self._moving_ids.clear()
         if not (self._is_due and is_idle):

@@ -1,7 +1,6 @@
 """Through which aggregator a hospital has its session, and to which ones it stays connected."""
 
 import math
-from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
@@ -41,12 +40,10 @@ class _Route:
     rank: bytes
     beacon: Beacon | None = None
     meter: SilenceMeter = field(default_factory=SilenceMeter)
-    round_trips_s: deque[float] = field(default_factory=lambda: deque(maxlen=2 * SURVEY_PROBE_COUNT))
+    # The shortest so far, since any queue on the way only adds to it.
+    round_trip_s: float = math.inf
+    probe_count: int = 0
     probe_due_at: float = -math.inf
-
-    @property
-    def round_trip_s(self) -> float:
-        return min(self.round_trips_s, default=math.inf)
 
 
 class Routes:
@@ -101,7 +98,8 @@ class Routes:
 
     def record_round_trip(self, name: str, round_trip_s: float) -> None:
         if name in self._routes and 0 <= round_trip_s < math.inf:
-            self._routes[name].round_trips_s.append(round_trip_s)
+            route = self._routes[name]
+            route.round_trip_s, route.probe_count = min(route.round_trip_s, round_trip_s), route.probe_count + 1
 
     def measure_silence(self, name: str, received_bytes: int, tick_s: float) -> None:
         if name in self._routes:
@@ -110,14 +108,15 @@ class Routes:
     def pop_due_probes(self, now: float) -> list[str]:
         names = [name for name, route in self._routes.items() if route.beacon and now >= route.probe_due_at]
         for route in map(self._routes.__getitem__, names):
-            is_surveyed = len(route.round_trips_s) >= SURVEY_PROBE_COUNT
+            is_surveyed = route.probe_count >= SURVEY_PROBE_COUNT
             route.probe_due_at = now + (PROBE_INTERVAL_S if is_surveyed else SURVEY_INTERVAL_S)
         return names
 
     def build_report(self, now: float) -> RouteReport | None:
         """Return None until the routes that work have been measured."""
         routes = {name: route for name, route in self._routes.items() if now < route.usable_at + FAILURE_TIMEOUT_S}
-        if any(len(route.round_trips_s) < SURVEY_PROBE_COUNT for route in routes.values()):
+        min_probe_count = SURVEY_PROBE_COUNT if self._is_roster_large else 1
+        if any(route.probe_count < min_probe_count for route in routes.values()):
             return None
         return RouteReport({name: route.round_trip_s for name, route in routes.items()})
 
@@ -162,7 +161,7 @@ class Routes:
         self.current_name, self._is_redirected, self._waiting_since, self._chosen_at = name, False, math.inf, now
 
     def _get_delay(self, name: str) -> float:
-        return PREFERENCE_DELAY_S + 2 * min(self._routes[name].round_trips_s, default=0.0)
+        return PREFERENCE_DELAY_S + 2 * (route.round_trip_s if (route := self._routes[name]).probe_count else 0.0)
 
     def _is_draining(self, name: str) -> bool:
         return (beacon := self._routes[name].beacon) is not None and beacon.is_draining
@@ -198,7 +197,7 @@ class Routes:
         else:
             is_reconnecting = last_name in self._routes and self._routes[last_name].beacon is None
             needs_standby = not is_reconnecting or now >= self._session_at + self._get_delay(last_name)
-        names = {name for name, route in self._routes.items() if len(route.round_trips_s) < SURVEY_PROBE_COUNT}
+        names = {name for name, route in self._routes.items() if route.probe_count < SURVEY_PROBE_COUNT}
         kept_count = KEPT_CONNECTION_COUNT if self._is_roster_large else len(self._routes)
         for name in dict.fromkeys([*first_names, *self._sort_names(self._routes)]):
             route = self._routes[name]

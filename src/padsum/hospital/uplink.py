@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from padsum.clock import get_monotonic_time
 from padsum.datapath.blobs import BlobReceiver
-from padsum.datapath.routes import Routes
+from padsum.datapath.routes import Routes, get_near_limit
 from padsum.hospital.status import CoordinatorConnection
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.messages import (
@@ -51,6 +51,12 @@ class Session(Protocol):
     def handle_refusal(self, peer_name: str, reason: str) -> None: ...
 
     def refuse_frame(self, peer_name: str, error: ProtocolError) -> None: ...
+
+
+def _summarize_report(report: RouteReport) -> dict[str, bool]:
+    """Return whether each route is near. No other change is worth a message."""
+    near_limit_s = get_near_limit(report.round_trips_s.values())
+    return {name: round_trip_s <= near_limit_s for name, round_trip_s in report.round_trips_s.items()}
 
 
 class Uplink:
@@ -194,8 +200,8 @@ class Uplink:
             self._session.handle_message(self._leader_id, Beacon(beacon.term))
 
     def _report_routes(self) -> None:
-        if self._session.is_welcomed and (report := self._routes.build_report(get_monotonic_time())) is not None:
-            sent_names = None if self._sent_report is None else self._sent_report.round_trips_s.keys()
-            if sent_names != report.round_trips_s.keys():
-                self._sent_report = report
-                self.send(encode_message(report), is_urgent=True)
+        if not self._session.is_welcomed or (report := self._routes.build_report(get_monotonic_time())) is None:
+            return
+        if self._sent_report is None or _summarize_report(self._sent_report) != _summarize_report(report):
+            self._sent_report = report
+            self.send(encode_message(report), is_urgent=True)
