@@ -1,5 +1,6 @@
 """The commitment to boot nonces, the pairwise MACs and the bitmaps that keep control traffic linear."""
 
+import dataclasses
 from hashlib import sha256
 
 import msgspec
@@ -7,16 +8,19 @@ import pytest
 from msgspec.structs import replace
 
 from padsum.events import MessageRefused
+from padsum.masking.coder import get_tag_size
 from padsum.masking.id_sets import Ids, convert_from_mask, convert_to_mask, pack_ids
-from padsum.masking.layout import Layout
+from padsum.masking.layout import Layout, build_scheme
 from padsum.masking.policy import Policy
 from padsum.masking.task import Task
 from padsum.protocol.errors import ProtocolError
+from padsum.protocol.hospital.effects import DrawPads, Send
 from padsum.protocol.invitations import build_nonce_tree, create_planned_round, verify_boot_nonce
 from padsum.protocol.log import RoundAbandoned, RoundSaved
-from padsum.protocol.macs import Authenticator
+from padsum.protocol.macs import MAC_BYTES, Authenticator
+from padsum.protocol.manifests import split_manifests
 from padsum.protocol.roster import Member, Roster
-from padsum.protocol.round_messages import Confirm, Upload
+from padsum.protocol.round_messages import Confirm, Decline, Manifest, Open, Upload
 from padsum.protocol.signing import Signer
 from tests.protocol.scripting import Script
 
@@ -24,8 +28,8 @@ SIGNERS = [Signer(bytes([key + 1]) * 32) for key in range(3)]
 ROSTER = Roster("test", 1, tuple(Member(key, "", signer.public_key) for key, signer in enumerate(SIGNERS)), (), 3)
 
 
-def plan_round(boot_nonces):
-    layout = Layout("striped", tuple(boot_nonces), tuple(boot_nonces)[:3])
+def plan_round(boot_nonces, **layout_changes):
+    layout = replace(Layout("striped", tuple(boot_nonces), tuple(boot_nonces)[:3]), **layout_changes)
     fields = {"round_id": 1, "term": 1, "roster_version": 1, "model_digest": b"", "timeout_s": 1.0}
     return create_planned_round(layout, boot_nonces, task=Task("train", 1, 1), policy=Policy(1, 10), **fields)
 
@@ -61,6 +65,46 @@ def test_two_running_copies_cannot_have_leaves_at_two_depths():
     verify_boot_nonce(plan, 5, first_nonce, left_proofs[5] + right_root)
     with pytest.raises(ProtocolError, match="boot nonce"):
         verify_boot_nonce(plan, 5, second_nonce, right_proofs[1] + left_root)
+
+
+def test_one_of_two_running_copies_accepts_a_plan():
+    """Both copies of hospital 0 have its keys, its model and an update. The plan has the first one's nonce."""
+    first, second = Script(), Script()
+    second.hospitals[0]._identity = dataclasses.replace(second.hospitals[0]._identity, boot_nonce=bytes(16))
+    messages = []
+    for script in (first, second):
+        script.delay_messages(Open)
+        script.run_until(lambda script=script: script.leader.rounds)
+        messages += script.get_in_transit(0, Open)
+    for invitation in (messages[1].invitation, messages[0].invitation):
+        second.hospitals[0].handle_message(0, replace(messages[0], invitation=invitation))
+        [decline] = [effect.message for effect in second.hospitals[0].poll() if is_sent(effect, Decline)]
+        assert "boot nonce" in decline.reason
+    first.hospitals[0].handle_message(0, messages[0])
+    assert any(isinstance(effect, DrawPads) for effect in first.hospitals[0].poll())
+
+
+def is_sent(effect, message_type):
+    return isinstance(effect, Send) and isinstance(effect.message, message_type)
+
+
+def test_plan_and_manifests_of_1000_hospitals_take_under_6_megabytes():
+    holder_ids, hospital_ids = tuple(range(64)), tuple(range(1000))
+    skips = {key: tuple((key + step) % 64 for step in range(1, 6)) for key in hospital_ids}
+    plan, _, invitations = plan_round(
+        dict.fromkeys(hospital_ids, bytes(16)), holder_ids=holder_ids, skip_limit=8, skips=skips
+    )
+    scheme = build_scheme(plan.layout, plan.task, plan.policy)
+    manifests = [
+        Manifest(b"", key, skips[key], (bytes(16),) * count, bytes(count * get_tag_size(scheme)), bytes(64 * MAC_BYTES))
+        for key in hospital_ids
+        for count in [len(scheme.get_recipient_ids(key, skips[key]))]
+    ]
+    messages = [
+        *(Open(plan, item) for item in invitations.values()),
+        *split_manifests(1, manifests, scheme, holder_ids).values(),
+    ]
+    assert sum(len(msgspec.msgpack.encode(message)) for message in messages) < 6e6
 
 
 def test_mac_is_valid_for_one_purpose_plan_direction_and_statement():
