@@ -108,6 +108,8 @@ class Hospital:
         self._signed_roster = signed_roster
         self.deadline = math.inf
         self._identity = identity
+        # The job of the last process, for a Witness: a restarted hospital has no model until a leader welcomes it.
+        self.stored_job_id = ""
         self._versions = versions
         self._updates = updates
         self._clock = clock
@@ -145,7 +147,7 @@ class Hospital:
 
     def build_witness(self) -> Witness:
         model = self._versions.model
-        return Witness(self._versions.durable.witness, "" if model is None else model.task.task_id)
+        return Witness(self._versions.durable.witness, self.stored_job_id if model is None else model.task.task_id)
 
     def refuse_message(self, coordinator_id: int, round_id: int | None, error: PadsumError) -> None:
         self._effects.append(Record(MessageRefused(f"coordinator-{coordinator_id}", round_id, truncate_text(error))))
