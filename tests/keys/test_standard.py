@@ -146,10 +146,27 @@ async def test_pad_that_the_peer_drew_during_a_partition_is_not_reported(standar
     await relay.wait_for_stock()
     isolated_client = relay.clients.pop(0)
     assert await relay.draw_pad(1) is not None
-    relay.elapsed_s += 10
+    relay.elapsed_s += 3
     stock = await isolated_client.get_stock([1], 30)
     relay.clients[0] = isolated_client
     assert stock.stock_bytes[0] - stock.outgoing_bytes[0] < PAD_BYTES <= stock.outgoing_bytes[0]
+    await relay.run_round()
+
+
+async def test_key_of_a_stopped_peer_is_not_planned_with(device, relay):
+    await device.start_clients()
+    await relay.wait_for_stock()
+    await relay.stop_clients([1])
+    await asyncio.sleep(10 * key_relay.FORWARD_INTERVAL_S)
+    relay.elapsed_s += 7
+    assert not (await relay.clients[0].get_stock([1], 30)).stock_bytes.any()
+    await device.start_clients([1])
+    assert (await relay.clients[1].get_stock([], 30)).failed_peer_ids == (0,)
+
+    async def is_usable():
+        return not (await relay.clients[1].get_stock([], 30)).failed_peer_ids
+
+    await wait_until_async(is_usable)
     await relay.run_round()
 
 

@@ -34,6 +34,8 @@ MAX_KNOWN_OFFER_COUNT = 4096
 FIRST_RETRANSMISSION_TIMEOUT_S = 1.5
 HEARTBEAT_INTERVAL_S = 5.0
 PEER_TIMEOUT_S = 3 * HEARTBEAT_INTERVAL_S
+# Covers a message's delay in the relay, or a stock report's interval.
+REPORT_DELAY_S = 1.0
 # No key is drawn for this long after the peer could fetch nothing of an offer. The time doubles per failure.
 FIRST_BACKOFF_S = 0.25
 MAX_BACKOFF_S = 60.0
@@ -129,6 +131,8 @@ class BufferedLink:
         self._peer = LinkState()
         self._peer_usable_index = 0
         self._heard_at = -math.inf
+        # When the peer first named this process's stream, and so had destroyed the key of an earlier process.
+        self._known_since = math.inf
         # By first index: the end index of each of the peer's offers, and its receipt once it is fetched.
         self._known_offers: dict[int, tuple[int, Receipt | None]] = {}
         self._unsent_receipts: dict[int, Receipt] = {}
@@ -162,6 +166,14 @@ class BufferedLink:
     def is_peer_state_stale(self) -> bool:
         """Whether the peer may have drawn pads of which this end has not heard."""
         return self._peer.peer_connection_count != self._connection_count
+
+    def is_peer_silent(self, now: float) -> bool:
+        """Whether a heartbeat is overdue. The peer may then have used its key, or lost it in a restart."""
+        return now > self._heard_at + HEARTBEAT_INTERVAL_S + REPORT_DELAY_S
+
+    def is_new_to_peer(self, now: float) -> bool:
+        """Whether the peer's last stock report may still show the key of this end's previous process."""
+        return now < self._known_since + REPORT_DELAY_S
 
     def get_total_rate(self) -> float:
         """Return the bytes/s of both directions, or 0 while one end takes no key."""
@@ -287,6 +299,7 @@ class BufferedLink:
         self._handle_state(message.state)
         self._heard_at = now
         if message.state.peer_stream_id == self._stream_id:
+            self._known_since = min(self._known_since, now)
             for receipt in message.receipts:
                 self._handle_receipt(receipt, now)
         for offer in message.offers:

@@ -132,7 +132,7 @@ class StandardSource:
         pool_bytes, rates = np.zeros((len(peer_ids), 2), np.int64), np.zeros(len(peer_ids))
         overhead_bytes, pad_bytes = np.zeros(len(peer_ids)), self._demand.pad_bytes
         for index, peer_id in enumerate(peer_ids):
-            if (peer := self._peers.get(peer_id)) is not None:
+            if (peer := self._peers.get(peer_id)) is not None and not peer.link.is_peer_silent(now):
                 pool_bytes[index] = peer.link.get_stock_bytes(min_lifetime_s, now)
                 rates[index], overhead_bytes[index] = peer.link.get_total_rate(), self._get_overhead_bytes(peer)
                 pool_bytes[index, 1] -= MAX_UNREPORTED_PAD_COUNT * pad_bytes * peer.link.is_peer_state_stale
@@ -148,7 +148,11 @@ class StandardSource:
     def list_failed_peers(self, peer_ids: Collection[int]) -> Collection[int]:
         """Buffered key is usable while the device is unreachable."""
         now = get_monotonic_time()
-        return [peer.peer_id for peer in self._peers.values() if now < peer.refused_until]
+        return [
+            peer.peer_id
+            for peer in self._peers.values()
+            if now < peer.refused_until or (peer.peer_id < self._hospital_id and peer.link.is_new_to_peer(now))
+        ]
 
     def start_due_tasks(self) -> None:
         now = get_monotonic_time()
