@@ -61,6 +61,8 @@ class Script:
         self.alter_message = lambda hospital_id, message: message
         # The hospitals from which bytes of an incomplete message arrive.
         self.sending_ids = set()
+        # By hospital ID: when its last byte arrives.
+        self.silent_since = {}
         self.connected_ids = set(range(self.hospital_count))
         self.entries, self.events, self.masked_sums = [], [], {}
         # `updates` is by (round ID, hospital ID).
@@ -157,7 +159,8 @@ class Script:
                 self._deliver_item(hospital_id, item)
         for hospital_id in range(self.hospital_count):
             self._poll_hospital(hospital_id)
-        self.leader.handle_traffic({}, self.sending_ids, self.now)
+        silences_s = {key: self.now - since for key, since in self.silent_since.items() if since < self.now}
+        self.leader.handle_traffic(silences_s, self.sending_ids, self.now)
         for effect in self.leader.poll(self.now):
             match effect:
                 case leader_effects.Send(hospital_ids, message):

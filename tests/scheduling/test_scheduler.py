@@ -24,13 +24,14 @@ def create_scheduler(stock_bytes=1e7, **settings):
     return scheduler
 
 
-def report_stock(scheduler, stock_bytes, now, rate=10_000.0, drawn_round_id=10**6):
+def report_stock(scheduler, stock_bytes, now, rate=10_000.0, drawn_round_id=10**6, factors=(1.0,) * 40):
+    """`factors` scale the links of each hospital to higher-numbered ones."""
     for hospital_id in HOSPITAL_IDS:
         peer_ids = np.arange(hospital_id + 1, 40)
         scheduler.observe_stock(
             hospital_id,
             peer_ids,
-            LinkStock(np.full(len(peer_ids), stock_bytes), np.full(len(peer_ids), rate)),
+            LinkStock(*np.full((len(peer_ids), 2), [stock_bytes, rate]).T * factors[hospital_id]),
             now,
             drawn_round_id,
         )
@@ -264,7 +265,7 @@ def test_worst_case_field_is_used_for_paced_rounds_with_plentiful_key(rate, inte
     assert planned.is_wide == is_wide
 
 
-@pytest.mark.parametrize(("unlisted_count", "expected_minimum"), [(0, 35), (2, 34), (5, 29), (19, 14)])
+@pytest.mark.parametrize(("unlisted_count", "expected_minimum"), [(0, 35), (2, 35), (5, 34), (19, 20)])
 def test_participant_minimum_follows_the_unlisted_contributors(unlisted_count, expected_minimum):
     scheduler = create_scheduler()
     for now in range(50):

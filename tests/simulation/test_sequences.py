@@ -108,10 +108,11 @@ def test_forced_recovery_after_the_loss_of_saved_rounds_resumes_with_higher_vers
         run_until_sent(simulation, message_type)
         old_disks, saved_count = [dict(machine.disk.files) for machine in machines], len(checker.saved_rounds)
         run_until(simulation, lambda: len(checker.saved_rounds) >= saved_count + 2)
-        simulation.timeline.run_until(simulation.timeline.now + 0.3)
+        for machine in machines:
+            machine.stop()
+        simulation.timeline.run_until(simulation.timeline.now + 0.3)  # The last Publish arrives.
         checker.forget_saved_rounds()
         for machine, files in zip(machines, old_disks, strict=True):
-            machine.stop()
             machine.disk.restore(files)
             machine.start()
         opened_count = len(checker.rounds)

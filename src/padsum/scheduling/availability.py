@@ -103,6 +103,12 @@ class AvailabilityTable:
         rows["state"][ids], rows["claimed_at"][ids], rows["invited_at"][ids] = HospitalState.TRAINING, now, now
         rows["expected_at"][ids] = now + self.get_turnarounds()[ids]
 
+    def record_end(self, contributor_ids: Collection[int], now: float) -> None:
+        """A hospital may start to train only when its round has ended, so it is not late before."""
+        ids, expected_at = to_indexes(contributor_ids), self.rows["expected_at"]
+        ids = ids[self.rows["state"][ids] > HospitalState.ABSENT]
+        expected_at[ids] = np.maximum(expected_at[ids], now)
+
     def record_upload(self, hospital_id: int, duration_s: float) -> None:
         if np.isnan(self.rows["failed_at"][hospital_id]):
             _add_samples(self.rows["uploads_s"], hospital_id, duration_s)

@@ -40,7 +40,8 @@ class Wait(msgspec.Struct, frozen=True):
 class Overlap(IntEnum):
     NONE = 0  # hospitals train once the round has ended
     TRAINING = 1  # they train right after their upload, and the successor may open once the holders have confirmed
-    UNMASKING = 2  # it may open once the list is selected, so that both rounds meet each other's failures
+    UNMASKING = 2  # it may open once the uploads have ended, so that both rounds meet each other's failures
+    UPLOADS = 3  # it may open while only slow uploads are outstanding
 
 
 class PlannedRound(msgspec.Struct, frozen=True):

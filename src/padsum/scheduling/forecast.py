@@ -5,13 +5,12 @@ import numpy as np
 from padsum.scheduling.network import Floats, Indexes, Mask
 from padsum.scheduling.packing import SlackModel
 
-# Bytes per second that stand for a dead link and for a hospital's own share.
-MIN_RATE, MAX_RATE = 1e-12, 1e18
 # A larger number of seconds per byte means that a dead link is needed.
 MAX_BYTE_TIME_S = 1e8
+# Bytes per second that stand for a dead link and for a hospital's own share.
+MIN_RATE, MAX_RATE = MAX_BYTE_TIME_S**-1.5, MAX_BYTE_TIME_S**2
 # A hub belongs to a region if its links into it have this fraction of the rate of the region's own links.
 REGION_RATE_FRACTION = 0.4
-MAX_REGION_COUNT = 6
 # Packing does not aim at the links between regions, so it uses them less well than a flow would.
 CUT_EFFICIENCY = 0.5
 MIN_LINK_COUNT_FRACTION = 0.6
@@ -29,7 +28,7 @@ def list_regions(supply: Floats, can_hold: Mask, min_size: int) -> list[Mask]:
     supply = supply[: len(can_hold)]
     regions: list[Mask] = []
     is_left = can_hold.copy()
-    while is_left.sum() >= min_size and len(regions) < MAX_REGION_COUNT:
+    while is_left.sum() >= min_size:
         # The seed is the hub whose `min_size` fastest links are fastest. Capping at their rate ignores single outliers.
         levels = np.partition(supply[:, is_left], 1 - min_size, axis=1)[:, 1 - min_size] * is_left
         capped = np.minimum(supply, levels.max())

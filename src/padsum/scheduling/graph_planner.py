@@ -12,14 +12,13 @@ from padsum.masking.layout import Layout
 from padsum.masking.policy import Policy
 from padsum.scheduling.decisions import PadSizer
 from padsum.scheduling.network import Floats, Indexes, Mask, Network
-from padsum.scheduling.planner import LOOKAHEAD_ROTATIONS, Proposal, add_reserve
+from padsum.scheduling.planner import LOOKAHEAD_ROTATIONS, Coverage, Proposal, add_reserve
+from padsum.scheduling.readiness import SIZE_EXPONENT
 from padsum.scheduling.settings import RoundSettings
 
 # Links whose stocks differ by less than this fraction of a pad are taken in random order, which mixes the graph.
 JITTER_PADS = 0.2
 MAX_EXCLUSION_COUNT = 4
-# A clique is valued at participants ** PARTICIPATION_EXPONENT per second; 1 would count only updates.
-PARTICIPATION_EXPONENT = 1.5
 
 
 class GraphPlanner:
@@ -37,7 +36,7 @@ class GraphPlanner:
         for hospital_id in layout.contributor_ids:
             del self._exclusion_counts[hospital_id]
 
-    def propose_round(self, network: Network, sizer: PadSizer, min_cycle_s: float, is_census: bool) -> Proposal:
+    def propose_round(self, network: Network, sizer: PadSizer, min_cycle_s: float, coverage: Coverage) -> Proposal:
         ready = np.flatnonzero(network.is_ready)
         hospital_ids = network.hospital_ids[ready]
         pad_bytes = add_reserve(sizer(len(ready), 0, 1))
@@ -84,12 +83,12 @@ class GraphPlanner:
         best_members, best_period_s, best_value = members, math.inf, 0.0
         slowest_peers, max_supply = delays.argmax(axis=1), supply.max()
         while len(members) >= self._policy.min_participants:
-            if len(members) ** PARTICIPATION_EXPONENT * max_supply <= best_value:
+            if len(members) ** SIZE_EXPONENT * max_supply <= best_value:
                 break
             first = members[np.argmax(delays[members, slowest_peers[members]])]
             second = slowest_peers[first]
             period_s = float(delays[first, second])
-            value = len(members) ** PARTICIPATION_EXPONENT / period_s
+            value = len(members) ** SIZE_EXPONENT / period_s
             if value > best_value and period_s < 1e29:
                 best_members, best_period_s, best_value = members, period_s, value
             removed = max(first, second, key=lambda node: (not is_overdue[node], delays[node].sum()))

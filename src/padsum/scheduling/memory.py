@@ -33,6 +33,7 @@ class SchedulerMemory(msgspec.Struct, frozen=True):
     absences_s: bytes
     outages_s: list[Seconds]
     rounds: list[RoundFailures]
+    collections_s: list[Seconds]
     confirmations_s: list[Seconds]
     durations_s: list[Seconds]
     cycle_s: Seconds
@@ -55,6 +56,7 @@ def export_memory(scheduler: Scheduler, now: float) -> SchedulerMemory:
         absences_s=(now - source["failed_at"]).astype("<f4").tobytes(),
         outages_s=list(table.outages_s),
         rounds=list(scheduler.failures.rounds),
+        collections_s=list(scheduler.overlap.collections_s),
         confirmations_s=list(scheduler.overlap.confirmations_s),
         durations_s=list(scheduler.overlap.durations_s),
         cycle_s=float(scheduler.quorum.cycle_s),
@@ -80,7 +82,9 @@ def import_memory(scheduler: Scheduler, memory: SchedulerMemory, exported_at: fl
     table.rows["failed_at"][ids] = np.fmin(table.rows["failed_at"][ids], failed_at)
     table.outages_s.extend(memory.outages_s)
     scheduler.failures.rounds.extend(memory.rounds)
+    scheduler.overlap.collections_s.extend(memory.collections_s)
     scheduler.overlap.confirmations_s.extend(memory.confirmations_s)
     scheduler.overlap.durations_s.extend(memory.durations_s)
     scheduler.quorum.cycle_s, scheduler.quorum.ready_fraction = memory.cycle_s, memory.ready_fraction
+    scheduler.quorum.sample_count = max(len(memory.durations_s), 1)
     scheduler.period_s, scheduler.required_pad_bytes = memory.period_s, memory.required_pad_bytes

@@ -8,19 +8,11 @@ import numpy as np
 
 from padsum.masking.field import MAX_PRIME
 from padsum.masking.spanning import SpanningRule
+from padsum.scheduling.failures import MARGIN_DEVIATIONS, MIN_FAILURE_RATE
 from padsum.scheduling.network import Floats, Indexes, Mask
 
-# In units of one link without a pad, per contributor.
-HOLDER_FAILURE_COST = 0.25
-# Added to the measured failure rates, which are noisy, before they are compared.
-FAILURE_RATE_OFFSET = 0.05
-# The slack covers this many standard deviations of what the unlisted contributors take with them.
-SLACK_DEVIATIONS = 3.0
 # The slack of this many senders is lost when they are divided into groups.
 WASTED_SENDER_COUNT = 0.5
-# Multiples of the required slack to try until spanning groups exist.
-SLACK_FACTORS = (1.0, 2.0)
-MAX_REMOVED_SENDER_COUNT = 3
 
 
 @dataclass(frozen=True)
@@ -35,7 +27,7 @@ class SlackModel:
         loss_rates = np.minimum(self.loss_rate * loss_factors, 1)
         deviations = np.sqrt(loss_rates * (1 - loss_rates) / sender_counts)
         waste = WASTED_SENDER_COUNT / sender_counts if self.loss_rate else 0
-        fractions: Floats = np.maximum(1 - loss_rates - SLACK_DEVIATIONS * deviations - waste, 0.1)
+        fractions: Floats = np.maximum(1 - loss_rates - MARGIN_DEVIATIONS * deviations - waste, 0.1)
         return fractions
 
     def count_senders_per_holder(self) -> int:
@@ -104,12 +96,12 @@ def pack_round(demand: Demand, pad_counts: Floats, link_priorities: Floats, atte
     sender_counts = _count_senders_with_slack(demand, can_send)
     is_dropped = sender_counts < min(demand.slack.count_senders_per_holder(), len(contributors))
     if not is_dropped.any():
-        for slack_factor in SLACK_FACTORS:
-            is_used = _select_links(demand, contributors, can_send, priorities[contributors], slack_factor)
-            if is_used is None:
-                return None
-            if _has_spanning_groups(demand, is_used):
-                return Packing(contributors, holders, ~is_used)
+        if (is_used := _select_links(demand, contributors, can_send, priorities[contributors])) is None:
+            return None
+        # Where the least slack does not span, all links that have a pad may.
+        for candidate in (is_used, can_send):
+            if _has_spanning_groups(demand, candidate):
+                return Packing(contributors, holders, ~candidate)
         is_dropped[sender_counts.argmin()] = True
     if attempt_count == 1:
         return None
@@ -125,9 +117,7 @@ def _select_holders(demand: Demand, has_pad: Mask, priorities: Floats) -> Indexe
     holders = np.flatnonzero(demand.can_hold & (has_pad.sum(axis=0) >= min_sender_count))
     if len(holders) <= demand.max_holder_count:
         return holders
-    costs = (1 / (1 + priorities) ** 2 + ~has_pad).mean(axis=0) + HOLDER_FAILURE_COST * demand.failure_rates[
-        : len(demand.can_hold)
-    ]
+    costs = (1 / (1 + priorities) ** 2 + ~has_pad).mean(axis=0) + demand.failure_rates[: len(demand.can_hold)]
     return np.sort(holders[np.argsort(costs[holders], kind="stable")[: demand.max_holder_count]])
 
 
@@ -200,9 +190,7 @@ def _reassign_path(start: int, assigned: list[set[int]], capacities: list[int]) 
     return list(parents)
 
 
-def _select_links(
-    demand: Demand, contributors: Indexes, can_send: Mask, priorities: Floats, slack_factor: float
-) -> Mask | None:
+def _select_links(demand: Demand, contributors: Indexes, can_send: Mask, priorities: Floats) -> Mask | None:
     """Return each sender's `share_count` best links, plus the best further links until the slack suffices."""
     skip_limit = can_send.shape[1] - demand.share_count
     priorities = np.where(can_send, priorities, 0)
@@ -210,7 +198,7 @@ def _select_links(
     # The k-th further link of a sender adds 2k - 1 to the sum of the squared slacks, which sets the loss variance.
     square_steps = 2.0 * np.arange(skip_limit) + 1
     # Hospitals that fail often have the most stock, but would take their slack with them.
-    risks = demand.failure_rates[contributors] + FAILURE_RATE_OFFSET
+    risks = demand.failure_rates[contributors] + MIN_FAILURE_RATE
     risks /= risks.mean()
     scores = np.take_along_axis(priorities, order[:, demand.share_count :], axis=1) / square_steps
     scores = (scores / np.maximum(risks, 1)[:, None] ** 2).reshape(-1)
@@ -222,7 +210,7 @@ def _select_links(
     min_total = demand.slack.group_count * skip_limit
     if usable_totals.max(initial=0) < min_total:
         return None
-    link_count = np.argmax(usable_totals >= min(slack_factor * min_total, usable_totals.max())) + 1
+    link_count = np.argmax(usable_totals >= min_total) + 1
     slacks = np.bincount(ranking[:link_count] // skip_limit, minlength=len(order))
     is_used = np.zeros_like(can_send)
     np.put_along_axis(is_used, order, np.arange(order.shape[1]) < demand.share_count + slacks[:, None], axis=1)
@@ -250,7 +238,7 @@ def _has_spanning_groups(demand: Demand, is_used: Mask) -> bool:
     slacks = is_used.sum(axis=1) - demand.share_count
     importances = slacks * (is_used @ _count_senders_with_slack(demand, is_used) ** -3.0)
     rows = np.argsort(-importances, kind="stable")[: np.count_nonzero(slacks)]
-    rows = rows[min(math.ceil(demand.slack.loss_rate * len(rows)), MAX_REMOVED_SENDER_COUNT) :]
+    rows = rows[math.ceil(demand.slack.loss_rate * min(len(rows), holder_count)) :]
     rule = SpanningRule(
         (MAX_PRIME,), range(holder_count), holder_count - demand.share_count, demand.slack.group_count - 1
     )

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection
 from dataclasses import dataclass
+from enum import Enum, auto
 from typing import Protocol
 
 from padsum.masking.layout import Layout
@@ -16,10 +17,19 @@ RESERVE_BYTES = 32
 RESERVE_FRACTION = 0.002
 # Below this period the CPU limits the rounds.
 MIN_PERIOD_S = 0.1
-# Paced rounds spend at most these fractions of the interval's key and of the stock on a wider field or extra spares.
-# The other half of the stock lets a new leader repeat a lost round.
-PACED_KEY_FRACTION = 0.7
+# A round may use this share of the period that key or pacing imposes anyway: its time for slow uploads, and its key for
+# a wider field or extra spares.
+FREE_PERIOD_FRACTION = 0.7
+# The rest of the stock lets a lost round be repeated.
 PACED_STOCK_FRACTION = 0.5
+
+
+class Coverage(Enum):
+    """Whose key a round waits for."""
+
+    MOST = auto()  # the round is overdue, and takes what is in stock if that is enough for most senders
+    USUAL = auto()  # that of the senders whose links keep up with the others
+    ALL = auto()  # the best round is the one that leaves out the fewest ready hospitals
 
 
 @dataclass(frozen=True)
@@ -40,11 +50,10 @@ class Proposal:
 
 
 class Planner(Protocol):
-    def propose_round(self, network: Network, sizer: PadSizer, min_cycle_s: float, is_census: bool) -> Proposal:
+    def propose_round(self, network: Network, sizer: PadSizer, min_cycle_s: float, coverage: Coverage) -> Proposal:
         """Return the best round whose key the links will hold within LOOKAHEAD_ROTATIONS.
 
         The hospitals allow a round every `min_cycle_s`, so a round that key allows more often is no better.
-        With `is_census`, the best round is the one that leaves out the fewest ready hospitals.
         """
 
     def record_open(self, layout: Layout, ready_ids: Collection[int]) -> None: ...
@@ -57,4 +66,4 @@ def add_reserve(pad_bytes: int) -> int:
 
 def get_min_period_s(settings: RoundSettings) -> float:
     """Return the period below which key is not what limits the rounds."""
-    return max(PACED_KEY_FRACTION * settings.interval_s, MIN_PERIOD_S)
+    return max(FREE_PERIOD_FRACTION * settings.interval_s, MIN_PERIOD_S)

@@ -13,10 +13,11 @@ from numpy.typing import NDArray
 
 from padsum.scheduling.availability import SAMPLE_COUNT, AvailabilityTable, HospitalState
 from padsum.scheduling.network import Mask
+from padsum.scheduling.planner import MIN_PERIOD_S
 from padsum.scheduling.settings import MAX_ROUND_TIMEOUT_S, RoundSettings
 
 # Wherever UP_FRACTION of the roster is connected, the lists average at least LISTED_FRACTION of it.
-LISTED_FRACTION = 0.71
+LISTED_FRACTION = 0.705
 UP_FRACTION = 0.8
 # A round is valued at participants ** SIZE_EXPONENT per second. 1 would count updates; 2 would count the sum's
 # signal-to-noise ratio, since its privacy noise does not depend on its size.
@@ -40,7 +41,7 @@ class Delay:
 class Quorum:
     def __init__(self, table: AvailabilityTable, settings: RoundSettings) -> None:
         # The moving average of the time between two openings. Before the first, hospitals get that long to connect.
-        self.cycle_s = settings.interval_s + 1.0
+        self.cycle_s, self.sample_count = settings.interval_s + 1.0, 1
         # The share of the roster that must be ready. It rises while the lists are shorter than LISTED_FRACTION.
         self.ready_fraction = UP_FRACTION
         self.required_count = 0
@@ -67,12 +68,19 @@ class Quorum:
         """Call this while no round is possible. The hospitals that are ready first then await the others."""
         self._possible_since = math.inf
 
-    def record_open(self, now: float) -> None:
+    def record_open(self, min_cycle_s: float, now: float) -> None:
+        """`min_cycle_s` is what the key and a round's own duration allow."""
         if math.isfinite(self._opened_at):
-            # A longer interval is an outage or a pause of the job.
-            cycle_s = min(now - self._opened_at, self.cycle_s + self.grace_s)
-            self.cycle_s += (max(cycle_s, self._settings.interval_s) - self.cycle_s) / SAMPLE_COUNT
+            # A much longer interval is an outage or a pause of the job.
+            cycle_s = min(now - self._opened_at, max(self.cycle_s, min_cycle_s) + self.grace_s)
+            self.sample_count = min(self.sample_count + 1, SAMPLE_COUNT)
+            self.cycle_s += (max(cycle_s, self._settings.interval_s) - self.cycle_s) / self.sample_count
         self._opened_at, self._last_possible_since, self._possible_since = now, self._possible_since, math.inf
+
+    def record_collection(self, duration_s: float) -> None:
+        """No cycle is shorter than a round's uploads. This corrects the prior before a second round has opened."""
+        if self.sample_count == 1:
+            self.cycle_s = max(self.cycle_s, duration_s)
 
     def record_loss(self) -> None:
         """The round that replaces a lost one keeps its deadline."""
@@ -81,13 +89,20 @@ class Quorum:
     def record_list(self, participant_count: int) -> None:
         states = self._table.rows["state"]
         shortfall = LISTED_FRACTION - participant_count / max(_count_roster(states), 1)
-        self.ready_fraction = min(max(self.ready_fraction + shortfall / SAMPLE_COUNT, LISTED_FRACTION), UP_FRACTION)
+        min_fraction = LISTED_FRACTION - (UP_FRACTION - LISTED_FRACTION)
+        self.ready_fraction = min(max(self.ready_fraction + shortfall / SAMPLE_COUNT, min_fraction), UP_FRACTION)
 
-    def choose_delay(self, states: States, safe_count: int, awaits_all: bool, now: float) -> Delay | None:
-        """Return what to wait for, or None. A round of fewer than `safe_count` contributors may miss the minimum."""
+    def choose_delay(
+        self, states: States, is_resting: Mask, safe_count: int, period_s: float, awaits_all: bool, now: float
+    ) -> Delay | None:
+        """Return what to wait for, or None. A round of fewer than `safe_count` contributors may miss the minimum.
+
+        The links generate a round's key in `period_s`. Until then waiting costs nothing, and larger rounds need less
+        key per update.
+        """
         self._possible_since = min(self._possible_since, now)
         rows, deadline = self._table.rows, self.get_deadline(awaits_all=False)
-        ready_count = int(np.count_nonzero(states == HospitalState.READY))
+        ready_count = int(np.count_nonzero((states == HospitalState.READY) & ~is_resting))
         is_absent = states == HospitalState.ABSENT
         is_connected = (states == HospitalState.TRAINING) | (states == HospitalState.BUSY)
         # A hospital that has been missing for several grace periods costs no further ones.
@@ -97,9 +112,10 @@ class Quorum:
         if awaits_all:
             overdue_at = np.full_like(overdue_at, self.get_deadline(awaits_all=True))
         awaited_until = np.where(is_connected, np.maximum(awaited_until, overdue_at), awaited_until)
-        is_awaited = (is_absent | is_connected) & (now < awaited_until)
+        is_awaited = (is_absent | is_connected) & ~is_resting & (now < awaited_until)
         expected_count = ready_count + int(np.count_nonzero(is_awaited))
-        quorum = math.ceil(self.ready_fraction * min(_count_roster(states), expected_count / UP_FRACTION))
+        roster_count = _count_roster(states) - int(np.count_nonzero(is_resting))
+        quorum = math.ceil(self.ready_fraction * min(roster_count, expected_count / UP_FRACTION))
         self.required_count = expected_count if awaits_all else min(max(quorum, safe_count), expected_count)
         if ready_count < self.required_count:
             ends_at = awaited_until[is_awaited]
@@ -107,15 +123,22 @@ class Quorum:
 
         # A hospital that is late by some time is expected after as much again.
         delays_s = np.where(is_awaited, np.abs(rows["expected_at"] - now), np.inf)
-        sorted_delays_s = np.append(0, np.sort(delays_s[delays_s <= deadline - now]))
-        values = (ready_count + np.arange(len(sorted_delays_s))) ** SIZE_EXPONENT / (self.cycle_s + sorted_delays_s)
+        candidate_ids = np.flatnonzero(delays_s <= deadline - now)
+        candidate_ids = candidate_ids[np.argsort(delays_s[candidate_ids])]
+        sorted_delays_s = np.append(0, delays_s[candidate_ids])
+        costs_s = np.maximum(sorted_delays_s - max(self._opened_at + period_s - now, 0), 0)
+        # A hospital that is still training joins the next round instead, so one that is a cycle late gains nothing.
+        next_round_s = max(min(now - self._opened_at, self.cycle_s), period_s, MIN_PERIOD_S)
+        training_counts = np.append(0, np.cumsum(is_connected[candidate_ids]))
+        gains = np.arange(len(costs_s)) - training_counts * np.minimum(costs_s / next_round_s, 1)
+        values = (ready_count + gains) ** SIZE_EXPONENT / (self.cycle_s + costs_s)
         if not (gained_count := int(values.argmax())):
             return None
         delay_s = float(sorted_delays_s[gained_count])
         return Delay(delays_s <= delay_s, now + delay_s, deadline, ready_count + gained_count)
 
-    def select_contributors(self, is_ready: Mask, usual_upload_s: float, max_upload_s: float, now: float) -> Mask:
-        """Return the ready hospitals to invite. A round lasts as long as its slowest upload.
+    def select_resting(self, states: States, usual_upload_s: float, max_upload_s: float, now: float) -> Mask:
+        """Return the hospitals that this round does not invite. A round lasts as long as its slowest upload.
 
         An upload that takes more than `usual_upload_s` is therefore requested only if the quorum needs it, or if the
         hospital would otherwise be in less than half of the rounds, and contribute less than half as often as its own
@@ -123,13 +146,16 @@ class Quorum:
         requested only to measure it again.
         """
         rows, uploads_s = self._table.rows, self._table.get_upload_times()
-        own_cycles_s = rows["training_s"] + uploads_s
-        is_due = is_ready & (now + usual_upload_s >= rows["invited_at"] + 2 * own_cycles_s)
-        is_due &= rows["invited_at"] < self._opened_at
-        quorum_s = np.sort(uploads_s[is_ready])[: self.required_count].max(initial=usual_upload_s)
-        window_s = uploads_s[is_due & (uploads_s <= max_upload_s)].max(initial=quorum_s)
-        is_invited: Mask = is_due | (is_ready & (uploads_s <= window_s))
-        return is_invited
+        if uploads_s.max(initial=0) <= usual_upload_s:
+            return np.zeros(len(states), dtype=bool)
+        is_due = now + usual_upload_s >= rows["invited_at"] + 2 * (rows["training_s"] + uploads_s)
+        is_due &= (rows["invited_at"] < self._opened_at) & (states == HospitalState.READY)
+        is_connected = (states > HospitalState.ABSENT) & (states != HospitalState.ABSTAINING)
+        needed_count = math.ceil(UP_FRACTION * _count_roster(states))
+        needed_s = np.sort(uploads_s[is_connected & (uploads_s <= max_upload_s)])[:needed_count]
+        window_s = uploads_s[is_due & (uploads_s <= max_upload_s)].max(initial=needed_s.max(initial=usual_upload_s))
+        is_resting: Mask = ~is_due & (uploads_s > window_s)
+        return is_resting
 
 
 def _count_roster(states: States) -> int:

@@ -98,11 +98,14 @@ def find_excluded_hospitals(
     The planner avoids stripe counts that would slow all others. A hospital that is in none of `recent_layouts` is
     therefore returned too, with the links that it lacks for the least demanding of them.
     """
-    shapes = list_shapes(network.hub_count, policy, failures)
-    if not len(shapes.share_counts):
+    holder_count = list_shapes(network.hub_count, policy, failures).holder_count
+    yields = failures.compute_yields(holder_count, policy.collusion_threshold)
+    # Rounds with fewer spares are lost too often to be planned for one hospital's sake.
+    min_share_count = policy.collusion_threshold + int(np.argmax(2 * yields >= yields.max())) + 1
+    share_counts = np.arange(min_share_count, holder_count + 1)
+    stripe_counts = share_counts - min_share_count + 1
+    if not len(share_counts):
         return []
-    is_viable = 2 * shapes.yields >= shapes.yields.max()
-    stripe_counts, share_counts = shapes.stripe_counts[is_viable], shapes.share_counts[is_viable]
     # A link without a report is not known to be unusable.
     stock_bytes = np.where(network.is_reported, network.project_stock(STOCK_HORIZON_S), np.inf)
     can_hold = select_connected_hubs((stock_bytes > 0) & ~np.eye(len(stock_bytes), network.hub_count, dtype=bool))

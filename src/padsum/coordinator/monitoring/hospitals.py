@@ -69,6 +69,9 @@ def _describe_hospital(member: Member, leader: Leader, is_live: bool, delta: flo
     problems = [penalty and penalty.reason, report and report.problem]
     if report is not None and not can_afford_limit(report.weight, leader.planner.weight_limit):
         problems.append("it has spent too much of this job's privacy budget to send a useful update")
+    if session is not None and (upload_s := leader.scheduler.get_slow_upload(member.member_id)):
+        limit_s = leader.scheduler.max_upload_s
+        problems.append(f"its uploads take {upload_s:.0f} s, and rounds wait {limit_s:.0f} s: raise rounds.timeout_s")
     if session is not None and session.has_duplicate(now):
         problems.append("a second copy of this hospital is running")
     return HospitalStatus(

@@ -25,10 +25,6 @@ from padsum.scheduling.availability import HospitalState
 from padsum.scheduling.decisions import Overlap, Wait, WaitCause
 from padsum.scheduling.scheduler import Scheduler
 
-DECISION_INTERVAL_S_PER_HOSPITAL = 1e-5
-# After this long without a feasible round, the search for a faulty hospital excludes nobody from the next one.
-MAX_EXCLUSION_WAIT_S = 10.0
-
 
 class RoundPlanner:
     def __init__(
@@ -71,7 +67,6 @@ class RoundPlanner:
         self, round_id: int, model: Model, live_ids: Set[int], timeout_s: float, now: float
     ) -> PlannedRound | Wait:
         sessions, timing = self._sessions, self._timing
-        self.next_decision_at = now + DECISION_INTERVAL_S_PER_HOSPITAL * len(sessions.member_ids)
         suspended_ids = self._health.get_suspended_ids(now)
         uninvited_ids = self._choose_uninvited(round_id, suspended_ids, now)
         scheduler = self._scheduler
@@ -95,6 +90,7 @@ class RoundPlanner:
         if isinstance(decision, Wait):
             if decision.cause in (WaitCause.HOSPITALS, WaitCause.KEY_SHORTAGE):
                 self._blocked_since = min(self._blocked_since, now)
+            self.next_decision_at = now + scheduler.decision_interval_s
             timing.is_key_expiring |= decision.is_key_expiring
             if decision.cause == WaitCause.KEY_SHORTAGE:
                 self.widths.record_key_shortage(model.task)
@@ -124,7 +120,9 @@ class RoundPlanner:
         candidate_ids = set(np.flatnonzero(states >= HospitalState.TRAINING).tolist()) - suspended_ids
         weights = {key: weight for key, weight in self._low_weights.items() if key in candidate_ids}
         self.weight_limit, uninvited_ids = choose_weight_limit(weights, len(candidate_ids), self._min_participants)
-        min_count = len(candidate_ids) if now > self._blocked_since + MAX_EXCLUSION_WAIT_S else self._min_participants
+        # Exclusions that have long left no feasible round are given up for the next one.
+        is_blocked = now > self._blocked_since + self._sessions.max_silence_s + self._scheduler.quorum.grace_s
+        min_count = len(candidate_ids) if is_blocked else self._min_participants
         self.draw = suspects.draw_exclusions(round_id, candidate_ids - uninvited_ids, min_count)
         return uninvited_ids if self.draw is None else uninvited_ids | self.draw.excluded_ids
 

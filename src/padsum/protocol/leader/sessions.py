@@ -17,15 +17,15 @@ from padsum.protocol.messages import (
     Status,
 )
 from padsum.protocol.plan import RoundPlan
+from padsum.scheduling.availability import SAMPLE_COUNT
 from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT, RoundSettings
 
 # The leader's budget for heartbeats, and again for stock reports.
 MAX_MESSAGES_PER_S = 400
 # A stock report costs requests to the key devices.
 MIN_REPORT_INTERVAL_S = 0.4
-# Whatever has been measured, a hospital is silent after this many report intervals of unpaced rounds.
-MAX_SILENT_INTERVALS = 8
-DUPLICATE_NOTICE_S = 30.0
+# A hospital that is silent for this long has failed, whatever has been measured. Large rosters scale it up.
+MIN_SILENCE_LIMIT_S = 3.2
 
 
 @dataclass(frozen=True)
@@ -51,10 +51,10 @@ class Session:
     upload_request: UploadRequest | None = None
     # The last round that ended while its response was outstanding.
     overdue_round_id: int = 0
-    duplicate_seen_at: float | None = None
+    has_duplicate_until: float = -math.inf
 
     def has_duplicate(self, now: float) -> bool:
-        return self.duplicate_seen_at is not None and now < self.duplicate_seen_at + DUPLICATE_NOTICE_S
+        return now < self.has_duplicate_until
 
 
 class Sessions:
@@ -84,9 +84,9 @@ class Sessions:
         for hospital_id in self._sessions.keys() - self.roster.hospital_ids:
             self.remove_session(hospital_id)
         budget_s, slack_s = len(self.member_ids) / MAX_MESSAGES_PER_S, self._settings.slack_s
-        self.max_silence_s = MAX_SILENT_INTERVALS * max(MIN_REPORT_INTERVAL_S, budget_s)
+        self.max_silence_s = MIN_SILENCE_LIMIT_S * max(budget_s / MIN_REPORT_INTERVAL_S, 1)
         # Paced rounds wait for `slack_s` anyway, so they need to notice a silence no sooner.
-        paced_s = min(slack_s / MAX_SILENT_INTERVALS, MIN_REPORT_INTERVAL_S)
+        paced_s = MIN_REPORT_INTERVAL_S * min(slack_s / MIN_SILENCE_LIMIT_S, 1)
         self.heartbeat_interval_s = max(MIN_HEARTBEAT_INTERVAL_S, budget_s, paced_s)
         self.report_interval_s = max(MIN_REPORT_INTERVAL_S, budget_s, slack_s / 2)
 
@@ -99,7 +99,7 @@ class Sessions:
             raise ProtocolError(f"hospital_id={hospital_id} is not in roster version={self.roster.version}")
         session = self._sessions.get(hospital_id)
         if session and session.hello.boot_nonce != hello.boot_nonce and now < session.heard_at + self.max_silence_s:
-            session.duplicate_seen_at = now
+            session.has_duplicate_until = now + SAMPLE_COUNT * self.max_silence_s
             raise ProtocolError(f"another copy of hospital_id={hospital_id} is connected")
 
     def add_session(self, hospital_id: int, hello: Hello, now: float) -> None:

@@ -8,30 +8,26 @@ import numpy as np
 
 from padsum.masking.task import IntegerVector, Task
 from padsum.masking.width import Magnitudes, compute_normal_magnitudes, measure_magnitudes, narrow_for_magnitudes
+from padsum.scheduling.availability import SAMPLE_COUNT
+from padsum.scheduling.failures import MARGIN_DEVIATIONS
+from padsum.scheduling.striped_planner import MAX_HOLDER_COUNT
 
 MAX_TASK_COUNT = 4
 # The prediction is the largest of the last ENVELOPE_LENGTH sums, plus MARGIN_DEVIATIONS of the change between sums.
-HISTORY_LENGTH = 32
 ENVELOPE_LENGTH = 4
-MARGIN_DEVIATIONS = 3.0
 # The assumed deviation of the logarithm of that change after one sum. It falls as measurements replace it, and
 # does not apply to the noise, whose size is known.
 INITIAL_DEVIATION = 0.3
-# Before the first sum, the assumed ratio of its magnitudes to those of its noise.
-INITIAL_NOISE_FACTOR = 2.0
 # An overflowed sum is never seen, so its cause may recur. Each overflow multiplies the number of worst-case rounds
 # that follow by BACKOFF_FACTOR, and BACKOFF_DECAY_ROUNDS narrow rounds without one divide it again.
 BACKOFF_FACTOR = 8
 BACKOFF_DECAY_ROUNDS = 200
-MAX_BACKOFF_EXPONENT = 3
-# The field has a point for each holder, and planners seldom use more than this many.
-MAX_POINT_COUNT = 64
 
 
 @dataclass
 class _TaskHistory:
     # (participant_count, magnitudes) of the latest saved sums.
-    sums: deque[tuple[int, Magnitudes]] = field(default_factory=lambda: deque(maxlen=HISTORY_LENGTH))
+    sums: deque[tuple[int, Magnitudes]] = field(default_factory=lambda: deque(maxlen=3 * SAMPLE_COUNT))
     backoff_exponent: float = 0.0
     remaining_wide_rounds: int = 0
     # Doubles with each overflow since the last saved sum.
@@ -39,7 +35,8 @@ class _TaskHistory:
 
     def predict_magnitudes(self, contributor_count: int, noise_magnitudes: Magnitudes) -> Magnitudes:
         if not self.sums:
-            return INITIAL_NOISE_FACTOR * noise_magnitudes
+            # The signal is assumed to be at most as large as the noise.
+            return 2 * noise_magnitudes
         ratios = contributor_count / np.array([[participant_count] for participant_count, _ in self.sums])
         # Independent updates add in quadrature.
         logarithms = np.log(np.array([magnitudes for _, magnitudes in self.sums]) * np.sqrt(ratios))
@@ -72,7 +69,8 @@ class WidthController:
         if self._last_choice is None or self._last_choice[0] != arguments:
             noise_magnitudes = compute_normal_magnitudes(task.length, noise_deviation)
             magnitudes = history.overflow_factor * history.predict_magnitudes(contributor_count, noise_magnitudes)
-            max_abs_sum, min_prime = task.bound * contributor_count, min(contributor_count, MAX_POINT_COUNT)
+            # The field has a point for each holder.
+            max_abs_sum, min_prime = task.bound * contributor_count, min(contributor_count, MAX_HOLDER_COUNT)
             self._last_choice = arguments, narrow_for_magnitudes(task, magnitudes, max_abs_sum, min_prime)
         return self._last_choice[1]
 
@@ -92,7 +90,7 @@ class WidthController:
         # Rounds that were open together overflow for one cause.
         if task.width is not msgspec.UNSET and not history.remaining_wide_rounds:
             history.remaining_wide_rounds = round(BACKOFF_FACTOR**history.backoff_exponent)
-            history.backoff_exponent = min(history.backoff_exponent + 1, MAX_BACKOFF_EXPONENT)
+            history.backoff_exponent += history.remaining_wide_rounds < BACKOFF_DECAY_ROUNDS
             history.overflow_factor *= 2
 
     def record_key_shortage(self, task: Task) -> None:

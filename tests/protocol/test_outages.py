@@ -1,0 +1,100 @@
+"""Scripted runs of the Leader and Hospital state machines with slow sites, groups that hang, and a successor."""
+
+import pytest
+
+from padsum.errors import PadsumError
+from padsum.events import RoundOpenCommitted
+from padsum.protocol.log import RoundAbandoned, RoundClosed, RoundSaved
+from padsum.protocol.round_messages import Upload
+from tests.protocol import scripting
+from tests.protocol.scripting import HOSPITAL_COUNT, Script
+
+
+def slow_down_uploads(script, upload_s):
+    """Hospital 0 needs `upload_s` for each upload, whose bytes keep arriving."""
+    sent_times = {}
+
+    def is_delayed(hospital_id, item):
+        if hospital_id != 0 or not isinstance(item, Upload):
+            return False
+        is_pending = script.now < sent_times.setdefault(item.round_id, script.now) + upload_s
+        script.sending_ids = {0} if is_pending else set()
+        return is_pending
+
+    script.is_delayed = is_delayed
+
+
+def get_save_times(script):
+    return [entry.wall_time for entry in script.entries if isinstance(entry.body, RoundSaved)]
+
+
+def test_upload_that_fits_no_plan_delays_one_round_and_raises_no_key_lifetime(monkeypatch):
+    monkeypatch.setattr(scripting, "TICK_S", 0.5)
+    script = Script(interval_s=180.0)
+    slow_down_uploads(script, 600)
+    script.run_for(1700)
+
+    save_times = get_save_times(script)
+    assert len(save_times) == 10
+    assert max(time - 180 * index for index, time in enumerate(save_times) if index) < 30
+    assert {body.plan.timeout_s for body in script.get_bodies(RoundClosed).values()} == {180}
+    assert [bool(script.leader.scheduler.get_slow_upload(key)) for key in (0, 1)] == [True, False]
+
+
+def test_slow_site_contributes_half_as_often_as_it_can_while_other_rounds_go_on():
+    script = Script()
+    slow_down_uploads(script, 3.0)
+    script.run_for(22.0)
+
+    saved_rounds = script.get_bodies(RoundSaved).values()
+    assert sum(0 in body.participant_ids for body in saved_rounds) >= 3
+    # Without rounds that open during its uploads, 9 s of the 22 would have none.
+    assert len(saved_rounds) >= 42
+    assert not script.get_bodies(RoundAbandoned)
+    script.check_saved_sums()
+
+
+def test_paced_round_that_a_hung_group_spoils_is_retried_at_once(monkeypatch):
+    monkeypatch.setattr(scripting, "TICK_S", 0.2)
+    script = Script(interval_s=60.0)
+    script.run_until(lambda: script.state.saved_round_count == 5, timeout_s=300)
+    script.run_until(lambda: script.leader.rounds, timeout_s=61)
+    hung_ids = range(5)
+    script.is_delayed = lambda hospital_id, _: hospital_id in hung_ids
+    script.silent_since = dict.fromkeys(hung_ids, script.now)
+    script.run_until(lambda: script.state.saved_round_count == 6)
+
+    *_, previous_time, last_time = get_save_times(script)
+    assert len(script.get_bodies(RoundAbandoned)) == 1
+    assert last_time - previous_time < 70
+
+
+def test_silent_hospital_is_in_no_plan_from_a_third_of_a_second_on():
+    script = Script()
+    script.run_until(lambda: script.state.saved_round_count == 5)
+    script.silent_since = {3: script.now}
+    script.is_delayed = lambda hospital_id, _: hospital_id == 3
+    script.run_for(0.35)
+    opened_count = len(script.get_events(RoundOpenCommitted))
+    script.run_for(2.0)
+
+    later_events = script.get_events(RoundOpenCommitted)[opened_count:]
+    assert later_events and all(len(event.holder_ids) == HOSPITAL_COUNT - 1 for event in later_events)
+
+
+def test_successor_starts_with_the_measurements_of_its_predecessor():
+    script = Script()
+    slow_down_uploads(script, 3.0)
+    script.run_until(lambda: script.state.saved_round_count == 20)
+    previous, memory = script.leader.scheduler, script.leader.export_memory(script.now)
+    script.replace_leader()
+    script.leader.import_memory(memory, 0.5, script.now)
+
+    scheduler = script.leader.scheduler
+    assert scheduler.availability.get_upload_times()[0] == pytest.approx(3.0, abs=0.3)
+    assert scheduler.failures.rounds == previous.failures.rounds
+    assert (scheduler.required_pad_bytes, scheduler.period_s) == (previous.required_pad_bytes, previous.period_s)
+    script.run_until(lambda: script.state.saved_round_count == 25)
+    for malformed in (b"", memory[:-3], memory.replace(b"format_version\x01", b"format_version\x02")):
+        with pytest.raises(PadsumError):
+            script.leader.import_memory(malformed, 0.0, script.now)
