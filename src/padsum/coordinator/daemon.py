@@ -152,7 +152,15 @@ class Coordinator:
                 logger.warning("cannot start to lead yet: %s", error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
                 continue
-            term = LeaderTerm(leader, leadership, self.replica, self._observer, self._config.rounds, self._config.name)
+            term = LeaderTerm(
+                leader,
+                leadership,
+                self.replica,
+                self._observer,
+                self._config.rounds,
+                self._config.name,
+                self.hospitals.links.values(),
+            )
             self.hospitals.set_term(term)
             try:
                 with self.replica.memory.attach_leader(leader):

@@ -51,7 +51,7 @@ class HospitalConnections:
         self._replica = replica
         self._get_roster = get_roster
         self._offer_roster = offer_roster
-        self._links: dict[str, AggregatorLink] = {}
+        self.links: dict[str, AggregatorLink] = {}
         self._needs_witnesses = False
 
     def set_term(self, term: LeaderTerm | None) -> None:
@@ -61,7 +61,7 @@ class HospitalConnections:
     def count_hospitals(self) -> int:
         """Count those that can reach this machine, whether or not they keep a connection to it."""
         present_ids = self.service.aggregator.get_present_ids()
-        return len(present_ids.union(*(link.hospital_ids for link in self._links.values())))
+        return len(present_ids.union(*(link.hospital_ids for link in self.links.values())))
 
     def list_aggregators(self) -> list[AggregatorStatus]:
         """Only the leader knows the sessions and problems."""
@@ -69,9 +69,9 @@ class HospitalConnections:
         names = [f"coordinator-{member.member_id}" for member in roster.coordinators]
         names += [f"aggregator-{node_id}" for node_id in sorted(roster.aggregator_ids)]
         return [
-            AggregatorStatus(name, name in self._links)
-            if self.term is None or name not in self._links
-            else self.term.dispatcher.get_status(self._links[name], now)
+            AggregatorStatus(name, name in self.links)
+            if self.term is None or name not in self.links
+            else self.term.dispatcher.get_status(self.links[name], now)
             for name in names
         ]
 
@@ -90,17 +90,17 @@ class HospitalConnections:
         await self._serve_link(str(connection.peer), open_coordinator_end(connection))
 
     async def _serve_link(self, name: str, link: CoordinatorEnd) -> None:
-        if name in self._links:
-            self._links[name].link.abort("replaced by a newer link")
-        aggregator = self._links[name] = AggregatorLink(name, link)
+        if name in self.links:
+            self.links[name].link.abort("replaced by a newer link")
+        aggregator = self.links[name] = AggregatorLink(name, link)
         try:
             with contextlib.suppress(ConnectionClosedError):
                 while True:
                     for notice in await link.receive():
                         self._handle_notice(aggregator, notice)
         finally:
-            if self._links.get(name) is aggregator:
-                del self._links[name]
+            if self.links.get(name) is aggregator:
+                del self.links[name]
             if self.term is not None:
                 self.term.detach_aggregator(aggregator)
 
@@ -136,7 +136,7 @@ class HospitalConnections:
             await asyncio.sleep(tick_s)
             roster = self._get_roster().roster
             timeout_s = get_silence_timeout(LINK_TIMEOUT_S, self.service.aggregator.get_frame_limit())
-            for name, aggregator in self._links.items():
+            for name, aggregator in self.links.items():
                 role, _, node_id = name.partition("-")
                 if role == "aggregator" and int(node_id) not in roster.aggregator_ids:
                     aggregator.link.abort(f"{name} is not in roster version={roster.version}")
@@ -153,7 +153,7 @@ class HospitalConnections:
 
     def _send_link_states(self) -> None:
         self._needs_witnesses = self._replica.needs_witnesses
-        for aggregator in self._links.values():
+        for aggregator in self.links.values():
             if aggregator.roster_version is not None:
                 self._send_link_state(aggregator)
 

@@ -79,14 +79,16 @@ class Balancer:
             return self._aggregator_count > 0
         return True if has_aggregator_nodes or hospital_count >= LARGE_ROSTER_SIZE else self.is_upload_bound
 
+    def place_hospital(self, hospital_id: int, usable_names: Collection[str], hospital_count: int) -> str:
+        """Choose for a hospital that has reported no routes yet, assuming that it reaches all aggregators."""
+        names, loads = self._count_loads(usable_names, hospital_count)
+        self.names[hospital_id] = min(names, key=loads.__getitem__, default=self._own_name)
+        return self.names[hospital_id]
+
     def plan_moves(self, usable_names: Collection[str], is_spread: bool | None, hospital_count: int) -> dict[int, str]:
         """Return the new aggregator of each hospital that should move. The others keep theirs."""
-        # Nodes of their own come first, and the leader's own aggregator comes last.
-        names = sorted(usable_names, key=lambda name: (name == self._own_name, name))[: self._aggregator_count or None]
-        mean_load, loads = len(self.names) / max(len(names), 1), Counter(self.names.values())
-        # The leader's link also carries a partial sum from each of the others, and its CPU has all other work.
-        own_load = hospital_count if hospital_count >= LARGE_ROSTER_SIZE else len(names)
-        loads[self._own_name] += own_load
+        names, loads = self._count_loads(usable_names, hospital_count)
+        mean_load = len(self.names) / max(len(names), 1)
         moves = {}
         for hospital_id, round_trips_s in self.round_trips_s.items():
             current = self.names[hospital_id]
@@ -107,6 +109,15 @@ class Balancer:
                 moves[hospital_id] = target
             loads[moves.get(hospital_id, current)] += 1
         return moves
+
+    def _count_loads(self, usable_names: Collection[str], hospital_count: int) -> tuple[list[str], Counter[str]]:
+        """Return the aggregators to spread over, and the hospitals at each one."""
+        # Nodes of their own come first, and the leader's own aggregator comes last.
+        names = sorted(usable_names, key=lambda name: (name == self._own_name, name))[: self._aggregator_count or None]
+        loads = Counter(self.names.values())
+        # The leader's link also carries a partial sum from each of the others, and its CPU has all other work.
+        loads[self._own_name] += hospital_count if hospital_count >= LARGE_ROSTER_SIZE else len(names)
+        return names, loads
 
     def _get_relay_cost(self, link_round_trips_s: Mapping[str, float]) -> float:
         round_trips_s = [item for name, item in link_round_trips_s.items() if name != self._own_name]

@@ -5,7 +5,7 @@ import logging
 import math
 import statistics
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -82,21 +82,27 @@ class _Session(NamedTuple):
 
 
 class Dispatcher:
-    """Feed it the notices of attached aggregators, and call `poll` before and after each poll of `leader`."""
+    """Feed it the notices of attached aggregators, and call `poll` before and after each poll of `leader`.
+
+    `links` is a live view of all aggregators, attached or not.
+    """
 
     def __init__(
         self,
         leader: Leader,
         own_name: str,
         aggregator_count: int | None,
+        links: Collection[AggregatorLink],
         handle_key_report: Callable[[int, KeyReport], None],
+        now: float,
     ) -> None:
         self.upload_limit_bytes = 0
         self._leader = leader
         self._own_name = own_name
+        self._links = links
         self._handle_key_report = handle_key_report
         self._balancer = Balancer(own_name, aggregator_count)
-        self._moves = Moves(self._balancer)
+        self._moves = Moves(self._balancer, now)
         self._blobs = BlobCache(self._drop_blob)
         self._attachments: dict[AggregatorLink, _Attachment] = {}
         self._aggregator_ids = itertools.count()
@@ -105,7 +111,6 @@ class Dispatcher:
         self._distrusted_until: dict[str, float] = {}
         # By the ID of a round that collects uploads: when each one arrived.
         self._upload_times: dict[int, dict[int, float]] = {}
-        self._is_spread: bool | None = None
         # The responses to an inherited round are as large as any.
         for round_ in leader.rounds.values():
             self.upload_limit_bytes = max(self.upload_limit_bytes, get_max_message_bytes(round_.scheme))
@@ -171,16 +176,9 @@ class Dispatcher:
         for hospital_id in [key for key in leader.timing.silent_ids if silences_s.get(key, 0) >= session_timeout_s]:
             self._end_session(hospital_id, now, "the session has timed out")
         roster = leader.sessions.roster
-        if self._balancer.is_upload_bound is None and leader.history is not None and not leader.timing.period_s:
-            self._balancer.estimate_load(
-                leader.history.model.task.length * len(roster.hospitals), self._get_round_trips()
-            )
-        self._is_spread = self._balancer.is_spread(len(roster.hospitals), bool(roster.aggregator_ids))
-        usable_names = {
-            item.name for item in self._attachments if not item.is_draining and not self._find_problem(item, now)
-        }
+        usable_names = self._select_usable_names(self._attachments, now)
         responsive_ids = self._sessions.keys() - leader.timing.silent_ids
-        self._moves.plan_moves(usable_names, self._is_spread, len(roster.hospitals), responsive_ids, now)
+        self._moves.plan_moves(usable_names, self._is_spread(), len(roster.hospitals), responsive_ids, now)
         for aggregator, attachment in self._attachments.items():
             self._update_aggregator(attachment, now)
             is_needed = self.holds_rounds or any(map(leader.needs_uploads, attachment.round_ids))
@@ -241,11 +239,30 @@ class Dispatcher:
             return "uploads through it are slow"
         return ""
 
+    def _select_usable_names(self, aggregators: Iterable[AggregatorLink], now: float) -> set[str]:
+        return {item.name for item in aggregators if not item.is_draining and not self._find_problem(item, now)}
+
+    def _is_spread(self) -> bool | None:
+        leader, roster = self._leader, self._leader.sessions.roster
+        if self._balancer.is_upload_bound is None and leader.history is not None and not leader.timing.slack_s:
+            upload_bytes = leader.history.model.task.length * len(roster.hospitals)
+            self._balancer.estimate_load(upload_bytes, self._get_round_trips())
+        return self._balancer.is_spread(len(roster.hospitals), bool(roster.aggregator_ids))
+
+    def _find_target(self, hospital_id: int, name: str, now: float) -> str:
+        """Return the aggregator for a hospital without a session that has arrived through `name`."""
+        if hospital_id not in self._balancer.names and name == self._own_name and self._is_spread():
+            hospital_count = len(self._leader.sessions.member_ids)
+            return self._balancer.place_hospital(
+                hospital_id, self._select_usable_names(self._links, now), hospital_count
+            )
+        return self._moves.targets.pop(hospital_id, name)
+
     def _get_round_trips(self) -> dict[str, float]:
-        return {aggregator.name: aggregator.round_trip_s for aggregator in self._attachments}
+        return {aggregator.name: aggregator.round_trip_s for aggregator in self._links}
 
     def _build_redirect(self, name: str) -> Redirect:
-        return Redirect(None if name == self._own_name and not self._is_spread else name)
+        return Redirect(None if name == self._own_name and not self._is_spread() else name)
 
     def _start_session(self, attachment: _Attachment, request: messages.SessionRequested, now: float) -> None:
         """A hospital repeats its Hello until it is welcomed, and an earlier one may arrive late by another route."""
@@ -259,8 +276,10 @@ class Dispatcher:
         elif session := self._leader.sessions.get_session(hospital_id):
             # Heartbeats end at the aggregator, so only it knows when the other copy was last heard.
             session.heard_at = max(session.heard_at, now - self._silences_s.get(hospital_id, 0.0))
-        target_name = None if previous else self._moves.targets.pop(hospital_id, None)
-        if target_name not in (None, aggregator.name) and any(item.name == target_name for item in self._attachments):
+        if (
+            previous is None
+            and (target_name := self._find_target(hospital_id, aggregator.name, now)) != aggregator.name
+        ):
             aggregator.link.send(messages.Deliver([connection_id], encode_message(self._build_redirect(target_name))))
             return
         try:

@@ -8,25 +8,28 @@ from padsum.datapath.balancer import Balancer
 # How long rounds wait for the hospitals that are moving, besides their handshakes.
 MOVE_TIMEOUT_S = 1.0
 HANDSHAKE_ROUND_TRIP_COUNT = 5
-# A better balance is sought this often at most, and not again before this multiple of the last pause has passed.
-REBALANCING_INTERVAL_S = 2.0
-PAUSE_FACTOR = 20
-# Moves of a smaller share of the hospitals wait this long for more.
-MIN_MOVED_FRACTION = 0.1
-MAX_DELAY_S = 60.0
+PLANNING_INTERVAL_S = 1.0
+# A Redirect waits behind the last aggregate. Rounds wait for that only if this share of the hospitals is affected.
+MIN_DELAYED_FRACTION = 0.1
 
 
 class Moves:
-    def __init__(self, balancer: Balancer) -> None:
+    """A better balance is worth a pause once the misplaced share of the hospitals, times the time since the last
+    pause, exceeds the length of that pause. So one hospital cannot stop the rounds often.
+    """
+
+    def __init__(self, balancer: Balancer, now: float) -> None:
         # Set when a hospital's aggregator or routes have changed.
         self.is_outdated = False
         # By hospital ID: the aggregator that it has not been told yet.
         self.targets: dict[int, str] = {}
         self._balancer = balancer
-        self._situation: object = None
+        self._usable_names: Collection[str] = ()
+        self._is_spread: bool | None = None
         self._is_due = False
         self._moving_ids: set[int] = set()
-        self._started_at = self._planned_at = self._next_plan_at = self._timeout_at = -math.inf
+        self._next_plan_at = self._timeout_at = -math.inf
+        self._paused_at, self._resumed_at = now - MOVE_TIMEOUT_S, now
 
     @property
     def holds_rounds(self) -> bool:
@@ -45,32 +48,32 @@ class Moves:
         responsive_ids: Container[int],
         now: float,
     ) -> None:
-        """A change of the usable aggregators or of `is_spread` is followed at once."""
-        situation = frozenset(usable_names), is_spread
-        is_urgent = situation != self._situation
-        if self._moving_ids or not (is_urgent or (self.is_outdated and now >= self._next_plan_at)):
+        """Hospitals leave an aggregator that is no longer usable at once, and follow a change of `is_spread` too."""
+        if self._moving_ids:
             return
-        self._situation, self._next_plan_at = situation, now + REBALANCING_INTERVAL_S
-        self.targets = self._balancer.plan_moves(usable_names, is_spread, hospital_count)
+        is_urgent = is_spread != self._is_spread
+        if is_urgent or usable_names != self._usable_names or (self.is_outdated and now >= self._next_plan_at):
+            self.targets = self._balancer.plan_moves(usable_names, is_spread, hospital_count)
+            self._usable_names, self._is_spread = usable_names, is_spread
+            self.is_outdated, self._next_plan_at = False, now + PLANNING_INTERVAL_S
         moved_ids = [hospital_id for hospital_id in self.targets if hospital_id in responsive_ids]
-        self._is_due = bool(moved_ids) and (
+        pause_s = max(self._resumed_at - self._paused_at, MOVE_TIMEOUT_S)
+        if not moved_ids:
+            self._is_due = False
+        elif not self._is_due and (
             is_urgent
-            or self._is_due
-            or len(moved_ids) >= MIN_MOVED_FRACTION * hospital_count
-            or now >= self._started_at + MAX_DELAY_S
+            or len(moved_ids) / hospital_count * (now - self._resumed_at) >= pause_s
             or any(self._balancer.names[hospital_id] not in usable_names for hospital_id in moved_ids)
-        )
-        self.is_outdated = bool(self.targets)
+        ):
+            self._is_due, self._paused_at = True, now
 
     def pop_due_moves(
         self, responsive_ids: Container[int], transferring_ids: Set[int], is_idle: bool, now: float
     ) -> dict[int, str]:
-        """Return the hospitals to redirect now. The others are redirected at their next Hello."""
-        if self._moving_ids:
-            self._next_plan_at = max(self._next_plan_at, self._started_at + PAUSE_FACTOR * (now - self._started_at))
-            # A Redirect waits behind the last aggregate. A few slow hospitals do not delay the rounds.
-            if len(self._moving_ids & transferring_ids) > MIN_MOVED_FRACTION * len(self._balancer.names):
-                self._timeout_at = max(self._timeout_at, now + MOVE_TIMEOUT_S)
+        """Call this while `holds_rounds`. Return the hospitals to redirect; absent ones are at their next Hello."""
+        self._resumed_at = now
+        if len(self._moving_ids & transferring_ids) > MIN_DELAYED_FRACTION * len(self._balancer.names):
+            self._timeout_at = max(self._timeout_at, now + MOVE_TIMEOUT_S)
         if now >= self._timeout_at:
             self._moving_ids.clear()
         if not (self._is_due and is_idle):
@@ -78,5 +81,5 @@ class Moves:
         moves = {key: self.targets.pop(key) for key in list(self.targets) if key in responsive_ids}
         round_trip_s = max((self._balancer.round_trips_s[key].get(name, 0.0) for key, name in moves.items()), default=0)
         self._timeout_at = now + MOVE_TIMEOUT_S + HANDSHAKE_ROUND_TRIP_COUNT * min(round_trip_s, MOVE_TIMEOUT_S)
-        self._is_due, self._moving_ids, self._started_at = False, set(moves), now
+        self._is_due, self._moving_ids = False, set(moves)
         return moves
