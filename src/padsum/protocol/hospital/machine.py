@@ -261,7 +261,7 @@ class Hospital:
         previous_model, has_snapshot = self._versions.model, self._versions.has_snapshot
         self._effects += self._versions.handle_welcome(welcome)
         if welcome.witness_entry is not None:
-            self._effects.append(self._versions.persist_witness(welcome.witness_entry, ()))
+            self._effects.append(self._versions.persist_witness(welcome.witness_entry))
         self.welcome, self._sent_status = welcome, None
         self._stock_lifetime_s, self._report_stock_at = welcome.stock_lifetime_s, -math.inf
         self._seen_plan_round_id = self._drawn_round_id = 0
@@ -346,8 +346,8 @@ class Hospital:
             case Manifests():
                 self._add_round_effects(round_, round_.content.handle_manifests(message))
             case Close():
-                dependents = round_.content.confirm_list(message)
-                self._effects.append(self._versions.persist_witness(message.entry, dependents))
+                self._effects += round_.content.confirm_list(message)
+                self._versions.note_witness(message.entry)
                 self._drawn_round_id = max(self._drawn_round_id, message.round_id)
                 round_.sent_messages.clear()
             case Unmask():

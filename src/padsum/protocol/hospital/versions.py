@@ -7,7 +7,7 @@ from typing import Any
 from padsum.events import VersionAdopted, VersionShown
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.history import MAX_STEP_COUNT, apply_step
-from padsum.protocol.hospital.effects import DurableState, Effect, Persist, Record, Send
+from padsum.protocol.hospital.effects import DurableState, Effect, Persist, Record
 from padsum.protocol.log import Entry, ModelVersion, RoundSaved
 from padsum.protocol.messages import Publish, Snapshot, Welcome
 from padsum.protocol.model import Model
@@ -68,10 +68,13 @@ class Versions:
         model = apply_step(self._require_model(self.model), step)
         return self._install(model, ModelVersion(body.round_id, step.entry.index, model.digest), step.entry, True)
 
-    def persist_witness(self, entry: Entry, dependents: tuple[Send | Record, ...]) -> Persist:
-        """A holder signs a list only once its disk records that the round may have been saved."""
+    def note_witness(self, entry: Entry) -> None:
+        """Let `entry` veto a log that lacks it. No promise rests on that, so it is stored only with the next write."""
         self._update_durable(self.durable.version, entry)
-        return Persist(self.durable, dependents)
+
+    def persist_witness(self, entry: Entry) -> Persist:
+        self.note_witness(entry)
+        return Persist(self.durable, ())
 
     def _install(self, model: Model, version: ModelVersion, entry: Entry | None, is_shown: bool) -> list[Effect]:
         self.model = model
