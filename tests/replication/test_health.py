@@ -70,6 +70,13 @@ def test_unusual_wait_starts_a_probe_and_a_cluster_that_is_always_slow_is_seldom
     assert count_probes(5.0, range(102, 200)) <= MAX_TOKEN_COUNT + 25 / TOKEN_INTERVAL_S
 
 
+def test_long_wait_leaves_probes_for_a_later_one():
+    trigger = ProbeTrigger()
+
+    assert sum(trigger.handle_tick(0.1, 1, False, False) for _ in range(100)) == 2
+    assert sum(trigger.handle_tick(0.1, 2, True, False) for _ in range(8)) == 1
+
+
 async def probe_links(monkeypatch, rates, get_busy_time=lambda: 0.0):
     """Return which replicas find their link slow. Each has traffic at its rate, on a clock that only the test moves."""
     clock = SimpleNamespace(now=0.0)

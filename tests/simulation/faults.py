@@ -50,7 +50,8 @@ WEIGHTS = {
     "faulty_hospital": 1.5,
     "large_updates": 1.5,
     "deposed_leader": 0.7,
-    "handover": 2,
+    "handover": 1,
+    "urgent_handover": 1,
     "slow_leader_disk": 1,
     "torn_write": 1,
     "full_disk": 2,
@@ -357,12 +358,16 @@ class Faults:
         self._run_at_leaders(lambda machine, _: machine.handle_operator_request(request))
 
     def inject_handover(self, duration_s):
-        """An operator's handover waits for the rounds. That of a leader with a slow link does not."""
-        successor_id = self._generator.choice((None, *range(len(self._simulation.coordinators))))
-        if self._generator.random() < 0.5:
-            self._run_at_leaders(lambda machine, _: machine.handle_operator_request(HandOverLeadership(successor_id)))
-        else:
-            self._run_at_leaders(lambda machine, _: machine.coordinator.replica.hand_over(successor_id, 0.0))
+        request = HandOverLeadership(self._generator.choice((None, *range(len(self._simulation.coordinators)))))
+        self._run_at_leaders(lambda machine, _: machine.handle_operator_request(request))
+
+    def inject_urgent_handover(self, duration_s):
+        """A leader with a slow link does not wait for its rounds. It yields during a commit or just after one."""
+
+        def hand_over(_):
+            self._run_at_leaders(lambda machine, _: machine.coordinator.replica.hand_over(None, 0.0))
+
+        self.add_trigger(self._generator.choice(("Append", "Publish")), hand_over)
 
     def inject_slow_leader_disk(self, duration_s):
         for machine in self._simulation.coordinators:

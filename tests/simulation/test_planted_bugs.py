@@ -111,7 +111,7 @@ BUGS = {
         REPLICA_BUGS["restarted_replica_trusts_its_disk"]
         | {"coordinator.witnesses.Witnesses.observe_entry": return_constant(None)},
     ),
-    "successor_continues_its_own_log": Bug("P3", ("handover",), REPLICA_BUGS["successor_continues_its_own_log"]),
+    "successor_continues_its_own_log": Bug("P3", ("urgent_handover",), REPLICA_BUGS["successor_continues_its_own_log"]),
     "witnesses_approve_a_log": Bug("P3", ("forgotten_rounds",), REPLICA_BUGS["witnesses_approve_a_log"]),
     "trust_before_the_recovery_is_recorded": Bug(
         "P4", ("forced_recovery",), REPLICA_BUGS["trust_before_the_recovery_is_recorded"]

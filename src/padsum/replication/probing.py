@@ -35,7 +35,7 @@ WAIT_SAMPLE_COUNT = 40
 # A link that slows down gradually causes no unusual wait.
 MAX_UNPROBED_COMMIT_COUNT = 500
 # A token bucket limits the probes that find nothing.
-MAX_TOKEN_COUNT = 4
+MAX_TOKEN_COUNT = 5
 TOKEN_INTERVAL_S = 20.0
 
 logger = logging.getLogger(__name__)
@@ -79,10 +79,11 @@ class ProbeTrigger:
                 waits.end_wait()
         self._total_waits.current_s += tick_s * (commit_index is not None)
         self._busy_waits.current_s += tick_s * has_work
-        is_unusual = any(waits.is_unusual for waits in all_waits)
+        unusual_waits = [waits for waits in all_waits if waits.is_unusual]
+        is_first = any(not waits.probed_s for waits in unusual_waits)
         is_routine = is_lagging or self._unprobed_count >= MAX_UNPROBED_COMMIT_COUNT
-        # A routine probe leaves the other tokens to unusual waits.
-        if not (is_unusual or is_routine) or self._token_count < (1 if is_unusual else MAX_TOKEN_COUNT):
+        # Routine and repeated probes leave most tokens to the first probes of unusual waits.
+        if not (unusual_waits or is_routine) or self._token_count < (1 if is_first else MAX_TOKEN_COUNT - 1):
             return False
         self._token_count, self._unprobed_count = self._token_count - 1, 0
         for waits in all_waits:
