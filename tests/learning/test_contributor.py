@@ -6,7 +6,8 @@ from msgspec.structs import replace
 from padsum.errors import PadsumError
 from padsum.learning.feedback import Feedback
 from padsum.learning.job import PrivacySettings, create_vector_job
-from padsum.learning.model import create_model
+from padsum.learning.model import GlobalModel, create_model
+from padsum.protocol.model import RoundSummary
 from tests.support.learning import (
     NO_PRIVACY,
     ConstantTrainer,
@@ -117,3 +118,13 @@ def test_clipped_fraction_of_a_plugin_counts_clipped_updates_or_is_unknown(priva
     contributors = [build_contributor(trainer=ConstantTrainer(value), privacy=privacy) for value in [5, 0.04] * 7]
     total = sum(upload_update(contributor, model).astype(np.int32) for contributor in contributors)
     assert advance_model(model, total).progress.clipped_fraction == expected_fraction
+
+
+def test_forged_rounds_cannot_take_the_weight_from_a_waiting_update():
+    model = create_model(replace(create_vector_job(100, rounds=1000), privacy=NO_PRIVACY))
+    contributor = build_contributor(trainer=ConstantTrainer(1), privacy=NO_PRIVACY)
+    contribution = contributor.compute(model)
+    for _ in range(500):
+        model = GlobalModel(model.progress.record_round(RoundSummary(model.round_count + 1, 14, 0)), model._arrays)
+    symbols = contributor.encode(contribution, model)
+    assert symbols[:100].sum() * model.build_quantizer().step / 10 == pytest.approx(0.25, abs=0.02)

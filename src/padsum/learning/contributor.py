@@ -36,6 +36,8 @@ from padsum.protocol.weights import PROBE_LIMIT
 from padsum.storage import create_directory, write_durably
 
 FEEDBACK_NAME = "feedback.msgpack"
+# Otherwise coordinators could publish forged rounds until all updates of a list but one have no weight.
+_MIN_STALENESS_WEIGHT = 0.25
 
 
 @dataclass(eq=False)
@@ -160,7 +162,8 @@ class Contributor:
         if progress.kind != "training":
             values = encoding.build_statistic_layout(progress).spread_values(values)
         else:
-            weight *= compute_staleness_weight(progress.training_count - contribution.training_count)
+            lag = progress.training_count - contribution.training_count
+            weight *= max(compute_staleness_weight(lag), _MIN_STALENESS_WEIGHT)
             if progress.job.has_feedback:
                 return self._encode_with_feedback(np.multiply(values, weight, dtype=np.float32), model, quantizer)
         return quantizer.quantize(values, NoiseSource(), weight)

@@ -135,20 +135,22 @@ def test_training_with_its_padding_lasts_the_time_limit_with_and_without_a_hang(
     examples = Examples(np.float32([[value]]), np.zeros((1, 1), np.int8))
     with open_faulty_trainer("time.sleep(600)") as trainer:
         trainer.load_plugin()
-        trainer._time_limit_s, started_at = 2.0, time.monotonic()
+        trainer._time_limits_s, started_at = [2.0], time.monotonic()
         with pytest.raises(TrainerError, match="time_limit_s=2") if value == 99 else nullcontext():
             trainer.train(np.zeros(1, np.float32), examples, 0)
         padding_s = trainer.pop_padding()
         assert time.monotonic() - started_at + padding_s >= 2
         assert (padding_s == 0) == (value == 99)
-        assert trainer._time_limit_s == 2
 
 
 def test_slow_training_delivers_its_update_late_and_raises_the_time_limit(open_faulty_trainer):
     examples = Examples(np.float32([[99]]), np.zeros((1, 1), np.int8))
     with open_faulty_trainer("time.sleep(1)") as trainer:
-        trainer._time_limit_s = 0.1
+        trainer._time_limits_s = [0.1]
         with pytest.raises(TrainerError, match="still running"):
             trainer.train(np.zeros(1, np.float32), examples, 0)
         assert train_until_success(trainer, np.float32([5]), examples) == 6
-        assert trainer._time_limit_s >= 1.5
+        train_until_success(trainer, np.float32([5]), examples)
+        trainer.pop_padding()
+        trainer.train(np.zeros(1, np.float32), Examples(np.float32([[1]]), examples.labels), 0)
+        assert trainer._recent_durations_s[0] >= 1 and trainer.pop_padding() > 0.1

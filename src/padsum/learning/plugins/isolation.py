@@ -48,6 +48,8 @@ from padsum.learning.trainer import (
 MIN_LOAD_TIMEOUT_S: Final = 120.0
 # A timeout ends the process and its cache, so a large site would otherwise never finish its first pass.
 _IMAGES_PER_TIMEOUT: Final = 10_000
+# Otherwise glibc returns each batch's buffers to the kernel, and the page faults double a module's training time.
+_MALLOC_ENVIRONMENT: Final = {"MALLOC_MMAP_THRESHOLD_": str(2**25), "MALLOC_TRIM_THRESHOLD_": str(2**28)}
 _REPLY_DECODER: Final[msgspec.msgpack.Decoder[Reply]] = msgspec.msgpack.Decoder(Reply)
 
 
@@ -64,6 +66,7 @@ class _TrainerProcess:
                 [sys.executable, "-u", "-m", "padsum.learning.plugins.worker", *map(str, descriptors)],
                 stdin=subprocess.DEVNULL,
                 stdout=2,  # What a trainer prints must not mix with the results on standard output.
+                env=_MALLOC_ENVIRONMENT | os.environ,
                 pass_fds=descriptors,
                 start_new_session=True,
             )

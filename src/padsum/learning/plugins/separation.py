@@ -2,8 +2,9 @@
 
 import logging
 import tempfile
+from collections import deque
 from concurrent.futures import Future, ThreadPoolExecutor, wait
-from contextlib import closing, suppress
+from contextlib import closing
 from functools import partial
 from pathlib import Path
 from typing import Final
@@ -15,8 +16,10 @@ from padsum.clock import get_monotonic_time
 from padsum.learning.plugins.isolation import IsolatedTrainer
 from padsum.learning.trainer import Examples, FloatArray, Inputs, TrainerContext, TrainerError
 
-_MIN_TIME_LIMIT_S: Final = 0.1
+_MIN_TIME_LIMIT_S: Final = 0.25
 _TIME_LIMIT_FACTOR: Final = 1.5
+_RECENT_CALL_COUNT: Final = 8
+_MAX_WARM_UP_S: Final = 30.0  # A longer first call is timed only once.
 _RANDOM_ROW_COUNT: Final = 1024
 
 logger = logging.getLogger(__name__)
@@ -42,7 +45,10 @@ class SeparatedTrainer:
         self._prediction_process = self._create_process()
         self._executor = ThreadPoolExecutor(1, "plugin-training")
         self._running_call: Future[FloatArray] | None = None
-        self._time_limit_s: float | None = None
+        # For the first call, which often imports libraries, and for later ones.
+        self._time_limits_s: list[float] = []
+        self._recent_durations_s: deque[float] = deque(maxlen=_RECENT_CALL_COUNT)
+        self._is_warm = False
         self._padding_s = 0.0
 
     def load_plugin(self) -> None:
@@ -54,11 +60,13 @@ class SeparatedTrainer:
     def train(self, parameters: FloatArray, examples: Examples, seed: int) -> FloatArray:
         """Raise TrainerError at the time limit. The call then goes on, and a later one returns its update.
 
-        The first limit comes from random records. Only a call that succeeds late raises it, so a hang never does.
+        The limit comes from random records. Only a recent call that succeeded late raises it, so a hang never does.
         """
-        if self._time_limit_s is None:
-            self._time_limit_s = self._measure_time_limit(examples)
-        limit_s, started_at = self._time_limit_s, get_monotonic_time()
+        self._time_limits_s = self._time_limits_s or self._measure_time_limits(examples)
+        limit_s = self._time_limits_s.pop(0) if len(self._time_limits_s) > 1 else self._time_limits_s[0]
+        if (duration_s := max(self._recent_durations_s, default=0.0)) > limit_s:
+            limit_s = _choose_time_limit(duration_s)
+        started_at = get_monotonic_time()
         call = self._running_call or self._executor.submit(self._compute_update, parameters, examples, seed)
         is_done = bool(wait([call], limit_s or None).done)
         self._running_call = None if is_done else call
@@ -88,33 +96,37 @@ class SeparatedTrainer:
         self.load_plugin()  # A restart after a crash is no training time.
         started_at = get_monotonic_time()
         update = self._training_process.train(parameters, examples, seed) - parameters
-        duration_s = get_monotonic_time() - started_at
-        if duration_s > (self._time_limit_s or 0.0):
-            self._time_limit_s = max(_TIME_LIMIT_FACTOR * duration_s, _MIN_TIME_LIMIT_S)
+        if self._is_warm:
+            self._recent_durations_s.append(get_monotonic_time() - started_at)
+        self._is_warm = True
         return update
 
-    def _measure_time_limit(self, examples: Examples) -> float:
-        """Time a process of its own on random records. Return 0, which is no limit, if the plug-in refuses them."""
-        with (
-            tempfile.TemporaryDirectory() as directory,
-            closing(self._create_process()) as process,
-            suppress(TrainerError),
-        ):
-            parameters, random_examples = process.get_initial_parameters(), _draw_examples(examples, directory)
-            started_at = get_monotonic_time()
-            process.train(parameters, random_examples, 0)
-            return max(_TIME_LIMIT_FACTOR * (get_monotonic_time() - started_at), _MIN_TIME_LIMIT_S)
-        logger.warning("train fails on random records, so its first success sets the time limit")
-        return 0.0
+    def _measure_time_limits(self, examples: Examples) -> list[float]:
+        """Time a process of its own on random records. A limit of 0 is none, for a plug-in that refuses them."""
+        with tempfile.TemporaryDirectory() as directory, closing(self._create_process()) as process:
+            try:
+                parameters, random_examples = process.get_initial_parameters(), _draw_examples(examples, directory)
+                limits_s: list[float] = []
+                while len(limits_s) < 2 and sum(limits_s) < _MAX_WARM_UP_S:
+                    started_at = get_monotonic_time()
+                    process.train(parameters, random_examples, 0)
+                    limits_s.append(_choose_time_limit(get_monotonic_time() - started_at))
+            except TrainerError:
+                logger.warning("train fails on random records, so its first successes set the time limit")
+                return [0.0]
+        return limits_s
+
+
+def _choose_time_limit(duration_s: float) -> float:
+    return max(_TIME_LIMIT_FACTOR * duration_s, _MIN_TIME_LIMIT_S)
 
 
 def _draw_examples(examples: Examples, directory: str) -> Examples:
-    """Return random records in the shape of `examples`, whose count is rounded up to a power of 2."""
+    """Return random records in the shape of `examples`."""
     if not len(examples):
         return examples
-    row_count, generator = 1 << (len(examples) - 1).bit_length(), np.random.default_rng(0)
-    feature_count, label_count = examples.features.shape[1], examples.labels.shape[1]
-    features = np.lib.format.open_memmap(Path(directory, "features.npy"), "w+", np.float32, (row_count, feature_count))
-    block = generator.standard_normal((min(row_count, _RANDOM_ROW_COUNT), feature_count), np.float32)
-    features.reshape(-1, *block.shape)[:] = block
-    return Examples(features, generator.integers(0, 2, (row_count, label_count), np.int8))
+    generator, shape = np.random.default_rng(0), examples.features.shape
+    features = np.lib.format.open_memmap(Path(directory, "features.npy"), "w+", np.float32, shape)
+    for start in range(0, len(features), _RANDOM_ROW_COUNT):
+        generator.standard_normal(dtype=np.float32, out=features[start : start + _RANDOM_ROW_COUNT])
+    return Examples(features, generator.integers(0, 2, examples.labels.shape, np.int8))

@@ -29,7 +29,7 @@ from padsum.learning.trainer import ClipSettings, FloatArray, Inputs, ModelDescr
 MAX_CACHE_BYTES: Final = 4 * 2**30
 # Larger batches need more padding, and smaller ones more calls (journal/patient-independence.md).
 _MAX_BATCH_SIZE: Final = 128
-_BATCH_INPUT_COUNT: Final = 2**17
+_BATCH_INPUT_COUNT: Final = 2**18
 _CACHED_INPUTS_COUNT: Final = 3  # One per split.
 _BATCH_GRADIENT_COUNT: Final = 2**24
 _SUMMED_GRADIENT_COUNT: Final = 2**19
@@ -125,6 +125,9 @@ class ModuleTrainer:
         )
 
         def sum_group(group: list[tuple[RowIndices, tuple[Tensors, Tensors]]]) -> Tensors:
+            if len(group) == 1:  # Large gradients are not worth a copy without the padding.
+                rows, (gradients, layer_inputs) = group[0]
+                return self._clipper.sum_rows(gradients, layer_inputs, _gather_rows(weights, rows), clip.clip_norm)
             row_indices = np.concatenate([rows[rows != PADDING] for rows, _ in group])
             indices = [torch.from_numpy(np.flatnonzero(rows != PADDING)) for rows, _ in group]
             gradients, layer_inputs = (_join_rows([item[side] for _, item in group], indices) for side in (0, 1))
