@@ -72,6 +72,7 @@ class RoundPlanner:
         scheduler = self._scheduler
         ready_count = int(np.count_nonzero(scheduler.availability.rows["state"] == HospitalState.READY))
         task = self._narrow_task(model, ready_count)
+        scheduler.report_interval_s = sessions.report_interval_s
         scheduler.usable_lifetime_s = max(sessions.get_key_lifetime() - sessions.stock_lifetime_s, 0)
         scheduler.usual_upload_s, scheduler.max_upload_s = (
             timing.get_usual_upload_time(),
