@@ -8,8 +8,9 @@ import numpy as np
 from padsum.learning.calibration import OPERATING_POINT_NAMES, LabelCalibration
 from padsum.learning.evaluation import MAX_STANDARD_ERROR
 from padsum.learning.final import fitting
-from padsum.learning.final.curves import NoisyCurves, Values, make_monotone, merge_thresholds
+from padsum.learning.final.curves import NoisyCurves, Values, merge_thresholds
 from padsum.learning.final.metrics import INTERVAL_LEVELS, REPLICATE_COUNT, Estimate, LabelAnalysis, LabelMetrics
+from padsum.learning.final.smoothing import SmoothCurves
 from padsum.learning.final.statistic import FinalEvaluation
 from padsum.learning.legacy import final_sums
 
@@ -50,44 +51,73 @@ def _estimate_auc(curves: NoisyCurves, auc: float) -> Estimate:
 def _analyze_curves(
     curves: NoisyCurves, thresholds: Values, calibration: LabelCalibration | None, prevalence: float
 ) -> LabelMetrics | None:
-    """A parametric bootstrap: draw new patients from the estimated distributions, and new noise."""
     calibration = calibration and calibration.assume_prevalence(prevalence)
-    edges, edge_indices = np.unique(thresholds, return_inverse=True)
+    edges = np.unique(thresholds)
     margin = _TAIL_MARGIN * (edges[-1] - edges[0])
     bin_logits = np.concatenate([edges[:1] - margin, (edges[:-1] + edges[1:]) / 2, edges[-1:] + margin])
-    base_curves = merge_thresholds(make_monotone(curves.shares), thresholds)
-    analysis = LabelAnalysis(edges, bin_logits, base_curves, calibration, is_exact=False)
-
-    def compute_values(shares: Values) -> dict[str, float]:
-        merged, monotone = (merge_thresholds(item, thresholds) for item in (shares, make_monotone(shares)))
-        return analysis.compute_values(merged, prevalence, monotone)
-
-    counts = curves.effective_counts
-    masses = np.diff(base_curves).clip(0)
-    masses = masses * counts[:, None] + _PSEUDO_PATIENT_COUNT * masses.mean(axis=0)
-    masses /= masses.sum(axis=1, keepdims=True)
-    population = np.pad(masses.cumsum(axis=1), ((0, 0), (1, 0)))
-    generator, sizes, replicates = np.random.default_rng(0), np.ceil(counts).astype(int), []
-    for _ in range(REPLICATE_COUNT):
-        sample = (generator.multinomial(sizes, masses).cumsum(axis=1) / sizes[:, None])[:, edge_indices]
-        sample += curves.share_deviations[:, None] * generator.standard_normal(sample.shape)
-        gain = np.exp(curves.weight_deviation * generator.standard_normal())
-        replicates.append(compute_values(0.5 + gain * (sample - 0.5)))
-    true_values, values = analysis.compute_values(population, prevalence, population), compute_values(curves.shares)
-    estimates: dict[str, Estimate | None] = {}
-    for name, value in _order_operating_points(values, calibration).items():
-        errors = np.array([replicate[name] for replicate in replicates]) - true_values[name]
-        # Errors are skewed near 0 and 1, and biased for ratios, so the longer side counts for both.
-        radius = float(np.abs(np.quantile(errors, INTERVAL_LEVELS)).max())
-        value = min(max(float(value), 0.0), 1.0)
-        is_informative = 2 * radius <= _get_max_width(name, prevalence)
-        estimates[name] = Estimate(value, max(value - radius, 0), min(value + radius, 1)) if is_informative else None
+    smooth_curves, counts = SmoothCurves(curves, thresholds), curves.effective_counts
+    analysis = LabelAnalysis(edges, bin_logits, smooth_curves.get_mode(), calibration, is_exact=False)
+    values = analysis.compute_linear_values(merge_thresholds(curves.shares, thresholds), prevalence)
+    radii = _compute_linear_radii(analysis, curves, smooth_curves.get_mode(), thresholds, prevalence)
+    intervals = {
+        name: (min(max(value, 0), 1), min(value, 1) - radii[name], max(value, 0) + radii[name])
+        for name, value in _order_operating_points(values, calibration).items()
+    }
+    estimates: dict[str, Estimate | None] = {
+        name: Estimate(*np.clip([value, low, high], 0, 1).tolist())
+        if high - low <= _get_max_width(name, prevalence)
+        else None
+        for name, (value, low, high) in (
+            intervals | _estimate_ratios(analysis, smooth_curves, counts, prevalence)
+        ).items()
+    }
     estimates["prevalence"] = Estimate(prevalence, prevalence, prevalence)
     if curves.auc is not None:
         estimates["auc"] = _estimate_auc(curves, curves.auc)
     if (auc := estimates["auc"]) is None or auc.high - auc.low > _MAX_WIDTH:
         return None
     return analysis.build_metrics(estimates, counts, prevalence)
+
+
+def _compute_linear_radii(
+    analysis: LabelAnalysis, curves: NoisyCurves, base_curves: Values, thresholds: Values, prevalence: float
+) -> dict[str, float]:
+    """A parametric bootstrap: draw new patients from `base_curves`, and new noise."""
+    edge_indices, counts = np.unique(thresholds, return_inverse=True)[1], curves.effective_counts
+    masses = np.diff(base_curves) * counts[:, None] + _PSEUDO_PATIENT_COUNT * np.diff(base_curves).mean(axis=0)
+    masses /= masses.sum(axis=1, keepdims=True)
+    true_values = analysis.compute_linear_values(_accumulate_masses(masses), prevalence)
+    generator, sizes, errors = np.random.default_rng(0), np.ceil(counts).astype(int), []
+    for _ in range(REPLICATE_COUNT):
+        sample = (generator.multinomial(sizes, masses).cumsum(axis=1) / sizes[:, None])[:, edge_indices]
+        sample += curves.share_deviations[:, None] * generator.standard_normal(sample.shape)
+        sample = 0.5 + (sample - 0.5) * np.exp(curves.weight_deviation * generator.standard_normal())
+        values = analysis.compute_linear_values(merge_thresholds(sample, thresholds), prevalence)
+        errors.append([values[name] - value for name, value in true_values.items()])
+    # Errors are skewed near 0 and 1, so the longer side counts for both.
+    return dict(
+        zip(true_values, np.abs(np.quantile(errors, INTERVAL_LEVELS, axis=0)).max(axis=0).tolist(), strict=True)
+    )
+
+
+def _estimate_ratios(
+    analysis: LabelAnalysis, smooth_curves: SmoothCurves, counts: Values, prevalence: float
+) -> dict[str, tuple[float, float, float]]:
+    """Return each ratio's value and interval, from plausible curves and the Bayesian bootstrap of their patients."""
+    generator, replicates = np.random.default_rng(0), []
+    for _ in range(REPLICATE_COUNT):
+        masses = generator.standard_gamma(np.diff(smooth_curves.draw_curves(generator)) * counts[:, None] + 1e-3)
+        replicates.append(analysis.compute_ratios(_accumulate_masses(masses), prevalence))
+    intervals = {}
+    for name, value in analysis.compute_ratios(smooth_curves.get_mode(), prevalence).items():
+        radius = float(np.abs(np.quantile([item[name] for item in replicates], INTERVAL_LEVELS) - value).max())
+        intervals[name] = value, value - radius, value + radius
+    return intervals
+
+
+def _accumulate_masses(masses: Values) -> Values:
+    sums = np.pad(masses.cumsum(axis=1), ((0, 0), (1, 0)))
+    return np.asarray(sums / sums[:, -1:])
 
 
 def _get_max_width(name: str, prevalence: float) -> float:

@@ -89,23 +89,28 @@ class LabelAnalysis:
         count = _PRECISION_SUBDIVISION_COUNT
         self._bin_fractions = np.ones((1, 1)) if is_exact else (np.arange(count)[:, None] + 0.5) / count
 
-    def compute_values(self, curves: Values, prevalence: float, monotone_curves: Values) -> dict[str, float]:
-        """Linear metrics use `curves`, whose noise has no bias. Ratios need `monotone_curves`."""
-        priors = np.array([[1 - prevalence], [prevalence]])
-        masses, monotone_masses = np.diff(curves) * priors, np.diff(monotone_curves) * priors
-        above = ((1 - monotone_curves[:, 1:]) * priors)[:, None] + self._bin_fractions * monotone_masses[:, None]
-        precisions = (above[1] / np.maximum(above.sum(axis=0), 1e-300)).mean(axis=0)
+    def compute_linear_values(self, curves: Values, prevalence: float) -> dict[str, float]:
+        """Return the metrics that are linear in each class's curve, so that noise in `curves` gives them no bias."""
+        masses = np.diff(curves) * [[1 - prevalence], [prevalence]]
         values = {
             "auc": np.diff(curves[1]) @ (curves[0, :-1] + curves[0, 1:]) / 2,
-            "auprc": np.diff(monotone_curves[1]) @ precisions,
             "prevalence": prevalence,
             "mean_probability": masses.sum(axis=0) @ self._probabilities,
             "brier": masses[0] @ self._probabilities**2 + masses[1] @ (1 - self._probabilities) ** 2,
         }
         for name, index in self._indices.items():
             values |= {f"{name}_sensitivity": 1 - curves[1, index], f"{name}_specificity": curves[0, index]}
-        bins = np.add.reduceat(monotone_masses, self._bin_starts, axis=1)
-        # A bin that noise has emptied takes the share of its neighbors.
+        return values
+
+    def compute_ratios(self, curves: Values, prevalence: float) -> dict[str, float]:
+        """Return the AUPRC, and the share of positives by the index of a reliability bin. `curves` must be monotone."""
+        priors = np.array([[1 - prevalence], [prevalence]])
+        masses = np.diff(curves) * priors
+        above = ((1 - curves[:, 1:]) * priors)[:, None] + self._bin_fractions * masses[:, None]
+        precisions = (above[1] / np.maximum(above.sum(axis=0), 1e-300)).mean(axis=0)
+        values = {"auprc": np.diff(curves[1]) @ precisions}
+        bins = np.add.reduceat(masses, self._bin_starts, axis=1)
+        # An empty bin takes the share of its neighbors.
         padded = np.pad(bins, ((0, 0), (1, 1)))
         bins += 1e-6 * (padded[:, :-2] + padded[:, 2:])
         return values | {str(index): share for index, share in enumerate(bins[1] / np.maximum(bins.sum(axis=0), 1e-12))}
@@ -167,7 +172,8 @@ def _bin_scores(
 
     def compute_values(weights: Values | None) -> dict[str, float]:
         curves, counts = build_curves(weights)
-        return analysis.compute_values(curves, stated_prevalence or counts[1] / counts.sum(), curves)
+        prevalence = stated_prevalence or counts[1] / counts.sum()
+        return analysis.compute_linear_values(curves, prevalence) | analysis.compute_ratios(curves, prevalence)
 
     bin_logits, curves = np.append(edges[0], edges), build_curves(None)[0]
     analysis = LabelAnalysis(edges, bin_logits, curves, calibration, is_exact=True, reliability_edges=reliability_edges)
