@@ -7,7 +7,6 @@ partitions of the same patients. A result is the correlation over the hospitals,
 
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import suppress
 from functools import partial
 from typing import Annotated, Any, TypeAlias
 from unittest.mock import patch
@@ -19,7 +18,6 @@ from numpy.typing import NDArray
 from benchmarks.cohorts import build_job, open_dataset, partition_by_prevalence
 from padsum.datasets.dataset import Dataset
 from padsum.datasets.partition import partition_dataset
-from padsum.errors import PadsumError
 from padsum.learning import contributor, encoding
 from padsum.learning.contributor import Contributor
 from padsum.learning.head import BIAS_INPUT, BuiltinHead
@@ -34,6 +32,8 @@ HOSPITAL_COUNT = 40
 ALL_IDS = list(range(HOSPITAL_COUNT))
 MIN_LIST_LENGTH = 10  # Of honest hospitals. The coordinators subtract the colluders' values.
 EXHAUSTING_ATTEMPT_COUNT = 20
+REPEAT_COUNT = 4
+FORGED_LOGITS = np.arange(-7.0, 4.0, 0.5)
 
 
 def compute_surplus(datasets: Sequence[Dataset]) -> Values:
@@ -45,11 +45,11 @@ def compute_surplus(datasets: Sequence[Dataset]) -> Values:
     return np.asarray(positives - sizes * positives.sum(axis=0) / np.sum(sizes))
 
 
-def forge_constant_model(model: GlobalModel, prevalences: Values) -> GlobalModel:
-    """A distant center gives all images the same input, and the bias gives them the scores `prevalences`."""
+def forge_constant_model(model: GlobalModel, logits: Values) -> GlobalModel:
+    """A distant center gives all images the same input, and the bias gives them the `logits`, by label."""
     head, parameters = BuiltinHead(model.job), np.zeros_like(model.parameters)
     parameters[: head.center_count] = 1000
-    biases = np.outer(np.log(prevalences / (1 - prevalences)), head.output_weights) / (0.75 * BIAS_INPUT)
+    biases = np.outer(logits, head.output_weights) / (0.75 * BIAS_INPUT)
     parameters[-biases.size :] = biases.ravel()
     arrays = {name: parameters if "parameters" in name else item for name, item in model._arrays.items()}
     return GlobalModel(model.progress, arrays)
@@ -70,14 +70,10 @@ class Observer:
         self._cache: dict[tuple[int, int], Any] = {}
         self._directions: dict[int, Values] = {}
         saved_rounds = simulate_rounds(create_model(self._job), self._create_hospitals(), Participation(seed=seed))
-        honest_models, prevalences = (
-            [item.base_model for item in saved_rounds],
-            (dataset.train.labels == 1).mean(axis=0),
-        )
+        honest_models = [item.base_model for item in saved_rounds]
+        logits = self._choose_forged_logits(honest_models[1])
         # Centering does not read the model, whose initial parameters are signed.
-        forged_models = [
-            forge_constant_model(item, prevalences) if item.round_count else item for item in honest_models
-        ]
+        forged_models = [forge_constant_model(item, logits) if item.round_count else item for item in honest_models]
         self._models = {"honest": honest_models, "forged": forged_models}
 
     def iterate_estimates(self, kinds: Sequence[str]) -> Iterator[tuple[str, Values]]:
@@ -100,6 +96,15 @@ class Observer:
     def _create_hospitals(self) -> list[Contributor]:
         return create_contributors(self._job, self.datasets)
 
+    def _choose_forged_logits(self, model: GlobalModel) -> Values:
+        """Return each label's constant logit at which its training values vary most with its surplus."""
+        head, label_count, covariances = BuiltinHead(self._job), len(self._job.labels), []
+        for logit in FORGED_LOGITS:
+            forged = forge_constant_model(model, np.full(label_count, logit))
+            products = self._shadow_surplus.T @ np.array([compute_values(forged, item, None) for item in self._shadows])
+            covariances.append([np.linalg.norm(head.select_label(row, index)) for index, row in enumerate(products)])
+        return np.asarray(FORGED_LOGITS[np.argmax(covariances, axis=0)])
+
     def _get_cached_values(self, model: GlobalModel, dataset: Dataset, *arguments: Any) -> NDArray[np.floating]:
         key = id(model), id(dataset.train.labels)
         if key not in self._cache:
@@ -121,17 +126,11 @@ class Observer:
         return self._directions[id(model)]
 
     def _observe_sum(self, hospitals: Sequence[Contributor], ids: Sequence[int], model: GlobalModel) -> Values:
-        """Return the regression's value per label. A round that a listed hospital declines reveals nothing."""
-        round_encoding, uploads = model.plan_encoding(len(ids)), []
-        for index in ids:
-            with suppress(PadsumError):
-                uploads.append(
-                    hospitals[index].encode(hospitals[index].compute(model), model, round_encoding, len(ids))
-                )
+        """Return the regression's value per label, under the highest weight limit that no listed hospital declines."""
+        weight_limit = min(1.999 * min(hospitals[index].get_weight(model) for index in ids), 1)
+        round_encoding, members = model.plan_encoding(len(ids), weight_limit), [hospitals[index] for index in ids]
+        total = np.sum([item.encode(item.compute(model), model, round_encoding, len(ids)) for item in members], axis=0)
         direction, step = self._fit_direction(model), model.build_quantizer(round_encoding).step
-        if len(uploads) < len(ids):
-            return np.zeros(direction.shape[1])
-        total = np.sum(uploads, axis=0)
         if model.progress.kind == "training":
             return np.asarray(total[: len(direction)] * step @ direction)
         return encoding.build_statistic_layout(model.progress).decode_total(total, step)[0] @ direction
@@ -172,22 +171,15 @@ class Observer:
         )
 
     def _run_repeats(self, model: GlobalModel) -> Values:
-        """List the target from the second attempt on, and subtract the multiple of the first sum that cancels best."""
-        rows = []
+        """List the target from the second attempt on, and cancel the others with a multiple of the first sum."""
+        estimates = np.zeros((HOSPITAL_COUNT, len(self._job.labels)))
         for target_id in ALL_IDS:
-            hospitals = self._create_hospitals()
-            rows.append([self._observe_sum(hospitals, ids, model) for ids in (_omit_id(ALL_IDS, target_id), ALL_IDS)])
-        first_sums, second_sums = np.transpose(rows, (1, 0, 2))
-        return np.asarray(second_sums - first_sums * self._get_repeat_weight(model))
-
-    def _get_repeat_weight(self, model: GlobalModel) -> float:
-        budget = self._create_hospitals()[0]._budget
-        weights = [0.0, 0.0]
-        with suppress(PadsumError):
-            for index in range(2):
-                budget.reserve_round(model.progress)
-                weights[index] = budget.charge_upload(model.progress)
-        return weights[1] / weights[0]
+            hospitals, other_ids = self._create_hospitals(), _omit_id(ALL_IDS, target_id)
+            first_sum = self._observe_sum(hospitals, other_ids, model)
+            for _ in range(REPEAT_COUNT):
+                weight = hospitals[other_ids[0]].get_weight(model)
+                estimates[target_id] += weight * (self._observe_sum(hospitals, ALL_IDS, model) - weight * first_sum)
+        return estimates
 
 
 def _omit_id(ids: Sequence[int], omitted_id: int) -> list[int]:
@@ -202,15 +194,11 @@ def measure_split(
     round_count: int = 60,
     shadow_count: int = 3,
 ) -> dict[str, float]:
-    """Return the correlation by schedule. It is 0 for a schedule that the hospitals decline."""
+    """Return the correlation by schedule."""
     observer = Observer(dataset, partition, round_count, shadow_count, seed)
     surplus = compute_surplus(observer.datasets)
     return {
-        name: float(
-            np.mean(
-                [np.corrcoef(*pair)[0, 1] if pair[0].std() else 0 for pair in zip(estimates.T, surplus.T, strict=True)]
-            )
-        )
+        name: float(np.mean([np.corrcoef(*pair)[0, 1] for pair in zip(estimates.T, surplus.T, strict=True)]))
         for name, estimates in observer.iterate_estimates(kinds)
     }
 

@@ -3,11 +3,14 @@ import pytest
 
 from benchmarks.cohorts import open_dataset
 from benchmarks.lying_schedules import measure_split
+from padsum.errors import PadsumError
 from padsum.learning.balancing import build_evaluation_values, build_final_values
 from padsum.learning.final.statistic import CALIBRATION_THRESHOLDS, ROW_LENGTH
 from padsum.learning.job import PrivacySettings
 from padsum.learning.model import create_model
+from padsum.learning.privacy.budget import HospitalBudget
 from padsum.learning.privacy.hospital_bound import compute_list_weight
+from padsum.learning.settings import LearningSettings
 from tests.support.learning import advance_to, build_contributor, build_dataset, build_job, upload_update
 
 
@@ -69,3 +72,20 @@ def test_lying_coordinators_learn_little_from_a_test_round():
     correlations = measure_split(open_dataset("0.3", 0), 0, **options)
     assert len(correlations) == 6
     assert max(correlations.values()) < 0.6
+
+
+@pytest.mark.parametrize("kind", ["centering", "test"])
+def test_repeats_give_no_more_weight_to_a_hospital_that_missed_the_first_attempt(kind):
+    progress = advance_to(create_model(build_job()), kind).progress
+    budgets = [HospitalBudget(LearningSettings(), None, index) for index in range(2)]
+
+    def upload(budget, weight_limit):
+        budget.reserve_round(progress)
+        return budget.charge_upload(progress, weight_limit)
+
+    assert upload(budgets[0], 1.0) == 1
+    with pytest.raises(PadsumError, match="under half"):
+        upload(budgets[1], 0.9)
+    assert [upload(budget, 0.7) for budget in budgets] == [0.35, 0.35]
+    with pytest.raises(PadsumError, match="under half"):
+        upload(budgets[1], 1.0)

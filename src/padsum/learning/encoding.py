@@ -97,7 +97,7 @@ def get_norm_bound(progress: JobProgress) -> float:
     """Return the largest norm of an honest hospital's values in the next round. A vote fits within it."""
     if progress.format_version < 3 and progress.split != "train":
         return histograms.get_norm_bound(progress.job, progress.kind)
-    return get_max_norm(progress.job, progress.kind)
+    return get_max_norm(progress.job, progress.kind, progress.format_version)
 
 
 def plan_encoding(progress: JobProgress, honest_count: int) -> RoundEncoding:
@@ -150,13 +150,16 @@ def adapt_step(quantizer: Quantizer, clipped_fraction: float, bits: int) -> floa
     return min(max(quantizer.step * (1 + _MAX_STEP_CHANGE * relative_error), _MIN_STEP), _MAX_STEP)
 
 
-def choose_adaptive_step(job: JobSpec, quantizer: Quantizer, total: IntegerVector, participant_count: int) -> float:
+def choose_adaptive_step(
+    progress: JobProgress, quantizer: Quantizer, total: IntegerVector, participant_count: int
+) -> float:
     """Return the step that the values need after the training round with the sum `total`, or 0 if any step will do.
 
     One faulty hospital can set the clip symbols, so the step grows only if the summed values are large too, and
     never beyond the step at which no honest value is clamped.
     """
-    max_step = get_max_norm(job, "training") * job.block_count / quantizer.limit
+    job = progress.job
+    max_step = get_norm_bound(progress) * job.block_count / quantizer.limit
     if quantizer.is_noise_shared and max_step <= get_shared_step(quantizer.noise_deviation, quantizer.sharing_count):
         return 0.0
     step = adapt_step(quantizer, quantizer.read_clipped_fraction(total, participant_count), job.bits)

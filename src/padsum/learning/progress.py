@@ -159,6 +159,11 @@ class JobProgress(msgspec.Struct, frozen=True):
         return "evaluation" if (remaining_count - self.final_round_count) % interval == 1 else "training"
 
     @property
+    def is_released_once(self) -> bool:
+        """Whether the next round is the job's only one of its kind, so that only its repeats give differences."""
+        return self.kind in ("centering", "test") and self.job.hospital_level != "off"
+
+    @property
     def split(self) -> Split:
         return _SPLITS_BY_KIND.get(self.kind, "train")
 
@@ -185,8 +190,7 @@ class JobProgress(msgspec.Struct, frozen=True):
         The noise is fixed, so a hospital reaches a cost below `max_round_cost` by scaling its values down. No number of
         abandoned rounds exhausts the budget.
         """
-        is_repeat = self.kind in ("centering", "test") and spent_cost and self.job.hospital_level != "off"
-        if is_repeat and self.format_version > 2:
+        if self.is_released_once and spent_cost and self.format_version > 2:
             share = (_MAX_REPEATED_COST_RATIO * self.max_round_cost - spent_cost) / 2
         elif self.kind == "centering":
             share = (_CENTERING_ATTEMPT_COUNT * self.max_round_cost - spent_cost) / 2

@@ -45,7 +45,7 @@ def apply_round(
             progress = replace(
                 progress,
                 clipped_fraction=encoding.read_clipped_fraction(base.job, quantizer, total, participant_count),
-                adaptive_step=encoding.choose_adaptive_step(base.job, quantizer, total, participant_count),
+                adaptive_step=encoding.choose_adaptive_step(base, quantizer, total, participant_count),
             )
             scale = optimizers.get_direction_scale(base, participant_count)
             job = base.job

@@ -91,16 +91,23 @@ class HospitalBudget:
 
         Raise PadsumError if that weight is too low for the plan's `weight_limit`.
         """
-        weight = self.get_weight(progress)
+        weight, cost_floor = self.get_weight(progress), 0.0
         if weight_limit is not None:
+            if is_repeat := progress.is_released_once and weight_limit < 1:
+                # All participants get the same low weight, even in their first upload, which is charged in full. A
+                # higher one would let the repeats reveal a hospital that the first attempt has left out.
+                spent_cost = self._ledger.get_job_cost(progress.split, progress.job_id)
+                cost_floor = progress.max_round_cost - spent_cost
+                repeat_cost = progress.compute_round_cost(max(spent_cost, progress.max_round_cost))
+                weight = math.sqrt(repeat_cost / progress.max_round_cost)
             if not can_afford_limit(weight, weight_limit):
                 raise PadsumError(
                     f"the privacy budget affords weight={weight:.3g}, under half of weight_limit={weight_limit:.2g}"
                 )
-            weight = min(weight, weight_limit)
+            weight = min(weight, weight_limit / 2 if is_repeat else weight_limit)
         if not progress.job.privacy.enabled:
             return weight
-        cost = weight * weight * progress.max_round_cost
+        cost = max(weight * weight * progress.max_round_cost, cost_floor)
         if not self._ledger.charge_cost(progress.split, progress.job_id, cost):
             raise PadsumError(f"round_cost={cost:.3g} is not reserved; the update is computed again")
         self._attempt_count = self._count_attempts(progress)

@@ -10,17 +10,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.learning.job import JobSpec
-from padsum.learning.progress import RoundKind
+from padsum.learning.progress import FORMAT_VERSION, RoundKind
 from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 
 # One label's norm in a training round, with one label and with very many. In the second case less of that norm lies in
 # the direction of the label's prevalence, so that both reveal equally little.
 _SINGLE_LABEL_NORM: Final = 0.9
-_MULTI_LABEL_NORM: Final = 1.4
+_MULTI_LABEL_NORM: Final = 1.2
+_FORMAT2_MULTI_LABEL_NORM: Final = 1.4
 _CENTERING_NORM: Final = 50.0
 # A hospital's largest weight in a statistic of one label. Below about twice this, the weight follows the count of the
 # rarer class. The test round needs the highest for its intervals; the others share the validation split's budget.
-_MAX_BALANCED_WEIGHTS: Final = {"evaluation": 3.0, "calibration": 4.0, "test": 8.0}
+_MAX_BALANCED_WEIGHTS: Final = {"evaluation": 4.0, "calibration": 4.0, "test": 8.0}
 _UNBOUNDED_WEIGHT_SHARE: Final = 0.25
 # What an upload reveals about its sender grows with the share of the roster that a list may omit.
 _FULL_WEIGHT_OMITTED_SHARE: Final = 0.25
@@ -44,7 +45,7 @@ def compute_list_weight(job: JobSpec, kind: RoundKind, min_participants: int, ho
     return math.sqrt(ratio) if kind == "training" else ratio
 
 
-def get_max_norm(job: JobSpec, kind: RoundKind) -> float:
+def get_max_norm(job: JobSpec, kind: RoundKind, format_version: int = FORMAT_VERSION) -> float:
     """Return the largest norm of an honest hospital's values in a round of `kind`.
 
     In an evaluation, calibration or test round, that is also its largest weight per label.
@@ -61,7 +62,8 @@ def get_max_norm(job: JobSpec, kind: RoundKind) -> float:
         return _MAX_BALANCED_WEIGHTS[kind] * math.sqrt(math.sqrt(len(job.labels)))
     # If each hospital adds all of the noise, a sum has at least this many times the variance.
     variance_factor = 1 if job.can_share_noise else MIN_HONEST_PARTICIPANTS
-    label_norm = _MULTI_LABEL_NORM - (_MULTI_LABEL_NORM - _SINGLE_LABEL_NORM) / len(job.labels)
+    multi_label_norm = _MULTI_LABEL_NORM if format_version > 2 else _FORMAT2_MULTI_LABEL_NORM
+    label_norm = multi_label_norm - (multi_label_norm - _SINGLE_LABEL_NORM) / len(job.labels)
     return label_norm * math.sqrt(len(job.labels) * variance_factor)
 
 

@@ -1,0 +1,45 @@
+"""A job of model format 2 continues in the current format. tests/released/ replays that release's real rounds."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from padsum.datasets.partition import partition_dataset
+from padsum.learning.admission import JobRefusedError
+from padsum.learning.legacy.histograms import FINAL_COLUMN_WEIGHTS
+from padsum.learning.model import GlobalModel, create_model, load_model
+from padsum.learning.report.page import build_job_report, render_page
+from padsum.learning.report.participation import Participation as ReportParticipation
+from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
+from tests.support.learning import advance_model, build_dataset, build_job
+
+JOB = build_job(rounds=24)
+
+
+@pytest.mark.parametrize("round_count", [0, 1, 21, 22, 23])
+def test_job_finishes_with_balanced_statistics(round_count):
+    model = create_model(JOB)
+    model = GlobalModel(replace(model.progress, format_version=2), model._arrays)
+    for _ in range(round_count):
+        model = advance_model(model)
+    model, contributors = (
+        load_model(model.serialize()),
+        create_contributors(JOB, partition_dataset(build_dataset(), 24)),
+    )
+    if round_count == 23:
+        assert len(model.progress.final_evaluation.validation.values) == 8 * len(FINAL_COLUMN_WEIGHTS)
+    with pytest.raises(JobRefusedError, match="padsum job update"):
+        contributors[0].compute(model)
+    *_, last_round = simulate_rounds(model.update_job(JOB), contributors, Participation(0))
+    model = load_model(last_round.model.serialize())
+    assert model.progress.final_evaluation.test.is_balanced
+    report = build_job_report(model, ReportParticipation(model.progress))
+    assert np.isfinite(report.test_metrics["label0"].estimates["auc"].value)
+    assert b"AUC within hospitals" in render_page(report)
+
+
+def test_report_of_a_format_1_job_claims_no_hospital_level():
+    model = create_model(JOB)
+    model = GlobalModel(replace(model.progress, format_version=1, signed_job=None), model._arrays)
+    for version in (model, model.update_job(JOB)):
+        assert build_job_report(version, ReportParticipation(version.progress)).job.privacy.hospital_level == "off"
