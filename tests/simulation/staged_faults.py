@@ -39,32 +39,40 @@ class StagedFaults(Faults):
 
             self._run_when(lambda: len(saved_rounds) >= saved_count + 2, crash_all, 8.0)
 
-        self._run_when(find_leader, cut_minority, 3.0)
+        self._run_when(find_leader, cut_minority, 6.0)
 
-    def inject_forced_recovery(self, duration_s):
-        """An operator gives up forgotten rounds, once: the wall clocks are random. The recovery may be interrupted."""
+    def inject_forced_recovery(self, duration_s, on_generation=lambda: None):
+        """An operator gives up forgotten rounds, once: the wall clocks are random."""
         coordinators = self._simulation.coordinators
 
         def force_recovery():
             if self._is_active and not self.is_loss_accepted:
                 self.request_recovery()
-                self._run_when(has_forced_generation, interrupt_recovery, 8.0)
+                self._run_when(has_forced_generation, handle_generation, 8.0)
 
         def has_forced_generation():
             reports = [machine.replica_machine.view.own for machine in coordinators if machine.is_serving]
             voter_count = sum(bool(item.generation) and item.generation.basis == "forced" for item in reports)
             return 2 * voter_count > len(coordinators)
 
-        def interrupt_recovery(_):
+        def handle_generation(_):
             self.counts["forced_generations"] += 1
-            if (draw := self._generator.random()) < 0.4:
-                for machine in coordinators:
-                    machine.etcd.kill()
-            elif draw < 0.6:
-                self.inject_fault(self._generator.choice(("coordinator_crash", "full_disk", "partition")), duration_s)
+            on_generation()
             self.min_end_time = max(self.min_end_time, self._timeline.now + 6)
 
         self.inject_forgotten_rounds(duration_s, force_recovery)
+
+    def inject_interrupted_recovery(self, duration_s):
+        """A forced recovery fails before its first entry."""
+
+        def interrupt_recovery():
+            if self._generator.random() < 0.7:
+                for machine in self._simulation.coordinators:
+                    machine.etcd.kill()
+            else:
+                self.inject_fault(self._generator.choice(("coordinator_crash", "full_disk", "partition")), duration_s)
+
+        self.inject_forced_recovery(duration_s, interrupt_recovery)
 
     def request_recovery(self):
         """Do what `padsum recover` does."""

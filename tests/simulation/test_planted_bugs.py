@@ -114,7 +114,7 @@ BUGS = {
     "successor_continues_its_own_log": Bug("P3", ("urgent_handover",), REPLICA_BUGS["successor_continues_its_own_log"]),
     "witnesses_approve_a_log": Bug("P3", ("forgotten_rounds",), REPLICA_BUGS["witnesses_approve_a_log"]),
     "trust_before_the_recovery_is_recorded": Bug(
-        "P4", ("forced_recovery",), REPLICA_BUGS["trust_before_the_recovery_is_recorded"]
+        "P4", ("interrupted_recovery",), REPLICA_BUGS["trust_before_the_recovery_is_recorded"]
     ),
     "forced_recovery_skips_only_known_ids": Bug(
         "P4", ("forced_recovery",), REPLICA_BUGS["forced_recovery_skips_only_known_ids"]
