@@ -1,5 +1,7 @@
 import numpy as np
+import pytest
 
+from padsum.errors import PadsumError
 from padsum.masking.layout import Layout
 from padsum.scheduling.stock import LinkStock, StockTable
 
@@ -39,10 +41,13 @@ def test_reservation_debits_the_direction_of_its_sender_until_a_report_includes_
     assert count_pads(table) == ([4, 4, 4], [4, 4, 4])
 
 
-def test_successor_gets_the_rates_but_no_stock_and_no_report():
+def test_successor_gets_the_capacities_but_no_stock_and_no_report():
     table, successor = StockTable(), StockTable()
-    report_links(table, [400, 400, 400], [NAN] * 3)
+    for now in range(0, 200, 2):
+        table.record_report(0, [1, 2], LinkStock(np.array([400.0, 10.0 * now]), np.full(2, 10.0)), now, 0, 3.0, 10**6)
     successor.import_state(table.export_state(), 0.0)
-    network = successor.build_network([0, 1, 2, 3], [], (), 0.0)
-    assert (network.rates[1:, 0].tolist(), network.stock_bytes.any()) == ([10, 10, 10], False)
+    network = successor.build_network([0, 1, 2], [], (), 0.0)
+    assert (network.capacity_bytes[1:, 0].tolist(), network.stock_bytes.any()) == ([400, np.inf], False)
     assert successor.select_reporting([0, 1], 0.0) == [1]
+    with pytest.raises(PadsumError, match="malformed"):
+        successor.import_state(table.export_state()[:-1], 0.0)

@@ -8,6 +8,8 @@ from padsum.scheduling.network import Floats
 from padsum.scheduling.stock import LinkStock
 
 _VALUE_TYPE = np.dtype("<f4")
+# Most reports of a federation with hubs have no link.
+_NO_VALUES = np.zeros(0)
 
 
 def build_stock_report(drawn_round_id: int, roster_version: int, stock: LinkStock) -> StockReport:
@@ -21,6 +23,8 @@ def build_stock_report(drawn_round_id: int, roster_version: int, stock: LinkStoc
 
 
 def decode_stock_report(report: StockReport, link_count: int) -> LinkStock:
+    if not (link_count or report.stock_bytes or report.rates_bytes_per_s):
+        return LinkStock(_NO_VALUES, _NO_VALUES, report.expired_bytes, report.failed_peer_ids)
     stock_bytes, rates = (_decode_values(data, link_count) for data in (report.stock_bytes, report.rates_bytes_per_s))
     if not all((np.isfinite(values) & (values >= 0)).all() for values in (stock_bytes, rates)):
         raise ProtocolError("the stock report has a negative or non-finite value")

@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
+from padsum.errors import PadsumError
 from padsum.masking.layout import Layout
 from padsum.scheduling.decisions import Link, LinkStatus
 from padsum.scheduling.network import Floats, Indexes, Mask, Network, list_pads
@@ -159,8 +160,7 @@ class StockTable:
             return
         self._reported_at[hospital_id], self._max_report_age_s = now, max_age_s
         peers = np.asarray(peer_ids, dtype=np.intp)
-        is_higher = peers > hospital_id
-        if not is_higher.any():
+        if not len(peers) or not (is_higher := peers > hospital_id).any():
             self._links_by_reporter.pop(hospital_id, None)
             return
         outgoing_bytes = np.full(len(peers), np.nan) if stock.outgoing_bytes is None else stock.outgoing_bytes
@@ -255,21 +255,26 @@ class StockTable:
         return replace(network, is_split=matrices[4] > 0, imbalance_bytes=matrices[5]) if has_split_link else network
 
     def export_state(self) -> bytes:
-        """Return what a successor cannot learn from one report: the rates of absent hospitals, and the capacities."""
+        """Return what a successor cannot learn from the first reports: the links of hospitals that have a full one."""
         return msgspec.msgpack.encode(
             [
                 _SavedLinks(hospital_id, np.array([links.peer_ids, links.rates, links.capacity_bytes], "<f4").tobytes())
                 for hospital_id, links in self._links_by_reporter.items()
+                if np.isfinite(links.capacity_bytes).any()
             ]
         )
 
     def import_state(self, data: bytes, now: float) -> None:
         """Add the links that have no report yet. They have no stock, and no hospital counts as reporting."""
-        for saved in msgspec.msgpack.decode(data, type=list[_SavedLinks]):
-            if saved.hospital_id not in self._links_by_reporter:
-                peer_ids, rates, capacity_bytes = np.frombuffer(saved.values, "<f4").reshape(3, -1).astype(np.float64)
-                links = self._links_by_reporter[saved.hospital_id] = _ReportedLinks(peer_ids.astype(np.intp))
-                links.rates, links.capacity_bytes, links.reported_at = rates, capacity_bytes, now
+        try:
+            saved_links = msgspec.msgpack.decode(data, type=list[_SavedLinks])
+            rows = {saved.hospital_id: np.frombuffer(saved.values, "<f4").reshape(3, -1) for saved in saved_links}
+        except (msgspec.DecodeError, ValueError) as error:
+            raise PadsumError(f"the exported stock table is malformed: {error}") from None
+        for hospital_id in rows.keys() - self._links_by_reporter.keys():
+            peer_ids, rates, capacity_bytes = rows[hospital_id].astype(np.float64)
+            links = self._links_by_reporter[hospital_id] = _ReportedLinks(peer_ids.astype(np.intp))
+            links.rates, links.capacity_bytes, links.reported_at = rates, capacity_bytes, now
 
     def _list_failed_links(self) -> Indexes:
         """Return one row of two hospital IDs per link and end that reports it."""
