@@ -3,6 +3,9 @@
 from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from typing import Annotated, TypeAlias
+
+import msgspec
 
 from padsum.events import Event, HospitalSuspended, LinkQuarantined, MessageRefused
 from padsum.protocol.leader.pad_sets import PadSet
@@ -23,6 +26,10 @@ LINK_FAILURE_LIMIT = 3
 HOSPITAL_FAILURE_LIMIT = 2
 # When more of a round's members fail, they share a cause, such as a key server, and none is penalized.
 COMMON_CAUSE_FRACTION = 0.5
+
+_Duration: TypeAlias = Annotated[float, msgspec.Meta(ge=0, le=MAX_FAULT_SUSPENSION_S)]
+# By hospital ID: the reason for its suspension, that suspension's duration, and what is left of it.
+FaultMemory: TypeAlias = dict[int, tuple[str, _Duration, _Duration]]
 
 
 @dataclass
@@ -75,6 +82,19 @@ class Health:
 
     def get_suspended_ids(self, now: float) -> set[int]:
         return {hospital_id for hospital_id, penalty in self.hospital_penalties.items() if now < penalty.ends_at}
+
+    def export_memory(self, now: float) -> FaultMemory:
+        """A successor would otherwise spend dozens of rounds to find the same faulty hospitals."""
+        return {
+            hospital_id: (penalty.reason, penalty.duration_s, min(penalty.ends_at - now, penalty.duration_s))
+            for hospital_id, penalty in self.hospital_penalties.items()
+            if now < penalty.ends_at and penalty.duration_s >= FIRST_FAULT_SUSPENSION_S
+        }
+
+    def import_memory(self, memory: FaultMemory, exported_at: float) -> None:
+        for hospital_id, (reason, duration_s, remaining_s) in memory.items():
+            ends_at = exported_at + remaining_s
+            self.hospital_penalties[hospital_id] = Penalty(reason, 0, duration_s, ends_at, ends_at)
 
     def record_observations(self, observations: RoundObservations, now: float) -> list[Event]:
         """Penalize a hospital if most of its pads failed, and otherwise the links."""

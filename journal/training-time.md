@@ -1,0 +1,41 @@
+# Hiding how long a hospital trains
+
+## Problem
+
+`Status.training_s` gave a hospital's size at correlation 0.98, and told 512 images from 513 in 40 of 40 trials. The time of
+readiness says the same. A record that hangs a plug-in showed as a delay of 900 s.
+
+## The grid
+
+With privacy, an update counts as finished 0.1 s times a power of sqrt(2) after its start. The hospital's state machine holds
+it back, so the thread is free and simulations are not slowed.
+
+- Plain rounding leaks at the grid points: the share of the rounds just above one measures the size finely. So the usual
+  point follows the median of 15 durations, times a secret margin from 1.1 to 1.4. In the test, a hospital 1% larger and
+  exactly at a grid point is then told apart in under 10 of 100 trials.
+- A high-water mark would hide more, but one pause would slow a site for good. It was not built.
+- Powers of 2 came first. They made a large site 1.8 times slower on average, and turned a pause of 3.3 s into 6.4 s.
+  Now readiness takes less than twice the duration, and an outlier is rounded to a multiple of the usual point.
+
+Updates per hour on one CPU-bound 8-core machine, 40 s per run, alternating:
+
+| | Without the grid | With it |
+|---|---|---|
+| `reference`, the 0.2.0 scheduler, powers of 2 | 147,420; 147,060 | 141,840; 138,420 |
+| `reference`, the quorum scheduler, powers of sqrt(2) | 141,480; 144,450 | 143,190; 144,630 |
+| `unlimited_key`, the same | 486,990 | 430,020 |
+
+The floor of 0.1 s costs where a round takes only 0.25 s. It makes all sites below about 4,000 images look alike, so it stays.
+
+## Hanging records
+
+A hang cannot be told from slow work unless there is a limit, and the limit must pass with and without the record.
+
+- `predict`: a patient has 2 s, or 20 times the probe's duration. If none used it up, that time is added before rounding.
+  Several hanging patients add up, and can show.
+- `train`: the limit is 1.5 times the duration on random records of the same shape, measured in a process of its own. At the
+  limit the hospital sends noise, and the call goes on. If it succeeds, the next round takes its update and the limit rises
+  for 8 calls; a hang never raises it. The first call has its own limit, because it imports libraries.
+
+So a record that makes `train` slow but finite can show, and so can a hang in a plug-in that refuses random records or reads
+its own. A plug-in's site is ready after about 2.2 times its training time, and at least 0.28 s.
