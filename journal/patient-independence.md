@@ -50,6 +50,7 @@ thresholds took a round from 1.5 s to 0.8 s. TorchScript was not tried, since it
 `train` is clipped as a whole, so any failure is within its sensitivity of 2. `predict` runs in one fork per patient, from a
 worker whose plug-in has seen only random rows, and the hospital validates each score. Bisecting a crash is not enough: a
 record can corrupt its batch without failing. A prototype measured 9 ms per fork; with PyTorch loaded it is 18 ms.
+One forking process per core cut an evaluation of 125 patients, with two models, from 4.6 s to 1.0 s.
 
 ## Cost
 
@@ -65,7 +66,7 @@ runs, old and new side by side on a busy 32-core AMD EPYC machine; runs differ b
 | Perceptron, 1,000 | 14 | 27 | 3.9 | 6.8 |
 | Perceptron, 10,000 | 121 | 144 | 11 | 17 |
 | Convolutional, 96 pixels, 1,000 | 424 | 650 | 16 | 37 |
-| `TorchTrainer`, 1,000 (one run) | 7.7 | 6.4 | 6.4 | 4,560 |
+| `TorchTrainer`, 1,000 (one run) | 7.7 | 6.4 | 6.4 | 1,020 |
 
 A toy convolutional model on 24 pixels takes 3 times as long, since it is all overhead and padding.
 

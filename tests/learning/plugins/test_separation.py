@@ -154,3 +154,12 @@ def test_slow_training_delivers_its_update_late_and_raises_the_time_limit(open_f
         trainer.pop_padding()
         trainer.train(np.zeros(1, np.float32), Examples(np.float32([[1]]), examples.labels), 0)
         assert trainer._recent_durations_s[0] >= 1 and trainer.pop_padding() > 0.1
+
+
+def test_scores_of_many_patients_keep_their_rows(open_faulty_trainer):
+    generator = np.random.default_rng(0)
+    features = generator.standard_normal((200, 1), np.float32)
+    examples = Examples(features, np.zeros((200, 1), np.int8), generator.integers(0, 70, 200, np.int32))
+    with open_faulty_trainer("") as trainer:
+        scores = predict_scores(build_job(), np.ones(1, np.float32), examples, trainer)
+    np.testing.assert_allclose(scores, 0.5 + np.tanh(features) / 2, atol=1e-6)

@@ -4,12 +4,14 @@ A score then depends on one patient alone, whatever the plug-in does with batche
 only that patient's scores. See journal/patient-independence.md.
 """
 
+import math
 import os
 import signal
 import socket
 import sys
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import Final, TypeAlias
 
@@ -19,6 +21,7 @@ from numpy.typing import NDArray
 from padsum.clock import get_monotonic_time
 from padsum.learning.plugins.messages import receive_exactly
 from padsum.learning.trainer import FloatArray, TrainerError
+from padsum.resources import get_whole_core_count
 
 Scores: TypeAlias = NDArray[np.float64]
 Predict: TypeAlias = Callable[[FloatArray], NDArray[np.floating]]
@@ -26,6 +29,7 @@ Predict: TypeAlias = Callable[[FloatArray], NDArray[np.floating]]
 _PROBE_ROW_COUNT: Final = 8
 _SCORE_TOLERANCE: Final = 1e-4
 _PROBE_TIMEOUT_S: Final = 30.0
+_MIN_PATIENTS_PER_WORKER: Final = 16
 _MIN_PATIENT_TIMEOUT_S: Final = 2.0
 _TIMEOUT_FACTOR: Final = 20  # Of a patient's timeout over the duration of the probe.
 
@@ -53,11 +57,35 @@ def measure_patient_timeout(predict: Predict, feature_count: int, label_count: i
     return max(_TIMEOUT_FACTOR * (get_monotonic_time() - started_at), _MIN_PATIENT_TIMEOUT_S)
 
 
-def predict_patient(predict: Predict, features: FloatArray, label_count: int, timeout_s: float) -> tuple[Scores, bool]:
-    """Return one patient's scores, with NaN after a failure, and whether the failure was a timeout."""
-    shape = len(features), label_count
+def predict_patients(
+    predict: Predict, features: FloatArray, patient_indices: NDArray[np.int32], label_count: int, timeout_s: float
+) -> tuple[Scores, int]:
+    """Return the scores, with NaN for a patient on whom `predict` fails, and how many of the failures were timeouts."""
+    order = np.argsort(patient_indices, kind="stable")
+    patients = np.split(order, np.flatnonzero(np.diff(patient_indices[order])) + 1)
+    worker_count = min(get_whole_core_count(), math.ceil(len(patients) / _MIN_PATIENTS_PER_WORKER))
+    shares = [patients[index::worker_count] for index in range(worker_count)]
+
+    def predict_share(share: list[NDArray[np.intp]]) -> Scores:
+        results = [_predict_patient(predict, features, rows, label_count, timeout_s) for rows in share]
+        return np.append(np.concatenate([item for item, _ in results]), sum(flag for _, flag in results))
+
+    scores, timeout_count = np.empty((len(features), label_count)), 0
+    with ExitStack() as stack:
+        # Forking takes most of the time, so each core has a process that forks for its share of the patients.
+        connections = [stack.enter_context(_start_fork(partial(predict_share, share))) for share in shares]
+        for rows, connection in zip(map(np.concatenate, shares), connections, strict=True):
+            values = np.frombuffer(receive_exactly(connection, 8 * (len(rows) * label_count + 1), None))
+            scores[rows], timeout_count = values[:-1].reshape(-1, label_count), timeout_count + int(values[-1])
+    return scores, timeout_count
+
+
+def _predict_patient(
+    predict: Predict, features: FloatArray, rows: NDArray[np.intp], label_count: int, timeout_s: float
+) -> tuple[Scores, bool]:
+    shape = len(rows), label_count
     try:
-        return _run_forked(lambda: predict(np.array(features)), shape, timeout_s), False
+        return _run_forked(lambda: predict(np.array(features[rows])), shape, timeout_s), False
     except (EOFError, TimeoutError) as error:
         has_timed_out = isinstance(error, TimeoutError)
         cause = f"exceeded timeout_s={timeout_s:g}" if has_timed_out else "failed or crashed"
@@ -67,20 +95,27 @@ def predict_patient(predict: Predict, features: FloatArray, label_count: int, ti
 
 def _run_forked(compute: Callable[[], NDArray[np.floating]], shape: tuple[int, ...], timeout_s: float) -> Scores:
     """Raise EOFError if the child ends without a result of `shape`, and TimeoutError after `timeout_s`."""
+    with _start_fork(lambda: np.reshape(compute(), shape)) as connection:
+        data = receive_exactly(connection, 8 * math.prod(shape), get_monotonic_time() + timeout_s)
+    return np.frombuffer(data).reshape(shape)
+
+
+@contextmanager
+def _start_fork(compute: Callable[[], NDArray[np.floating]]) -> Iterator[socket.socket]:
+    """Yield the connection on which a child sends its result as float64. The child is killed afterwards."""
     connection, child_connection = socket.socketpair()
     if not (process_id := os.fork()):
         try:
             if torch := sys.modules.get("torch"):
                 torch.set_num_threads(1)  # OpenMP would wait for the parent's threads, which a child lacks.
-            child_connection.sendall(np.asarray(compute(), np.float64).reshape(shape).tobytes())
+            child_connection.sendall(np.asarray(compute(), np.float64).tobytes())
         except BaseException:
             traceback.print_exc()
         finally:
             os._exit(0)
     child_connection.close()
     try:
-        data = receive_exactly(connection, 8 * int(np.prod(shape)), get_monotonic_time() + timeout_s)
-        return np.frombuffer(data).reshape(shape)
+        yield connection
     finally:
         connection.close()
         os.kill(process_id, signal.SIGKILL)

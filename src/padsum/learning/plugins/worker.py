@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.learning.plugins.forking import measure_patient_timeout, predict_patient
+from padsum.learning.plugins.forking import measure_patient_timeout, predict_patients
 from padsum.learning.plugins.loading import load_trainer
 from padsum.learning.plugins.messages import (
     DescriptionRequest,
@@ -110,12 +110,8 @@ class RequestHandler:
     def _predict_forked(self, request: ForkedPredictRequest) -> NDArray[np.float64]:
         predict = partial(self._trainer.predict, request.parameters.decode())
         features, patient_indices = request.features.decode(), request.patient_indices.decode()
-        label_count, timeout_count = len(self._context.label_names), 0
-        scores, order = np.empty((len(features), label_count)), np.argsort(patient_indices, kind="stable")
-        for rows in np.split(order, np.flatnonzero(np.diff(patient_indices[order])) + 1):
-            scores[rows], has_timed_out = predict_patient(predict, features[rows], label_count, request.timeout_s)
-            timeout_count += has_timed_out
-        return np.append(scores, timeout_count)
+        label_count = len(self._context.label_names)
+        return np.append(*predict_patients(predict, features, patient_indices, label_count, request.timeout_s))
 
 
 def main() -> None:
