@@ -34,8 +34,10 @@ class OverlapRule:
 
         `slow_upload_s` is the longest upload that some rounds await although it takes much longer than the others.
         """
-        if self._settings.max_active_rounds == 1 or not self.durations_s:
+        if self._settings.max_active_rounds == 1:
             return Overlap.NONE
+        if not self.durations_s:
+            return Overlap.NONE if self._settings.interval_s else Overlap.TRAINING
         period_s = max(period_s, self._settings.interval_s)
         # Rounds that share their failures need that many more spares, and so more key.
         shared_period_s = period_s * (1 + failure_rate)

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from padsum.scheduling.availability import SAMPLE_COUNT, AvailabilityTable, HospitalState
 from padsum.scheduling.network import Mask
 from padsum.scheduling.planner import MIN_PERIOD_S
-from padsum.scheduling.settings import MAX_ROUND_TIMEOUT_S, RoundSettings
+from padsum.scheduling.settings import MAX_RETRY_S, MAX_ROUND_TIMEOUT_S, RoundSettings
 
 # Wherever UP_FRACTION of the roster is connected, the lists average at least LISTED_FRACTION of it.
 LISTED_FRACTION = 0.705
@@ -123,7 +123,9 @@ class Quorum:
 
         # A hospital that is late by some time is expected after as much again.
         delays_s = np.where(is_awaited, np.abs(rows["expected_at"] - now), np.inf)
-        candidate_ids = np.flatnonzero(delays_s <= deadline - now)
+        # An outage is as predictable as the recent ones were alike.
+        delays_s = np.maximum(delays_s, is_absent * OVERDUE_FACTOR * np.std(self._table.outages_s or [0.0]))
+        candidate_ids = np.flatnonzero(delays_s <= max(deadline - now, MAX_RETRY_S))
         candidate_ids = candidate_ids[np.argsort(delays_s[candidate_ids])]
         sorted_delays_s = np.append(0, delays_s[candidate_ids])
         costs_s = np.maximum(sorted_delays_s - max(self._opened_at + period_s - now, 0), 0)
@@ -135,7 +137,7 @@ class Quorum:
         if not (gained_count := int(values.argmax())):
             return None
         delay_s = float(sorted_delays_s[gained_count])
-        return Delay(delays_s <= delay_s, now + delay_s, deadline, ready_count + gained_count)
+        return Delay(delays_s <= delay_s, now + delay_s, max(deadline, now + delay_s), ready_count + gained_count)
 
     def select_resting(self, states: States, usual_upload_s: float, max_upload_s: float, now: float) -> Mask:
         """Return the hospitals that this round does not invite. A round lasts as long as its slowest upload.
