@@ -7,7 +7,7 @@ import json
 import sys
 from pathlib import Path
 
-from padsum.bench.scenario import read_scenario
+from padsum.bench.layout import RunLayout
 from padsum.bench.synthetic import draw_bandwidths, draw_training_duration
 
 # The wire size of a value in the narrow field, as an upload with its spares and as an aggregate.
@@ -17,7 +17,7 @@ AGGREGATE_BYTES_PER_VALUE = 0.8
 
 def print_shares(directory: Path) -> None:
     """A hospital is due half of the rounds, or half of the updates that it could deliver alone if those are fewer."""
-    scenario, report = read_scenario(directory / "run.toml"), json.loads((directory / "report.json").read_text())
+    scenario, report = RunLayout(directory).read_scenario(), json.loads((directory / "report.json").read_text())
     value_count, shares = scenario.federation.parameters, []
     for hospital_id, round_count in enumerate(report["rounds_per_hospital"]):
         uplink, downlink = draw_bandwidths(scenario, hospital_id)

@@ -10,7 +10,6 @@ from padsum.protocol.leader.health import (
     FIRST_QUARANTINE_S,
     FIRST_SUSPENSION_S,
     LINK_FAILURE_LIMIT,
-    MAX_QUARANTINE_S,
     Health,
     RoundObservations,
 )
@@ -32,7 +31,7 @@ def test_corrupt_link_is_quarantined_for_a_doubling_time_until_it_works():
     assert health.get_blocked_links(FIRST_QUARANTINE_S - 1) == {(2, 5)}
     assert not health.get_blocked_links(FIRST_QUARANTINE_S)
     durations_s = [observe_round(health, 100, corrupt_pads=[(2, 5)])[0].duration_s for _ in range(10)]
-    assert (durations_s[0], durations_s[-1]) == (2 * FIRST_QUARANTINE_S, MAX_QUARANTINE_S)
+    assert (durations_s[0], durations_s[-1]) == (2 * FIRST_QUARANTINE_S, 3600)
     observe_round(health, 10_000)
     assert not health.link_penalties
 

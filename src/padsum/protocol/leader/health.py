@@ -13,13 +13,12 @@ from padsum.protocol.leader.suspects import Draw, SuspectSearch
 from padsum.scheduling.decisions import Link
 
 FIRST_QUARANTINE_S = 60.0
-MAX_QUARANTINE_S = 3600.0
 FIRST_SUSPENSION_S = 5.0
-MAX_SUSPENSION_S = 300.0
+# Both double with each repetition, up to this multiple.
+MAX_PENALTY_FACTOR = 60
 # A hospital whose wrong symbols have cost a round is left out for many rounds, at any usual cadence.
 FIRST_FAULT_SUSPENSION_S = 3600.0
-MAX_FAULT_SUSPENSION_S = 86400.0
-# Faults of memory are often intermittent, so rounds without one do not end their report.
+# Faults of memory are often intermittent, so rounds without one do not end their report. No suspension outlasts it.
 FAULT_REPORT_S = 86400.0
 # A restart of a key server loses pads once, so only repeated failures count.
 LINK_FAILURE_LIMIT = 3
@@ -27,7 +26,7 @@ HOSPITAL_FAILURE_LIMIT = 2
 # When more of a round's members fail, they share a cause, such as a key server, and none is penalized.
 COMMON_CAUSE_FRACTION = 0.5
 
-_Duration: TypeAlias = Annotated[float, msgspec.Meta(ge=0, le=MAX_FAULT_SUSPENSION_S)]
+_Duration: TypeAlias = Annotated[float, msgspec.Meta(ge=0, le=FAULT_REPORT_S)]
 # By hospital ID: the reason for its suspension, that suspension's duration, and what is left of it.
 FaultMemory: TypeAlias = dict[int, tuple[str, _Duration, _Duration]]
 
@@ -137,7 +136,7 @@ class Health:
             penalty.reason, penalty.reported_until = reason, now + FAULT_REPORT_S
             events.append(MessageRefused(f"hospital-{hospital_id}", None, reason))
             if hospital_id in observations.fatal_fault_ids:
-                penalty.extend_duration(FIRST_FAULT_SUSPENSION_S, MAX_FAULT_SUSPENSION_S, now)
+                penalty.extend_duration(FIRST_FAULT_SUSPENSION_S, FAULT_REPORT_S, now)
                 events.append(HospitalSuspended(hospital_id, penalty.duration_s, reason))
         observations.faults.clear()
         return events
@@ -161,7 +160,7 @@ class Health:
             penalty.failure_count += 1
             if is_corrupt or penalty.failure_count >= LINK_FAILURE_LIMIT:
                 penalty.reason = "corrupt: the two ends hold different key" if is_corrupt else "key is not delivered"
-                penalty.extend_duration(FIRST_QUARANTINE_S, MAX_QUARANTINE_S, now)
+                penalty.extend_duration(FIRST_QUARANTINE_S, MAX_PENALTY_FACTOR * FIRST_QUARANTINE_S, now)
                 events.append(LinkQuarantined(link, penalty.duration_s))
         return events
 
@@ -171,5 +170,5 @@ class Health:
         penalty.reason = reason
         if penalty.failure_count < HOSPITAL_FAILURE_LIMIT:
             return []
-        penalty.extend_duration(FIRST_SUSPENSION_S, MAX_SUSPENSION_S, now)
+        penalty.extend_duration(FIRST_SUSPENSION_S, MAX_PENALTY_FACTOR * FIRST_SUSPENSION_S, now)
         return [HospitalSuspended(hospital_id, penalty.duration_s, reason)]
