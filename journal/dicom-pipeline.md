@@ -23,7 +23,12 @@ polarities and 3 transfer syntaxes in rotation. All agree within 0.02. Padding, 
 tested against formulas only.
 
 Wrong guess: that a `PresentationLUTSequence` in an image must apply. DCMTK ignored it in every variant, so it was removed.
-`MONOCHROME1` with the shape `IDENTITY` contradicts itself; we follow DCMTK, which lets the shape decide.
+`MONOCHROME1` with the shape `IDENTITY` contradicts itself; we first followed DCMTK, which lets the shape decide.
+Real radiographs have this error, and were imported as negatives without a word. Either guess can be wrong, so such a file is now
+refused unless `--trust-monochrome1` is given. The cache stores the conflict, so a later import without the option refuses it too.
+
+Files with one irregular element often failed with Python's own error text. Those with one meaning are now read: a decimal
+comma, a missing `BitsStored`, `SamplesPerPixel` or transfer syntax, an empty lookup table. The others name the element.
 
 ## Padding and modality
 

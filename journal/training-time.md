@@ -22,7 +22,7 @@ Updates per hour on one CPU-bound 8-core machine, 40 s per run, alternating:
 | | Without the grid | With it |
 |---|---|---|
 | `reference`, the 0.2.0 scheduler, powers of 2 | 147,420; 147,060 | 141,840; 138,420 |
-| `reference`, the quorum scheduler, powers of sqrt(2) | 141,480; 144,450 | 143,190; 144,630 |
+| `reference`, the quorum scheduler, powers of sqrt(2) | 141,480; 144,450; 144,180 | 143,190; 144,630; 141,390 |
 | `unlimited_key`, the same | 486,990 | 430,020 |
 
 The floor of 0.1 s costs where a round takes only 0.25 s. It makes all sites below about 4,000 images look alike, so it stays.

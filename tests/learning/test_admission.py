@@ -37,7 +37,7 @@ def contributor():
         ({"backbone": "other"}, "job.backbone='other'"),
         ({"labels": ("mass",)}, "job.labels"),
         ({"feature_count": 7}, "job.feature_count=7"),
-        ({"label_policy": LabelPolicy()}, "label policy"),
+        ({"label_policy": LabelPolicy(uncertain="positive")}, "label policy"),
         ({"trainer": "os:system"}, "job.trainer='os:system'"),
         ({"privacy": NO_PRIVACY}, "job.privacy.enabled=false"),
         ({"privacy": PrivacySettings(epsilon=9)}, "job.privacy.epsilon=9"),
