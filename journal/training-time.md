@@ -12,7 +12,7 @@ it back, so the thread is free and simulations are not slowed.
 
 - Plain rounding leaks at the grid points: the share of the rounds just above one measures the size finely. So the usual
   point follows the median of 15 durations, times a secret margin from 1.1 to 1.4. In the test, a hospital 1% larger and
-  exactly at a grid point is then told apart in under 10 of 100 trials.
+  exactly at a grid point then looks slower only about 4 points more often than faster.
 - A high-water mark would hide more, but one pause would slow a site for good. It was not built.
 - Powers of 2 came first. They made a large site 1.8 times slower on average, and turned a pause of 3.3 s into 6.4 s.
   Now readiness takes less than twice the duration, and an outlier is rounded to a multiple of the usual point.
