@@ -67,8 +67,8 @@ contains the arithmetic, the load of the machines and the batching, so nothing e
 was rejected on paper: it cannot tell a stall from a pause, and would learn 3 s in `silent_dropouts`. A silent site is
 merely not planned. Only a round that is lost without it waits the 1 s, and its successor opens meanwhile.
 
-**Slow uploads.** A site whose upload outlasts the usual window is invited when it would otherwise be in less than half of
-the rounds and contribute less than half as often as its times allow. Later rounds open and collect while it sends, and
+**Slow uploads.** A site whose upload outlasts the usual window is invited when it would otherwise
+contribute less than half as often as its times allow. Later rounds open and collect while it sends, and
 close in order. One that fits no plan is named in the status, and no longer raises the timeout or the key lifetime.
 
 ## Steps

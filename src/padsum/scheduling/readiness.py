@@ -143,15 +143,15 @@ class Quorum:
         """Return the hospitals that this round does not invite. A round lasts as long as its slowest upload.
 
         An upload that takes more than `usual_upload_s` is therefore requested only if the quorum needs it, or if the
-        hospital would otherwise be in less than half of the rounds, and contribute less than half as often as its own
-        times allow. Faster ones then join it. One that takes more than `max_upload_s` is not awaited, and is
-        requested only to measure it again.
+        hospital would otherwise contribute less than half as often as its own times allow. Faster ones then join it.
+        One that takes more than `max_upload_s` is not awaited, and is requested only to measure it again.
         """
         rows, uploads_s = self._table.rows, self._table.get_upload_times()
         if uploads_s.max(initial=0) <= usual_upload_s:
             return np.zeros(len(states), dtype=bool)
-        is_due = now + usual_upload_s >= rows["invited_at"] + 2 * (rows["training_s"] + uploads_s)
-        is_due &= (rows["invited_at"] < self._opened_at) & (states == HospitalState.READY)
+        # The reported training time may be rounded up to twice the true one. The next chance is a cycle away or more.
+        due_at = rows["invited_at"] + rows["training_s"] + 2 * uploads_s - self.cycle_s - usual_upload_s
+        is_due = (now >= due_at) & (states == HospitalState.READY)
         is_connected = (states > HospitalState.ABSENT) & (states != HospitalState.ABSTAINING)
         needed_count = math.ceil(UP_FRACTION * _count_roster(states))
         needed_s = np.sort(uploads_s[is_connected & (uploads_s <= max_upload_s)])[:needed_count]
