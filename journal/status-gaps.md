@@ -16,6 +16,10 @@ at 0.12 of the others' rate, it read "hospital 10 in 15 of the last 40 rounds". 
 A restart also changes the process ID in a peer's heartbeats, and a late reply can change it back once. Two copies make it
 alternate, so eight changes among at most four IDs count. The leader does not hear its own copy, so each replica reports what it hears.
 
+The copy also runs an aggregator, whose link replaced the original's, and the reverse, several times a second. That disconnected
+hospitals: 11 rounds in 15 s instead of 30. A coordinator now keeps a link that has hospitals and still delivers bytes a second
+after another has arrived under its name: 29 rounds. The same rule names the copy of an aggregator node.
+
 ## The verdict flipped in every round
 
 With 12 hospitals, 100 B/s and an interval of 61 s, 0.2.0 was degraded for 2 s after each round, although every round was on

@@ -115,25 +115,41 @@ class Release:
                 process.send_signal(signal.SIGINT)
 
 
-def record_finished_job(release):
-    """Record what 0.2.0 has added: a job's final results, a roster with a revocation, and a site's own files."""
+def finish_first_job(release, records_results):
+    """Create what 0.2.0 has added: a finished job, a roster with a revocation, and a site's own files."""
     run_command = release.run_command
     run_command("job wait federation --timeout 400")
-    run_command("history federation --json", "finished-history.json")
-    run_command("report federation --json", "finished-report.json")
-    run_command("export federation -o expected/finished-model.safetensors")
-    run_command("export federation --best -o expected/finished-best.safetensors")
-    run_command("predict expected/finished-best.safetensors sample-images --workers 1", "finished-predictions.csv")
     run_command("member add-operator federation former")
     run_command("member remove federation operator-former")
-    run_command("site set federation/hospital-0 --no-proxy kme.example.org")
-    run_command("site pause federation/hospital-0")
-    run_command("site resume federation/hospital-0")
+    if records_results:
+        run_command("history federation --json", "finished-history.json")
+        run_command("report federation --json", "finished-report.json")
+        run_command("export federation -o expected/finished-model.safetensors")
+        run_command("export federation --best -o expected/finished-best.safetensors")
+        run_command("predict expected/finished-best.safetensors sample-images --workers 1", "finished-predictions.csv")
+        run_command("site set federation/hospital-0 --no-proxy kme.example.org")
+        run_command("site pause federation/hospital-0")
+        run_command("site resume federation/hospital-0")
+
+
+def record_unfinished_job(release):
+    """Record the results of the paused job and a backup, and then let the federation pass that backup."""
+    run_command, round_id = release.run_command, release.pause_job()["version_round_id"]
+    run_command("status federation --json", "status.json")
+    run_command("history federation --json", "history.json")
+    run_command("export federation -o expected/model.safetensors")
+    run_command(f"export federation --aggregate {round_id} -o expected/aggregate.safetensors")
+    run_command("predict expected/model.safetensors sample-images --workers 1", "predictions.csv")
+    if release.commit != FIRST_COMMIT:
+        run_command("job list federation --json", "jobs.json")
+    run_command("backup federation backup")
+    run_command("job resume federation")
+    release.wait_for_rounds(1)
 
 
 @contextlib.contextmanager
-def record_federation(release, image_count=40, finished_round_count=20, job_options=""):
-    """Create the paths of ARCHIVED_PATTERNS. The unfinished job runs until the block ends.
+def record_federation(release, image_count=40, finished_round_count=20, job_options="", *, records_results=False):
+    """Run a job until the block ends. With `records_results`, create all paths of ARCHIVED_PATTERNS.
 
     With SECOND_COMMIT it follows a job of `finished_round_count` rounds, and is started with `job_options`.
     """
@@ -152,23 +168,14 @@ def record_federation(release, image_count=40, finished_round_count=20, job_opti
     with release.start_federation():
         release.wait_for_rounds(12)
         if not is_first:
-            record_finished_job(release)
+            finish_first_job(release, records_results)
             run_command(
                 f"job start federation --set name=second --set rounds={UNFINISHED_ROUND_COUNT} "
                 f"--set parameter_count=1200 --set evaluation_interval=10 {job_options}"
             )
             release.wait_for_rounds(12)
-        round_id = release.pause_job()["version_round_id"]
-        run_command("status federation --json", "status.json")
-        run_command("history federation --json", "history.json")
-        run_command("export federation -o expected/model.safetensors")
-        run_command(f"export federation --aggregate {round_id} -o expected/aggregate.safetensors")
-        run_command("predict expected/model.safetensors sample-images --workers 1", "predictions.csv")
-        if not is_first:
-            run_command("job list federation --json", "jobs.json")
-        run_command("backup federation backup")
-        run_command("job resume federation")
-        release.wait_for_rounds(1)
+        if records_results:
+            record_unfinished_job(release)
         yield
 
 
@@ -179,7 +186,7 @@ def write_archive(commit):
             raise SystemExit(f"this checkout lacks commit {commit}")
         # The 100th round has a checkpoint, and these options make a hospital store its accumulated updates.
         job_options = "--set coordinate_fraction=0.5 --set optimizer=adam"
-        with record_federation(release, 40 if commit == FIRST_COMMIT else 400, 105, job_options):
+        with record_federation(release, 40 if commit == FIRST_COMMIT else 400, 105, job_options, records_results=True):
             pass
         for pattern in ARCHIVED_PATTERNS:
             for path in sorted(release.directory.glob(pattern)):

@@ -2,8 +2,11 @@
 
 import asyncio
 import contextlib
+import math
 import ssl
 from collections.abc import Callable, Mapping
+
+from msgspec.structs import replace
 
 from padsum.aggregator.links import CoordinatorEnd, open_coordinator_end, open_local_link
 from padsum.aggregator.service import AggregatorService
@@ -26,6 +29,7 @@ from padsum.transport.sessions import record_relayed_peer
 from padsum.transport.tls import Address
 
 LINK_STATE_INTERVAL_S = LINK_TIMEOUT_S / 4
+DUPLICATE_REPORT_S = 15.0
 
 
 class HospitalConnections:
@@ -53,6 +57,7 @@ class HospitalConnections:
         self._offer_roster = offer_roster
         self.links: dict[str, AggregatorLink] = {}
         self._needs_witnesses = False
+        self._duplicated_at: dict[str, float] = {}
 
     def set_term(self, term: LeaderTerm | None) -> None:
         self.term = term
@@ -71,7 +76,10 @@ class HospitalConnections:
         return [
             AggregatorStatus(name, name in self.links)
             if self.term is None or name not in self.links
-            else self.term.dispatcher.get_status(self.links[name], now)
+            else replace(
+                self.term.dispatcher.get_status(self.links[name], now),
+                has_duplicate=now < self._duplicated_at.get(name, -math.inf) + DUPLICATE_REPORT_S,
+            )
             for name in names
         ]
 
@@ -90,6 +98,13 @@ class HospitalConnections:
         await self._serve_link(str(connection.peer), open_coordinator_end(connection))
 
     async def _serve_link(self, name: str, link: CoordinatorEnd) -> None:
+        if (previous := self.links.get(name)) is not None and previous.hospital_ids:
+            # The previous link is half open, or else this one is from a copy of the node that no hospital dials.
+            received_bytes = previous.link.received_bytes
+            await asyncio.sleep(2 * LINK_STATE_INTERVAL_S)
+            if self.links.get(name) is previous and previous.link.received_bytes > received_bytes:
+                self._duplicated_at[name] = get_monotonic_time()
+                return
         if name in self.links:
             self.links[name].link.abort("replaced by a newer link")
         aggregator = self.links[name] = AggregatorLink(name, link)

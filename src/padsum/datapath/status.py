@@ -12,6 +12,7 @@ class AggregatorStatus(Struct, frozen=True):
     session_count: int = 0
     round_trip_s: float | None = None
     problem: str = ""
+    has_duplicate: bool = False
 
     @property
     def is_node(self) -> bool:

@@ -7,7 +7,7 @@ import msgspec
 
 from padsum.errors import check_format_version
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.signing import Purpose, Signer, verify_signature
+from padsum.protocol.signing import Signer, verify_signature
 
 ROSTER_FORMAT_VERSION = 2  # Version 1 has no endpoints.
 
@@ -62,14 +62,6 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
     @cached_property
     def hospital_ids(self) -> frozenset[int]:
         return frozenset(self.hospitals_by_id)
-
-    def verify_hospital_signature(
-        self, hospital_id: int, purpose: Purpose, statement: object, signature: bytes
-    ) -> None:
-        member = self.hospitals_by_id.get(hospital_id)
-        if member is None:
-            raise ProtocolError(f"hospital_id={hospital_id} is not in roster version={self.version}")
-        verify_signature(member.public_key, purpose, statement, signature, f"hospital_id={hospital_id}")
 
 
 class SignedRoster(msgspec.Struct, frozen=True):

@@ -126,6 +126,8 @@ def _find_aggregator_problems(status: FederationStatus) -> Iterator[Problem]:
         if item.is_node and not item.is_connected:
             detail = "Check that `padsum aggregator` of this release runs there, then run `padsum doctor`."
             yield Problem("warning", "aggregator", f"{item.name} is unreachable", detail, item.name)
+        elif item.is_node and item.has_duplicate:
+            yield Problem("warning", "aggregator", f"a second copy of {item.name} is running", subject=item.name)
         elif item.problem:
             yield Problem("warning", "aggregator", f"hospitals avoid {item.name}: {item.problem}", subject=item.name)
 
