@@ -53,6 +53,7 @@ class Contribution:
     values: NDArray[np.floating] | None = field(repr=False)
     private_kind: RoundKind | None = None
     padding_s: float = field(default=0.0, repr=False)
+    is_charged: bool = False
 
 
 class Contributor:
@@ -83,6 +84,7 @@ class Contributor:
         self._verifier = JobVerifier(None)
         self._budget = HospitalBudget(settings, data_directory, hospital_id)
         self._readiness = ReadinessSchedule()
+        self._last_contribution: Contribution | None = None
         self._feedback_path = data_directory and data_directory / FEEDBACK_NAME
         self._feedback: Feedback | None = None
         self._feedback_lock = threading.Lock()
@@ -117,11 +119,13 @@ class Contributor:
         trainer = self._open_trainer(progress.job)
         if progress.kind == "training" and progress.job.has_feedback:
             self._synchronize_feedback(model)
-        self._budget.reserve_round(progress)
+        self._budget.reserve_round(progress, 1 + self._is_upload_pending(model))
         values = compute_values(model, self._dataset, trainer)
         private_kind = progress.kind if progress.job.privacy.enabled else None
         padding_s = trainer.pop_padding() if isinstance(trainer, PatientPredictor) else 0.0
-        return Contribution(model.task.task_id, progress.training_count, values, private_kind, padding_s)
+        contribution = Contribution(model.task.task_id, progress.training_count, values, private_kind, padding_s)
+        self._last_contribution = contribution
+        return contribution
 
     def choose_duration(self, contribution: Contribution, duration_s: float) -> float:
         """Return how long after its start the computation of `contribution` may count as finished."""
@@ -157,6 +161,7 @@ class Contributor:
             value_count = model.task.length - CLIP_SYMBOL_COUNT * quantizer.counts_clipping
             return quantizer.quantize(np.zeros(value_count, np.float32), NoiseSource())
         weight = self._budget.charge_upload(progress, weight_limit)
+        contribution.is_charged = True
         min_participants = honest_count + self._collusion_threshold
         weight *= compute_list_weight(progress.job, progress.kind, min_participants, self.hospital_count)
         if progress.kind != "training":
@@ -181,6 +186,16 @@ class Contributor:
         with suppress(OSError):
             self._budget.flush()
             self._save_feedback()
+
+    def _is_upload_pending(self, model: GlobalModel) -> bool:
+        """Return whether the last contribution may still be encoded, before the one that is being computed."""
+        last = self._last_contribution
+        return (
+            model.progress.kind == "training"
+            and last is not None
+            and last.task_id == model.task.task_id
+            and not last.is_charged
+        )
 
     def _open_trainer(self, job: JobSpec) -> Plugin | None:
         if self._given_trainer or job.has_builtin_head:

@@ -66,15 +66,16 @@ class HospitalBudget:
         )
         return describe_lifetime_shortage(progress, compute_lifetime_limit(self._settings) - other_cost)
 
-    def reserve_round(self, progress: JobProgress) -> None:
-        """Durably reserve the cost of the next upload, and of some later ones in a long job."""
+    def reserve_round(self, progress: JobProgress, upload_count: int = 1) -> None:
+        """Durably reserve the cost of the next `upload_count` uploads, and of some later ones in a long job."""
         if not progress.job.privacy.enabled:
             return
         round_count = int(progress.job.rounds * _RESERVED_ROUND_SHARE) if progress.kind == "training" else 1
-        round_count = min(max(round_count, 1), _MAX_RESERVED_ROUNDS)
+        round_count = min(max(round_count, upload_count), _MAX_RESERVED_ROUNDS)
         cost = progress.max_round_cost * (1 + COST_TOLERANCE)
         rest = max(progress.budget - self._ledger.get_job_cost(progress.split, progress.job_id), 0.0)
-        self._ledger.reserve_cost(progress.split, progress.job_id, min(cost, rest), min(cost * round_count, rest))
+        required_cost, reserved_cost = min(cost * upload_count, rest), min(cost * round_count, rest)
+        self._ledger.reserve_cost(progress.split, progress.job_id, required_cost, reserved_cost)
 
     def get_weight(self, progress: JobProgress) -> float:
         """Return the highest weight that the next upload can have."""

@@ -15,6 +15,8 @@ from padsum.protocol.plan import RoundPlan
 MAX_PENDING_COUNT = 2
 FIRST_RETRY_S = 1.0
 MAX_RETRY_S = 60.0
+# Rounds wait for a hospital whose update a plan claims within this share of its duration (journal/round-cpu.md).
+AWAITED_FRACTION = 0.25
 
 
 class Encoder(Protocol):
@@ -47,6 +49,9 @@ class PendingUpdate:
     started_at: float
     contribution: object = None
     duration_s: float = 0.0
+    released_at: float = math.inf
+    # Whether the next computation may start before this update is masked.
+    allows_successor: bool = False
 
 
 class Updates:
@@ -69,6 +74,7 @@ class Updates:
         self._retry_delay_s = FIRST_RETRY_S
         self._is_job_refused = False
         self._pending_round_id: int | None = None
+        self._is_awaited = False
 
     def handle_model(self, model: Model, is_descendant: bool, closed_round_count: int) -> None:
         if not is_descendant:
@@ -100,8 +106,13 @@ class Updates:
     def start_computation(self, model: Model, round_id: int, now: float) -> Compute | None:
         """Unless `trains_ahead`, training waits for the outcome of the last upload and starts from the next version."""
         is_busy = self._computing is not None or (self._pending_round_id is not None and not self.trains_ahead)
-        if is_busy or self._is_job_refused or now < self.retry_at or model.is_finished or self.is_ready(model, now):
+        if is_busy or self._is_job_refused or now < self.retry_at or model.is_finished:
             return None
+        if self.is_ready(model, now):
+            update = self._pending[model.task.task_id]
+            if not self.trains_ahead or not update.allows_successor:
+                return None
+            update.allows_successor = self._is_awaited = False
         self._update_count += 1
         self._computing = PendingUpdate(
             self._update_count, model.task.task_id, model.digest, round_id, self._lineage, now
@@ -128,10 +139,18 @@ class Updates:
         if update.lineage == self._lineage:
             self.problem = self.problem if self._is_job_refused else ""
             self._retry_delay_s, self.training_s = FIRST_RETRY_S, update.duration_s
+            update.released_at, update.allows_successor = now, self._is_awaited
             self._pending.pop(update.task_id, None)
             self._pending[update.task_id] = update
             if len(self._pending) > MAX_PENDING_COUNT:
                 del self._pending[next(iter(self._pending))]
+
+    def record_claim(self, model: Model, now: float) -> None:
+        """A plan has claimed the ready update. If training limits the rate of rounds, it should not pause."""
+        update = self._pending[model.task.task_id]
+        waited_s = now - update.released_at
+        self._is_awaited = waited_s < AWAITED_FRACTION * update.duration_s
+        update.allows_successor = self._computing is None and waited_s < update.duration_s
 
     def take_update(self, model: Model, plan: RoundPlan) -> tuple[PendingUpdate, IntegerVector]:
         """Quantize the pending update and forget it, so that it is masked once at most."""
