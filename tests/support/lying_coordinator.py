@@ -20,6 +20,7 @@ from padsum.protocol.macs import get_mac
 from padsum.protocol.manifests import split_manifests
 from padsum.protocol.model import RoundSummary
 from padsum.protocol.signing import compute_digest
+from padsum.protocol.weights import NEGLIGIBLE_LIMIT
 from padsum.transport.server import serve_connections
 from padsum.transport.tls import create_server_context
 from tests.masking.rank import View
@@ -91,6 +92,8 @@ class LyingCoordinator:
             layout=layout,
             boot_nonces=dict(self.boot_nonces),
             timeout_s=300.0,
+            # Hospitals accept this weight after any number of abandoned rounds.
+            encoding=self.model.plan_encoding(self.config.policy.min_honest_participants, NEGLIGIBLE_LIMIT),
         )
         return plan
 
@@ -203,7 +206,9 @@ class LyingCoordinator:
                 self.hellos[hospital_id], self.boot_nonces[hospital_id] = message, message.boot_nonce
                 self.send_welcome([hospital_id], self.version, self.model)
             elif isinstance(message, messages.Status):
-                self.statuses[hospital_id] = replace(message, plan_round_id=0, training_s=0.0, remaining_cost=math.inf)
+                self.statuses[hospital_id] = replace(
+                    message, plan_round_id=0, training_s=0.0, remaining_cost=math.inf, weight=1.0
+                )
             elif isinstance(message, round_messages.HospitalRoundMessage):
                 self.received[message.round_id, hospital_id, type(message)].append(message)
                 self._transcript.append((hospital_id, message))
