@@ -13,7 +13,7 @@ PERSISTENCE_S = 3.0
 # A relayed round has five more round trips between the aggregator and the leader. Spreading must save twice that.
 SPREAD_ROUND_TRIP_COUNT = 10
 # Below this share of the time between rounds, uploads are not what limits the rate.
-SPREAD_PERIOD_FRACTION = 0.5
+SPREAD_PERIOD_FRACTION = 1 / 3
 PRIOR_LINK_BYTES_PER_S = 125e6
 # An aggregator is slow if its uploads take this multiple of the median of the other aggregators, plus a margin.
 SLOW_FACTOR = 2.0
