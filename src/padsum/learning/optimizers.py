@@ -25,6 +25,7 @@ _PLUGIN_ADAM_OFFSET: Final = 1e-6
 # Makes the same learning rates apply to bounded hospitals, whose sums say nothing of their numbers of patients.
 _BOUNDED_DIRECTION_SCALE: Final = 0.012
 _BALANCED_DIRECTION_SCALE: Final = 0.0057
+_FULL_STEP_BUDGET: Final = 2.75  # About that of epsilon 8.
 # A bounded sum does not shrink near the optimum, so momentum may span only a small share of a short job.
 _BOUNDED_MOMENT_SHARE: Final = 0.007
 
@@ -41,10 +42,11 @@ def get_direction_scale(progress: JobProgress, participant_count: int) -> float:
     if job.hospital_level == "off":
         # The mean weight per hospital is known from the centering round, so no later round reveals counts.
         return progress.centering_update_count / max(progress.centering_weight, 1.0) / participant_count
-    noise_factor = 1 if job.can_share_noise else math.sqrt(MIN_HONEST_PARTICIPANTS)
     if job.has_builtin_head and progress.format_version > 2:
-        # With fewer hospitals or more labels, a label's direction has more noise, so it takes shorter steps.
-        return _BALANCED_DIRECTION_SCALE / math.sqrt(len(job.labels) * participant_count) / noise_factor
+        # A direction with more noise takes shorter steps: with less budget, fewer hospitals or more labels.
+        noise_factor = math.sqrt(len(job.labels) * participant_count * max(_FULL_STEP_BUDGET / progress.budget, 1))
+        return _BALANCED_DIRECTION_SCALE / noise_factor / (1 if job.can_share_noise else MIN_HONEST_PARTICIPANTS)
+    noise_factor = 1 if job.can_share_noise else math.sqrt(MIN_HONEST_PARTICIPANTS)
     label_factor = math.sqrt(math.sqrt(math.sqrt(len(job.labels))))
     return _BOUNDED_DIRECTION_SCALE / label_factor / noise_factor / participant_count
 
