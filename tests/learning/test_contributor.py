@@ -38,6 +38,15 @@ def test_contribution_is_encoded_once_and_for_its_task_only():
         contributor.encode(contributor.compute(model), advance_model(model))
 
 
+def test_contribution_that_is_computed_before_the_last_one_is_encoded_has_its_cost_reserved():
+    model, contributor = create_model(create_vector_job(20, rounds=100)), build_contributor(trainer=ConstantTrainer(0))
+    contribution = contributor.compute(model)
+    for _ in range(2):
+        successor = contributor.compute(model)
+        assert len(contributor.encode(contribution, model)) == model.task.length
+        contribution = successor
+
+
 @pytest.mark.parametrize(("planned_count", "honest_count"), [(10, 10), (28, 28), (28, 10)])
 def test_noise_follows_the_enforced_honest_count_and_not_the_leaders(planned_count, honest_count):
     model = create_model(create_vector_job(50_000, rounds=100))

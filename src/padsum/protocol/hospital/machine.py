@@ -194,8 +194,9 @@ class Hospital:
         self._discard_expired_rounds(now)
         self.deadline = min((round_.content.timeout_at for round_ in self._rounds.values()), default=math.inf)
         self._updates.release_contribution(now)
-        self.deadline = min(self.deadline, self._updates.release_at)
         self._start_training(now)
+        successor_at = self._updates.successor_at
+        self.deadline = min(self.deadline, self._updates.release_at, successor_at if successor_at > now else math.inf)
         if self.welcome is not None and self.following.is_welcomed:
             self._report_readiness(self.welcome, now)
             self._report_stock(self.welcome, now)

@@ -15,8 +15,10 @@ from padsum.protocol.plan import RoundPlan
 MAX_PENDING_COUNT = 2
 FIRST_RETRY_S = 1.0
 MAX_RETRY_S = 60.0
-# Rounds wait for a hospital whose update a plan claims within this share of its duration (journal/round-cpu.md).
-AWAITED_FRACTION = 0.25
+# Training can limit the rounds if plans follow each other within this multiple of its duration. The next computation
+# then starts LEAD_FRACTION of that duration before the expected plan (journal/round-cpu.md).
+MAX_PERIOD_FACTOR = 2.0
+LEAD_FRACTION = 0.25
 
 
 class Encoder(Protocol):
@@ -49,9 +51,6 @@ class PendingUpdate:
     started_at: float
     contribution: object = None
     duration_s: float = 0.0
-    released_at: float = math.inf
-    # Whether the next computation may start before this update is masked.
-    allows_successor: bool = False
 
 
 class Updates:
@@ -63,6 +62,8 @@ class Updates:
         self.training_s = 0.0
         # When `release_contribution` is due. Until then nothing shows that the computation has ended.
         self.release_at = math.inf
+        # From when the next computation may start although the ready update has not been masked.
+        self.successor_at = math.inf
         # Whether the leader expects to open the next round before the last one has ended.
         self.trains_ahead = False
         self._encoder = encoder
@@ -74,7 +75,9 @@ class Updates:
         self._retry_delay_s = FIRST_RETRY_S
         self._is_job_refused = False
         self._pending_round_id: int | None = None
-        self._is_awaited = False
+        self._claimed_at = -math.inf
+        # The value of `successor_at` for the next update.
+        self._next_successor_at = math.inf
 
     def handle_model(self, model: Model, is_descendant: bool, closed_round_count: int) -> None:
         if not is_descendant:
@@ -108,11 +111,9 @@ class Updates:
         is_busy = self._computing is not None or (self._pending_round_id is not None and not self.trains_ahead)
         if is_busy or self._is_job_refused or now < self.retry_at or model.is_finished:
             return None
-        if self.is_ready(model, now):
-            update = self._pending[model.task.task_id]
-            if not self.trains_ahead or not update.allows_successor:
-                return None
-            update.allows_successor = self._is_awaited = False
+        if self.is_ready(model, now) and not (self.trains_ahead and now >= self.successor_at):
+            return None
+        self.successor_at = math.inf
         self._update_count += 1
         self._computing = PendingUpdate(
             self._update_count, model.task.task_id, model.digest, round_id, self._lineage, now
@@ -139,7 +140,7 @@ class Updates:
         if update.lineage == self._lineage:
             self.problem = self.problem if self._is_job_refused else ""
             self._retry_delay_s, self.training_s = FIRST_RETRY_S, update.duration_s
-            update.released_at, update.allows_successor = now, self._is_awaited
+            self.successor_at, self._next_successor_at = self._next_successor_at, math.inf
             self._pending.pop(update.task_id, None)
             self._pending[update.task_id] = update
             if len(self._pending) > MAX_PENDING_COUNT:
@@ -147,10 +148,10 @@ class Updates:
 
     def record_claim(self, model: Model, now: float) -> None:
         """A plan has claimed the ready update. If training limits the rate of rounds, it should not pause."""
-        update = self._pending[model.task.task_id]
-        waited_s = now - update.released_at
-        self._is_awaited = waited_s < AWAITED_FRACTION * update.duration_s
-        update.allows_successor = self._computing is None and waited_s < update.duration_s
+        period_s, duration_s = now - self._claimed_at, self._pending[model.task.task_id].duration_s
+        self._claimed_at, self._next_successor_at = now, math.inf
+        if period_s < MAX_PERIOD_FACTOR * duration_s:
+            self.successor_at, self._next_successor_at = now, now + period_s - LEAD_FRACTION * duration_s
 
     def take_update(self, model: Model, plan: RoundPlan) -> tuple[PendingUpdate, IntegerVector]:
         """Quantize the pending update and forget it, so that it is masked once at most."""
