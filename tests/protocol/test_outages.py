@@ -2,6 +2,7 @@
 
 import pytest
 
+from padsum.coordinator.monitoring.hospitals import describe_hospitals
 from padsum.errors import PadsumError
 from padsum.events import RoundOpenCommitted
 from padsum.protocol.log import RoundAbandoned, RoundClosed, RoundSaved
@@ -10,15 +11,15 @@ from tests.protocol import scripting
 from tests.protocol.scripting import HOSPITAL_COUNT, Script
 
 
-def slow_down_uploads(script, upload_s):
-    """Hospital 0 needs `upload_s` for each upload, whose bytes keep arriving."""
+def slow_down_uploads(script, upload_s, is_sending=True):
+    """Hospital 0 needs `upload_s` for each upload. Without `is_sending`, no byte of it leaves before."""
     sent_times = {}
 
     def is_delayed(hospital_id, item):
         if hospital_id != 0 or not isinstance(item, Upload):
             return False
         is_pending = script.now < sent_times.setdefault(item.round_id, script.now) + upload_s
-        script.sending_ids = {0} if is_pending else set()
+        script.sending_ids = {0} if is_pending and is_sending else set()
         return is_pending
 
     script.is_delayed = is_delayed
@@ -41,9 +42,10 @@ def test_upload_that_fits_no_plan_delays_one_round_and_raises_no_key_lifetime(mo
     assert [bool(script.leader.scheduler.get_slow_upload(key)) for key in (0, 1)] == [True, False]
 
 
-def test_slow_site_contributes_half_as_often_as_it_can_while_other_rounds_go_on():
+@pytest.mark.parametrize("is_sending", [True, False])
+def test_slow_site_contributes_half_as_often_as_it_can_while_other_rounds_go_on(is_sending):
     script = Script()
-    slow_down_uploads(script, 3.0)
+    slow_down_uploads(script, 3.0, is_sending)
     script.run_for(22.0)
 
     saved_rounds = script.get_bodies(RoundSaved).values()
@@ -52,6 +54,17 @@ def test_slow_site_contributes_half_as_often_as_it_can_while_other_rounds_go_on(
     assert len(saved_rounds) >= 42
     assert not script.get_bodies(RoundAbandoned)
     script.check_saved_sums()
+
+
+def test_status_names_a_hospital_that_falls_ever_further_behind():
+    script = Script()
+    script.run_until(lambda: script.state.saved_round_count == 2)
+    script.is_delayed = lambda hospital_id, _: hospital_id == 0
+    script.run_until(lambda: script.state.saved_round_count == 25)
+
+    lagging, *others = describe_hospitals(script.leader, 1e-5, script.now)
+    assert "receives versions more slowly" in lagging.problem
+    assert not any(item.problem for item in others)
 
 
 def test_paced_round_that_a_hung_group_spoils_is_retried_at_once(monkeypatch):

@@ -6,6 +6,7 @@ from functools import lru_cache
 import numpy as np
 from msgspec.structs import replace
 
+from padsum.coordinator.monitoring.recent_rounds import MIN_JUDGED_ROUND_COUNT
 from padsum.coordinator.status import HospitalStatus
 from padsum.learning.job import MAX_EPSILON
 from padsum.learning.privacy.accounting import compute_cost_limit
@@ -69,6 +70,9 @@ def _describe_hospital(member: Member, leader: Leader, is_live: bool, delta: flo
     problems = [penalty and penalty.reason, report and report.problem]
     if report is not None and not can_afford_limit(report.weight, leader.planner.weight_limit):
         problems.append("it has spent too much of this job's privacy budget to send a useful update")
+    lag_count = 0 if report is None else leader.state.ended_round_id - report.ended_round_id
+    if state == "catching up" and lag_count >= MIN_JUDGED_ROUND_COUNT:
+        problems.append("it receives versions more slowly than they are saved: raise rounds.interval_s")
     if session is not None and (upload_s := leader.scheduler.get_slow_upload(member.member_id)):
         limit_s = leader.scheduler.max_upload_s
         problems.append(f"its uploads take {upload_s:.0f} s, and rounds wait {limit_s:.0f} s: raise rounds.timeout_s")
