@@ -8,7 +8,7 @@ from padsum.events import RoundOpenCommitted
 from padsum.protocol.log import RoundAbandoned, RoundClosed, RoundSaved
 from padsum.protocol.round_messages import Upload
 from tests.protocol import scripting
-from tests.protocol.scripting import HOSPITAL_COUNT, Script
+from tests.protocol.scripting import HOSPITAL_COUNT, POLICY, Script
 
 
 def slow_down_uploads(script, upload_s, is_sending=True):
@@ -54,6 +54,16 @@ def test_slow_site_contributes_half_as_often_as_it_can_while_other_rounds_go_on(
     assert len(saved_rounds) >= 42
     assert not script.get_bodies(RoundAbandoned)
     script.check_saved_sums()
+
+
+@pytest.mark.parametrize("upload_s", [3.0, 12.0])
+def test_slow_site_that_the_minimum_needs_is_in_every_round(monkeypatch, upload_s):
+    monkeypatch.setattr(scripting, "TICK_S", 0.2)
+    script = Script()
+    for hospital_id in range(POLICY.min_participants, HOSPITAL_COUNT):
+        script.disconnect_hospital(hospital_id)
+    slow_down_uploads(script, upload_s)
+    script.run_until(lambda: script.state.saved_round_count == 4, timeout_s=6 * (upload_s + 2))
 
 
 def test_status_names_a_hospital_that_falls_ever_further_behind():

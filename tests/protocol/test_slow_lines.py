@@ -92,6 +92,6 @@ def test_plan_timeout_follows_most_uploads_the_interval_and_key_lifetime(
         for hospital_id in ALL_IDS[1:]:
             timing.record_upload(hospital_id, 1_500_000, upload_s)
             timing.record_upload(hospital_id, 16_000, 0.1)
-    timeout_s = timing.choose_timeout(1_500_000, key_lifetime_s)
+    timeout_s = timing.choose_timeout(1_500_000, 10, key_lifetime_s)
     assert timeout_s == expected_timeout_s
     assert timing.split_timeout(timeout_s)[0] > 1.5 * (upload_s or 0)

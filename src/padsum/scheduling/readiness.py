@@ -140,12 +140,15 @@ class Quorum:
         delay_s = float(sorted_delays_s[gained_count])
         return Delay(delays_s <= delay_s, now + delay_s, max(deadline, now + delay_s), ready_count + gained_count)
 
-    def select_resting(self, states: States, usual_upload_s: float, max_upload_s: float, now: float) -> Mask:
+    def select_resting(
+        self, states: States, safe_count: int, usual_upload_s: float, max_upload_s: float, now: float
+    ) -> Mask:
         """Return the hospitals that this round does not invite. A round lasts as long as its slowest upload.
 
         An upload that takes more than `usual_upload_s` is therefore requested only if the quorum needs it, or if the
         hospital would otherwise contribute less than half as often as its own times allow. Faster ones then join it.
-        One that takes more than `max_upload_s` is not awaited, and is requested only to measure it again.
+        One that takes more than `max_upload_s` is not awaited, and is requested only to measure it again. The
+        fastest `safe_count` hospitals never rest.
         """
         rows, uploads_s = self._table.rows, self._table.get_upload_times()
         if uploads_s.max(initial=0) <= usual_upload_s:
@@ -157,6 +160,7 @@ class Quorum:
         needed_count = math.ceil(UP_FRACTION * _count_roster(states))
         needed_s = np.sort(uploads_s[is_connected & (uploads_s <= max_upload_s)])[:needed_count]
         window_s = uploads_s[is_due & (uploads_s <= max_upload_s)].max(initial=needed_s.max(initial=usual_upload_s))
+        window_s = np.sort(uploads_s[is_connected])[:safe_count].max(initial=window_s)
         is_resting: Mask = ~is_due & (uploads_s > window_s)
         return is_resting
 
