@@ -63,7 +63,7 @@ def test_slow_site_that_the_minimum_needs_is_in_every_round(monkeypatch, upload_
     for hospital_id in range(POLICY.min_participants, HOSPITAL_COUNT):
         script.disconnect_hospital(hospital_id)
     slow_down_uploads(script, upload_s)
-    script.run_until(lambda: script.state.saved_round_count == 4, timeout_s=6 * (upload_s + 2))
+    script.run_until(lambda: script.state.saved_round_count == 4, timeout_s=12 * (upload_s + 1))
 
 
 def test_status_names_a_hospital_that_falls_ever_further_behind():

@@ -63,6 +63,7 @@ class AvailabilityTable:
         self.member_ids: tuple[int, ...] = ()
         # From a failure until READY, for all hospitals together.
         self.outages_s: deque[float] = deque(maxlen=SAMPLE_COUNT)
+        self.returned_at = -np.inf
 
     def set_members(self, member_ids: Collection[int], now: float) -> None:
         """Call this at the start, and after a change of the roster or job. All members are then expected soon."""
@@ -88,6 +89,7 @@ class AvailabilityTable:
             # The first connection to this leader ends no outage.
             outages_s = (now - failed_at)[np.isfinite(failed_at) & np.isfinite(rows["invited_at"][ids])]
             self.outages_s.extend(outages_s.tolist())
+            self.returned_at = now if len(outages_s) else self.returned_at
             ids_with_sample = ids[np.isnan(failed_at) & np.isfinite(rows["claimed_at"][ids])]
             _add_samples(rows["turnarounds_s"], ids_with_sample, now - rows["claimed_at"][ids_with_sample])
             rows["failed_at"][ids] = rows["claimed_at"][ids] = np.nan

@@ -73,6 +73,9 @@ class Quorum:
         if math.isfinite(self._opened_at):
             # A much longer interval is an outage or a pause of the job.
             cycle_s = min(now - self._opened_at, max(self.cycle_s, min_cycle_s) + self.grace_s)
+            if self._table.returned_at < self._opened_at and now >= self.get_deadline(awaits_all=False):
+                # A wait that brought nobody back must not lengthen the next one.
+                cycle_s = min(cycle_s, max(now - self._opened_at - self.grace_s, min_cycle_s))
             self.sample_count = min(self.sample_count + 1, SAMPLE_COUNT)
             self.cycle_s += (max(cycle_s, self._settings.interval_s) - self.cycle_s) / self.sample_count
         self._opened_at, self._last_possible_since, self._possible_since = now, self._possible_since, math.inf
@@ -129,7 +132,7 @@ class Quorum:
         candidate_ids = candidate_ids[np.argsort(delays_s[candidate_ids])]
         sorted_delays_s = np.append(0, delays_s[candidate_ids])
         costs_s = np.maximum(sorted_delays_s - max(self._opened_at + period_s - now, 0), 0)
-        # A hospital that is still training joins every second round if it is never awaited, so waiting gains half of it,
+        # A hospital that is still training joins every second round if it is never awaited. Waiting gains half of it,
         # and nothing if it is a whole cycle late.
         next_round_s = max(min(now - self._opened_at, self.cycle_s), period_s, MIN_PERIOD_S)
         training_counts = np.append(0, np.cumsum(is_connected[candidate_ids]))
