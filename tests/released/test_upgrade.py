@@ -7,14 +7,19 @@ import subprocess
 import sys
 from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 import pytest
 import safetensors.numpy
 
+from padsum.api import fetch_model
+from padsum.api.calls import call_coordinators, read_results
 from padsum.hospital.state import read_state
 from padsum.launcher.cluster import list_daemon_names
 from padsum.learning.privacy.budget import LEDGER_NAME
-from padsum.learning.weights import load_weights
+from padsum.learning.weights import load_weights, serialize_weights
+from padsum.operations.client import CoordinatorsUnavailableError
+from padsum.operations.results import fetch_weights, serialize_aggregate
 from tests.released.recording import FIRST_COMMIT, RELEASED_COMMITS, UNFINISHED_ROUND_COUNT, Release, record_federation
 from tests.support.cluster import run_padsum
 from tests.support.waiting import wait_until
@@ -54,9 +59,13 @@ def read_ledger_costs(federation_directory):
 
 
 def get_status(federation_directory):
-    """Return {} while no coordinator answers."""
-    command = [sys.executable, "-m", "padsum", "status", federation_directory, "--json"]
-    return json.loads(subprocess.run(command, capture_output=True).stdout or "{}")
+    """Return what `padsum status --json` prints, or {} while no coordinator answers."""
+    try:
+        return json.loads(
+            msgspec.json.encode(call_coordinators(federation_directory, lambda client: client.get_status()))
+        )
+    except CoordinatorsUnavailableError:
+        return {}
 
 
 def measure_auc(model_path, image_directory):
@@ -139,10 +148,18 @@ def assert_no_cost_fell(old_costs, federation_directory):
     assert [key for key, old_cost in old_costs.items() if costs[key] < old_cost] == []
 
 
-def check_stored_data(recording, source_directory, output_directory):
-    exports = export_rounds(source_directory, output_directory, recording.status["version_round_id"])
-    for file_name, expected_tensors in recording.exports.items():
-        np.testing.assert_equal({name: exports[file_name][name] for name in expected_tensors}, expected_tensors)
+def check_stored_data(recording, source_directory):
+    async def compare_exports(source):
+        for file_name, expected_tensors in recording.exports.items():
+            kind, _, round_id = file_name.partition("-")
+            if kind == "round":
+                content = serialize_weights(await fetch_weights(source, round_id=int(round_id)))
+            else:
+                content = serialize_aggregate(await source.get_aggregate(int(round_id)))
+            tensors = safetensors.numpy.load(content)
+            np.testing.assert_equal({name: tensors[name] for name in expected_tensors}, expected_tensors)
+
+    read_results(source_directory, compare_exports)
     assert_no_cost_fell(recording.costs, recording.release.directory / "federation")
 
 
@@ -174,7 +191,7 @@ def upgrade_all_but_one_site(recording, nodes):
 def test_sites_follow_the_servers_and_two_jobs_finish(recording, nodes, tmp_path):
     directory, is_first = recording.release.directory, recording.release.commit == FIRST_COMMIT
     federation_directory, backup_directory = nodes.directory, directory / "backup"
-    check_stored_data(recording, backup_directory, tmp_path / "old-backup")
+    check_stored_data(recording, backup_directory)
 
     status = upgrade_all_but_one_site(recording, nodes)
 
@@ -186,7 +203,7 @@ def test_sites_follow_the_servers_and_two_jobs_finish(recording, nodes, tmp_path
     if is_first:
         run_padsum("data", "upgrade", directory / "dataset-late", "--one-image-per-patient")
     nodes.start([LATE_NAME])
-    check_stored_data(recording, federation_directory, tmp_path / "upgraded")
+    check_stored_data(recording, federation_directory)
     run_padsum("job", "wait", federation_directory, "--timeout", 400)
     assert get_status(federation_directory)["job"]["round_count"] == UNFINISHED_ROUND_COUNT
     run_padsum("export", federation_directory, "-o", tmp_path / "model.safetensors")
@@ -208,14 +225,14 @@ def test_sites_follow_the_servers_and_two_jobs_finish(recording, nodes, tmp_path
     assert "outdated" not in json.dumps(status)
     run_padsum("backup", federation_directory, backup_directory)
     nodes.stop(nodes.names)
-    check_stored_data(recording, backup_directory, tmp_path / "extended-backup")
+    check_stored_data(recording, backup_directory)
     run_padsum("verify", federation_directory)
     assert measure_auc(tmp_path / "model.safetensors", tmp_path / "test-images") > 0.8
     if is_first:
         # The release's rounds have revealed the hospitals' statistics, so no result may claim to hide them.
         assert "began with padsum 0.1.0" in (tmp_path / "report.html").read_text()
-        for path in (tmp_path / "old-backup/round-5.safetensors", tmp_path / "model.safetensors"):
-            assert load_weights(path).job.hospital_level == "off"
+        for weights in (fetch_model(backup_directory, round_id=5), load_weights(tmp_path / "model.safetensors")):
+            assert weights.job.hospital_level == "off"
 
 
 def test_coordinators_of_different_releases_name_the_cause(recording, nodes):
