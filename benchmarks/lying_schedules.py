@@ -33,6 +33,7 @@ ALL_IDS = list(range(HOSPITAL_COUNT))
 MIN_LIST_LENGTH = 10  # Of honest hospitals. The coordinators subtract the colluders' values.
 EXHAUSTING_ATTEMPT_COUNT = 20
 REPEAT_COUNT = 4
+DROPOUT_COUNT = 5
 FORGED_LOGITS = np.arange(-7.0, 4.0, 0.5)
 
 
@@ -77,8 +78,13 @@ class Observer:
         self._models = {"honest": honest_models, "forged": forged_models}
 
     def iterate_estimates(self, kinds: Sequence[str]) -> Iterator[tuple[str, Values]]:
-        """Yield each schedule's name, and its estimates (hospital, label) from the rounds of `kinds`."""
+        """Yield each schedule's name, and its estimates (hospital, label) from the rounds of `kinds`.
+
+        The kind "correct" is a whole job without a lie.
+        """
         with patch.object(contributor, "compute_values", self._get_cached_values):
+            if "correct" in kinds:
+                yield "correctly run job, all rounds", self._run_correct_job(self._models["honest"])
             for name, models in self._models.items():
                 training = [item for item in models if item.progress.kind == "training"]
                 if "training" in kinds:
@@ -135,6 +141,19 @@ class Observer:
             return np.asarray(total[: len(direction)] * step @ direction)
         return encoding.build_statistic_layout(model.progress).decode_total(total, step)[0] @ direction
 
+    def _run_correct_job(self, models: Sequence[GlobalModel]) -> Values:
+        """Random hospitals miss each round. The observer is also told the exact sum over all hospitals."""
+        hospitals, estimates = self._create_hospitals(), np.zeros((HOSPITAL_COUNT, len(self._job.labels)))
+        for model in models:
+            absent_ids, ids = np.split(self._generator.permutation(HOSPITAL_COUNT), [DROPOUT_COUNT])
+            values = np.array([self._get_cached_values(model, item, None) for item in self.datasets])
+            weight = hospitals[ids[0]].get_weight(model)
+            expected_sum = len(ids) * values.mean(axis=0) @ self._fit_direction(model)
+            shortfall = weight * expected_sum - self._observe_sum(hospitals, ids.tolist(), model)
+            # The regression of a centering round already allows for its noise; the others' assumes a whole budget.
+            estimates[absent_ids] += shortfall * (model.progress.max_round_cost if model.round_count else 1)
+        return estimates
+
     def _run_groups(self, models: Sequence[GlobalModel]) -> Values:
         hospitals, estimates = self._create_hospitals(), np.zeros((HOSPITAL_COUNT, len(self._job.labels)))
         for model in models:
@@ -189,7 +208,7 @@ def _omit_id(ids: Sequence[int], omitted_id: int) -> list[int]:
 def measure_split(
     dataset: Dataset,
     seed: int,
-    kinds: Sequence[str] = ("centering", "training", "evaluation", "calibration", "test"),
+    kinds: Sequence[str],
     partition: Partition = partition_dataset,
     round_count: int = 60,
     shadow_count: int = 3,
@@ -214,7 +233,7 @@ def measure_splits(
     splits: int = 10,
     processes: int = 4,
     equal_sizes: bool = False,
-    kinds: str = "centering,training,evaluation,calibration,test",
+    kinds: str = "correct,centering,training,evaluation,calibration,test",
 ) -> None:
     options = {"kinds": kinds.split(","), "partition": partition_by_prevalence if equal_sizes else partition_dataset}
     with ProcessPoolExecutor(processes) as executor:
