@@ -22,6 +22,7 @@ FIRST_AVOIDANCE_S = 60.0
 MAX_AVOIDANCE_S = 3600.0
 # Loads that differ by this share of the mean count as equal, and a far aggregator counts as this much more loaded.
 LOAD_TOLERANCE = 0.05
+REPLICATION_LOAD = 2
 FAR_LOAD_FRACTION = 0.5
 
 
@@ -112,11 +113,14 @@ class Balancer:
 
     def _count_loads(self, usable_names: Collection[str], hospital_count: int) -> tuple[list[str], Counter[str]]:
         """Return the aggregators to spread over, and the hospitals at each one."""
-        # Nodes of their own come first, and the leader's own aggregator comes last.
-        names = sorted(usable_names, key=lambda name: (name == self._own_name, name))[: self._aggregator_count or None]
+        # Each aggregator costs the leader's link a partial sum and an aggregate, and saves the others' links a share of
+        # the hospitals, so the best number is about the square root. Nodes of their own come first, the leader last.
+        count = self._aggregator_count or math.isqrt(hospital_count)
+        names = sorted(usable_names, key=lambda name: (name == self._own_name, name))[:count]
         loads = Counter(self.names.values())
-        # The leader's link also carries a partial sum from each of the others, and its CPU has all other work.
-        loads[self._own_name] += hospital_count if hospital_count >= LARGE_ROSTER_SIZE else len(names)
+        # A follower also receives the masked sum and the aggregate. In a large roster, the leader's CPU is the limit.
+        loads.update(dict.fromkeys((name for name in names if name.startswith("coordinator")), REPLICATION_LOAD))
+        loads[self._own_name] += hospital_count if hospital_count >= LARGE_ROSTER_SIZE else len(names) - 1
         return names, loads
 
     def _get_relay_cost(self, link_round_trips_s: Mapping[str, float]) -> float:

@@ -82,7 +82,12 @@ class Summation(Listing):
         return [Send([hospital_id], Resend(self._plan.round_id, True))] if hospital_id in self._lost_times else []
 
     def poll_sum(
-        self, holder_ids: Collection[int], transferring_ids: Container[int], expires_at: float, now: float
+        self,
+        holder_ids: Collection[int],
+        transferring_ids: Container[int],
+        may_close: bool,
+        expires_at: float,
+        now: float,
     ) -> list[Effect]:
         """Call this from the selection of a list until `is_released`, when the last effect is the RoundClosed commit.
 
@@ -99,7 +104,8 @@ class Summation(Listing):
         if assignment:
             effects.append(FetchPartialSums(self._plan.round_id, assignment))
         if not unassigned_ids and len(self._partial_sums) == len(self._requests):
-            effects += self._close_round(now)
+            self.deadline = math.inf
+            effects += self._close_round(now) if may_close else []
         elif now >= self._timeout_at:
             raise ProtocolError(f"{len(self._requests) - len(self._partial_sums)} partial sums did not arrive in time")
         return effects
