@@ -34,6 +34,13 @@ def run_until_listed(simulation):
     return max(simulation.checker.rounds)
 
 
+def list_avoided_names(simulation, leader):
+    statuses = []
+    leader.process.call_later(0, lambda: statuses.extend(leader.coordinator.hospitals.list_aggregators()))
+    run_until(simulation, lambda: statuses)
+    return {item.name for item in statuses if item.problem}
+
+
 def require_complete_round(simulation, round_id):
     run_until(simulation, lambda: max(simulation.checker.saved_rounds) >= round_id)
     assert len(simulation.checker.rounds[round_id].participant_ids) == len(simulation.hospitals)
@@ -92,11 +99,21 @@ def test_wrong_partial_sum_is_replaced_within_its_round(fault):
             machine.sum_fault = None
         require_complete_round(simulation, round_id)
         run_until_saved(simulation, 3)
-        statuses = []
-        leader.process.call_later(0, lambda: statuses.extend(leader.coordinator.hospitals.list_aggregators()))
-        run_until(simulation, lambda: statuses)
-        problems = {item.name for item in statuses if item.problem}
-        assert problems == (set() if fault == "forgotten_upload" else {machine.name})
+        assert list_avoided_names(simulation, leader) == (set() if fault == "forgotten_upload" else {machine.name})
+
+    create_simulation().run(run_faults)
+
+
+def test_faulty_upload_is_blamed_on_its_hospital_and_on_no_aggregator():
+    def run_faults(simulation):
+        leader = run_until_spread(simulation)
+        simulation.hospitals[-1].corruption_probability = 1.0
+        run_until(simulation, lambda: simulation.network.faulty_ids)
+        run_until_saved(simulation, 3)
+        simulation.hospitals[-1].corruption_probability = 0.0
+        assert not list_avoided_names(simulation, leader)
+        round_id = max(simulation.checker.saved_rounds)
+        assert simulation.hospitals[-1].node_id not in simulation.checker.rounds[round_id].participant_ids
 
     create_simulation().run(run_faults)
 

@@ -9,13 +9,14 @@ from padsum.datapath.balancer import Balancer
 MOVE_TIMEOUT_S = 1.0
 HANDSHAKE_ROUND_TRIP_COUNT = 5
 PLANNING_INTERVAL_S = 1.0
+PAUSE_FACTOR = 5
 # A Redirect waits behind the last aggregate. Rounds wait for that only if this share of the hospitals is affected.
 MIN_DELAYED_FRACTION = 0.1
 
 
 class Moves:
     """A better balance is worth a pause once the misplaced share of the hospitals, times the time since the last
-    pause, exceeds the length of that pause. So one hospital cannot stop the rounds often.
+    pause, exceeds PAUSE_FACTOR such pauses. So a few hospitals cannot stop the rounds often.
     """
 
     def __init__(self, balancer: Balancer, now: float) -> None:
@@ -62,7 +63,7 @@ class Moves:
             self._is_due = False
         elif not self._is_due and (
             is_urgent
-            or len(moved_ids) / hospital_count * (now - self._resumed_at) >= pause_s
+            or len(moved_ids) / hospital_count * (now - self._resumed_at) >= PAUSE_FACTOR * pause_s
             or any(self._balancer.names[hospital_id] not in usable_names for hospital_id in moved_ids)
         ):
             self._is_due, self._paused_at = True, now

@@ -158,6 +158,8 @@ class Routes:
         is_expected = preferred is not None and preferred.usable_at + FAILURE_TIMEOUT_S > self._session_at
         if is_expected and preferred_name not in names and now < self._waiting_since + self._get_delay(name):
             return
+        if self.current_name is not None and self.current_name not in terms:
+            self._routes[self.current_name].beacon = Beacon(None)
         # The silence so far is that of a connection without a session, which gets fewer beacons.
         self._routes[name].meter = SilenceMeter()
         self.current_name, self._is_redirected, self._waiting_since, self._chosen_at = name, False, math.inf, now

@@ -1,0 +1,122 @@
+"""A leader's dispatcher and one aggregator, connected in memory."""
+
+import random
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import msgspec
+import pytest
+
+from padsum.datapath import messages
+from padsum.datapath.aggregator import Aggregator
+from padsum.datapath.blobs import PART_BYTES, BlobReceiver
+from padsum.datapath.dispatcher import AggregatorLink, Dispatcher
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.manifests import get_max_message_bytes
+from padsum.protocol.messages import BlobPart, Hello, Snapshot, decode_coordinator_message, encode_message
+from padsum.protocol.round_messages import Response
+from padsum.protocol.signing import compute_digest
+from tests.protocol.scripting import HOSPITAL_COUNT, Script
+
+MODEL = random.Random(1).randbytes(5 * PART_BYTES + 17)
+SNAPSHOT = Snapshot(memoryview(MODEL), compute_digest(MODEL))
+
+
+class Relay:
+    """`link_frames` has everything that the leader has sent to the aggregator."""
+
+    def __init__(self, leader):
+        self.leader, self.link_frames = leader, []
+        self.aggregator = Aggregator(lambda: leader.sessions.roster, None, Mock())
+        downlink = SimpleNamespace(send=self._send_command, send_blob=self._send_blob)
+        link = AggregatorLink("aggregator-0", downlink)
+        self.dispatcher = Dispatcher(leader, "coordinator-0", None, [link], None, 0.0)
+
+        def send_notice(notice, size_bytes=0):
+            if isinstance(notice, messages.SessionNotice):
+                self.dispatcher.handle_notice(link, notice, 0.0)
+
+        self._uplink = self.aggregator.add_uplink(0, SimpleNamespace(send=send_notice))
+        self.aggregator.handle_command(self._uplink, messages.LinkState(leader.term, False, 0.0))
+        self.dispatcher.attach_aggregator(link, 0.0)
+
+    def start_session(self, hospital_id, session_number=1, **fields):
+        """Return the list that gets the hospital's frames."""
+        frames = []
+        channel = Mock(send=lambda frame, *_: frames.append(frame), send_part=lambda frame, *_: frames.append(frame))
+        connection = self.aggregator.add_connection(hospital_id, channel, None)
+        hello = Hello(self.leader.term, bytes([hospital_id]) * 16, True, 1, b"", session_number, **fields)
+        self.aggregator.handle_frame(connection, encode_message(hello))
+        frames.clear()
+        return frames
+
+    def _send_command(self, command, size_bytes=0):
+        self.link_frames.append(msgspec.msgpack.encode(command))
+        self.aggregator.handle_command(self._uplink, command)
+
+    def _send_blob(self, frames):
+        for frame in frames:
+            self.link_frames.append(frame.frame)
+            self.aggregator.handle_command(self._uplink, frame)
+
+
+def receive_frames(receiver, frames):
+    """Return the last message, with its blob."""
+    for message in map(decode_coordinator_message, frames):
+        if isinstance(message, BlobPart):
+            receiver.add_part(message)
+        else:
+            return receiver.attach_blob(message, is_welcomed=False)
+    return None
+
+
+@pytest.fixture
+def relay():
+    return Relay(Script().leader)
+
+
+def test_snapshot_crosses_the_link_once_and_all_hospitals_share_its_parts(relay):
+    inboxes = [relay.start_session(key) for key in range(HOSPITAL_COUNT)]
+    for hospital_id in range(HOSPITAL_COUNT):
+        relay.dispatcher.send_message([hospital_id], SNAPSHOT)
+    assert sum(map(len, relay.link_frames)) < 1.01 * len(MODEL)
+    assert max(map(len, relay.link_frames)) <= 2**17
+    assert len({id(frame) for frames in inboxes for frame in frames[:-1]}) == 6
+    assert all(receive_frames(BlobReceiver(), frames).model == MODEL for frames in inboxes)
+
+
+def test_catch_up_continues_at_its_offset_through_any_aggregator_and_is_kept_until_the_welcome():
+    receiver, part_counts, leader = BlobReceiver(), [], Script().leader
+    for session_number, delivered_count in enumerate((2, 0, 3, 2, 1), 1):
+        relay = Relay(leader)
+        frames = relay.start_session(0, session_number, blob_offsets=receiver.get_offsets())
+        relay.dispatcher.send_message([0], SNAPSHOT)
+        part_counts.append(len(frames) - 1)
+        snapshot = receive_frames(receiver, frames[:delivered_count])
+    assert part_counts == [6, 4, 4, 1, 0]
+    assert snapshot.model == MODEL
+
+
+def test_incomplete_blob_is_refused_and_then_sent_whole(relay):
+    receiver, frames = BlobReceiver(), relay.start_session(0)
+    relay.dispatcher.send_message([0], SNAPSHOT)
+    with pytest.raises(ProtocolError, match=f"has {PART_BYTES} of size_bytes={len(MODEL)}"):
+        receive_frames(receiver, [frames[0], *frames[2:]])
+    assert not receiver.get_offsets()
+
+
+def test_late_hello_of_an_earlier_session_does_not_replace_the_current_one(relay):
+    current, late = relay.start_session(0, session_number=3), relay.start_session(0, session_number=2)
+    relay.dispatcher.send_message([0], SNAPSHOT)
+    assert current
+    assert not late
+
+
+def test_new_leader_admits_the_responses_to_an_inherited_round():
+    script = Script()
+    script.delay_messages(Response)
+    script.run_until(lambda: script.state.closed_entries)
+    idle_limit_bytes = Relay(Script().leader).aggregator.get_frame_limit()
+    script.replace_leader()
+    expected_bytes = idle_limit_bytes + get_max_message_bytes(script.leader.round.scheme)
+    assert Relay(script.leader).aggregator.get_frame_limit() == expected_bytes
