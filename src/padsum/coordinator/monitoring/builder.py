@@ -14,6 +14,7 @@ from padsum.coordinator.monitoring.verdict import LeaderFindings, add_verdict
 from padsum.coordinator.replica import RoundReplica
 from padsum.coordinator.status import ActiveRound, FederationStatus, LinkProblem, Verdict
 from padsum.coordinator.term import LeaderTerm
+from padsum.datapath.routes import LARGE_ROSTER_SIZE
 from padsum.datapath.status import AggregatorStatus
 from padsum.learning.job import PrivacySettings
 from padsum.learning.model import GlobalModel
@@ -26,6 +27,9 @@ from padsum.transport.sessions import get_peer_expiry_times
 
 # A running job has stalled if it has saved nothing for this many cycles of training, waiting and a round.
 STALL_CYCLE_COUNT = 3
+# The status of a large roster takes 0.1 s per 1,000 hospitals, in which no round advances. It is reused for this
+# multiple of that time.
+REUSE_FACTOR = 30
 
 
 class StatusBuilder:
@@ -38,12 +42,23 @@ class StatusBuilder:
         # The links behind the last status, or None if that was a follower's.
         self.links: LinkAnalysis | None = None
         self.recent_rounds = RecentRounds(replica)
+        self._cached: tuple[object, float, FederationStatus] | None = None
         self._config = config
         self._list_aggregators = list_aggregators
         self._replica = replica
 
     def build_status(self, term: LeaderTerm | None, include_links: bool) -> FederationStatus:
         """`term` must have been confirmed just before."""
+        if term is None or include_links or len(term.leader.sessions.member_ids) < LARGE_ROSTER_SIZE:
+            return self._build_status(term, include_links)
+        leader, started_at = term.leader, get_monotonic_time()
+        key = leader.term, leader.state.job_status, leader.sessions.roster.version
+        if self._cached is None or self._cached[0] != key or started_at >= self._cached[1]:
+            status, now = self._build_status(term, include_links), get_monotonic_time()
+            self._cached = key, now + REUSE_FACTOR * (now - started_at), status
+        return self._cached[2]
+
+    def _build_status(self, term: LeaderTerm | None, include_links: bool) -> FederationStatus:
         status, now = self._describe_replica(), get_monotonic_time()
         if term is None:
             self.links = None

@@ -18,7 +18,7 @@ from padsum.protocol.leader.health import RoundObservations
 from padsum.protocol.log import RoundClosed
 from padsum.protocol.manifests import split_manifests
 from padsum.protocol.plan import RoundPlan
-from padsum.protocol.round_messages import Acknowledge, Manifest
+from padsum.protocol.round_messages import Acknowledge, Manifest, Manifests
 from padsum.protocol.signing import compute_digest, encode_canonically
 
 
@@ -35,6 +35,8 @@ class Listing:
         self._observations = observations
         self._coder = RoundCoder(scheme, plan.checksum_context)
         self._uploader_mask = 0
+        # By the index of its first manifest: where each batch ends, and its message for each holder.
+        self._batches: dict[int, tuple[int, dict[int, Manifests]]] = {}
         # By holder ID: the senders that drew a pad for it, that it has answered, and that it can respond for.
         self._pad_masks = dict.fromkeys(plan.layout.holder_ids, 0)
         self._answered_masks = dict.fromkeys(plan.layout.holder_ids, 0)
@@ -51,10 +53,19 @@ class Listing:
         self._uploader_mask |= 1 << manifest.sender_id
 
     def build_manifest_messages(self, holder_ids: Collection[int], start: int, stop: int) -> list[Send]:
-        """Return each holder's parts of the manifests from index `start` to `stop`, in the order of arrival."""
-        manifests = list(islice(self.manifests.values(), start, stop))
-        messages = split_manifests(self._plan.round_id, manifests, self._scheme, holder_ids)
-        return [Send([holder_id], message) for holder_id, message in messages.items()]
+        """Return each holder's parts of the manifests from index `start` to `stop`, in the order of arrival.
+
+        A batch is split once. A holder that reconnects asks for several earlier batches together.
+        """
+        messages = []
+        while start < stop:
+            if start not in self._batches:
+                manifests = list(islice(self.manifests.values(), start, stop))
+                batch = split_manifests(self._plan.round_id, manifests, self._scheme, self._pad_masks)
+                self._batches[start] = stop, batch
+            start, batch = self._batches[start]
+            messages += [Send([holder_id], message) for holder_id, message in batch.items() if holder_id in holder_ids]
+        return messages
 
     def add_acknowledgement(self, holder_id: int, message: Acknowledge) -> None:
         failed_ids = {*message.missing_ids, *message.corrupt_ids}
