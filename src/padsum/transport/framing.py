@@ -20,7 +20,7 @@ HEADER = struct.Struct(">HI")
 # TLS encrypts a write at once, into a buffer that never shrinks. Chunks keep that buffer small and in the CPU cache.
 CHUNK_BYTES = 2**17
 # Smaller messages leave a narrow link too soon for flow control to be worth its records and round trips.
-MIN_PACED_BYTES = 2**19
+MIN_PACED_BYTES = 2**20
 
 # What a queued record takes besides its payload, so that a limit on `unsent_bytes` also bounds many tiny records.
 RECORD_MEMORY_BYTES = 256
