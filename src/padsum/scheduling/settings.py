@@ -32,7 +32,7 @@ class RoundSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     timeout_s: float = 25.0
     # 1 turns overlap off (journal/overlapping-rounds.md).
     max_active_rounds: int = MAX_ACTIVE_ROUND_COUNT
-    # Child processes of each coordinator that serve the hospitals. None starts them when the load requires it.
+    # The aggregators that hospitals are spread over. 0 prefers the leader, and None decides by the load.
     aggregator_count: int | None = None
 
     def __post_init__(self) -> None:
