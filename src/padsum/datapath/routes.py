@@ -183,6 +183,8 @@ class Routes:
         """Near routes come first, and the leader's own comes last."""
         near_limit_s = get_near_limit(route.round_trip_s for route in self._routes.values())
         leader_names = {f"coordinator-{route.beacon.leader_id}" for route in self._routes.values() if route.beacon}
+        if self._last_session is not None:
+            leader_names.add(f"coordinator-{self._last_session[1].leader_id}")
 
         def get_rank(name: str) -> tuple[bool, bool, bytes]:
             route = self._routes[name]
