@@ -11,8 +11,7 @@ from padsum.errors import ConfigError
 from padsum.protocol.messages import BlobPart
 from padsum.transport.connection import Connection, ConnectionClosedError
 
-# Batches stay below the size from which a message is paced.
-MAX_BATCH_BYTES = 2**18
+MAX_BATCH_BYTES = 2**20
 # A plan's policy raises ConfigError, and invalid UTF-8 raises a ValueError.
 _DECODE_ERRORS = (msgspec.DecodeError, ConfigError, ValueError, RecursionError)
 
@@ -66,7 +65,8 @@ class RemoteLink(Generic[Outgoing, Incoming]):
     def send_blob(self, frames: list[BlobFrame]) -> None:
         self._flush_batch()
         for part, frame in frames:
-            self._connection.send_part(frame, part.following_bytes, part.size_bytes)
+            self._connection.allow_backlog(part.size_bytes)
+            self._connection.send(frame, self._is_urgent)
 
     def abort(self, reason: str) -> None:
         self._connection.abort(reason)

@@ -66,7 +66,7 @@ class HospitalChannel(Protocol):
 
     def send(self, frame: bytes, is_urgent: bool = False) -> None: ...
 
-    def send_part(self, frame: bytes, following_bytes: int, message_bytes: int) -> None: ...
+    def allow_backlog(self, size_bytes: int) -> None: ...
 
     def close(self, reason: str) -> None: ...
 
@@ -320,9 +320,9 @@ class Aggregator:
         self, attachment: _Attachment, command: messages.SessionCommand | messages.RoundCommand | BlobFrame
     ) -> None:
         match command:
-            case messages.Deliver(connection_ids, frame, is_urgent):
+            case messages.Deliver(connection_ids, frame):
                 for channel in self._find_channels(connection_ids):
-                    channel.send(frame, is_urgent)
+                    channel.send(frame)
             case messages.SendBlob(_, digest) if digest in attachment.blobs:
                 self._send_parts(command, attachment.blobs[digest])
             case messages.SendBlob():
@@ -331,7 +331,7 @@ class Aggregator:
                 attachment.blobs.setdefault(part.digest, []).append(command)
                 for request in attachment.blob_requests:
                     self._send_parts(request, [command])
-                if not part.following_bytes:
+                if part.offset + len(part.data) >= part.size_bytes:
                     attachment.blob_requests.clear()
             case messages.DropBlob(digest):
                 attachment.blobs.pop(digest, None)
@@ -363,9 +363,10 @@ class Aggregator:
 
     def _send_parts(self, request: messages.SendBlob, frames: list[BlobFrame]) -> None:
         for channel in self._find_channels(request.connection_ids):
+            channel.allow_backlog(frames[0].part.size_bytes)
             for part, frame in frames:
                 if part.offset >= request.offset:
-                    channel.send_part(frame, part.following_bytes, part.size_bytes)
+                    channel.send(frame)
 
     def _add_upload(self, attachment: _Attachment, hospital_id: int, upload: Upload) -> bool:
         """Return whether the leader has no use for the payload. It examines a faulty upload itself."""

@@ -24,21 +24,18 @@ from padsum.protocol.messages import (
     CoordinatorMessage,
     Hello,
     HospitalMessage,
-    Publish,
     Redirect,
     RouteReport,
     SessionMessage,
     Welcome,
     encode_message,
 )
-from padsum.protocol.round_messages import Acknowledge, Close, Confirm, Manifests, Open, Unmask, Upload, truncate_text
+from padsum.protocol.round_messages import Open, Upload, truncate_text
 
 MAX_TRAFFIC_INTERVAL_S = 0.25
 ROUND_TRIP_SAMPLE_COUNT = 20
 # After a wrong partial sum, an aggregator only relays for this long.
 DISTRUST_S = 3600.0
-# A round's messages overtake an aggregate with more parts. Each of them then takes a frame of its own on the link.
-MAX_UNOVERTAKEN_PART_COUNT = 4
 
 logger = logging.getLogger(__name__)
 
@@ -82,8 +79,6 @@ class _Session(NamedTuple):
     hello: Hello
     # What the hospital has of each blob of its catch-up.
     blob_offsets: dict[bytes, int]
-    # By round ID: the types of the messages that it has sent in this session.
-    sent_types: dict[int, set[type]]
 
 
 class Dispatcher:
@@ -116,7 +111,6 @@ class Dispatcher:
         self._distrusted_until: dict[str, float] = {}
         # By the ID of a round that collects uploads: when each one arrived.
         self._upload_times: dict[int, dict[int, float]] = {}
-        self._has_large_aggregates = False
         # The responses to an inherited round are as large as any.
         for round_ in leader.rounds.values():
             self.upload_limit_bytes = max(self.upload_limit_bytes, get_max_message_bytes(round_.scheme))
@@ -214,20 +208,13 @@ class Dispatcher:
         message, blob = self._blobs.detach_blob(message)
         if blob is not None:
             self._send_blob(sessions, blob)
-            if isinstance(message, Publish):
-                self._has_large_aggregates = len(blob.frames) > MAX_UNOVERTAKEN_PART_COUNT
-        frame, connection_ids = encode_message(message), defaultdict[tuple[_Attachment, bool], list[int]](list)
-        may_overtake = self._has_large_aggregates and isinstance(message, Manifests | Close | Unmask)
+        frame, connection_ids = encode_message(message), defaultdict[_Attachment, list[int]](list)
         for session in sessions:
-            is_urgent = may_overtake and self._is_prepared(session, message)  # type: ignore[arg-type]
-            connection_ids[session.attachment, is_urgent].append(session.connection_id)
+            connection_ids[session.attachment].append(session.connection_id)
             if isinstance(message, Welcome):
                 session.blob_offsets.clear()
-        for (attachment, is_urgent), group in connection_ids.items():
-            if is_urgent:
-                attachment.aggregator.link.send_separately(messages.Deliver(group, frame, is_urgent), is_urgent)
-            else:
-                attachment.aggregator.link.send(messages.Deliver(group, frame), len(frame))
+        for attachment, group in connection_ids.items():
+            attachment.aggregator.link.send(messages.Deliver(group, frame), len(frame))
 
     def request_partial_sums(self, round_id: int, sender_ids: Mapping[int, tuple[int, ...]]) -> None:
         """`sender_ids` is by aggregator ID."""
@@ -244,14 +231,6 @@ class Dispatcher:
                 self._update_aggregator(attachment, now)
                 return aggregator.name
         return None
-
-    def _is_prepared(self, session: _Session, message: Manifests | Close | Unmask) -> bool:
-        """Return whether the hospital has shown that it has all that `message` builds on, so that it may overtake."""
-        sent_types, round_ = session.sent_types.get(message.round_id, ()), self._leader.rounds.get(message.round_id)
-        if isinstance(message, Close):
-            hospital_id, phase = session.attachment.hospital_ids[session.connection_id], round_ and round_.open_phase
-            return bool(sent_types and phase and phase.summation.has_acknowledged_all(hospital_id))
-        return Confirm in sent_types if isinstance(message, Unmask) else bool(sent_types)
 
     def _find_problem(self, aggregator: AggregatorLink, now: float) -> str:
         if now < self._distrusted_until.get(aggregator.name, -math.inf):
@@ -313,7 +292,7 @@ class Dispatcher:
             if (previous.attachment, previous.connection_id) != (attachment, connection_id):
                 command = messages.EndConnection(previous.connection_id, "replaced by a newer session")
                 previous.attachment.aggregator.link.send(command)
-        self._sessions[hospital_id] = _Session(attachment, connection_id, hello, dict(hello.blob_offsets), {})
+        self._sessions[hospital_id] = _Session(attachment, connection_id, hello, dict(hello.blob_offsets))
         attachment.hospital_ids[connection_id] = hospital_id
         attachment.traffic.silences_s.pop(connection_id, None)
         self._moves.handle_session(hospital_id, aggregator.name)
@@ -337,10 +316,6 @@ class Dispatcher:
             self._moves.is_outdated |= self._balancer.round_trips_s.get(hospital_id) != message.round_trips_s
             self._balancer.round_trips_s[hospital_id] = message.round_trips_s
         elif isinstance(message, SessionMessage):
-            if self._has_large_aggregates and isinstance(message, Upload | Acknowledge | Confirm):
-                session.sent_types.setdefault(message.round_id, set()).add(type(message))
-                for round_id in session.sent_types.keys() - self._leader.rounds.keys():
-                    del session.sent_types[round_id]
             if isinstance(message, Upload) and message.round_id in self._upload_times:
                 self._upload_times[message.round_id].setdefault(hospital_id, now)
             self._leader.handle_message(hospital_id, message, now, aggregator_id)

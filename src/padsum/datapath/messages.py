@@ -40,7 +40,6 @@ class Configure(_Message, frozen=True):
 class Deliver(_Message, frozen=True):
     connection_ids: list[int]
     frame: bytes
-    is_urgent: bool = False
 
 
 class SendBlob(_Message, frozen=True):

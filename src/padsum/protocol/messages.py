@@ -78,10 +78,6 @@ class BlobPart(BaseMessage, frozen=True):
     offset: Offset
     data: memoryview
 
-    @property
-    def following_bytes(self) -> int:
-        return max(self.size_bytes - self.offset - len(self.data), 0)
-
 
 class Witness(BaseMessage, frozen=True):
     """The latest log entry on the hospital's disk, for any coordinator that asks. None after a disk loss.

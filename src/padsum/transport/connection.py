@@ -10,10 +10,8 @@ from typing import Protocol, cast
 
 import aiohappyeyeballs
 
-from padsum.clock import get_monotonic_time
 from padsum.errors import PadsumError
-from padsum.transport.framing import CHUNK_BYTES, HEADER, MIN_PACED_BYTES, Framing, FramingError
-from padsum.transport.pacing import EGRESS, INGRESS, Precedence, SendWindow
+from padsum.transport.framing import CHUNK_BYTES, HEADER, Framing, FramingError
 from padsum.transport.proxy import find_proxy, open_tunnel
 from padsum.transport.sessions import record_peer_protocol_version
 from padsum.transport.tls import Address, Identity, IdentityError, get_peer_identity
@@ -27,7 +25,6 @@ CONNECT_TIMEOUT_S = 10.0
 # The delay before the next address of a name is tried in parallel (RFC 8305).
 ADDRESS_DELAY_S = 0.25
 SILENCE_CHECK_COUNT = 6
-SERVER_ROLES = ("coordinator", "aggregator")
 # Some builds of Python for Linux lack the constant.
 TCP_NOTSENT_LOWAT: int = getattr(socket, "TCP_NOTSENT_LOWAT", 25)
 
@@ -79,10 +76,6 @@ class Connection(asyncio.Protocol):
         self._is_writing_paused = False
         self._max_frame_bytes = 0
         self._peer_certificate = b""
-        self._window = SendWindow()
-        self._owed_echo_count = 0
-        # Whether the last paced record that was written has ended its message.
-        self._is_message_written = True
 
     @property
     def received_bytes(self) -> int:
@@ -102,11 +95,19 @@ class Connection(asyncio.Protocol):
 
         On a closed connection this does nothing; `receive` reports the closure.
         """
-        self._queue_frame(frame, len(frame), is_urgent, None)
+        if self.close_reason is not None or self._transport.is_closing():
+            return
+        limit_bytes = MAX_UNSENT_BYTES + 2 * self._max_frame_bytes
+        if self.framing.unsent_bytes + self._transport.get_write_buffer_size() > limit_bytes:
+            self.abort(f"more than {limit_bytes} bytes are unsent")
+            return
+        self.allow_backlog(len(frame))
+        self.framing.queue_frame(frame, is_urgent)
+        self._write_records()
 
-    def send_part(self, frame: bytes, following_bytes: int, message_bytes: int) -> None:
-        """Like `send`, for one of the small frames of a message of `message_bytes`."""
-        self._queue_frame(frame, message_bytes, False, following_bytes if message_bytes >= MIN_PACED_BYTES else None)
+    def allow_backlog(self, size_bytes: int) -> None:
+        """Announce a message of `size_bytes` that is sent as many small frames."""
+        self._max_frame_bytes = max(self._max_frame_bytes, size_bytes)
 
     async def receive(self) -> bytes:
         """Return the next frame. Frames that arrived before a closure are still returned."""
@@ -175,65 +176,16 @@ class Connection(asyncio.Protocol):
             return
         if self.framing.frames:
             self._readable.set()
-        if self.framing.markers or self.framing.echo_count:
-            self._handle_markers()
         if len(self.framing.frames) > MAX_QUEUED_FRAME_COUNT and not self._is_reading_paused:
             self._is_reading_paused = True
             self._transport.pause_reading()
 
-    def _queue_frame(self, frame: bytes, message_bytes: int, is_urgent: bool, following_bytes: int | None) -> None:
-        if self.close_reason is not None or self._transport.is_closing():
-            return
-        self._max_frame_bytes = max(self._max_frame_bytes, message_bytes)
-        self.framing.queue_frame(frame, is_urgent, following_bytes)
-        self._write_records()
-
     def _write_records(self, *, ignores_pause: bool = False) -> None:
-        framing, window = self.framing, self._window
-        limit_bytes = MAX_UNSENT_BYTES + 2 * self._max_frame_bytes
-        if framing.unsent_bytes + self._transport.get_write_buffer_size() > limit_bytes and not ignores_pause:
-            self.abort(f"more than {limit_bytes} bytes are unsent")
         while (ignores_pause or not self._is_writing_paused) and not self._transport.is_closing():
-            following_bytes = None if ignores_pause else framing.paced_bytes
-            if following_bytes is not None and (window.is_full or self._must_yield(EGRESS, self._write_records)):
-                return
-            if (record := framing.pop_record()) is None:
+            if (record := self.framing.pop_record()) is None:
                 return
             _traffic_bytes[0] += sum(map(len, record))
             self._transport.writelines(record)
-            if following_bytes is not None:
-                if self.peer.role in SERVER_ROLES:
-                    EGRESS.start_transfer(self, following_bytes)
-                self._is_message_written = not following_bytes
-                window.record_marker(len(record[1]), get_monotonic_time())
-                framing.queue_marker(following_bytes)
-
-    def _must_yield(self, precedence: Precedence, resume: Callable[[], None]) -> bool:
-        return self.peer.role == "hospital" and precedence.defer_hospital(resume)
-
-    def _handle_markers(self) -> None:
-        framing = self.framing
-        markers, echo_count, framing.markers, framing.echo_count = framing.markers, framing.echo_count, [], 0
-        for _ in range(echo_count):
-            EGRESS.record_bytes(self._window.confirm_marker(get_monotonic_time()))
-        if self._is_message_written and not self._window.in_flight_bytes:
-            EGRESS.end_transfer(self)
-        for following_bytes in markers:
-            INGRESS.record_bytes(CHUNK_BYTES)
-            if not following_bytes:
-                INGRESS.end_transfer(self)
-            elif self.peer.role in SERVER_ROLES:
-                INGRESS.start_transfer(self, following_bytes)
-        self._owed_echo_count += len(markers)
-        self._send_echoes()
-
-    def _send_echoes(self) -> None:
-        """Withholding the echoes pauses the peer's paced message."""
-        if self.close_reason is None and self._owed_echo_count and not self._must_yield(INGRESS, self._send_echoes):
-            for _ in range(self._owed_echo_count):
-                self.framing.queue_echo()
-            self._owed_echo_count = 0
-        self._write_records()
 
     def _refuse_frame(self, reason: str) -> None:
         logger.warning("closing a connection: %s", reason)
@@ -243,8 +195,6 @@ class Connection(asyncio.Protocol):
     def _set_closed(self, reason: str) -> None:
         self.close_reason = self.close_reason or reason
         self.framing.end_stream()
-        INGRESS.end_transfer(self)
-        EGRESS.end_transfer(self)
         self._readable.set()
 
 

@@ -2,8 +2,7 @@
 
 The stream is a sequence of records. A header holds the protocol version (2 bytes), the record's kind (1 byte) and its
 size (3 bytes). A small frame is one record. A large frame is a START record followed by CHUNK records, between which
-whole urgent frames may pass. Each record of a paced message is followed by a MARKER, which says how much of the message
-remains, and which the receiver answers with an ECHO (pacing.py).
+whole urgent frames may pass.
 """
 
 import io
@@ -19,14 +18,9 @@ PROTOCOL_VERSION = 3
 HEADER = struct.Struct(">HI")
 # TLS encrypts a write at once, into a buffer that never shrinks. Chunks keep that buffer small and in the CPU cache.
 CHUNK_BYTES = 2**17
-# Smaller messages leave a narrow link too soon for flow control to be worth its records and round trips.
-MIN_PACED_BYTES = 2**20
-
-# What a queued record takes besides its payload, so that a limit on `unsent_bytes` also bounds many tiny records.
-RECORD_MEMORY_BYTES = 256
 
 _KIND_FACTOR = 2**24
-_SIZE = struct.Struct(">I")
+_START = struct.Struct(">I")  # frame size
 
 Record = tuple[bytes, bytes | memoryview]  # header, payload
 
@@ -39,8 +33,6 @@ class _Kind(IntEnum):
     FRAME = 0
     START = 1
     CHUNK = 2
-    MARKER = 3
-    ECHO = 4
 
 
 def _build_record(kind: _Kind, payload: bytes | memoryview) -> Record:
@@ -60,13 +52,9 @@ class Framing:
         self.frames: deque[bytes] = deque()
         self.received_bytes = 0
         self.unsent_bytes = 0
-        # The values of the markers, and the number of echoes, that have arrived.
-        self.markers: list[int] = []
-        self.echo_count = 0
         self._get_frame_limit = get_frame_limit
         self._urgent_records: deque[Record] = deque()
-        # With the bytes of its message that follow it, if it is paced.
-        self._normal_records: deque[tuple[Record, int | None]] = deque()
+        self._normal_records: deque[Record] = deque()
         self._unparsed = bytearray()
         self._chunk_remainder_bytes = 0
         # A normal frame, and the urgent one that has interrupted it.
@@ -77,38 +65,23 @@ class Framing:
         """Whether a frame has arrived in part."""
         return bool(self._partial_frames or self._unparsed)
 
-    @property
-    def paced_bytes(self) -> int | None:
-        """If the next record is paced, the bytes of its message that follow it."""
-        return self._normal_records[0][1] if self._normal_records and not self._urgent_records else None
-
-    def queue_frame(self, frame: bytes, is_urgent: bool = False, following_bytes: int | None = None) -> None:
-        """Frames of equal urgency keep their order. `frame` is not copied.
-
-        With `following_bytes`, the frame is a part of a paced message, and that many bytes of it follow.
-        """
+    def queue_frame(self, frame: bytes, is_urgent: bool = False) -> None:
+        """Frames of equal urgency keep their order. `frame` is not copied."""
+        records = self._urgent_records if is_urgent else self._normal_records
         if len(frame) <= CHUNK_BYTES:
-            self._queue_record(_Kind.FRAME, frame, is_urgent, following_bytes)
+            self._queue_record(records, _Kind.FRAME, frame)
             return
-        view, is_paced = memoryview(frame), len(frame) >= MIN_PACED_BYTES
-        self._queue_record(_Kind.START, _SIZE.pack(len(frame)), is_urgent, len(frame) if is_paced else None)
+        view = memoryview(frame)
+        self._queue_record(records, _Kind.START, _START.pack(len(frame)))
         for start in range(0, len(frame), CHUNK_BYTES):
-            following_bytes = max(len(frame) - start - CHUNK_BYTES, 0) if is_paced else None
-            self._queue_record(_Kind.CHUNK, view[start : start + CHUNK_BYTES], is_urgent, following_bytes)
-
-    def queue_marker(self, following_bytes: int) -> None:
-        self._queue_record(_Kind.MARKER, _SIZE.pack(following_bytes), True)
-
-    def queue_echo(self) -> None:
-        self._queue_record(_Kind.ECHO, b"", True)
+            self._queue_record(records, _Kind.CHUNK, view[start : start + CHUNK_BYTES])
 
     def pop_record(self) -> Record | None:
         """Return the next record to write, if there is one."""
-        if not self._urgent_records and not self._normal_records:
+        if not (records := self._urgent_records or self._normal_records):
             return None
-        record = self._urgent_records.popleft() if self._urgent_records else self._normal_records.popleft()[0]
-        self.unsent_bytes -= len(record[1]) + RECORD_MEMORY_BYTES
-        return record
+        self.unsent_bytes -= len(records[0][1])
+        return records.popleft()
 
     def end_stream(self) -> None:
         """Free the buffers. The callback would hold the connection's TLS buffers in a cycle."""
@@ -130,14 +103,9 @@ class Framing:
             view = memoryview(data)
             self._unparsed += view[self._parse_records(view) :]
 
-    def _queue_record(
-        self, kind: _Kind, payload: bytes | memoryview, is_urgent: bool, following_bytes: int | None = None
-    ) -> None:
-        if is_urgent:
-            self._urgent_records.append(_build_record(kind, payload))
-        else:
-            self._normal_records.append((_build_record(kind, payload), following_bytes))
-        self.unsent_bytes += len(payload) + RECORD_MEMORY_BYTES
+    def _queue_record(self, records: deque[Record], kind: _Kind, payload: bytes | memoryview) -> None:
+        records.append(_build_record(kind, payload))
+        self.unsent_bytes += len(payload)
 
     def _parse_records(self, view: memoryview) -> int:
         """Return the number of bytes consumed."""
@@ -158,12 +126,8 @@ class Framing:
             offset = start + size_bytes
             if kind == _Kind.FRAME:
                 self.frames.append(bytes(view[start:offset]))
-            elif kind == _Kind.START:
-                self._start_frame(*_SIZE.unpack_from(view, start))
-            elif kind == _Kind.MARKER:
-                self.markers += _SIZE.unpack_from(view, start)
             else:
-                self.echo_count += 1
+                self._start_frame(*_START.unpack_from(view, start))
         return offset
 
     def _check_header(self, version: int, descriptor: int) -> tuple[int, int]:
@@ -180,7 +144,7 @@ class Framing:
             partial = self._partial_frames[-1]
             is_valid = size_bytes <= partial.size_bytes - partial.prefix.tell()
         else:
-            is_valid = (kind, size_bytes) in ((_Kind.START, _SIZE.size), (_Kind.MARKER, _SIZE.size), (_Kind.ECHO, 0))
+            is_valid = (kind, size_bytes) == (_Kind.START, _START.size)
         if not is_valid:
             raise FramingError(f"sent an invalid record with kind={kind} and size_bytes={size_bytes}")
         return kind, size_bytes
