@@ -132,12 +132,11 @@ class Quorum:
         candidate_ids = candidate_ids[np.argsort(delays_s[candidate_ids])]
         sorted_delays_s = np.append(0, delays_s[candidate_ids])
         costs_s = np.maximum(sorted_delays_s - max(self._opened_at + period_s - now, 0), 0)
-        # A hospital that is still training joins every second round if it is never awaited. Waiting gains half of it,
-        # and nothing if it is a whole cycle late.
+        # A hospital that is still training joins the next round instead, so one that is a cycle late gains nothing.
         next_round_s = max(min(now - self._opened_at, self.cycle_s), period_s, MIN_PERIOD_S)
         training_counts = np.append(0, np.cumsum(is_connected[candidate_ids]))
-        gains = np.arange(len(costs_s)) - training_counts * (1 + np.minimum(costs_s / next_round_s, 1)) / 2
-        values = (ready_count + training_counts[-1] / 2 + gains) ** SIZE_EXPONENT / (self.cycle_s + costs_s)
+        gains = np.arange(len(costs_s)) - training_counts * np.minimum(costs_s / next_round_s, 1)
+        values = (ready_count + gains) ** SIZE_EXPONENT / (self.cycle_s + costs_s)
         if not (gained_count := int(values.argmax())):
             return None
         delay_s = float(sorted_delays_s[gained_count])
