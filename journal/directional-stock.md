@@ -87,3 +87,14 @@ changed between the rows too.
 | The same with the batch interface | 107,100 | 174,906 | 442 |
 
 In the last rows the time per round binds, and key is in surplus.
+
+## Predicting the rate
+
+`padsum plan --downtime` lets single hospitals fail at even intervals, so that 80 simulated rounds give a stable mean. It
+counts key only. With each scenario's own link rates as `--links`, against one run of 180 s on 8 cores:
+
+| Scenario | Further options | Predicted | Measured |
+|---|---|---|---|
+| `half_links` | | 24,659 | 23,280 |
+| `uneven_links` | | 127,603 | 123,800 |
+| `field_network` | `--downtime 9% --standard-devices` | 125,458 | 105,520, short of CPU; 120,680 with the batch interface |
