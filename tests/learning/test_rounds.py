@@ -1,4 +1,6 @@
+from functools import partial
 from itertools import product
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -6,6 +8,7 @@ import pytest
 from padsum.datasets.partition import partition_dataset
 from padsum.learning.job import PrivacySettings
 from padsum.learning.model import create_model
+from padsum.learning.privacy.noise import NoiseSource
 from padsum.learning.quantizer import CLIP_SYMBOL_COUNT
 from padsum.learning.scoring import compute_label_aucs
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
@@ -13,20 +16,19 @@ from padsum.protocol.model import RoundSummary
 from tests.support.learning import NO_PRIVACY, advance_to, build_dataset, build_job
 
 DATASET = build_dataset()
-FAULTY_ID = 3
 
 
-def simulate_faulty_job(job, corrupt_symbols):
-    contributors = create_contributors(job, partition_dataset(DATASET, 24))
-    encode = contributors[FAULTY_ID].encode
+def simulate_faulty_job(job, corrupt_symbols, hospital_count=24, faulty_ids=(3,), seed=0):
+    contributors = create_contributors(job, partition_dataset(DATASET, hospital_count))
 
-    def encode_faulty(contribution, model, *plan):
+    def encode_faulty(encode, contribution, model, *plan):
         symbols = encode(contribution, model, *plan)
         corrupt_symbols(symbols, model)
         return symbols
 
-    contributors[FAULTY_ID].encode = encode_faulty
-    return list(simulate_rounds(create_model(job), contributors, Participation(6)))
+    for hospital_id in faulty_ids:
+        contributors[hospital_id].encode = partial(encode_faulty, contributors[hospital_id].encode)
+    return list(simulate_rounds(create_model(job), contributors, Participation(6, seed=seed)))
 
 
 @pytest.mark.parametrize("privacy", [PrivacySettings(), PrivacySettings(hospital_level="off"), NO_PRIVACY])
@@ -59,19 +61,31 @@ def test_sum_with_random_bytes_is_not_applied_and_uses_no_round(kind, participan
     assert rejected.progress.rejected_sums.format_problem().endswith("all include hospital-3, hospital-4")
 
 
-@pytest.mark.parametrize(("first_faulty_round", "min_auc"), [(0, 0.85), (1, 0.92), (30, 0.92)])
-def test_hospital_that_always_sends_random_bytes_is_suspended_and_the_job_learns(first_faulty_round, min_auc):
-    """A repeated centering round has a third of the weight, which this small data set notices."""
+def simulate_random_bytes(hospital_count, faulty_ids, first_faulty_round, seed):
+    """Return the job's test AUC, after checking that the faulty hospitals have changed nothing and are suspended."""
+    generator = np.random.default_rng(seed)
 
     def corrupt_symbols(symbols, model):
         if model.round_count >= first_faulty_round:
-            symbols[:] = np.random.default_rng(0).integers(-127, 128, len(symbols))
+            symbols[:] = generator.integers(-127, 128, len(symbols))
 
-    saved_rounds = simulate_faulty_job(build_job(rounds=81), corrupt_symbols)
+    with patch("padsum.learning.contributor.NoiseSource", lambda: NoiseSource(generator.bytes(32))):
+        saved_rounds = simulate_faulty_job(build_job(rounds=81), corrupt_symbols, hospital_count, faulty_ids, seed)
     model = saved_rounds[-1].model
     for item in saved_rounds:
-        if FAULTY_ID in item.exact_values and item.base_model.round_count >= first_faulty_round:
+        if faulty_ids & item.exact_values.keys() and item.base_model.round_count >= first_faulty_round:
             assert item.model.parameters is item.base_model.parameters
-    assert set().union(*(item.exact_values for item in saved_rounds[-10:])) == set(range(24)) - {FAULTY_ID}
+    assert set().union(*(item.exact_values for item in saved_rounds[-10:])) == set(range(hospital_count)) - faulty_ids
     assert model.progress.final_evaluation.test is not None
-    assert compute_label_aucs(model, DATASET.test)[0] > min_auc
+    return compute_label_aucs(model, DATASET.test)[0]
+
+
+@pytest.mark.parametrize(("first_faulty_round", "min_auc"), [(0, 0.9), (1, 0.92), (30, 0.92)])
+def test_hospital_that_always_sends_random_bytes_is_suspended_and_the_job_learns(first_faulty_round, min_auc):
+    """A repeated centering round has a third of the weight, which costs these 24 hospitals about 0.02."""
+    assert np.mean([simulate_random_bytes(24, {3}, first_faulty_round, seed) for seed in range(3)]) > min_auc
+
+
+def test_two_of_forty_hospitals_that_send_random_bytes_from_the_start_cost_at_most_a_hundredth():
+    losses = [simulate_random_bytes(40, set(), 0, seed) - simulate_random_bytes(40, {3, 4}, 0, seed) for seed in (0, 1)]
+    assert np.mean(losses) <= 0.01

@@ -103,7 +103,7 @@ def simulate_rounds(
         }
         weight_limit, uninvited_ids = choose_weight_limit(weights, len(weights), policy.min_participants)
         invited_ids = weights.keys() - uninvited_ids
-        if draw := suspects.draw_exclusions(round_id, invited_ids, policy.min_participants):
+        if draw := suspects.draw_exclusions(round_id, invited_ids, policy.min_participants, model.is_statistic_round):
             invited_ids -= draw.excluded_ids
             weight_limit = PROBE_LIMIT if draw.is_probe else weight_limit
         contributions = {

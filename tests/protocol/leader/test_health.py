@@ -90,12 +90,12 @@ def test_holder_that_misreports_most_pads_is_named_and_no_sender_or_link_is():
     assert list(health.hospital_penalties) == [23] and not health.link_penalties
 
 
-def run_search(health, is_wrong, round_count):
+def run_search(health, is_wrong, round_count, is_statistic_round=False):
     """Return the members of each round, and whether it was a probe."""
     rounds = []
     for round_id in range(1, round_count + 1):
         member_ids = set(HOSPITAL_IDS) - health.get_suspended_ids(0)
-        if draw := health.suspects.draw_exclusions(round_id, member_ids, 14):
+        if draw := health.suspects.draw_exclusions(round_id, member_ids, 14, is_statistic_round):
             member_ids -= draw.excluded_ids
         assert len(member_ids) >= 14
         wrong_sum_ids = tuple(member_ids) if is_wrong(member_ids) else ()
@@ -127,3 +127,15 @@ def test_one_wrong_sum_costs_a_few_rounds():
     rounds = run_search(Health(), lambda _: next(outcomes, False), 60)
     assert sum(is_probe for _, is_probe in rounds) <= 6
     assert rounds[-1] == (set(HOSPITAL_IDS), False)
+
+
+@pytest.mark.parametrize("faulty_ids", [{0}, {11}, {3, 14}])
+def test_statistic_round_is_a_probe_until_it_has_every_healthy_hospital_and_no_other(faulty_ids):
+    _, *rounds = run_search(Health(), faulty_ids.intersection, 300, is_statistic_round=True)
+    assert next(member_ids for member_ids, is_probe in rounds if not is_probe) == set(HOSPITAL_IDS) - faulty_ids
+
+
+def test_wrong_sums_that_no_hospital_causes_do_not_stop_a_statistic_round():
+    generator = random.Random(0)
+    rounds = run_search(Health(), lambda _: generator.random() < 0.3, 400, is_statistic_round=True)
+    assert not any(is_probe for _, is_probe in rounds[-100:])

@@ -68,7 +68,7 @@ class RoundPlanner:
     ) -> PlannedRound | Wait:
         sessions, timing = self._sessions, self._timing
         suspended_ids = self._health.get_suspended_ids(now)
-        uninvited_ids = self._choose_uninvited(round_id, suspended_ids, now)
+        uninvited_ids = self._choose_uninvited(round_id, model, suspended_ids, now)
         scheduler = self._scheduler
         ready_count = int(np.count_nonzero(scheduler.availability.rows["state"] == HospitalState.READY))
         task = self._narrow_task(model, ready_count)
@@ -112,7 +112,7 @@ class RoundPlanner:
             encoding=model.plan_encoding(self._policy.min_honest_participants, weight_limit),
         )
 
-    def _choose_uninvited(self, round_id: int, suspended_ids: Set[int], now: float) -> set[int]:
+    def _choose_uninvited(self, round_id: int, model: Model, suspended_ids: Set[int], now: float) -> set[int]:
         """Set `weight_limit` and `draw`, and return the hospitals that they keep from sending an update."""
         self.weight_limit, self.draw, suspects = 1.0, None, self._health.suspects
         if not self._low_weights and not suspects.is_active:
@@ -124,7 +124,9 @@ class RoundPlanner:
         # Exclusions that have long left no feasible round are given up for the next one.
         is_blocked = now > self._blocked_since + self._sessions.max_silence_s + self._scheduler.quorum.grace_s
         min_count = len(candidate_ids) if is_blocked else self._min_participants
-        self.draw = suspects.draw_exclusions(round_id, candidate_ids - uninvited_ids, min_count)
+        self.draw = suspects.draw_exclusions(
+            round_id, candidate_ids - uninvited_ids, min_count, model.is_statistic_round
+        )
         return uninvited_ids if self.draw is None else uninvited_ids | self.draw.excluded_ids
 
     def _narrow_task(self, model: Model, ready_count: int) -> Task:

@@ -22,6 +22,7 @@ _MIN_FAILURE_PROBABILITY: Final = 0.03  # Below it, exclusions would cost more u
 _MIN_PROBE_FAILURE_PROBABILITY: Final = 0.2
 # A fault that no hospital causes must not stop training.
 _MAX_PASSED_PROBE_COUNT: Final = 40
+_MAX_PASSED_STATISTIC_PROBE_COUNT: Final = 120
 _MAX_PASS_STREAK: Final = 1000
 _EXCLUDED_SURPLUS_SHARE: Final = 0.75  # Of the hospitals above the minimum. The rest are for dropouts.
 
@@ -55,14 +56,20 @@ class _Search:
     def is_over(self) -> bool:
         return self._pass_streak >= _MAX_PASS_STREAK
 
-    def draw_exclusions(self, round_id: int, candidate_ids: Collection[int], max_count: int) -> Draw:
-        """Exclude at most `max_count` of `candidate_ids`. The random numbers depend on `round_id` alone."""
+    def draw_exclusions(
+        self, round_id: int, candidate_ids: Collection[int], max_count: int, is_statistic_round: bool = False
+    ) -> Draw:
+        """Exclude at most `max_count` of `candidate_ids`. The random numbers depend on `round_id` alone.
+
+        A statistic round should cover every hospital and its repeats have little weight, so it is a probe for as long
+        as hospitals are excluded.
+        """
         generator = np.random.default_rng([self._seed, round_id])
         priorities, thresholds = generator.exponential(size=self._id_count), generator.random(self._id_count)
         ids = np.array(sorted(candidate_ids), np.intp)
         probabilities, failure_rates = np.ones(self._id_count), self._beliefs @ _FAULT_RATES
         probabilities[ids] = 0
-        if max_count > 0 and failure_rates[ids].sum() > _MIN_FAILURE_PROBABILITY:
+        if has_exclusions := bool(max_count > 0 and failure_rates[ids].sum() > _MIN_FAILURE_PROBABILITY):
             suspicions = 1 - self._beliefs[:, 0]
             chosen_ids = ids[np.argsort(-(suspicions * priorities)[ids])[:max_count]]
             shares = len(chosen_ids) * suspicions[chosen_ids] / suspicions[chosen_ids].sum()
@@ -71,6 +78,8 @@ class _Search:
         failure_probability = 1 - np.prod(1 - (1 - probabilities) * failure_rates)
         can_probe = self._passed_probe_count < _MAX_PASSED_PROBE_COUNT
         is_probe = can_probe and bool(failure_probability > _MIN_PROBE_FAILURE_PROBABILITY)
+        if is_statistic_round and has_exclusions:
+            is_probe = self._passed_probe_count < _MAX_PASSED_STATISTIC_PROBE_COUNT
         return Draw(self, probabilities, thresholds < probabilities, is_probe)
 
     def record_outcome(self, draw: Draw, has_failed: bool) -> list[int]:
@@ -109,7 +118,9 @@ class SuspectSearch:
     def is_active(self) -> bool:
         return self._has_failed
 
-    def draw_exclusions(self, round_id: int, candidate_ids: Collection[int], min_count: int) -> Draw | None:
+    def draw_exclusions(
+        self, round_id: int, candidate_ids: Collection[int], min_count: int, is_statistic_round: bool = False
+    ) -> Draw | None:
         """`candidate_ids` may send an update. At least `min_count` of them remain."""
         if not self._has_failed or not candidate_ids:
             return None
@@ -118,7 +129,7 @@ class SuspectSearch:
             self._search = _Search(self._id_count, self._seed)
             self._search.record_outcome(self._search.draw_exclusions(0, candidate_ids, 0), has_failed=True)
         max_count = math.ceil(_EXCLUDED_SURPLUS_SHARE * (len(candidate_ids) - min_count))
-        return self._search.draw_exclusions(round_id, candidate_ids, max_count)
+        return self._search.draw_exclusions(round_id, candidate_ids, max_count, is_statistic_round)
 
     def record_outcome(self, draw: Draw | None, has_failed: bool) -> list[int]:
         """Return the IDs to suspend. `draw` is that of the round's plan, if it had one."""
