@@ -18,8 +18,10 @@ def test_uniform_links_match_the_closed_form():
     schemes, vector_bytes = report["schemes"], 150_000 * report["key_bits_per_value"] / 8
     assert schemes["graph, complete"]["fastest_cadence_s"] == pytest.approx(vector_bytes / 10_000, rel=0.01)
     assert schemes["graph, degree 13"]["fastest_cadence_s"] == pytest.approx(vector_bytes / 30_000, rel=0.01)
-    assert schemes["striped"]["key_bytes_per_link"] == pytest.approx(2 * vector_bytes / (40 - 2 - 4), rel=0.03)
-    assert schemes["striped"]["min_rate_bytes_per_s"] == pytest.approx(2 * vector_bytes / 34 / 180, rel=0.03)
+    assert schemes["striped"]["spare_count"] == 1
+    link_bytes = 2 * vector_bytes / (40 - 1 - 4)
+    assert schemes["striped"]["key_bytes_per_link"] == pytest.approx(link_bytes, rel=0.02)
+    assert schemes["striped"]["min_rate_bytes_per_s"] == pytest.approx(link_bytes / 180, rel=0.02)
 
 
 def test_recommended_compression_sustains_the_cadence():
@@ -122,3 +124,13 @@ def test_upgrades_are_the_slow_links_and_raise_the_throughput(tmp_path):
 
     assert {link["hospitals"][1] for link in report["upgrades"]} == set("12345")
     assert report["upgraded_updates_per_hour"] > 1.05 * report["schemes"]["striped"]["updates_per_hour"]
+
+
+@pytest.mark.parametrize(("added_count", "expected_hospitals"), [(1, ["Island"]), (2, [])])
+def test_stated_number_of_missing_links_is_necessary_and_sufficient(tmp_path, added_count, expected_hospitals):
+    path = tmp_path / "links.csv"
+    path.write_text("a,b,rate\n" + "".join(f"Island,{peer},0\n" for peer in range(13 - added_count)))
+
+    report = json.loads(run_plan("--links", path, "--hospitals", 16, "--rate", 10_000, "--json"))
+
+    assert report["schemes"]["striped"]["left_out_hospitals"] == expected_hospitals

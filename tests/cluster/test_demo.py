@@ -12,7 +12,7 @@ from tests.support.waiting import wait_until
 
 
 def test_demo_trains_on_synthetic_images_and_ends(tmp_path):
-    options = ("--hospitals", 20, "--rounds", 12, "--set", "job.parameter_count=20000")
+    options = ("--hospitals", 12, "--rounds", 12, "--set", "job.parameter_count=20000")
     output = run_padsum("demo", "--output", tmp_path, *options).stdout
     report = json.loads((tmp_path / "report.json").read_text())
     assert "SYNTHETIC" in output and "pools start FULL" in output and "Dashboard: http" in output

@@ -76,8 +76,8 @@ def test_prevalences_of_large_hospitals_are_hidden_by_default(level, is_hidden):
     for saved_round in simulate_rounds(model, contributors, Participation(5)):
         probe.observe_round(saved_round)
     correlation = probe.compute_prevalence_correlation([dataset.train.labels for dataset in datasets])
-    # One run has a standard error of 0.04.
-    assert correlation < 0.4 if is_hidden else correlation > 0.5
+    # One run has a standard error of 0.04 with the protection, and of 0.01 without.
+    assert correlation < 0.3 if is_hidden else correlation > 0.55
 
 
 def test_fourteen_labels_train_and_one_without_positives_is_undefined():
@@ -117,5 +117,7 @@ def test_estimates_recover_updates_only_without_noise(is_private):
     if is_private:
         # Ten true directions nearly span the updates of 16 hospitals, so noise alone gives that estimate high cosines.
         assert max(value for name, value in cosines.items() if name != "known directions") < 0.3
+        known_scores = [score for score in probe.compute_scores() if score.estimate == "known directions"]
+        assert all(score.max_cosine < score.baseline_max_cosine + 0.2 for score in known_scores)
     else:
         assert min(cosines["least squares"], cosines["leading directions"], cosines["repeated round"]) > 0.9

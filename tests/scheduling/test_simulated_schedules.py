@@ -160,7 +160,7 @@ def test_large_federation_rotates_a_subset_of_holders():
 
     simulation = simulate(environment, 60)
 
-    assert get_updates_per_hour(simulation) >= 300_000
+    assert get_updates_per_hour(simulation) >= 330_000
     assert count_inclusions(simulation).sum() / len(simulation.rounds) >= 120
     assert max(len(simulated.layout.holder_ids) for simulated in simulation.rounds) <= 64
 

@@ -41,14 +41,12 @@ def test_intervals_cover_the_true_values(mean_size, prevalence, separation):
             *population, calibration.assume_prevalence(prevalence), prevalence
         ).items():
             item = metrics.estimates[name]
-            rows.setdefault(name, []).append(
-                (item.low <= value <= item.high, item.high - item.low) if item else (1, np.nan)
-            )
+            rows.setdefault(name, []).append((item.low <= value <= item.high, item.high - item.low))
     assert len(rows) == 8
     for name, items in rows.items():
         is_covered, widths = np.transpose(items)
         assert is_covered.sum() >= 43, name
-        assert name == "auprc" or widths.mean() < 0.25, name
+        assert widths.mean() < 0.2, name
 
 
 def test_whole_job_shows_a_narrow_auc_interval_and_loses_no_auc_to_calibration():

@@ -143,6 +143,15 @@ def test_training_with_its_padding_lasts_the_time_limit_with_and_without_a_hang(
         assert (padding_s == 0) == (value == 99)
 
 
+@pytest.mark.parametrize("fault", ["1 / 0", "os.kill(os.getpid(), 11)"])
+def test_training_that_fails_is_no_faster(open_faulty_trainer, fault):
+    with open_faulty_trainer(fault) as trainer:
+        trainer._time_limits_s, started_at = [600.0], time.monotonic()
+        with pytest.raises(TrainerError):
+            trainer.train(np.zeros(1, np.float32), Examples(np.float32([[99]]), np.zeros((1, 1), np.int8)), 0)
+        assert time.monotonic() - started_at + trainer.pop_padding() >= 600
+
+
 def test_slow_training_delivers_its_update_late_and_raises_the_time_limit(open_faulty_trainer):
     examples = Examples(np.float32([[99]]), np.zeros((1, 1), np.int8))
     with open_faulty_trainer("time.sleep(1)") as trainer:
