@@ -5,7 +5,7 @@ import dataclasses
 import math
 import os
 import signal
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -32,6 +32,13 @@ async def find_healthy_leader(cluster):
     replica_ids = await cluster.save_rounds(2)
     await cluster.wait_until_healthy()
     return replica_ids[0], (await cluster.find_leader())[1], replica_ids[1:]
+
+
+def slow_down_link(replica):
+    """The replicas share this process, its traffic counters and its cores, so the probe's inputs are replaced."""
+    replica._link_probe._get_traffic = lambda: (0, 0)
+    replica._link_probe._environment = dataclasses.replace(replica._environment, get_busy_time=lambda: 0.0)
+    return replica
 
 
 async def wait_for_fault(cluster, observer_id, replica_id):
@@ -140,14 +147,26 @@ async def test_term_outlasts_its_paused_etcd_member_and_then_hands_over(cluster,
 
 async def test_leader_with_a_slow_link_hands_over_without_waiting_for_its_round(cluster):
     leader_id, leadership, (follower_id, _) = await find_healthy_leader(cluster)
-    leader = cluster.replicas[leader_id]
-    # The replicas share this process, its traffic counters and its cores.
-    leader._link_probe._get_traffic = lambda: (0, 0)
-    leader._link_probe._environment = dataclasses.replace(leader._environment, get_busy_time=lambda: 0.0)
+    leader = slow_down_link(cluster.replicas[leader_id])
     leadership.has_active_rounds = True
 
     await wait_until_async(lambda: leader._link_probe.request_probe() or leadership.is_lost, "the leader handed over")
 
     assert (await wait_for_fault(cluster, follower_id, leader_id)).cause == "link"
     assert (await cluster.save_rounds(1))[0] != leader_id
+    await cluster.assert_no_loss()
+
+
+async def test_etcd_leader_that_stays_behind_a_slow_link_is_replaced(cluster, short_delays, monkeypatch):
+    leader_id, leadership, _ = await find_healthy_leader(cluster)
+    etcd = cluster.replicas[leader_id]._etcd
+    await wait_until_async(lambda: etcd.status and etcd.status.is_leader, "the leader's member led etcd")
+    monkeypatch.setattr(etcd.client, "transfer_leadership", AsyncMock())
+    probe, process = slow_down_link(cluster.replicas[leader_id])._link_probe, etcd._process
+    leadership.has_active_rounds = True
+
+    await wait_until_async(lambda: probe.request_probe() or process.poll() is not None, "the member ended")
+
+    leadership.has_active_rounds = False
+    await leadership.wait_until_lost()
     await cluster.assert_no_loss()

@@ -67,6 +67,7 @@ class EtcdMembership:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._etcd.watch_member(self._is_election_likely, self._observe_status))
             tasks.create_task(self._move_leadership())
+            tasks.create_task(self._end_slow_leader())
             while True:
                 if self._request is not None:
                     self._task, self._request = tasks.create_task(self._keep_member(*self._request)), None
@@ -137,6 +138,22 @@ class EtcdMembership:
                 with contextlib.suppress(EtcdError):
                     await etcd.client.transfer_leadership(member_id)
                 self._leader_changed_at = get_monotonic_time()
+
+    async def _end_slow_leader(self) -> None:
+        """End a member that still leads etcd behind a slow link, so that the others elect one of themselves.
+
+        etcd abandons a transfer unless the target acknowledges its last entry within the election timeout.
+        """
+        while True:
+            await asyncio.sleep(self._environment.tick_s)
+            view, status = self._machine.view, self._etcd.status
+            if self._link_probe.is_slow and view.own.successor_id is not None and status and status.is_leader:
+                others = [
+                    item for item in view.reports if item is not view.own and item.generation == view.own.generation
+                ]
+                if sum(item.local.etcd_member_id is not None for item in others) >= view.majority:
+                    logger.warning("replacing the etcd member, which leads etcd behind a slow link")
+                    self._etcd.kill()
 
     async def _keep_member(self, generation: Generation, is_bootstrap: bool) -> None:
         """Replace this replica's member when it has none. A leader without one hands over first."""
