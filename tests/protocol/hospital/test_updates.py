@@ -29,7 +29,7 @@ def run_hospital(min_period, trains_ahead=True):
         if plan_at is None and updates.is_ready(model, now):
             plan_at = max(now + PLAN_DELAY, plan_times[-1] + min_period if plan_times else 0)
         if now == plan_at:
-            updates.record_claim(model, now)
+            updates.record_claim(model, len(plan_times) + 1, now)
             plan_times.append(now)
         if plan_at is not None and now == plan_at + MASK_DELAY:
             ages.append(plan_at - updates.take_update(model, plan)[0].started_at)

@@ -320,7 +320,7 @@ class Hospital:
         if request is not None:
             is_ready = self._rounds[plan.round_id].claims_update = self._has_unclaimed_update(model, self._clock())
             if is_ready:
-                self._updates.record_claim(model, self._clock())
+                self._updates.record_claim(model, plan.round_id, self._clock())
             self._effects.append(request if is_ready else Send(Decline(plan.round_id, "no update is ready", True)))
 
     def _upload_update(self, round_: HospitalRound, pads: Mapping[int, Pad]) -> list[Effect]:

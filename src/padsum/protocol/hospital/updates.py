@@ -75,7 +75,7 @@ class Updates:
         self._retry_delay_s = FIRST_RETRY_S
         self._is_job_refused = False
         self._pending_round_id: int | None = None
-        self._claimed_at = -math.inf
+        self._claimed_round_id, self._claimed_at = 0, -math.inf
         # The value of `successor_at` for the next update.
         self._next_successor_at = math.inf
 
@@ -146,10 +146,12 @@ class Updates:
             if len(self._pending) > MAX_PENDING_COUNT:
                 del self._pending[next(iter(self._pending))]
 
-    def record_claim(self, model: Model, now: float) -> None:
-        """A plan has claimed the ready update. If training limits the rate of rounds, it should not pause."""
-        period_s, duration_s = now - self._claimed_at, self._pending[model.task.task_id].duration_s
-        self._claimed_at, self._next_successor_at = now, math.inf
+    def record_claim(self, model: Model, round_id: int, now: float) -> None:
+        """The plan of a new `round_id` has claimed the ready update. Training that limits the rounds goes on."""
+        duration_s = self._pending[model.task.task_id].duration_s
+        # The hospital may have missed some rounds.
+        period_s = (now - self._claimed_at) / (round_id - self._claimed_round_id)
+        self._claimed_round_id, self._claimed_at, self._next_successor_at = round_id, now, math.inf
         if period_s < MAX_PERIOD_FACTOR * duration_s:
             self.successor_at, self._next_successor_at = now, now + period_s - LEAD_FRACTION * duration_s
 
