@@ -6,17 +6,21 @@ from unittest.mock import Mock
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from padsum.datapath import messages
 from padsum.datapath.aggregator import Aggregator
 from padsum.datapath.blobs import PART_BYTES, BlobReceiver
 from padsum.datapath.dispatcher import AggregatorLink, Dispatcher
+from padsum.errors import ConfigError
 from padsum.protocol.errors import ProtocolError
+from padsum.protocol.log import RoundSaved
 from padsum.protocol.manifests import get_max_message_bytes
 from padsum.protocol.messages import BlobPart, Hello, Snapshot, decode_coordinator_message, encode_message
-from padsum.protocol.round_messages import Response
+from padsum.protocol.round_messages import Response, Upload
 from padsum.protocol.signing import compute_digest
 from tests.protocol.scripting import HOSPITAL_COUNT, Script
+from tests.support.fuzzing import Fuzzer
 
 MODEL = random.Random(1).randbytes(5 * PART_BYTES + 17)
 SNAPSHOT = Snapshot(memoryview(MODEL), compute_digest(MODEL))
@@ -28,9 +32,9 @@ class Relay:
     def __init__(self, leader):
         self.leader, self.link_frames = leader, []
         self.aggregator = Aggregator(lambda: leader.sessions.roster, None, Mock())
-        downlink = SimpleNamespace(send=self._send_command, send_blob=self._send_blob)
-        link = AggregatorLink("aggregator-0", downlink)
-        self.dispatcher = Dispatcher(leader, "coordinator-0", None, [link], None, 0.0)
+        downlink = SimpleNamespace(send=self._send_command, send_blob=self._send_blob, send_separately=Mock())
+        link = self.link = AggregatorLink("aggregator-0", downlink)
+        self.dispatcher = Dispatcher(leader, "coordinator-0", None, [link], Mock(), 0.0)
 
         def send_notice(notice, size_bytes=0):
             if isinstance(notice, messages.SessionNotice):
@@ -110,6 +114,41 @@ def test_late_hello_of_an_earlier_session_does_not_replace_the_current_one(relay
     relay.dispatcher.send_message([0], SNAPSHOT)
     assert current
     assert not late
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_leader_survives_an_aggregator_that_sends_random_notices(seed):
+    script, fuzzer, decoded_count = Script(), Fuzzer(seed), 0
+    script.delay_messages(Upload)
+    script.run_until(lambda: script.leader.round and len(script.updates) == HOSPITAL_COUNT)
+    relay, round_id = Relay(script.leader), script.leader.round.plan.round_id
+    uploads = [item for _, item in script._in_transit if isinstance(item, Upload)]
+    for hospital_id in range(HOSPITAL_COUNT):
+        relay.start_session(hospital_id, round_ids=(round_id,))
+    for index in range(3000):
+        fuzzer.hints = {"round_id": round_id, "term": 1} | dict.fromkeys(("connection_id", "hospital_id"), index % 16)
+        upload = fuzzer.random.choice(uploads)
+        fuzzer.hints |= {
+            "upload": replace(upload, manifest=replace(upload.manifest, tags=b"\xff" * len(upload.manifest.tags)))
+        }
+        frame = msgspec.msgpack.encode(fuzzer.generate_value(messages.SessionNotice))
+        try:
+            notice = msgspec.msgpack.decode(frame, type=messages.SessionNotice)
+        except (msgspec.DecodeError, ConfigError):
+            pass
+        else:
+            decoded_count += 1
+            relay.dispatcher.handle_notice(relay.link, notice, script.now)
+        if index % 100 == 0:
+            relay.dispatcher.handle_tick(30.0, script.now)
+            script.run_for(0.1)
+    assert decoded_count > 300
+    script.delay_messages()
+    for hospital_id in range(HOSPITAL_COUNT):
+        script.disconnect_hospital(hospital_id)
+        script.connect_hospital(hospital_id)
+    script.run_until(lambda: script.get_bodies(RoundSaved), timeout_s=300)
+    script.check_saved_sums()
 
 
 def test_new_leader_admits_the_responses_to_an_inherited_round():

@@ -71,10 +71,8 @@ def test_lower_term_wins_only_over_a_silent_route(site):
 
 
 def test_silent_route_is_kept_while_no_other_works_and_is_then_reported_as_failed(site):
-    site.silent_names.update(COORDINATOR_NAMES[1:])
-    site.run_for(IDLE_BEACON_INTERVAL_S)
-    site.silent_names.add("coordinator-0")
-    site.run_for(2 * FAILURE_TIMEOUT_S)
+    site.silent_names.update(COORDINATOR_NAMES)
+    site.run_for(3 * FAILURE_TIMEOUT_S)
     assert site.routes.current_name == "coordinator-0"
     site.silent_names.remove("coordinator-2")
     site.run_for(TICK_S)

@@ -106,7 +106,7 @@ class SessionRequested(_Message, frozen=True):
     connection_id: int
     hospital_id: HospitalId
     hello: Hello
-    certificate_expires_at: datetime | None
+    certificate_expires_at: Annotated[datetime, msgspec.Meta(tz=True)] | None
 
 
 class Received(_Message, frozen=True):

@@ -12,6 +12,7 @@ PLANNING_INTERVAL_S = 1.0
 PAUSE_FACTOR = 5
 # A Redirect waits behind the last aggregate. Rounds wait for that only if this share of the hospitals is affected.
 MIN_DELAYED_FRACTION = 0.1
+MAX_DELAY_S = 5.0
 
 
 class Moves:
@@ -29,7 +30,7 @@ class Moves:
         self._is_spread: bool | None = None
         self._is_due = False
         self._moving_ids: set[int] = set()
-        self._next_plan_at = self._timeout_at = -math.inf
+        self._next_plan_at = self._redirected_at = self._timeout_at = -math.inf
         self._paused_at, self._resumed_at = now - MOVE_TIMEOUT_S, now
 
     @property
@@ -74,7 +75,7 @@ class Moves:
         """Call this while `holds_rounds`. Return the hospitals to redirect; absent ones are at their next Hello."""
         self._resumed_at = now
         if len(self._moving_ids & transferring_ids) > MIN_DELAYED_FRACTION * len(self._balancer.names):
-            self._timeout_at = max(self._timeout_at, now + MOVE_TIMEOUT_S)
+            self._timeout_at = max(self._timeout_at, min(now + MOVE_TIMEOUT_S, self._redirected_at + MAX_DELAY_S))
         if now >= self._timeout_at:
             self._moving_ids.clear()
         if not (self._is_due and is_idle):
@@ -82,5 +83,5 @@ class Moves:
         moves = {key: self.targets.pop(key) for key in list(self.targets) if key in responsive_ids}
         round_trip_s = max((self._balancer.round_trips_s[key].get(name, 0.0) for key, name in moves.items()), default=0)
         self._timeout_at = now + MOVE_TIMEOUT_S + HANDSHAKE_ROUND_TRIP_COUNT * min(round_trip_s, MOVE_TIMEOUT_S)
-        self._is_due, self._moving_ids = False, set(moves)
+        self._is_due, self._moving_ids, self._redirected_at = False, set(moves), now
         return moves

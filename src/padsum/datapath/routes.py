@@ -43,7 +43,7 @@ class _Route:
     # The shortest so far, since any queue on the way only adds to it.
     round_trip_s: float = math.inf
     probe_count: int = 0
-    probe_due_at: float = -math.inf
+    probed_at: float = -math.inf
 
 
 class Routes:
@@ -106,10 +106,15 @@ class Routes:
             self._routes[name].meter.measure_silence(received_bytes, tick_s)
 
     def pop_due_probes(self, now: float) -> list[str]:
-        names = [name for name, route in self._routes.items() if route.beacon and now >= route.probe_due_at]
-        for route in map(self._routes.__getitem__, names):
-            is_surveyed = route.probe_count >= SURVEY_PROBE_COUNT
-            route.probe_due_at = now + (PROBE_INTERVAL_S if is_surveyed else SURVEY_INTERVAL_S)
+        """While the current route is late, the others are probed, since the hospital's own link may be the cause."""
+        current = self._routes.get(self.current_name or "")
+        is_late = current is not None and current.beacon and current.meter.silence_s >= current.beacon.timeout_s / 2
+        names = []
+        for name, route in self._routes.items():
+            is_surveyed = route.probe_count >= SURVEY_PROBE_COUNT and not is_late
+            if route.beacon and now >= route.probed_at + (PROBE_INTERVAL_S if is_surveyed else SURVEY_INTERVAL_S):
+                route.probed_at = now
+                names.append(name)
         return names
 
     def build_report(self, now: float) -> RouteReport | None:
@@ -144,6 +149,9 @@ class Routes:
         """A silent route is kept until another one works. So a lower term wins only over a silent higher one."""
         if self.beacon is not None and self.beacon.term is None:
             self.current_name = None
+        if self.beacon is not None and self.current_name not in terms:
+            max_silence_s = self.beacon.timeout_s / 2
+            terms = {name: term for name, term in terms.items() if self._routes[name].meter.silence_s < max_silence_s}
         top_term = max(terms.values(), default=None)
         names = [name for name, term in terms.items() if term == top_term]
         preferred_name = self._get_preferred_name(names[0]) if names else ""

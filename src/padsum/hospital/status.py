@@ -54,6 +54,8 @@ class DaemonStatus(VersionedFile, frozen=True):
     wall_time: float = 0.0
     metrics_port: int | None = None
     leader_id: int | None = None
+    # The aggregator that relays the session, which may be the leader's own.
+    aggregator_name: str | None = None
     coordinators: tuple[CoordinatorConnection, ...] = ()
     links: tuple[LinkStatus, ...] = ()
     key_problems: tuple[KeyProblem, ...] = ()

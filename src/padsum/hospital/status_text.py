@@ -59,6 +59,10 @@ def _describe_connection(status: SiteStatus) -> str:
         return f"none: the daemon is {status.daemon_state}; {age}"
     connections = status.coordinators
     leader = "no leader" if status.leader_id is None else f"following coordinator-{status.leader_id}"
+    if status.leader_id is not None and status.aggregator_name not in (None, f"coordinator-{status.leader_id}"):
+        leader += f" through {status.aggregator_name}"
+    if not connections:
+        return leader
     proxy = next((f" through proxy {item.proxy_address}" for item in connections if item.proxy_address), "")
     return f"{leader}; {sum(item.is_connected for item in connections)} of {len(connections)} connected{proxy}"
 

@@ -80,6 +80,10 @@ class Uplink:
         channel = self._channels.get(self._name or "")
         return channel is not None and (channel.framing.is_receiving or self._blobs.is_receiving)
 
+    @property
+    def route_name(self) -> str | None:
+        return self._name
+
     def set_addresses(self, addresses: Mapping[Identity, Address], hospital_count: int) -> None:
         self._peers = {str(peer): (peer, address) for peer, address in addresses.items()}
         self._routes.set_names(self._peers, hospital_count, get_monotonic_time())
