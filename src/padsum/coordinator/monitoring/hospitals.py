@@ -14,6 +14,7 @@ from padsum.protocol.leader.machine import Leader
 from padsum.protocol.roster import Member
 from padsum.protocol.weights import can_afford_limit
 from padsum.scheduling.network import Floats
+from padsum.scheduling.settings import MAX_ROUND_TIMEOUT_S
 from padsum.transport.framing import PROTOCOL_VERSION
 from padsum.transport.sessions import get_peer_protocol_versions
 
@@ -74,8 +75,12 @@ def _describe_hospital(member: Member, leader: Leader, is_live: bool, delta: flo
     if state == "catching up" and lag_count >= MIN_JUDGED_ROUND_COUNT:
         problems.append("it receives versions more slowly than they are saved: raise rounds.interval_s")
     if session is not None and (upload_s := leader.scheduler.get_slow_upload(member.member_id)):
-        limit_s = leader.scheduler.max_upload_s
-        problems.append(f"its uploads take {upload_s:.0f} s, and rounds wait {limit_s:.0f} s: raise rounds.timeout_s")
+        # Uploads may take a little over a third of `timeout_s`.
+        timeout_s = 3 * math.ceil(upload_s)
+        advice = (
+            f"set rounds.timeout_s to {timeout_s}" if timeout_s <= MAX_ROUND_TIMEOUT_S else "its uplink is too slow"
+        )
+        problems.append(f"its uploads take {upload_s:.0f} s, longer than rounds wait: {advice}")
     if session is not None and session.has_duplicate(now):
         problems.append("a second copy of this hospital is running")
     return HospitalStatus(
