@@ -118,6 +118,28 @@ def test_faulty_upload_is_blamed_on_its_hospital_and_on_no_aggregator():
     create_simulation().run(run_faults)
 
 
+def test_wrong_sum_from_an_upload_with_valid_tags_is_blamed_on_no_aggregator(monkeypatch):
+    def build_inconsistent_stripes(build_stripes, coder, sender_id, update):
+        stripes = build_stripes(coder, sender_id, update)
+        if sender_id == 3:
+            stripes[1] = build_stripes(coder, sender_id, 0 * update)[1]
+        return stripes
+
+    def run_faults(simulation):
+        leader = run_until_spread(simulation)
+        with monkeypatch.context() as patch:
+            plant_wrappers(patch, {"masking.coder.RoundCoder.build_stripes": build_inconsistent_stripes})
+            run_until_sent(simulation, "Open")
+            round_id = run_until_listed(simulation)
+        run_until_saved(simulation, 2)
+        assert 3 in simulation.checker.rounds[round_id].participant_ids
+        assert round_id not in simulation.checker.saved_rounds
+        assert not list_avoided_names(simulation, leader)
+        assert all(machine.session_count for machine in simulation.aggregators)
+
+    create_simulation().run(run_faults)
+
+
 def test_upload_at_two_aggregators_is_added_once(monkeypatch):
     copies = []
 
