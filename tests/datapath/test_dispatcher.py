@@ -19,8 +19,10 @@ from padsum.protocol.manifests import get_max_message_bytes
 from padsum.protocol.messages import BlobPart, Hello, Snapshot, decode_coordinator_message, encode_message
 from padsum.protocol.round_messages import Response, Upload
 from padsum.protocol.signing import compute_digest
+from padsum.transport.framing import CHUNK_BYTES, Framing
 from tests.protocol.scripting import HOSPITAL_COUNT, Script
 from tests.support.fuzzing import Fuzzer
+from tests.transport.test_framing import pop_bytes
 
 MODEL = random.Random(1).randbytes(5 * PART_BYTES + 17)
 SNAPSHOT = Snapshot(memoryview(MODEL), compute_digest(MODEL))
@@ -99,6 +101,22 @@ def test_catch_up_continues_at_its_offset_through_any_aggregator_and_is_kept_unt
         snapshot = receive_frames(receiver, frames[:delivered_count])
     assert part_counts == [6, 4, 4, 1, 0]
     assert snapshot.model == MODEL
+
+
+def test_large_urgent_frame_overtakes_a_resumed_catch_up(relay):
+    receiver, frames = BlobReceiver(), relay.start_session(0)
+    relay.dispatcher.send_message([0], SNAPSHOT)
+    receive_frames(receiver, frames[:2])
+    frames = relay.start_session(0, session_number=2, blob_offsets=receiver.get_offsets())
+    relay.dispatcher.send_message([0], SNAPSHOT)
+    sending, receiving, urgent_frame = Framing(lambda: 2**30), Framing(lambda: 2**30), bytes(2 * CHUNK_BYTES)
+    for frame in frames:
+        sending.queue_frame(frame)
+    sending.queue_frame(urgent_frame, is_urgent=True)
+    receiving.receive_data(pop_bytes(sending))
+    assert receiving.frames.popleft() == urgent_frame
+    assert len(receiving.frames) == 5
+    assert receive_frames(receiver, receiving.frames).model == MODEL
 
 
 def test_incomplete_blob_is_refused_and_then_sent_whole(relay):

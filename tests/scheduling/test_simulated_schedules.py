@@ -165,6 +165,17 @@ def test_large_federation_rotates_a_subset_of_holders():
     assert max(len(simulated.layout.holder_ids) for simulated in simulation.rounds) <= 64
 
 
+@pytest.mark.parametrize("zipf_exponent", [0, 0.8])
+def test_first_rounds_of_a_leader_have_spares_for_a_subset_of_unreliable_holders(zipf_exponent):
+    dropouts = (Dropouts(50, zipf_exponent=zipf_exponent),)
+    simulation = simulate(Environment(create_rates(400, sigma=0.3), round_s=0.8, dropouts=dropouts), 0)
+
+    simulation.run_until(lambda _: len(simulation.rounds) >= 4)
+
+    assert all(simulated.participant_ids for simulated in simulation.rounds)
+    assert simulation.rounds[0].layout.spare_count >= 1.5 * 64 * 50 / 400
+
+
 def test_regions_with_slow_links_between_them_take_turns():
     rates = create_rates()
     rates[:20, 20:] *= 0.1

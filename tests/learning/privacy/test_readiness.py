@@ -40,14 +40,14 @@ def test_job_without_privacy_is_not_delayed():
 
 def test_one_more_image_does_not_show_even_at_a_grid_point():
     """Plain rounding would tell these hospitals apart by the share of their rounds above 0.4 s."""
-    generator, advantage, trial_count = np.random.default_rng(0), 0, 1000
+    generator, win_count, trial_count = np.random.default_rng(0), 0, 1000
     for _ in range(trial_count):
         totals = []
         for typical_s in (0.4, 0.4 * 1.01):
             schedule, durations_s = ReadinessSchedule(), typical_s * generator.lognormal(0, 0.02, 60)
             totals.append(sum(schedule.choose_duration("training", duration_s) for duration_s in durations_s))
-        advantage += np.sign(totals[1] - totals[0])
-    assert advantage < 0.1 * trial_count
+        win_count += totals[1] > totals[0]
+    assert win_count < 0.1 * trial_count
 
 
 def test_pause_during_one_computation_delays_it_by_whole_usual_durations():
