@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from padsum.protocol.hospital.updates import Updates
+from padsum.protocol.hospital.updates import LEAD_TIME, Updates
 from tests.protocol.scripting import POLICY, TrainingModel
 
 DURATION = 100
@@ -46,7 +46,7 @@ def test_training_limits_the_period_only_by_its_own_duration_and_no_update_is_wa
     plan_times, ages, computation_count = run_hospital(min_period)
     assert plan_times[-1] - plan_times[-11] == 10 * max(min_period, DURATION)
     assert computation_count <= len(plan_times) + 2
-    assert max(ages[-10:]) <= max(min_period, DURATION) + 0.25 * DURATION
+    assert max(ages[-10:]) <= max(min_period, DURATION) + LEAD_TIME * DURATION
 
 
 @pytest.mark.parametrize(("min_period", "trains_ahead"), [(400, True), (0, False)])

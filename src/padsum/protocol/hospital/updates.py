@@ -15,10 +15,12 @@ from padsum.protocol.plan import RoundPlan
 MAX_PENDING_COUNT = 2
 FIRST_RETRY_S = 1.0
 MAX_RETRY_S = 60.0
-# Training can limit the rounds if plans follow each other within this multiple of its duration. The next computation
-# then starts LEAD_FRACTION of that duration before the expected plan (journal/round-cpu.md).
-MAX_PERIOD_FACTOR = 2.0
-LEAD_FRACTION = 0.25
+# In multiples of the training's duration (journal/round-cpu.md): with a shorter period, the next computation starts
+# when a plan claims the last one's update. With one below MAX_LEAD_PERIOD it starts LEAD_TIME before the expected plan,
+# which makes its model that much older.
+MAX_OVERLAP_PERIOD = 2.0
+MAX_LEAD_PERIOD = 1.5
+LEAD_TIME = 0.35
 
 
 class Encoder(Protocol):
@@ -152,8 +154,10 @@ class Updates:
         # The hospital may have missed some rounds.
         period_s = (now - self._claimed_at) / (round_id - self._claimed_round_id)
         self._claimed_round_id, self._claimed_at, self._next_successor_at = round_id, now, math.inf
-        if period_s < MAX_PERIOD_FACTOR * duration_s:
-            self.successor_at, self._next_successor_at = now, now + period_s - LEAD_FRACTION * duration_s
+        if period_s < MAX_OVERLAP_PERIOD * duration_s:
+            self.successor_at = now
+        if period_s < MAX_LEAD_PERIOD * duration_s:
+            self._next_successor_at = now + period_s - LEAD_TIME * duration_s
 
     def take_update(self, model: Model, plan: RoundPlan) -> tuple[PendingUpdate, IntegerVector]:
         """Quantize the pending update and forget it, so that it is masked once at most."""
