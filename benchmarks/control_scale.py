@@ -11,8 +11,6 @@ import hashlib
 import pstats
 import time
 from collections import Counter
-from dataclasses import dataclass
-from functools import cached_property, partial
 
 import msgspec
 import numpy as np
@@ -23,37 +21,23 @@ from padsum.protocol import log, messages
 from padsum.protocol.leader.effects import DecodeSum, Send
 from padsum.protocol.messages import StockReport
 from padsum.scheduling.stock import LinkStock
-from tests.protocol.scripting import Encoder, Script
+from tests.protocol.scripting import Encoder, Script, TrainingModel
 
 WARMUP_ROUND_COUNT = 2
 
 
-@dataclass(frozen=True)
-class Model:
-    """Keeps only the digest of the last sum."""
+def create_model_type(task):
+    class Model(TrainingModel):
+        """Its one step has only the digest of the last sum."""
 
-    task: Task
-    content: bytes = b""
-    is_finished = is_statistic_round = False
+        def can_overlap(self, pending_count):
+            return False
 
-    @cached_property
-    def digest(self):
-        return hashlib.sha256(self.content).digest()
+        def apply_aggregate(self, total, summary):
+            return Model((hashlib.sha256(total.astype(np.int32)).digest(),))
 
-    def serialize(self):
-        return self.content
-
-    def plan_encoding(self, honest_count):
-        return b""
-
-    def predict_deviation(self, encoding, participant_count):
-        return 0.0
-
-    def can_overlap(self, pending_count):
-        return False
-
-    def apply_aggregate(self, total, summary):
-        return Model(self.task, hashlib.sha256(total.astype(np.int32)).digest())
+    Model.task = task
+    return Model
 
 
 class SmallEncoder(Encoder):
@@ -108,8 +92,11 @@ def create_script(options):
 
     class ScaleScript(Script):
         hospital_count, hub_count, policy = options.hospitals, options.hubs, create_policy(options.hospitals)
-        model_type = load_model = partial(Model, task)
+        model_type = create_model_type(task)
         encoder_type = SmallEncoder
+
+        def load_model(self, data):
+            return self.model_type(msgspec.msgpack.decode(data, type=tuple))
 
         def read_stock(self, hospital_id, peer_ids):
             is_usable = is_alive[hospital_id, list(peer_ids)] if peer_ids else np.zeros(0)
@@ -129,7 +116,7 @@ def run_round(script):
     script.run_until(lambda: script.state.saved_round_count > saved_count, timeout_s=600)
     body = script.state.version_entry.body
     total = sum(script.updates[body.round_id, key].astype(np.int32) for key in body.participant_ids)
-    if hashlib.sha256(total).digest() != script.leader.history.model.content:
+    if hashlib.sha256(total).digest() != script.leader.history.model.steps[0]:
         raise SystemExit(f"the sum of round_id={body.round_id} is wrong")
     script.updates.clear()
     script.events.clear()

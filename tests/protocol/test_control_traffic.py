@@ -1,7 +1,10 @@
 """The commitment to boot nonces, the pairwise MACs and the bitmaps that keep control traffic linear."""
 
 import dataclasses
+import subprocess
+import sys
 from hashlib import sha256
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -143,3 +146,9 @@ def test_hospital_with_invalid_macs_costs_no_round(message_type):
     assert not script.get_bodies(RoundAbandoned)
     assert {0 in body.participant_ids for body in script.get_bodies(RoundSaved).values()} == {message_type is Confirm}
     assert any("MAC is invalid for hospital_ids=[0]" in event.reason for event in script.get_events(MessageRefused))
+
+
+def test_benchmark_of_the_state_machines_saves_exact_sums_with_hubs():
+    command = [sys.executable, "-m", "benchmarks.control_scale", "--hospitals=30", "--hubs=16", "--parameters=50"]
+    result = subprocess.run(command, cwd=Path(__file__).parents[2], check=True, capture_output=True, text=True)
+    assert "holders 16" in result.stdout and "control traffic" in result.stdout
