@@ -2,9 +2,13 @@
 
 import asyncio
 import re
+import socket
 
 import psutil
+import pytest
 
+from padsum.replication.etcd.process import choose_election_timeout_ms
+from padsum.transport.tls import Address
 from tests.support.waiting import wait_until_async
 
 
@@ -60,3 +64,17 @@ async def test_new_member_votes_before_it_answers_clients(cluster, monkeypatch):
     await cluster.assert_no_loss()
 
     assert etcd.status is None and etcd.voter_id is not None
+
+
+@pytest.mark.parametrize(
+    ("hosts", "expected_timeout_ms"),
+    [([], 500), (["127.0.0.1", "127.0.0.1", "::1"], 500), (["127.0.0.9", "127.0.0.2", "::1"], 2500)],
+)
+async def test_dial_timeout_covers_each_address_of_one_family(monkeypatch, hosts, expected_timeout_ms):
+    async def resolve_name(name, port, **options):
+        if not hosts:
+            raise socket.gaierror
+        return [item for host in hosts for item in socket.getaddrinfo(host, port, **options)]
+
+    monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", resolve_name)
+    assert await choose_election_timeout_ms([Address("coordinator.test", 1)]) == expected_timeout_ms

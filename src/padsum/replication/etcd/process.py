@@ -8,8 +8,10 @@ import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
-from collections.abc import Callable, Mapping
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping
 
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig, read_latest_roster
@@ -19,11 +21,14 @@ from padsum.replication.etcd.installation import find_etcd
 from padsum.replication.etcd.versions import get_version_flags, read_etcd_version
 from padsum.storage import write_durably
 from padsum.transport.pem import build_revocation_list
-from padsum.transport.tls import create_client_context
+from padsum.transport.tls import Address, create_client_context
 
 # The election timeout is 6 round trips of 80 ms. An etcd election alone does not end the coordinator's term.
 HEARTBEAT_INTERVAL_MS = 50
 ELECTION_TIMEOUT_MS = 500
+ADDRESS_TIMEOUT_MS = 2000
+MAX_ADDRESS_COUNT = 3
+RESOLUTION_TIMEOUT_S = 1.0
 STATUS_INTERVAL_S = 0.4
 URGENT_STATUS_INTERVAL_S = 0.03
 UNRESPONSIVE_TIMEOUT_S = 30.0
@@ -49,6 +54,24 @@ def build_environment(variables: Mapping[str, str]) -> dict[str, str]:
     kept = {key: value for key, value in variables.items() if not re.fullmatch("ETCD_.*|.*_PROXY", key.upper())}
     # More threads only add scheduling overhead.
     return kept | {"GOMAXPROCS": "2"}
+
+
+async def choose_election_timeout_ms(peer_addresses: Iterable[Address]) -> int:
+    """Leave etcd the time to dial a name whose first addresses drop packets.
+
+    It dials the addresses of one family in turn, ADDRESS_TIMEOUT_MS each, and gives up 1 s after the election timeout.
+    """
+
+    async def count_addresses(address: Address) -> int:
+        with contextlib.suppress(OSError):
+            async with asyncio.timeout(RESOLUTION_TIMEOUT_S):
+                candidates = await loop.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)
+            return max(Counter(family for family, *_ in set(candidates)).values())
+        return 1
+
+    loop = asyncio.get_running_loop()
+    address_count = min(max(await asyncio.gather(*map(count_addresses, peer_addresses))), MAX_ADDRESS_COUNT)
+    return ELECTION_TIMEOUT_MS + ADDRESS_TIMEOUT_MS * (address_count - 1)
 
 
 class EtcdProcess:
@@ -103,6 +126,7 @@ class EtcdProcess:
 
     async def start(self, name: str, peer_urls: Mapping[str, str], *, is_bootstrap: bool) -> None:
         """Start an empty member: of a new cluster, or else as a learner of a running one. `name` is unique."""
+        election_timeout_ms = await choose_election_timeout_ms(peer.etcd_peer_address for peer in self._config.peers)
         await self.stop()
         async with self._lock:
             revoked_serials = read_latest_roster(self._config).roster.revoked_etcd_serials or ()
@@ -118,7 +142,7 @@ class EtcdProcess:
 
             # The signal follows the death of the forking thread, so the fork must happen on the event loop's thread.
             self._process = subprocess.Popen(
-                self._build_command(name, peer_urls, is_bootstrap),
+                self._build_command(name, peer_urls, is_bootstrap, election_timeout_ms),
                 stdin=subprocess.DEVNULL,
                 stderr=subprocess.PIPE,
                 env=build_environment(os.environ),
@@ -172,7 +196,9 @@ class EtcdProcess:
                 if self.is_running and (self.status is None or is_urgent()):
                     break
 
-    def _build_command(self, name: str, peer_urls: Mapping[str, str], is_bootstrap: bool) -> list[str]:
+    def _build_command(
+        self, name: str, peer_urls: Mapping[str, str], is_bootstrap: bool, election_timeout_ms: int
+    ) -> list[str]:
         settings, credentials = self._config.etcd, self._config.etcd_credentials
         options = {
             "name": name,
@@ -188,7 +214,7 @@ class EtcdProcess:
             "initial-cluster-state": "new" if is_bootstrap else "existing",
             "initial-cluster-token": name,
             "heartbeat-interval": HEARTBEAT_INTERVAL_MS,
-            "election-timeout": ELECTION_TIMEOUT_MS,
+            "election-timeout": election_timeout_ms,
             "pre-vote": "true",
             # The check refuses every new member while another is down. Removing a dead member, adding a learner and
             # promoting one that has caught up cannot cost a quorum.
