@@ -9,6 +9,8 @@ from padsum.datapath.balancer import Balancer
 MOVE_TIMEOUT_S = 1.0
 HANDSHAKE_ROUND_TRIP_COUNT = 5
 PLANNING_INTERVAL_S = 1.0
+# Planning takes 25 microseconds per hospital with 25 aggregators.
+PLANNED_HOSPITALS_PER_S = 400
 PAUSE_FACTOR = 5
 # A Redirect waits behind the last aggregate. Rounds wait for that only if this share of the hospitals is affected.
 MIN_DELAYED_FRACTION = 0.1
@@ -57,7 +59,10 @@ class Moves:
         if is_urgent or usable_names != self._usable_names or (self.is_outdated and now >= self._next_plan_at):
             self.targets = self._balancer.plan_moves(usable_names, is_spread, hospital_count)
             self._usable_names, self._is_spread = usable_names, is_spread
-            self.is_outdated, self._next_plan_at = False, now + PLANNING_INTERVAL_S
+            self.is_outdated, self._next_plan_at = (
+                False,
+                now + max(PLANNING_INTERVAL_S, hospital_count / PLANNED_HOSPITALS_PER_S),
+            )
         moved_ids = [hospital_id for hospital_id in self.targets if hospital_id in responsive_ids]
         pause_s = max(self._resumed_at - self._paused_at, MOVE_TIMEOUT_S)
         if not moved_ids:
