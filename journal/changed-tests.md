@@ -1,0 +1,82 @@
+# Independent check of changed tests
+
+A test whose limit or workload changes may have been wrong, or may be hiding a failure. Each change below was judged by
+someone who wrote neither the code nor the change. Where the code still allowed it, the original limit was tried again.
+
+## Verdicts
+
+| Commit | Change | Evidence | Verdict and action |
+|---|---|---|---|
+| 9f586e2 | Correlation *without* protection: above 0.7, then 0.5 | A positive control. It was 0.675 at that commit and is 0.61 to 0.62 now; with protection 0.10 | Old limit wrong, new one loose. Now above 0.55, and the protected case below 0.3 instead of 0.4 |
+| 26d0efa | 150 hospitals: 330,000 updates/h, then 300,000 | 419,000 now | **Hid a slowdown**, since fixed. Restored |
+| 26d0efa | `plan` within 2% of the closed form, then 3% | The formula had 2 spares and the planner now takes 1, an error of 2.3% that the tolerance absorbed | **Hid a difference.** 2% restored, spares asserted |
+| 2f545a0, be5f5c6 | Spares after one good round: under 16, then 20; then deleted with the assertion of over 20 in a first round | 8 and 13 now. None of the first four rounds was lost in 40 simulated starts of 400 hospitals | The first **hid a surplus**, now gone. The deletion left no test; one for the first rounds is added |
+| e009690 | Quantizer: noise 10, then 5; 20,000 values, then 70,000. Budget and shape tests moved | Noise 10 is refused since the tail is 35 deviations. Accounting went from above 6 to above 7 | Obsolete; as strict or stricter |
+| 74b0ffd, a80e38a | Demo: protection off, then 20 hospitals instead of 12 | 12 gave AUCs of 0.6 to 0.8. Now 0.902, 0.905 and 0.906 | **Hid a failure**, since fixed. 12 hospitals restored, with the default protection |
+| 7ce595e | Hospitals listen nowhere, then on one loopback port | The test requests `/metrics` from that port | Obsolete; as strict |
+| 1e652de | Random bytes: AUC above 0.9, then 0.85 if centering is spoiled | Loss 0.037, worst of 15 jobs 0.860 | **Hid a failure; partly fixed**, see below. 0.9 restored, but for the mean of three jobs |
+| 1e652de | Search for faulty hospitals: 200 to 400 rounds, then 1,500 | Now exactly the faulty ones must be suspended; before, healthy ones could be | Stricter in the result, looser in time |
+| 0160810 | Interval width under 0.2, then 0.25; AUPRC exempt; a missing figure counted as covered | The widest mean is 0.196, and no figure is missing | Needlessly loose. All three restored |
+| 0160810 | That test lost its case with the noise of 14 labels; calibration's has 100 hospitals instead of 36 | Balanced statistics have another layout. `benchmarks/report_coverage.py` has 14 labels | Obsolete, but the suite covers less |
+| 0160810, 5f26469 | A bound must be reached to 0.25 instead of 0.4, and 0.6 instead of 0.85 | These only show that the test is not vacuous. The upper bounds are unchanged, and `test_head.py` reaches 0.85 | Obsolete; as strict for privacy |
+| e6f0be5, 5f26469 | The new estimate "known directions" was exempt from every limit | Cosine 0.67, control 0.52 | A limit of control + 0.2 is added |
+| 42b90cb | Plug-in tests rewritten for forked prediction; "a failure is no faster" deleted | Crashes and hangs are new cases, but only a hang's timing was tested | Stricter but for that case, which is added again |
+| f7f42ab | The comparison with DCMTK inverts contradictory MONOCHROME1 files | Same tolerance, and the conflict flag is asserted | Old test wrong; stricter |
+| dfe220c | The refused job has another label policy than the default | A data set of 0.1.0 records no policy and now counts as default | Obsolete. Such a set with other options joins a default job unnoticed |
+| 81a22a4 | Readiness: wins under 10% of 100 trials, then wins minus losses over 1,000 | Wins are 6.9%, so 100 trials failed by chance. Plain rounding gives 97% | More trials are right; the limit on wins is restored |
+| 510cc3c | Tests of the witness recovery | The same states must now wait, start no generation and lose nothing. The search allows no divergence without an operator, where it allowed unwitnessed ones | Old tests expected the fault; stricter |
+| 510cc3c | The second recovery from one log needs correct clocks; a replica absent from a forced recovery counts as an old disk | All hospitals' disks are now old too | Harder workload, with two [stated limits](hospital-veto.md) |
+| 510cc3c, 8c93d52 | A planted bug must violate P4 instead of P3 | A forced recovery may lose rounds. The seed limit is unchanged, three bugs are new, and all are found | As strict |
+| be5f5c6, 2c0afb7, 140d265 | Scheduler tests: latency history, spares after one loss, back-off, waits of 2.1 s instead of 1.1 s | The old rise of spares after one loss was the stall. Slow, silent and hung sites are now tested in whole runs | Obsolete; as strict |
+| be5f5c6, 3c06484, 999eafa | `test_slow_lines`, `test_silence`, `test_isolated_leader` | Same expected values and 90 s in all; an outlier of 600 s is added | As strict or stricter |
+| d942942 | A hospital lacks 3 links, then 2, in a commit about docs | With 1 more link it is left out, and with 2 it takes part | Right. That check is now a test |
+| 6e74931 | Tests of aggregator processes and of following a term deleted | Those processes are gone. `test_aggregator_nodes`, `test_data_path`, `test_routes` and the simulation have each case | Obsolete. Wrong partial sums are tested only in the simulation |
+| 6e74931 | Tests of frame resumption deleted | Downloads resume by offset, with tests. **An interrupted upload starts again from zero** | Obsolete by design, and a lost ability |
+| 6e74931 | The checker dates a relayed `Welcome` from the first `Hello` | It cannot see when the leader wrote it. The planted bugs of `Welcome` are still found | Slightly looser, for relayed ones only |
+| 3c06484 | Lying coordinators: signatures, then MACs | Each old attack remains, and five are new | Stricter |
+| 5ab2c0f, 2222d01, 6810c62 | Pad size within 1% instead of 2%; a store's limit halved with the write interval; stock per direction | The expected values follow from the definitions | As strict or stricter |
+| 647167d, a46e75f, 586a337 | Exit code 1 for a missing data set; expired key survives a restart; exports compared in the test's process | The first two expected faults | Old tests wrong or slow; as strict |
+| 575e279 | An update's age: 0.25 of the training above the period, then 0.35 | The limit is the lead time, which [was measured](round-cpu.md) | Obsolete; as tight |
+
+## A spoiled centering round
+
+Its repeat has a third of the weight. It also ran during the search: on the short list of a random exclusion, which lowers
+the weight again, and sometimes with the faulty hospital, so that a third attempt had less still. Statistic rounds are now
+probes until the exclusions end, for at most 120 passed probes. One transient wrong sum so delays one by about 20 probes.
+
+| 24 features, 81 rounds; mean AUC of 15 or 20 jobs | No fault | Before | After |
+|---|---|---|---|
+| 24 hospitals, 1 faulty from the first round | 0.954 | 0.918 | 0.934 |
+| 24 hospitals, 1 faulty from the second | 0.954 | 0.949 | 0.949 |
+| 40 hospitals, 2 faulty from the first | 0.969 | 0.967 | tested to be within 0.01 |
+
+**With 24 hospitals the loss is still 0.02.** The center's norm, 0.88, is then estimated at 0.63 to 1.09. More weight for repeats
+would weaken the protection of hospitals. A probe before every job's first round should remove most of the loss, but adds a
+saved round to each job; it was not built.
+
+## Tests that fail on 0.2.0
+
+"Run" means that the test was copied to commit 857656b and failed there at its assertion. Others use interfaces that the release
+lacks, so the fault was reproduced there by a script.
+
+| Fault | Test | On 857656b |
+|---|---|---|
+| A snapshot per hospital in one frame | `test_snapshot_crosses_the_link_once_...` | Script: a frame of 1.15 GB ends two leaders. Now the leader peaks at 667 MB |
+| Frame limit for an inherited round | `test_new_leader_admits_the_responses_...` | Script: 12 refusals, round lost. Now saved |
+| One upload turns the aggregators off | `test_wrong_sum_from_an_upload_with_valid_tags_...` (added) | Script: 2 aggregators, then 0 |
+| Idle connections are dropped | `test_idle_connections.py` (added; there was none) | Run, both cases |
+| Slow fsync at etcd | `test_commits_wait_for_no_fsync_of_etcd` | Run: 9 fsyncs |
+| First address drops packets | `test_name_whose_first_address_drops_...`; `test_dial_timeout_covers_...` (added) | Run, with a plain listener; script: no leader |
+| Only IPv6 addresses | `test_wildcard_address_listens_on_both_families` | Script: no leader |
+| No descriptors | `test_idle_connections_leave_descriptors_...` | Script: the leader exits with errno 24 |
+| `HTTPS_PROXY` | `test_etcd_inherits_no_proxy` | Run |
+| Data set or clock not ready | `test_exit_codes.py` | Run, four cases |
+| Refused key size | `test_device_that_refuses_its_advertised_limits_...`, `test_refused_key_size_is_named` | Run, four cases |
+| A failover discards the model | `test_change_of_leader_loads_no_checkpoint` | Run, the crash |
+| A catch-up restarts before `Welcome` | `test_catch_up_continues_at_its_offset_...` | Script: three whole snapshots |
+| An urgent frame overtakes a resumed one | `test_large_urgent_frame_overtakes_a_resumed_catch_up` (added) | Script: the connection closes |
+
+**The dead first address was only half fixed.** Rounds ran, but no follower's etcd member could join, so there was no failover.
+Go dials the addresses of one family in turn, 2 s each, and etcd gives up 1 s after its election timeout of 0.5 s. That timeout now
+grows by 2 s per further address of one family, up to three addresses. The cluster is then healthy, and survives its leader's
+crash. Names with one address per family are unaffected.
