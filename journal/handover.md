@@ -19,7 +19,7 @@ a planted successor that trusts its own log instead of etcd's head. On real proc
 A commit now takes any majority. The leader keeps what its disk lacks in memory and sends it to followers from there. Entries that change
 the voters still wait for its disk, because it reads the voters from its store. The veto had to learn of those entries, or a hospital
 would have stopped the rounds with an entry that the leader had just committed. This alone removes the cost of the slow disk: rounds
-kept their rate during the 15 to 23 s before the handover. Relaying transactions through a peer does the same for a paused etcd member.
+kept their rate during the 15 to 23 s before the handover. Relaying transactions through a peer does the same for a paused etcd member, which now delays the commits by 0.6 to 1.3 s instead of 8.5 s.
 
 ## Measuring a link
 
@@ -54,6 +54,9 @@ sending rate is the highest over the last 30 s. A link that is slow only outward
 
 The proxy gives each small write a whole turn, so etcd's heartbeats queue for seconds. A real link with a deep queue can do the same.
 The likely reason why the early move is not enough: etcd abandons a transfer unless the target's acknowledgement arrives within the election timeout.
+
+`degraded_leader` now gives 154,640, 152,020 and 153,940 updates per hour with longest gaps of 2.9, 4.8 and 4.3 s; 0.2.0 gave 49,000 and 15.1 s.
+The handover alone, on the old scheduler and data path, gave 134,100. Lossy links were not tried here.
 
 ## Failing over sooner
 
