@@ -98,7 +98,8 @@ def test_assignment_outlives_a_reconnection_and_costs_one_handshake(site):
     assert (site.routes.current_name, site.connected_names) == ("coordinator-2", {"coordinator-2"})
 
 
-def test_large_roster_keeps_two_near_connections_and_replaces_both_when_they_fail():
+@pytest.mark.parametrize("is_power_loss", [False, True])
+def test_large_roster_keeps_two_near_connections_and_survives_the_loss_of_all_near_ones(is_power_loss):
     near_names = [f"aggregator-{index}" for index in range(3)]
     far_names = [*COORDINATOR_NAMES, *(f"aggregator-{index}" for index in range(3, 9))]
     site = Site(dict.fromkeys(near_names, 0.002) | dict.fromkeys(far_names, 0.06), LARGE_ROSTER_SIZE)
@@ -107,6 +108,6 @@ def test_large_roster_keeps_two_near_connections_and_replaces_both_when_they_fai
     site.run_for(STANDBY_DELAY_S + SURVEY_PROBE_COUNT)
     assert len(site.connected_names) == 2
     assert site.connected_names < set(near_names)
-    site.dead_names = set(site.connected_names)
-    site.run_for(FAILURE_TIMEOUT_S + 1)
-    assert {site.routes.current_name} == set(near_names) - site.dead_names
+    (site.silent_names if is_power_loss else site.dead_names).update(near_names)
+    site.run_for(ROUTE_TIMEOUT_S + 1.25)
+    assert site.routes.current_name in far_names

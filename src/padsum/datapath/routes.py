@@ -5,12 +5,14 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from padsum.datapath.silence import SilenceMeter
-from padsum.protocol.messages import IDLE_BEACON_INTERVAL_S, Beacon, RouteReport
+from padsum.protocol.messages import IDLE_BEACON_INTERVAL_S, ROUTE_TIMEOUT_S, Beacon, RouteReport
 from padsum.protocol.signing import compute_digest
 
 # From this many hospitals on, the leader serves none itself, and each keeps only two connections.
 LARGE_ROSTER_SIZE = 100
 KEPT_CONNECTION_COUNT = 2
+# Near aggregators may share a machine. After the loss of its route, a hospital also dials this many, near or far.
+FALLBACK_COUNT = 4
 # A route that has led to no leader for this long counts as failed.
 FAILURE_TIMEOUT_S = 3.0
 # The beacons of a new term and the handshakes after a reset arrive in any order, so the preferred route is awaited for
@@ -206,10 +208,10 @@ class Routes:
         is_direct = self._is_redirected or not self._is_roster_large
         preferred_name = self._assigned_name or (f"coordinator-{last_beacon.leader_id}" if is_direct else "")
         first_names = [name for name in (last_name, preferred_name) if name in self._routes]
+        is_reconnecting = not has_session and last_name in self._routes and self._routes[last_name].beacon is None
         if has_session:
             needs_standby = now >= self._chosen_at + STANDBY_DELAY_S
         else:
-            is_reconnecting = last_name in self._routes and self._routes[last_name].beacon is None
             needs_standby = not is_reconnecting or now >= self._session_at + self._get_delay(last_name)
         names = {name for name, route in self._routes.items() if route.probe_count < SURVEY_PROBE_COUNT}
         kept_count = KEPT_CONNECTION_COUNT if self._is_roster_large else len(self._routes)
@@ -219,4 +221,7 @@ class Routes:
             if kept_count and (needs_standby or has_failed or route.beacon is not None or name in first_names):
                 names.add(name)
                 kept_count -= not has_failed
+        is_silent = self.current_name is not None and not has_session
+        if is_silent or (is_reconnecting and now >= self._session_at + ROUTE_TIMEOUT_S):
+            names.update(sorted(self._routes, key=lambda name: self._routes[name].rank)[:FALLBACK_COUNT])
         return names
