@@ -97,4 +97,4 @@ counts key only. With each scenario's own link rates as `--links`, against one r
 |---|---|---|---|
 | `half_links` | | 24,659 | 23,280 |
 | `uneven_links` | | 127,603 | 123,800 |
-| `field_network` | `--downtime 9% --standard-devices` | 125,458 | 105,520, short of CPU; 120,680 with the batch interface |
+| `field_network` | `--downtime 9% --standard-devices` | 125,458 | 105,520, short of CPU; 120,680 with the batch interface; 112,540 on 32 busy cores |
