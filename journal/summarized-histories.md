@@ -8,7 +8,7 @@ of key IDs, since each key is logged twice by its key server and once by each en
 | Collect the logs, and sum the updates in place | About 2.5 GB of rows | Still too large to fetch, and minutes on one core |
 | Partition the rows by key ID among the machines | The same, between machines | Exact, but three steps and a file transfer between all pairs |
 | A partial sum per machine and round | About 4 GB on 100 machines | It also needs the lists first |
-| **Fingerprints** (chosen) | About 100 bytes per update | See the limits |
+| **Fingerprints** (chosen) | About 120 bytes per update | See the limits |
 
 Each machine joins its own key IDs exactly, so a key server that delivers twice and a hospital that uses twice are found as before. Across
 machines, the merge compares one sum of hashes per hospital, round and operation: what the servers delivered, and what the hospital
@@ -20,4 +20,10 @@ Every violation in the checker's tests is also run through nine summaries, and g
 between two machines: a sum cannot tell it from a reply that was lost, so it is missing evidence, which also fails a benchmark. Buffered key
 names no round at its server, and so is missing evidence too. One key ID from servers on two machines goes unnoticed.
 
-A reference run of 10 s gave 36 KB in four summaries, and the same counts as the whole check.
+Runs of 30 s, each divided into two halves of the hospitals, the key servers and the coordinators. All seven promises held in each merge.
+
+| Scenario | History | Summaries | Summarizing | Merging |
+|---|---|---|---|---|
+| `crashes` | 108 MB | 80 KB | 2.3 s | 0.3 s |
+| `leader_failover` | 194 MB | 138 KB | 3.2 s | 0.4 s |
+| `hospitals_150` | 354 MB | 212 KB | 5.7 s | 0.7 s |

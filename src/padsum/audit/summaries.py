@@ -1,6 +1,6 @@
 """Checks a history that is spread over machines: each one writes a summary, and one process merges the summaries.
 
-A summary is xz-compressed JSON of about 100 bytes per update. It has fingerprints in place of key IDs and vectors.
+A summary is xz-compressed JSON of about 120 bytes per update. It has fingerprints in place of key IDs and vectors.
 """
 
 import hashlib
