@@ -1,5 +1,7 @@
 # The final evaluation
 
+The class counts and intervals below were replaced: see [balanced-statistics.md](balanced-statistics.md) and [calibration.md](calibration.md).
+
 ## Problem
 
 A job reported only a validation AUC with an error of 0.05, and an AUC of 0.93 hid a specificity of 0.37 at threshold 0.5.

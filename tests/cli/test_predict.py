@@ -1,4 +1,5 @@
 import csv
+import dataclasses
 import math
 from pathlib import Path
 
@@ -9,6 +10,7 @@ import safetensors.numpy
 from padsum.datasets.importer import import_dataset
 from padsum.datasets.source import SourceOptions
 from padsum.datasets.synthetic import write_synthetic_directory
+from padsum.learning.calibration import LabelCalibration
 from padsum.learning.head import BuiltinHead
 from padsum.learning.job import JobSpec
 from padsum.learning.weights import Weights, load_weights, serialize_weights
@@ -84,3 +86,19 @@ def test_aggregate_or_directory_is_refused_as_a_model(dataset):
     safetensors.numpy.save_file({"aggregate": np.zeros(4, np.int32)}, "aggregate.safetensors", {"round_id": "3"})
     for path, message in (("aggregate.safetensors", "is not a padsum model"), ("images", "is not a file")):
         assert message in run_padsum("predict", path, "images", expected_exit_code=1).stderr
+
+
+def test_steep_calibration_keeps_the_order_of_the_scores_and_names_its_prevalence(dataset):
+    scores = write_model()(dataset.train.features)
+    weights = dataclasses.replace(
+        load_weights(Path("model.safetensors")), calibration=[LabelCalibration(20, 18, (-0.9, 0))]
+    )
+    Path("model.safetensors").write_bytes(serialize_weights(weights))
+    log_odds = []
+    for options, prevalence in (([], "0.5"), (["--prevalence", "pneumonia=0.1"], "0.1")):
+        result = run_padsum("predict", "model.safetensors", "images", *options)
+        printed = np.array([float(row["pneumonia"]) for row in csv.DictReader(result.stdout.splitlines())])
+        assert np.array_equal(np.argsort(printed), np.argsort(scores))
+        assert f"assume a prevalence of {prevalence};" in result.stderr
+        log_odds.append(np.log(printed.min() / (1 - printed.min())))
+    assert log_odds[0] - log_odds[1] == pytest.approx(math.log(9), abs=1e-3)

@@ -26,7 +26,7 @@ _MAX_INPUT_NORM: Final = math.hypot(1, BIAS_INPUT)
 _BOUNDED_BIAS_SCALE: Final = 0.4
 _BOUNDED_UNIT_SCALE: Final = 0.2
 NEGATIVE_SLOPE: Final = 0.5
-# Added to each class when balancing, so that a hospital with one class still contributes (journal/private-head.md).
+# Added to each class when balancing, so that a hospital with one class still contributes (journal/balanced-training.md).
 _PSEUDO_PATIENT_COUNT: Final = 16
 _INITIAL_DEVIATION: Final = 0.1
 _BATCH_SIZE: Final = 512

@@ -24,7 +24,7 @@ _BUILTIN_ADAM_OFFSET: Final = 0.005
 _PLUGIN_ADAM_OFFSET: Final = 1e-6
 # Makes the same learning rates apply to bounded hospitals, whose sums say nothing of their numbers of patients.
 _BOUNDED_DIRECTION_SCALE: Final = 0.012
-_BALANCED_DIRECTION_SCALE: Final = 0.0057
+_BALANCED_DIRECTION_SCALE: Final = 0.0057  # See journal/balanced-training.md.
 _FULL_STEP_BUDGET: Final = 2.75  # About that of epsilon 8.
 # A bounded sum does not shrink near the optimum, so momentum may span only a small share of a short job.
 _BOUNDED_MOMENT_SHARE: Final = 0.007
