@@ -59,7 +59,7 @@ The cohorts have 1,000 train and 150 test patients per hospital.
 
 | Schedule | X-rays at `857656b` | X-rays | 3% | 30% | 14 labels | 5%, equal sizes |
 |---|---|---|---|---|---|---|
-| Correct job, exact total known | | 0.15 | 0.19 | | 0.24 | EQC |
+| Correct job, exact total known | | 0.15 | 0.19 | | 0.24 | 0.18 |
 | Training, lists of 10 | 0.44 | 0.37 | 0.35 | 0.37 | 0.37 | 0.47 |
 | Training, absent every other round | 0.46 | 0.33 | 0.34 | 0.30 | 0.35 | 0.46 |
 | Validation rounds, absent from half | 0.52 | 0.07 | 0.28 | under 0.2 | 0.15 | 0.26 |
@@ -79,7 +79,15 @@ probit curve with a normal prior has a bias within 0.01 and covers 99%, in inter
 
 `python -m benchmarks.report_coverage --first-seed 200` runs 200 whole jobs on skewed scores, and compares with 200,000 fresh patients. Cells are coverage (share shown).
 
-COVTABLE
+| Labels, prevalence, test patients per hospital | AUC | Its median width | AUPRC | Brier score | Mean probability | Lowest sensitivity or specificity |
+|---|---|---|---|---|---|---|
+| 1, 20% to 60%, 150 | 0.98 (1) | 0.051, all within 0.08 | 1 (1) | 0.98 (1) | 0.98 (1) | 0.98 (1) |
+| 1, 2% to 20%, 150 | 1 (1) | 0.080 | 0.94 (0.42) | **0.85** (0.68) | 0.96 (0.70) | 1 (1) |
+| 1, 2% to 60%, 20 | 0.97 (0.85) | 0.170 | 1 (0.33) | 1 (0.55) | 0.96 (0.55) | 1 (0.47) |
+| 14, 2% to 60%, 150 | 0.95 (1) | 0.069 | 0.97 (0.57) | 0.97 (0.74) | 0.98 (0.72) | 0.96 (0.95) |
+| 14, 2% to 20%, 500 | 0.97 (1) | 0.054 | 0.96 (0.61) | 0.96 (0.79) | 0.96 (0.78) | 0.95 (1) |
+
+Over all 200 jobs each metric covers 95% or more. The bold cell is 23 of 27; with `--first-seed 100` it is 26 of 27, and the lowest cell there is 0.92.
 
 The reliability diagram's intervals were not measured. A repeated test round has 2.8 times the noise or more, which the intervals include.
 

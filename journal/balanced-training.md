@@ -52,8 +52,10 @@ A linear prototype with the federation's noise; test AUC, means of 6 to 12 split
 | EfficientNet-B0 | 0.918 | 0.932 | 0.945 | just |
 | The same, 12 hospitals | 0.887 | 0.898 | 0.946 | no |
 
-Without noise, 12 hospitals lose almost nothing, so their loss is the noise that hides one of them. At concentration 0.03 about three hospitals hold a class, and the same applies. At 4 bits, DINOv2 fell from 0.941 to 0.933: the bound there is
-higher, and balanced sums do not reach it.
+Without noise, 12 hospitals lose almost nothing, so their loss is the noise that hides one of them. At concentration 0.03 about three hospitals hold a class, and the same applies. Without shared noise the bound is higher, and balanced sums do not reach it: at 4 bits DINOv2
+fell from 0.941 to 0.933, so one label stays unbalanced there.
+
+`prevalence_correlation` on ten crops of each X-ray after 600 rounds was 0.31 in three splits, and 0.05 ± 0.04 in sixteen with a narrower head. One split has a standard error of 0.16.
 
 ## 14 labels
 
@@ -67,7 +69,8 @@ A label's bound fell from 1.36 to 1.18, since forged models had reached a correl
 | Balanced, bound 0.99 | 0.644 | 0.17 | 0.09 |
 
 A cosine of 0.1 would need half of the bound, which gave 0.636. Ten true directions hold a quarter of the energy of 40 unrelated updates, so much of this estimate is what its observer was told. Estimates from the sums alone stayed
-within 0.03 in 60 rounds. Exact whitening would gain 0.005, and no noise 0.02.
+within 0.03 in 60 rounds. Exact whitening would gain 0.005, and no noise 0.02. On a cohort with 14 strong labels the AUC fell from 0.859 to 0.855. Steps 1.4 times longer gave 0.858 there
+and 0.644 here, and were not kept. The accuracy of 14 labels was thus not won back.
 
 Modules keep local centering. With a and b the hospital's mean input and error, projected to norms 0.3 and 0.5, they subtract n a b' (1 - 1/L). One patient moves n a by at most sqrt(1.09) and n b by sqrt(1.25),
 hence n a b' by 0.5 sqrt(1.09) + 0.3 sqrt(1.25) + 0.15. The result is divided by its sensitivity.

@@ -26,7 +26,7 @@ _MAX_INPUT_NORM: Final = math.hypot(1, BIAS_INPUT)
 _BOUNDED_BIAS_SCALE: Final = 0.4
 _BOUNDED_UNIT_SCALE: Final = 0.2
 NEGATIVE_SLOPE: Final = 0.5
-# Added to each class when balancing, so that a hospital with one class still contributes (journal/balanced-training.md).
+# Added to each class, so that a hospital with one class still contributes (journal/balanced-training.md).
 _PSEUDO_PATIENT_COUNT: Final = 16
 _INITIAL_DEVIATION: Final = 0.1
 _BATCH_SIZE: Final = 512
@@ -39,6 +39,7 @@ class BuiltinHead:
         self.center_count = job.feature_count
         self._label_count = len(job.labels)
         self._is_bounded = job.hospital_level != "off"
+        self._is_balanced = job.balances_classes
         self._units_per_label = max(round(job.parameter_count / ((job.feature_count + 1) * self._label_count)), 1)
         self._matrix_shape = (job.feature_count + 1, self._label_count * self._units_per_label)
         self.parameter_count = self.center_count + math.prod(self._matrix_shape)
@@ -75,14 +76,14 @@ class BuiltinHead:
     ) -> FloatArray:
         """Return the weighted sum of the records' negative loss gradients, clipped to `clip_norm` and divided by it.
 
-        The axes of the result are the input, the label and the label's unit. Under a bound on the hospital's norm the
-        classes are balanced, since the hospital's prevalences would otherwise use up the bound.
+        The axes of the result are the input, the label and the label's unit. Balancing the classes keeps the hospital's
+        prevalences from using up the bound on its norm.
         """
         total = np.zeros(self._matrix_shape, np.float32)
         product = self._build_product(parameters, np.float32)
         factors = (
             _compute_class_factors(examples.labels, weights)
-            if self._is_bounded
+            if self._is_balanced
             else np.ones((len(examples), 1), np.float32)
         )
         for rows in _iterate_batches(len(examples)):

@@ -138,7 +138,7 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """Return the bound on a record's gradient if `clips_patients`, or else on a plug-in's whole update."""
         if self.clip_norm is not None:
             return self.clip_norm
-        if self.has_builtin_head and self.hospital_level != "off":
+        if self.balances_classes:
             return _BOUNDED_CLIP_NORM
         # The noise that a plug-in's parameters collect over a job grows with clip_norm * rounds.
         is_private_plugin = self.has_plugin and not self.clips_patients and self.privacy.enabled
@@ -175,6 +175,14 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def hospital_level(self) -> HospitalLevel:
         return self.privacy.hospital_level if self.privacy.enabled else "off"
+
+    @property
+    def balances_classes(self) -> bool:
+        """Whether the built-in head gives a label's classes equal weight (journal/balanced-training.md).
+
+        Without shared noise the hospital bound is higher, and one label's balanced sum would stay far below it.
+        """
+        return self.has_builtin_head and self.hospital_level != "off" and (self.can_share_noise or len(self.labels) > 1)
 
     @property
     def can_share_noise(self) -> bool:

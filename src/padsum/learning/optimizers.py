@@ -42,13 +42,13 @@ def get_direction_scale(progress: JobProgress, participant_count: int) -> float:
     if job.hospital_level == "off":
         # The mean weight per hospital is known from the centering round, so no later round reveals counts.
         return progress.centering_update_count / max(progress.centering_weight, 1.0) / participant_count
-    label_factor = math.sqrt(math.sqrt(math.sqrt(len(job.labels))))
-    if job.has_builtin_head and progress.format_version > 2:
+    if job.balances_classes and progress.format_version > 2:
         # A direction with more noise takes shorter steps: with less budget, fewer hospitals or more labels.
         noise_factor = math.sqrt(len(job.labels) * participant_count * max(_FULL_STEP_BUDGET / progress.budget, 1))
         noise_factor *= 1 if job.can_share_noise else MIN_HONEST_PARTICIPANTS
-        return _BALANCED_DIRECTION_SCALE * label_factor / noise_factor
+        return _BALANCED_DIRECTION_SCALE / noise_factor
     noise_factor = 1 if job.can_share_noise else math.sqrt(MIN_HONEST_PARTICIPANTS)
+    label_factor = math.sqrt(math.sqrt(math.sqrt(len(job.labels))))
     return _BOUNDED_DIRECTION_SCALE / label_factor / noise_factor / participant_count
 
 
