@@ -14,7 +14,7 @@ from padsum.learning.signed_job import ParticipationCosts, Split
 from padsum.protocol.weights import can_afford_limit
 
 LEDGER_NAME: Final = "privacy-ledger.json"
-# One fsync covers up to 32 uploads, and a crash forfeits at most a thousandth of the budget or one round.
+# One fsync covers up to 32 uploads, and a crash forfeits at most a thousandth of the budget or two rounds.
 _MAX_RESERVED_ROUNDS: Final = 32
 _RESERVED_ROUND_SHARE: Final = 0.001
 
