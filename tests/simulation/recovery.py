@@ -97,7 +97,7 @@ class RecoverySimulation(Simulation):
             self.timeline.run_until(self.timeline.now + CHECK_INTERVAL_S)
 
     def _count_updates(self):
-        return sum(len(body["participant_ids"]) for body in self.checker.saved_rounds.values())
+        return sum(len(self.checker.rounds[round_id].participant_ids) for round_id in self.checker.saved_rounds)
 
     def _require(self, condition, text):
         if not condition:
