@@ -265,7 +265,7 @@ def test_worst_case_field_is_used_for_paced_rounds_with_plentiful_key(rate, inte
     assert planned.is_wide == is_wide
 
 
-@pytest.mark.parametrize(("unlisted_count", "expected_minimum"), [(0, 35), (2, 35), (5, 32), (19, 14)])
+@pytest.mark.parametrize(("unlisted_count", "expected_minimum"), [(0, 36), (2, 36), (5, 32), (19, 14)])
 def test_participant_minimum_follows_the_unlisted_contributors(unlisted_count, expected_minimum):
     scheduler = create_scheduler()
     for now in range(50):
