@@ -96,12 +96,19 @@ class Quorum:
         self.ready_fraction = min(max(self.ready_fraction + shortfall / SAMPLE_COUNT, min_fraction), UP_FRACTION)
 
     def choose_delay(
-        self, states: States, is_resting: Mask, safe_count: int, period_s: float, awaits_all: bool, now: float
+        self,
+        states: States,
+        is_resting: Mask,
+        safe_count: int,
+        period_s: float,
+        is_key_limited: bool,
+        awaits_all: bool,
+        now: float,
     ) -> Delay | None:
         """Return what to wait for, or None. A round of fewer than `safe_count` contributors may miss the minimum.
 
-        The links generate a round's key in `period_s`. Until then waiting costs nothing, and larger rounds need less
-        key per update.
+        The links generate a round's key in `period_s`. Until then, waiting for failed hospitals costs nothing, and
+        neither does waiting for training ones if recent rounds have waited for key (`is_key_limited`).
         """
         self._possible_since = min(self._possible_since, now)
         rows, deadline = self._table.rows, self.get_deadline(awaits_all=False)
@@ -131,10 +138,13 @@ class Quorum:
         candidate_ids = np.flatnonzero(delays_s <= max(deadline - now, MAX_RETRY_S))
         candidate_ids = candidate_ids[np.argsort(delays_s[candidate_ids])]
         sorted_delays_s = np.append(0, delays_s[candidate_ids])
-        costs_s = np.maximum(sorted_delays_s - max(self._opened_at + period_s - now, 0), 0)
+        # A round without a failed hospital lacks a holder too, and so needs more key per update.
+        is_training = np.append(False, np.isnan(rows["failed_at"][candidate_ids]))
+        free_s = max(self._opened_at + period_s - now, 0) * (is_key_limited | ~is_training)
+        costs_s = np.maximum(sorted_delays_s - free_s, 0)
         # A hospital that is still training joins the next round instead, so one that is a cycle late gains nothing.
-        next_round_s = max(min(now - self._opened_at, self.cycle_s), period_s, MIN_PERIOD_S)
-        training_counts = np.append(0, np.cumsum(is_connected[candidate_ids]))
+        next_round_s = max(min(now - self._opened_at, self.cycle_s), period_s * is_key_limited, MIN_PERIOD_S)
+        training_counts = np.cumsum(is_training)
         gains = np.arange(len(costs_s)) - training_counts * np.minimum(costs_s / next_round_s, 1)
         values = (ready_count + gains) ** SIZE_EXPONENT / (self.cycle_s + costs_s)
         if not (gained_count := int(values.argmax())):
