@@ -105,11 +105,14 @@ class AvailabilityTable:
         rows["state"][ids], rows["claimed_at"][ids], rows["invited_at"][ids] = HospitalState.TRAINING, now, now
         rows["expected_at"][ids] = now + self.get_turnarounds()[ids]
 
-    def record_end(self, contributor_ids: Collection[int], now: float) -> None:
+    def record_end(self, contributor_ids: Collection[int], has_trained_ahead: bool, now: float) -> None:
         """A hospital may start to train only when its round has ended, so it is not late before."""
-        ids, expected_at = to_indexes(contributor_ids), self.rows["expected_at"]
-        ids = ids[self.rows["state"][ids] > HospitalState.ABSENT]
-        expected_at[ids] = np.maximum(expected_at[ids], now)
+        rows, ids = self.rows, to_indexes(contributor_ids)
+        ids = ids[rows["state"][ids] > HospitalState.ABSENT]
+        if has_trained_ahead:
+            rows["expected_at"][ids] = np.maximum(rows["expected_at"][ids], now)
+        else:
+            rows["expected_at"][ids] = now + rows["training_s"][ids]
 
     def record_upload(self, hospital_id: int, duration_s: float) -> None:
         if np.isnan(self.rows["failed_at"][hospital_id]):
