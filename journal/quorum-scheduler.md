@@ -87,6 +87,41 @@ Single runs of 90 to 240 s on 8 cores. Other code changed between them too, so s
 | Surplus key is spent over 20 periods, not 60 s | simulated `field_network`, split pools | 121,000 | 128,000 |
 | Rounds open during slow uploads | `uneven_sites` | 66,400 | 68,200 |
 | A late trainer is discounted, since it joins the next round | `uneven_sites` | 68,200; 33.4 | 98,600; 29.9 |
+| A holder that is only late drops no sender from the list | `uneven_sites`, the slowest uploader's share of its due | 0.28 | 1.26 |
+| Less weight for one lost round; the next round opens while one is at risk | `field_network` | 104,400 | 109,100 to 112,800 |
+| On split pools a round awaits 92% of its senders, not 99%; less slack | `field_network` on 32 cores | 114,500 and 115,500; 33.4 | 117,600 to 121,300; 32.0 |
+
+The default awaits 95%, between the last two. The planner of a uniform network is not affected.
+
+## Other loads
+
+| Load | Result |
+|---|---|
+| The simulation's recovery property, 120 seeds | No failure; rounds resume within 7.2 s |
+| `half_links` with ten dropouts; T = 8 with 30% dead links (simulated) | Every round after the first few is saved; before, none |
+| Twelve hospitals at 50 B/s, five of which hang when a round is due | Four rounds of four; before, a stall |
+| `field_network` with another seed; with T = 8 | 101,100 with 33.1 participants; 71,300 with 34.0 |
+| `uneven_sites` with another seed | 95,900 with 32.0 |
+| Twenty hospitals, seven of which hang for 20 s | Longest gap 3.5 s |
+| One site with 2 s fsyncs, and one at 256 kbit/s | 191,000. The first is in 27 of 139 rounds. The second cannot download an aggregate per round, joins none, and is named |
+| `reference` on 2 cores | 71,600 to 81,700, against 81,100 to 83,700 for 0.2.0. Heartbeats every 0.1 s cost 10% there: with 0.4 s it gives 80,300 to 90,200 |
+| `site_outages` on 2 cores | 90,800; nine rounds lost to four outages; gap 6.2 s |
+
+150 rounds on the real X-rays under `field_network`'s conditions, on 8 cores. The privacy noise differs from run to run,
+and the optimizer's weights changed between the releases too.
+
+| Seed | 0.2.0: seconds; test AUC | Now |
+|---|---|---|
+| 1 | 562; 0.941 | 188; 0.935 |
+| 2 | 511; 0.934 | 247; 0.932 |
+| 3 | 539; 0.927 | 183; 0.935 |
+| 4 | 554; 0.938 | 254; 0.925 |
+
+The job ends 2.5 times as soon. The AUC differs by −0.003 ± 0.004, so four pairs neither show a loss nor rule one out.
+Rounds have two participants fewer, and their updates are one version staler.
+
+**Unsolved.** The first round of `field_network` is saved after 5.4 to 5.8 s; every later gap is at most 4.3 s. A direction
+of a standard device shows no key until it holds a whole pad, and the first pad has spares for one failure in eight.
 
 ## What went wrong
 
@@ -103,13 +138,21 @@ Single runs of 90 to 240 s on 8 cores. Other code changed between them too, so s
 - **Seven spares for five dropouts.** A binomial with the weight of one round, and 0.4% of new failures per holder, cost
   the simulated reference 4%. Half of each leaves six.
 - **Two rounds lost to one partition** looked like a trend, and raised the spares from 3 to 8. They now count once.
+- **Counting a late trainer as half present** gave `field_network` no rate, since its key was the limit, and cost 1.2
+  participants. Treating a wait as free only after a wait for key cost `wan` 1.3; that now applies only to trainers, who
+  still hold.
+- **A stall.** A resting site that the participant minimum needed rested for good, because no round opened. A simulation
+  seed found it. The sites that a safe round needs never rest, and the plan's timeout follows them.
+- **A wait that fed itself.** Waiting for sites that never came lengthened the measured cycle, and so the next wait. A wait
+  that brings nobody back no longer counts.
 - **Readiness on a grid of powers of two** turned 0.2 s of training into 0.4 s, and a pause of 3.3 s into 6.4 s. It cost
   `silent_dropouts` 3 to 5%. The grid now has steps of √2.
 
 ## Constants
 
 Counted as module-level names with a numeric value in `scheduling/` and `protocol/leader/`, without `budget.py`, which only
-`padsum plan` uses. Some of the decrease merges names for one quantity, such as three margins of three deviations.
+`padsum plan` uses. There were 148, and there are 74. Some of the decrease merges names for one quantity, such as two
+margins of three deviations, and small factors such as 2 remain in formulas.
 Ablations on eleven simulated networks showed which planner constants did nothing: the weight of a holder's failures, a
 second slack factor, the limit on removed senders, the discount of regional rounds and the list of tried ranks each moved
 no network by more than 2%. Without the skip penalty two networks lost 4 to 7%, and without the wasted half sender two lost

@@ -15,10 +15,8 @@ from padsum.scheduling.forecast import select_connected_hubs
 from padsum.scheduling.network import STOCK_HORIZON_S, Mask, Network
 from padsum.scheduling.planner import Proposal
 from padsum.scheduling.readiness import Delay, States
+from padsum.scheduling.settings import RoundSettings
 from padsum.scheduling.striped_planner import list_shapes
-
-# An unpaced wait for key that is longer than this is reported as a shortage.
-SHORTAGE_PERIOD_S = 60.0
 
 
 def explain_missing_hospitals(states: States, min_count: int, retry_at: float) -> Wait:
@@ -48,7 +46,7 @@ def _describe_states(states: States, is_named: Mask) -> str:
     return "".join(f"; {text}: {format_ids('hospital', ids)}" for text, ids in groups if ids)
 
 
-def explain_missing_key(network: Network, proposal: Proposal, interval_s: float, retry_at: float) -> Wait:
+def explain_missing_key(network: Network, proposal: Proposal, settings: RoundSettings, retry_at: float) -> Wait:
     """Name the links that are furthest from holding the key of the round, and the sites that have mostly dead links."""
     is_link = np.tri(len(network.hospital_ids), network.hub_count, -1, dtype=bool)
     is_short = is_link & (network.stock_bytes < proposal.link_bytes)
@@ -63,7 +61,8 @@ def explain_missing_key(network: Network, proposal: Proposal, interval_s: float,
         delays[slowest[rank]] = -1
     links: tuple[Link, ...] = tuple(zip(network.get_ids(rows[slowest]), network.get_ids(columns[slowest]), strict=True))
     names = [f"{low}-{high} ({format_bytes(rate)}/s)" for (low, high), rate in zip(links, rates[slowest], strict=True)]
-    is_shortage = math.isinf(proposal.period_s) or proposal.period_s > max(interval_s, SHORTAGE_PERIOD_S)
+    # Waiting for key is normal while it takes no longer than the interval, or than two rounds may take.
+    is_shortage = proposal.period_s > max(settings.interval_s, 2 * settings.stock_lifetime_s)
     reason = (
         f"{'key shortage' if is_shortage else 'waiting for key'}: {len(rows)} of {np.count_nonzero(is_link)} links "
         f"hold less than the {format_bytes(proposal.link_bytes)} that a round takes"
