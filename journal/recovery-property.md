@@ -21,3 +21,7 @@ Faults that quarantine a link or suspend a hospital are left out, because they l
 | 12, 22 | 66% and 68% of the rate | Not examined |
 
 A seed takes 15 CPU-seconds, so the tests run only a few, and the others keep their small federations.
+
+**Two faults of the property itself.** When participant lists became bitmaps, it silently counted rounds instead of updates.
+And two seeds "resumed at half of the rate" because the leadership had moved from a machine with 1 ms of latency to one with
+20 ms. The coordinators of one run now have the same latency. The limit behind that stays: no leader hands over for latency alone.

@@ -45,6 +45,9 @@ class RecoverySimulation(Simulation):
         rates = {link: LINK_BYTES_PER_S * generator.lognormvariate(0, sigma) for link in links}
         service.rates = self.key_rates = rates | dict.fromkeys(dead_links, 1e-9)
         service.cursors, service.lifetime_s = dict.fromkeys(links, 0.0), KEY_LIFETIME_S
+        # The earlier rate is comparable only if a later leader is as near to the hospitals as the first one.
+        for machine in self.coordinators:
+            machine.latency_s = self.coordinators[0].latency_s
         self._fault_kinds = fault_kinds
         self._period_s = self._updates_per_s = 0.0
         self.faults.inject_site_outage = self._inject_site_outage
