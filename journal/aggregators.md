@@ -1,5 +1,7 @@
 # Aggregator processes
 
+Replaced by [one data path](data-path.md).
+
 **Problem.** Overlap alone gained little in `unlimited_key`, because the leader's event loop was always busy. Its profile:
 upload verification 18%, socket writes and encryption 15%, the dropouts' TLS handshakes 13%, reading and decryption 10%,
 the loop itself 8%, signatures 3%. No single item was worth tuning, and all grow with the hospital count.

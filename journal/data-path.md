@@ -36,8 +36,9 @@ the leader's link binds: 16 MB of partial sums and responses allow 95,000.
 The limit is now latency, not a link. A round takes 7 to 9 s from its plan to its publication, and three may be active. A link
 is shared equally by its connections, so a partial sum, and then each of two replications, gets one share in fourteen, and a
 confirmation waits behind megabytes in the network's queue. Commit `cd57039` has both remedies. The window removed the
-waiting (1.5 s to 0.1 s), but precedence idled the followers' links, since both share the leader's uplink. Untried: merging
-partial sums at the followers, and a fourth active round, which makes updates staler.
+waiting (1.5 s to 0.1 s), but precedence idled the followers' links, since both share the leader's uplink. Whole runs of the final code
+give 33,140 and 46,320. Five active rounds instead of three give 34,860 and 53,360, too little for staler updates. Untried:
+merging partial sums at the followers.
 
 ## Separate machines
 
@@ -52,7 +53,8 @@ Three regions, 40 to 80 ms, large packets, 26 machines of 8 cores: 5 for coordin
 | 18 nodes and key servers; the status is reused, and manifests are split once (27% and 6% of the leader's time) | 2,450,000, with 3 lost rounds; 3,500,000 between them | 797 |
 | A wider margin between the expected list and the plan's minimum | 3,060,000 | 778 |
 
-A dropout is absent for 1.3 s, so a shorter cycle leaves more of them out: the two goals of 3,000,000 and 800 conflict.
+With the final code and 18 key servers, no aggregator node gives 2,000,000 (790 participants, one lost round), and three give
+3,080,000 (755). A dropout is absent for 1.3 s, so a shorter cycle leaves more of them out: the two goals of 3,000,000 and 800 conflict.
 The key allows 5,500,000. No machine was over 35% busy; the upload phase binds, in which 425 MB arrive within 0.5 s.
 
 | `hospitals_3000`, 21 nodes and 21 key servers | Updates/h | Participants |
@@ -64,6 +66,12 @@ The machines are half busy, and the leader uses three quarters of a core. Each r
 in key. Half of the uploads arrive after 1.1 s, 98% after 1.8 s and the last after up to 3 s; the round is saved after 5 s.
 With three active rounds that allows a cycle of 1.7 s, and 6,000,000 needs 1.5 s. Not awaiting the last 1% would close that
 gap on paper, but would always leave out the same slow sites.
+
+## A hospital's slow disk
+
+Its fsyncs now run in threads. An upload still waits until its line in the record of sent data is durable, so with 2 s per fsync
+a hospital joined 7 of 48 unpaced rounds (before: 1 of 52), and waiting for it cost a quarter of the throughput. Sending first
+would let a power loss erase the record of an update that has left.
 
 ## What went wrong
 
