@@ -7,6 +7,7 @@ import itertools
 import msgspec
 import pytest
 import pytest_asyncio
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from padsum.config.federation import parse_federation
@@ -185,6 +186,12 @@ async def test_split_plans_are_refused(coordinator, sites, scheme):
 async def test_lowered_policy_is_refused(coordinator, sites, scheme, policy, expected_reason):
     coordinator.send_plan(ALL_IDS, replace(coordinator.create_plan(scheme), policy=policy))
     await expect_refusals(coordinator, sites, ALL_IDS, expected_reason)
+
+
+@pytest.mark.parametrize("encoding", [b"", UNSET])
+async def test_plan_without_an_encoding_is_refused(coordinator, sites, encoding):
+    coordinator.send_plan(ALL_IDS, replace(coordinator.create_plan("striped"), encoding=encoding))
+    await expect_refusals(coordinator, sites, ALL_IDS, "the plan has no encoding")
 
 
 @both_schemes

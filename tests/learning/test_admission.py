@@ -77,7 +77,9 @@ def test_coordinator_cannot_define_a_job(contributor, name, message):
         contributor.check_job(create_model(build_job(rounds=2), signer=name and create_operator_signer(name)))
 
 
-@pytest.mark.parametrize("changes", [{"job": build_job(rounds=2)}, {"job_id": "ab"}, {"revision": 3}, {"budget": 3.0}])
+@pytest.mark.parametrize(
+    "changes", [{"job": build_job(rounds=2)}, {"job_id": "ab"}, {"revision": 3}, {"budget": 3.0}, {"budget": 2.0}]
+)
 def test_model_must_match_the_signed_job(contributor, changes):
     model = advance_model(create_model(build_job(), signer=SIGNER))
     contributor.check_job(model)

@@ -3,6 +3,7 @@ import pytest
 
 from benchmarks.cohorts import open_dataset
 from benchmarks.lying_schedules import measure_split
+from benchmarks.weight_schedules import SCHEDULES, measure_deviation
 from padsum.errors import PadsumError
 from padsum.learning.balancing import build_evaluation_values, build_final_values
 from padsum.learning.final.statistic import CALIBRATION_THRESHOLDS, ROW_LENGTH
@@ -89,3 +90,12 @@ def test_repeats_give_no_more_weight_to_a_hospital_that_missed_the_first_attempt
     assert [upload(budget, 0.7) for budget in budgets] == [0.35, 0.35]
     with pytest.raises(PadsumError, match="under half"):
         upload(budgets[1], 1.0)
+
+
+@pytest.mark.parametrize("kind", ["centering", "test"])
+@pytest.mark.parametrize("schedule", SCHEDULES)
+def test_no_schedule_isolates_a_hospital_in_a_single_release(kind, schedule):
+    """A forged spent cost of 1e-9 once gave two attempts at a high weight, and 1.2 times the noise."""
+    model = advance_to(create_model(build_job()), kind)
+    deviation = measure_deviation(SCHEDULES[schedule], model, build_dataset())
+    assert deviation * np.sqrt(model.progress.max_round_cost) > 2.6

@@ -1,5 +1,7 @@
 """Whether a hospital accepts a job: the operator's signature, and the hospital's own settings and data."""
 
+import math
+
 import msgspec
 from cryptography import x509
 
@@ -49,8 +51,9 @@ def verify_progress(progress: JobProgress, trust: Trust | None) -> JobStatement:
         # Encodings are compared, because a trainer option may be NaN.
         if msgspec.msgpack.encode(getattr(progress, name)) != msgspec.msgpack.encode(getattr(statement, name)):
             raise JobRefusedError(f"the model's {name} differs from the one that the operator has signed")
-    if progress.budget > calibrate_budget(progress.job.privacy) * (1 + COST_TOLERANCE):
-        raise JobRefusedError(f"the model's budget={progress.budget:g} exceeds that of the signed privacy settings")
+    # A lower budget is refused too: raising it in steps would give a centering or test round more repeats.
+    if not math.isclose(progress.budget, calibrate_budget(progress.job.privacy), rel_tol=COST_TOLERANCE):
+        raise JobRefusedError(f"the model's budget={progress.budget:g} is not that of the signed privacy settings")
     return statement
 
 

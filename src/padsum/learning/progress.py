@@ -23,7 +23,8 @@ COST_TOLERANCE: Final = 1e-6  # Exceeds the relative rounding error of a sum of 
 FULL_WEIGHT_ATTEMPT_COUNT: Final = 3
 _MAX_CHARGED_ATTEMPT_COUNT: Final = 6
 # One centering or test sum reveals no single hospital, but the difference of two does, so repeats get little weight.
-_MAX_REPEATED_COST_RATIO: Final = 1.25
+_MAX_REPEATED_COST_RATIO: Final = 7 / 6
+_REPEAT_SHARE: Final = 0.75  # Of what the repeats have left. The first is by far the most likely.
 CENTERING_SHARE: Final = 0.015
 _CENTERING_ATTEMPT_COUNT: Final = 3
 _DEFAULT_EVALUATION_COUNT: Final = 10
@@ -191,7 +192,9 @@ class JobProgress(msgspec.Struct, frozen=True):
         abandoned rounds exhausts the budget.
         """
         if self.is_released_once and spent_cost and self.format_version > 2:
-            share = (_MAX_REPEATED_COST_RATIO * self.max_round_cost - spent_cost) / 2
+            # Any cost counts as a whole first attempt, or a forged small one would leave repeats at a high weight.
+            spent_cost = max(spent_cost, self.max_round_cost)
+            share = (_MAX_REPEATED_COST_RATIO * self.max_round_cost - spent_cost) * _REPEAT_SHARE
         elif self.kind == "centering":
             share = (_CENTERING_ATTEMPT_COUNT * self.max_round_cost - spent_cost) / 2
         else:

@@ -73,7 +73,7 @@ def test_forged_progress_and_restarts_exceed_neither_the_round_cost_nor_the_budg
 @pytest.mark.parametrize("kind", ["centering", "test"])
 def test_repeats_of_a_single_release_stay_within_their_share(kind):
     progress, budget = advance_to(create_model(build_job()), kind).progress, HospitalBudget(LearningSettings(), None, 0)
-    assert sum(charge_upload(budget, progress) ** 2 for _ in range(100)) == pytest.approx(1.25)
+    assert sum(charge_upload(budget, progress) ** 2 for _ in range(100)) == pytest.approx(7 / 6)
 
 
 def test_upload_is_scaled_to_what_it_is_charged():
@@ -244,7 +244,7 @@ def test_test_rounds_that_were_lost_before_an_update_are_restored(update_count):
     assert model.progress.get_spent_cost("test", model.progress.closed_round_count + 2) == pytest.approx(cost)
     progress = advance_to(advance_model(model, closed_count=3), "test").progress
     cost += spend_from_empty_disk(progress, 0, 1)
-    assert cost < 1.25 * progress.max_round_cost and compute_epsilon(cost, 1e-5) < 8
+    assert cost < 7 / 6 * progress.max_round_cost and compute_epsilon(cost, 1e-5) < 8
 
 
 def test_rounds_that_were_lost_before_a_job_was_stopped_are_restored_in_the_next_job():

@@ -34,6 +34,9 @@ def check_plan(plan: RoundPlan, policy: Policy, roster: Roster, model: Model) ->
         raise ProtocolError(
             f"the plan's model_digest={plan.model_digest.hex()[:16]} or task is not this hospital's current one"
         )
+    # Each hospital would derive a step from the model that it has at the time of masking, which the leader can change.
+    if not plan.encoding:
+        raise ProtocolError("the plan has no encoding")
     if not 0 < plan.timeout_s <= MAX_ROUND_TIMEOUT_S:
         raise ProtocolError(f"timeout_s={plan.timeout_s} is not between 0 and {MAX_ROUND_TIMEOUT_S}")
 
