@@ -72,7 +72,7 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [independent-check-0.3](independent-check-0.3.md), [privacy-check-0.3](privacy-check-0.3.md), [changed-tests](changed-tests.md) | The same for 0.3.0, and a verdict on each changed test |
 | Speed | [round-roofline](round-roofline.md) | Where a round's time goes, and what each change gained |
 | | [scaling-beyond-400](scaling-beyond-400.md) | 1,000 hospitals, and networks that lack most links |
-| | [aggregators](aggregators.md), [cpu-per-update](cpu-per-update.md) | Beyond one event loop; the CPU time of an update |
+| | [aggregators](aggregators.md), [cpu-per-update](cpu-per-update.md), [round-cpu](round-cpu.md) | Beyond one event loop; the CPU time of an update |
 
 ## Switches that are off by default
 
