@@ -91,7 +91,7 @@ Single runs of 90 to 240 s on 8 cores. Other code changed between them too, so s
 | Less weight for one lost round; the next round opens while one is at risk | `field_network` | 104,400 | 109,100 to 112,800 |
 | On split pools a round awaits 92% of its senders, not 99%; less slack | `field_network` on 32 cores | 114,500 and 115,500; 33.4 | 117,600 to 121,300; 32.0 |
 
-The default awaits 95%, between the last two. The planner of a uniform network is not affected.
+The default awaits 95%, and gave 115,500 and 116,400 with 32.5 participants on 8 cores. The planner of a uniform network is not affected.
 
 ## Other loads
 
@@ -141,6 +141,8 @@ of a standard device shows no key until it holds a whole pad, and the first pad 
 - **Counting a late trainer as half present** gave `field_network` no rate, since its key was the limit, and cost 1.2
   participants. Treating a wait as free only after a wait for key cost `wan` 1.3; that now applies only to trainers, who
   still hold.
+- **No room to catch up.** Hospitals trained ahead only if a round plus training exceeded the period. In `reference` the two
+  were nearly equal, so a slower machine gave 147,000 to 153,000 with key left over. They now train ahead from 70% of it.
 - **A stall.** A resting site that the participant minimum needed rested for good, because no round opened. A simulation
   seed found it. The sites that a safe round needs never rest, and the plan's timeout follows them.
 - **A wait that fed itself.** Waiting for sites that never came lengthened the measured cycle, and so the next wait. A wait

@@ -243,7 +243,7 @@ def test_rounds_overlap_as_far_as_the_key_allows_and_then_have_more_spares(
     scheduler = create_scheduler()
     scheduler.availability.rows["training_s"] = 0.5
     for round_id in range(30):
-        report_stock(scheduler, 1e7, round_id, rate)
+        report_stock(scheduler, 800 * rate, round_id, rate)
         planned = plan_round(scheduler, round_id)
         reserve_round(scheduler, round_id, planned.layout, round_id)
         failed_ids = tuple(range(10 if planned.overlap is Overlap.UNMASKING else 5))
