@@ -10,6 +10,15 @@ Runs alternate on an idle 32-core AMD EPYC virtual machine, for 20 s each, with 
 | Rounds | 136; 152; 143 | 142; 145; 143 |
 | Participants | 32.6; 32.5; 32.6 | 31.8; 32.0; 31.8 |
 
+Two later comparisons, of `234649a`, met a busier host. Both are `857656b` first.
+
+| Duration; the virtual CPUs' wait per run | CPU ms per update | Rounds | Participants, medians |
+|---|---|---|---|
+| 20 s; 3 to 43 s | 60.1; 63.5; 62.0 against 47.7; 50.5; 47.8 | 161; 138; 147 against 146; 130; 148 | 32.6 against 31.8 |
+| 40 s; 23 to 120 s | 72.1; 72.0; 76.1 against 58.0; 64.4; 63.6 | 242; 251; 225 against 250; 218; 230 | 33.1 against 32.4 |
+
+Each version abandoned one round in these six runs. A coordinator's peak memory fell from 480 to 160 MB, and a hospital's rose from 106 to 107.
+
 ## CPU
 
 A sampler of CPU time in every process gave a flat profile. Of the busy time, the interpreter has 37%, NumPy and BLAS 19%, the kernel 17%
