@@ -205,8 +205,12 @@ def measure_split(source: str, partition: Partition, seed: int) -> dict[str, flo
         for kind in KINDS
     }
     results, own_surplus = {}, surplus[:HOSPITAL_COUNT]
-    for name, schedule in SCHEDULES.items():
-        deviations = {kind: measure_deviation(schedule, honest[kind], hospitals[0]) for kind in KINDS}
+    deviations_by_name = {
+        name: {kind: measure_deviation(schedule, honest[kind], hospitals[0]) for kind in KINDS}
+        for name, schedule in SCHEDULES.items()
+    }
+    best_deviations = {kind: min(item[kind] for item in deviations_by_name.values()) for kind in KINDS}
+    for name, deviations in (deviations_by_name | {"lying, best schedule per kind": best_deviations}).items():
         parts = {kind: values[name.startswith("lying"), kind] / deviations[kind] for kind in KINDS}
         for kind, part in parts.items():
             estimates = estimate_surplus([part], surplus, generator)

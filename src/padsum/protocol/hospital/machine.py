@@ -167,6 +167,8 @@ class Hospital:
             return
         try:
             if isinstance(request, DrawPads):
+                if not round_.claims_update:
+                    raise ProtocolError("a snapshot has replaced the plan's model")
                 round_.claims_update = False
                 self._add_round_effects(round_, self._upload_update(round_.content, pads))
             else:
@@ -272,6 +274,9 @@ class Hospital:
         if (model := self._versions.model) is not None:
             is_descendant = previous_model is not None and (not has_snapshot or previous_model.digest == model.digest)
             self._updates.handle_model(model, is_descendant, welcome.closed_round_count)
+            # Otherwise the participants of one plan could each compute on a model of the leader's choice.
+            for round_ in self._rounds.values():
+                round_.claims_update &= is_descendant
 
     def _handle_publish(self, step: Publish) -> None:
         body = step.entry.body

@@ -1,0 +1,41 @@
+import pytest
+from msgspec.structs import replace
+
+from padsum.protocol.hospital.effects import DrawPads
+from padsum.protocol.log import ModelVersion
+from padsum.protocol.messages import Snapshot
+from padsum.protocol.round_messages import Decline, Upload
+from tests.protocol.scripting import Script, TrainingModel
+
+
+class SlowDrawScript(Script):
+    """The pads of hospital 0 arrive only when the test delivers them."""
+
+    draw = None
+
+    def _deliver_pads(self, hospital_id, request, key_ids):
+        if hospital_id == 0 and isinstance(request, DrawPads):
+            self.draw = request, key_ids
+        else:
+            super()._deliver_pads(hospital_id, request, key_ids)
+
+    def finish_draw(self):
+        self._poll_hospital(0)
+        super()._deliver_pads(0, *self.draw)
+        self._poll_hospital(0)
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_update_on_a_model_that_replaced_the_plans_is_not_masked(is_replaced):
+    """With opposite constant models, one statistic sum would give a hospital's weight apart from the others'."""
+    script = SlowDrawScript()
+    script.run_until(lambda: script.draw)
+    hospital, round_id = script.hospitals[0], script.draw[0].round_id
+    model = TrainingModel(((0, (1,) * TrainingModel.task.length),)) if is_replaced else TrainingModel()
+    version = ModelVersion(0, 100, model.digest)
+    hospital.handle_message(0, Snapshot(model.serialize()))
+    hospital.handle_message(0, replace(hospital.welcome, version=version, active_round_ids=(round_id,)))
+    script.finish_draw()
+    assert hospital.welcome.version == version
+    assert len(script.get_in_transit(0, Upload)) == (not is_replaced)
+    assert len(script.get_in_transit(0, Decline)) == is_replaced
