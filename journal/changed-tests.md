@@ -37,6 +37,17 @@ someone who wrote neither the code nor the change. Where the code still allowed 
 | 5ab2c0f, 2222d01, 6810c62 | Pad size within 1% instead of 2%; a store's limit halved with the write interval; stock per direction | The expected values follow from the definitions | As strict or stricter |
 | 647167d, a46e75f, 586a337 | Exit code 1 for a missing data set; expired key survives a restart; exports compared in the test's process | The first two expected faults | Old tests wrong or slow; as strict |
 | 575e279 | An update's age: 0.25 of the training above the period, then 0.35 | The limit is the lead time, which [was measured](round-cpu.md) | Obsolete; as tight |
+| 0160810 | A report of 0.2.0 is compared in fewer fields | Its prevalence and calibration were biased. Counts, AUC, sensitivities and specificities must still be equal | Old test expected the fault |
+| b2f839f, 67dc972, 5b0528f | `doctor` draws one key per link; a method is gone; shards by either end | Only a draw finds a refused key size. `test_failed_links.py` replaces the assertion | Obsolete; as strict |
+| 181c083, 0ce240c, 59d16ff | Upgrades: a late site's cost need not rise; jobs are named by ID | It may miss the job's rest. No cost may fall, and it must take part in the next job | Harder workload; that site's upper limit is unchecked |
+| e5774ba, 6e74931 | The search's last timer is unbounded; a precondition allows more exclusion sets; fixed sequences have no aggregator nodes | The outcomes asserted are unchanged, and half of the random seeds have such nodes | As strict |
+| 9205794 | The recovery property gives all coordinators one latency | Without any fault, 20 ms gives 0.61 to 0.63 of the rate at 1 ms, below the limit of 0.7. Seeds 1018 and 1048 pass at both | Old test wrong. No leader hands over for latency, and no test shows that |
+| 7fa8b9a, c6225a4, a6b878b | More faults in the soak; all near routes fail; repeats cost 7/6 instead of 5/4 | | Stricter |
+| 37ba0ef | The overlap test's stock follows the rate | The old stock fails at 1 KB/s, but was 10,000 s of key that expires in 900 s | Old workload impossible |
+
+Two simulation seeds had stalled with "11 are ready and min_participants is 11": 166 at 37f2bb5 and 29 at 8c93d52. Later commits
+change every seed's trace, so passing proves nothing. With only the resting rule of e55f6d7 applied to those commits, both
+traces are identical up to the stall and then open the missing round. That commit fixed the cause, and has a test.
 
 ## A spoiled centering round
 
@@ -48,9 +59,9 @@ probes until the exclusions end, for at most 120 passed probes. One transient wr
 |---|---|---|---|
 | 24 hospitals, 1 faulty from the first round | 0.954 | 0.918 | 0.934 |
 | 24 hospitals, 1 faulty from the second | 0.954 | 0.949 | 0.949 |
-| 40 hospitals, 2 faulty from the first | 0.969 | 0.967 | tested to be within 0.01 |
+| 40 hospitals, 2 faulty from the first | 0.969 | 0.967 | 0.965, with the weight of a6b878b |
 
-**With 24 hospitals the loss is still 0.02.** The center's norm, 0.88, is then estimated at 0.63 to 1.09. More weight for repeats
+**With 24 hospitals the loss is still 0.014 to 0.02,** in two samples. The center's norm, 0.88, is then estimated at 0.63 to 1.09. More weight for repeats
 would weaken the protection of hospitals. A probe before every job's first round should remove most of the loss, but adds a
 saved round to each job; it was not built.
 
