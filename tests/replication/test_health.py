@@ -3,6 +3,7 @@
 import asyncio
 import time
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -77,31 +78,46 @@ def test_long_wait_leaves_probes_for_a_later_one():
     assert sum(trigger.handle_tick(0.1, 2, True, False) for _ in range(8)) == 1
 
 
-async def probe_links(monkeypatch, rates, get_busy_time=lambda: 0.0):
-    """Return which replicas find their link slow. Each has traffic at its rate, on a clock that only the test moves."""
+async def probe_links(monkeypatch, rates, get_busy_time=lambda: 0.0, round_trip_s=0.0, result_delay_s=0.0):
+    """Return which replicas find their link slow. Each has traffic at its rate, on a clock that only the test moves.
+
+    The traffic of a probe starts after seven round trips. A result reaches the peers after `result_delay_s`.
+    """
     clock = SimpleNamespace(now=0.0)
     monkeypatch.setattr(probing, "get_monotonic_time", lambda: clock.now)
     monkeypatch.setattr(probing, "PROBE_DURATION_S", 0.05)
-    probes = []
+    monkeypatch.setattr(probing, "SAMPLE_INTERVAL_S", 0.001)
+    probes, reports, byte_counts, probe_times = [], [], [0.0] * len(rates), {}
 
     def get_health():
-        return [
+        return next((health for at, health in reversed(reports) if at <= time.monotonic() - result_delay_s), [])
+
+    async def transfer_forever(*_):
+        await asyncio.Future()
+
+    peer = SimpleNamespace(round_trips=[(0.0, round_trip_s)], probes=[Mock(transfer=transfer_forever)] * 2)
+    peers = Mock(by_id={}, get_health=get_health, get_live_peers=lambda: [peer])
+    environment = Environment(get_busy_time=get_busy_time)
+    probes += [LinkProbe(peers, environment, lambda i=i: (byte_counts[i],) * 2) for i in range(len(rates))]
+    tasks = [asyncio.create_task(probe.run()) for probe in probes]
+    probes[0].request_probe()
+    while any(item.measured_number < probes[0].number or item.is_comparing for item in probes):
+        health = [
             Health(
                 probe_number=item.number, measured_number=item.measured_number, transfer_bytes_per_s=item.bytes_per_s
             )
             for item in probes
         ]
-
-    peers = SimpleNamespace(by_id={}, get_health=get_health, get_live_peers=list, broadcast_heartbeat=lambda: None)
-    environment = Environment(get_busy_time=get_busy_time)
-    probes += [LinkProbe(peers, environment, lambda rate=rate: (rate * clock.now,) * 2) for rate in rates]
-    tasks = [asyncio.create_task(probe.run()) for probe in probes]
-    probes[0].request_probe()
-    while any(item.measured_number < probes[0].number or item.is_comparing for item in probes):
+        reports.append((time.monotonic(), health))
         for probe in probes:
+            probe.number = probes[0].number
             probe.poll()
-        await asyncio.sleep(0.01)
-        clock.now += 0.002
+        await asyncio.sleep(0.005)
+        if any(item.measured_number < item.number for item in probes):
+            clock.now += 0.002
+            is_ramping = clock.now <= probe_times.setdefault(probes[0].number, clock.now - 0.002) + 7 * round_trip_s
+            for index, rate in enumerate(rates):
+                byte_counts[index] += 0.002 * (min(rates) if is_ramping else rate)
     for task in tasks:
         task.cancel()
     return [probe.is_slow for probe in probes]
@@ -117,3 +133,11 @@ async def test_link_is_slow_only_if_it_limits_the_probe_and_another_is_much_fast
 
 async def test_busy_cores_are_not_taken_for_a_slow_link(monkeypatch):
     assert await probe_links(monkeypatch, (1e6, 1e7, 1e7), time.monotonic) == [False] * 3
+
+
+async def test_slow_start_of_distant_peers_does_not_hide_a_slow_link(monkeypatch):
+    assert await probe_links(monkeypatch, (1e6, 4e6, 4e6), round_trip_s=0.006) == [True, False, False]
+
+
+async def test_late_results_of_the_peers_do_not_hide_a_slow_link(monkeypatch):
+    assert await probe_links(monkeypatch, (1e6, 1e7, 1e7), result_delay_s=0.1) == [True, False, False]

@@ -20,6 +20,11 @@ from padsum.tasks import Notifier
 from padsum.transport.rpc import RpcClient
 
 PROBE_DURATION_S = 0.75
+# The handshakes and TCP's slow start extend a probe by this many round trips, to at most twice PROBE_DURATION_S.
+RAMP_ROUND_TRIP_COUNT = 8
+SAMPLE_INTERVAL_S = 0.05
+# On a full link, the request for a probe and the peers' results both wait in its queue.
+RESULT_TIMEOUT_S = 3.0
 CHUNK_COUNT = 64
 # The number of concurrent calls on a connection starts low, so that little is left in the queues of a slow link.
 MIN_CALL_COUNT = 4
@@ -135,7 +140,7 @@ class LinkProbe:
             logger.info("link probe %d: bytes_per_s=%s", number, self.bytes_per_s and round(self.bytes_per_s))
             self._peers.broadcast_heartbeat()
             self.is_comparing = True
-            await self._changed.wait_until(self._is_peer_faster, is_limited * PROBE_DURATION_S / 2)
+            await self._changed.wait_until(self._is_comparison_decided, is_limited * RESULT_TIMEOUT_S)
             self.is_comparing = False
             self._slow_count = self._slow_count + 1 if is_limited and self._is_peer_faster() else 0
             if 0 < self._slow_count < SLOW_PROBE_COUNT:
@@ -154,30 +159,36 @@ class LinkProbe:
         current = [health for health in self._peers.get_health() if health.measured_number >= self.measured_number]
         return any((health.transfer_bytes_per_s or 0) > min_rate for health in current)
 
+    def _is_comparison_decided(self) -> bool:
+        has_results = all(health.measured_number >= self.measured_number for health in self._peers.get_health())
+        return has_results or self._is_peer_faster()
+
+    def _compute_duration_s(self) -> float:
+        round_trips_s = [min((s for _, s in peer.round_trips), default=0.0) for peer in self._peers.get_live_peers()]
+        return PROBE_DURATION_S + min(RAMP_ROUND_TRIP_COUNT * max(round_trips_s, default=0.0), PROBE_DURATION_S)
+
     async def _measure_rate(self) -> tuple[float | None, bool]:
         """Return the rate in the slower direction, and whether the link kept that direction from ending early."""
-        environment, started_at = self._environment, get_monotonic_time()
+        environment, started_at, duration_s = self._environment, get_monotonic_time(), self._compute_duration_s()
         busy_time, chunk_bytes = environment.get_busy_time(), environment.probe_bytes // CHUNK_COUNT
         (send_rate, is_send_limited), (receive_rate, is_receive_limited) = await asyncio.gather(
-            self._measure_direction(0, ExchangeFiller(bytes(chunk_bytes), 0)),
-            self._measure_direction(1, ExchangeFiller(b"", chunk_bytes)),
+            self._measure_direction(0, ExchangeFiller(bytes(chunk_bytes), 0), duration_s),
+            self._measure_direction(1, ExchangeFiller(b"", chunk_bytes), duration_s),
         )
         now, sent_bytes = get_monotonic_time(), self._get_traffic()[0]
         earlier_rates = [(sent_bytes - count) / (now - time) for time, count in self._send_history if time < started_at]
         rate, is_limited = min((max([send_rate, *earlier_rates]), is_send_limited), (receive_rate, is_receive_limited))
         is_busy = environment.get_busy_time() - busy_time > MAX_BUSY_SHARE * (now - started_at)
-        if is_limited and (is_busy or now - started_at > 2 * PROBE_DURATION_S):
+        if is_limited and (is_busy or now - started_at > duration_s + PROBE_DURATION_S):
             return None, False
         return rate, is_limited and rate * PROBE_DURATION_S < environment.probe_bytes
 
-    async def _measure_direction(self, index: int, request: ExchangeFiller) -> tuple[float, bool]:
+    async def _measure_direction(self, index: int, request: ExchangeFiller, duration_s: float) -> tuple[float, bool]:
         """`index` is 0 for sending and 1 for receiving. Return the rate, and whether the time ran out."""
-        started_at, start_bytes, replied = get_monotonic_time(), self._get_traffic()[index], Notifier()
+        start_bytes, replied = self._get_traffic()[index], Notifier()
+        samples = [(started_at := get_monotonic_time(), 0)]
         clients = [peer.probes[index] for peer in self._peers.get_live_peers()]
         calls: dict[RpcClient, list[asyncio.Task[None]]] = {client: [] for client in clients}
-
-        def count_bytes() -> int:
-            return self._get_traffic()[index] - start_bytes
 
         async def repeat_call(client: RpcClient) -> None:
             with contextlib.suppress(PadsumError):
@@ -190,11 +201,18 @@ class LinkProbe:
         for client in clients:
             calls[client] += [asyncio.create_task(repeat_call(client)) for _ in range(MIN_CALL_COUNT)]
         try:
-            await replied.wait_until(lambda: count_bytes() >= self._environment.probe_bytes, PROBE_DURATION_S)
+            while samples[-1][1] < self._environment.probe_bytes and samples[-1][0] < started_at + duration_s:
+                await replied.wait(SAMPLE_INTERVAL_S)
+                samples.append((get_monotonic_time(), self._get_traffic()[index] - start_bytes))
         finally:
             for client in clients:
                 for call in calls[client]:
                     call.cancel()
-        return count_bytes() / max(
-            get_monotonic_time() - started_at, 1e-3
-        ), count_bytes() < self._environment.probe_bytes
+        return _estimate_rate(samples), samples[-1][1] < self._environment.probe_bytes
+
+
+def _estimate_rate(samples: list[tuple[float, int]]) -> float:
+    """`samples` are (time, total bytes). Their first half counts only if it was faster, since a connection ramps up."""
+    ended_at, total_bytes = samples[-1]
+    middle = max(sample for sample in samples if sample[0] <= (samples[0][0] + ended_at) / 2)
+    return max((total_bytes - count) / max(ended_at - time, 1e-3) for time, count in (samples[0], middle))
