@@ -1,6 +1,5 @@
 from functools import partial
 from itertools import product
-from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -8,12 +7,11 @@ import pytest
 from padsum.datasets.partition import partition_dataset
 from padsum.learning.job import PrivacySettings
 from padsum.learning.model import create_model
-from padsum.learning.privacy.noise import NoiseSource
 from padsum.learning.quantizer import CLIP_SYMBOL_COUNT
 from padsum.learning.scoring import compute_label_aucs
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
 from padsum.protocol.model import RoundSummary
-from tests.support.learning import NO_PRIVACY, advance_to, build_dataset, build_job
+from tests.support.learning import NO_PRIVACY, advance_to, build_dataset, build_job, seed_noise
 
 DATASET = build_dataset()
 
@@ -69,7 +67,7 @@ def simulate_random_bytes(hospital_count, faulty_ids, first_faulty_round, seed):
         if model.round_count >= first_faulty_round:
             symbols[:] = generator.integers(-127, 128, len(symbols))
 
-    with patch("padsum.learning.contributor.NoiseSource", lambda: NoiseSource(generator.bytes(32))):
+    with seed_noise(generator):
         saved_rounds = simulate_faulty_job(build_job(rounds=81), corrupt_symbols, hospital_count, faulty_ids, seed)
     model = saved_rounds[-1].model
     for item in saved_rounds:

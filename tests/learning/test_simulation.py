@@ -12,7 +12,7 @@ from padsum.learning.job import PrivacySettings
 from padsum.learning.leakage import LeakageProbe
 from padsum.learning.model import GlobalModel, create_model
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
-from tests.support.learning import NO_PRIVACY, build_dataset, build_job, simulate_job
+from tests.support.learning import NO_PRIVACY, build_dataset, build_job, seed_noise, simulate_job
 
 
 def compute_test_aucs(model, dataset):
@@ -105,19 +105,33 @@ def test_scale_adapts_from_a_wrong_start(step):
     assert np.mean(fractions[-20:]) == pytest.approx(0.01, rel=0.5)
 
 
-@pytest.mark.parametrize("is_private", [False, True])
-def test_estimates_recover_updates_only_without_noise(is_private):
-    job = build_job(rounds=90, parameter_count=30_000, **{} if is_private else {"privacy": NO_PRIVACY})
+def measure_leakage(**fields):
+    """Return the scores by estimate, of those that do not use the head's structure."""
+    job = build_job(rounds=90, parameter_count=30_000, **fields)
     model, contributors = create_model(job), create_contributors(job, partition_dataset(build_dataset(400), 16))
     probe = LeakageProbe(model, contributors)
     for saved_round in simulate_rounds(model, contributors, Participation(3, join_rounds={0: 45})):
         probe.observe_round(saved_round)
-    cosines = {score.estimate: score.max_cosine for score in probe.compute_scores() if not score.uses_head_structure}
-    assert set(cosines) == {"least squares", "leading directions", "known directions", "late join", "repeated round"}
-    if is_private:
-        # Ten true directions nearly span the updates of 16 hospitals, so noise alone gives that estimate high cosines.
-        assert max(value for name, value in cosines.items() if name != "known directions") < 0.3
-        known_scores = [score for score in probe.compute_scores() if score.estimate == "known directions"]
-        assert all(score.max_cosine < score.baseline_max_cosine + 0.2 for score in known_scores)
-    else:
-        assert min(cosines["least squares"], cosines["leading directions"], cosines["repeated round"]) > 0.9
+    scores = {score.estimate: score for score in probe.compute_scores() if not score.uses_head_structure}
+    assert set(scores) == {"least squares", "leading directions", "known directions", "late join", "repeated round"}
+    return scores
+
+
+def test_estimates_recover_updates_without_noise():
+    scores = measure_leakage(privacy=NO_PRIVACY)
+    assert all(score.max_cosine > 0.9 for name, score in scores.items() if name != "late join")
+
+
+def test_estimates_recover_no_update_with_noise():
+    """Ten true directions nearly span the updates of 16 hospitals, so noise alone gives that estimate high cosines.
+
+    Its excess over the control has a standard deviation of 0.12 in one job.
+    """
+    excesses = []
+    for seed in range(6):
+        with seed_noise(np.random.default_rng(seed)):
+            scores = measure_leakage()
+        known_score = scores.pop("known directions")
+        excesses.append(known_score.max_cosine - known_score.baseline_max_cosine)
+        assert max(score.max_cosine for score in scores.values()) < 0.3
+    assert np.mean(excesses) < 0.2

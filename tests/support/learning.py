@@ -1,5 +1,7 @@
 """Small jobs and data sets for the tests of padsum.learning."""
 
+from unittest.mock import patch
+
 import numpy as np
 
 from padsum.datasets.dataset import Dataset, Examples, assume_one_image_per_patient
@@ -7,6 +9,7 @@ from padsum.datasets.partition import partition_dataset
 from padsum.learning.contributor import Contributor
 from padsum.learning.job import JobSpec, PrivacySettings
 from padsum.learning.model import create_model
+from padsum.learning.privacy.noise import NoiseSource
 from padsum.learning.settings import LearningSettings
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
 from padsum.masking.policy import create_policy
@@ -46,6 +49,11 @@ def simulate_job(job, dataset, hospital_count=16, **participation):
     """Return all saved rounds."""
     contributors = create_contributors(job, partition_dataset(dataset, hospital_count))
     return list(simulate_rounds(create_model(job), contributors, Participation(2, **participation)))
+
+
+def seed_noise(generator):
+    """Return a context in which the key of each upload's noise comes from `generator`."""
+    return patch("padsum.learning.contributor.NoiseSource", lambda: NoiseSource(generator.bytes(32)))
 
 
 def upload_update(contributor, model, *plan):
