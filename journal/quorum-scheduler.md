@@ -97,7 +97,7 @@ The default awaits 95%, and gave 115,500 and 116,400 with 32.5 participants on 8
 
 | Load | Result |
 |---|---|
-| The simulation's recovery property, 120 seeds | No failure; rounds resume within 7.2 s |
+| The simulation's recovery property, 160 seeds | One failure: after two changes of leader, each round took 1.3 s instead of 0.8, for a cause that was not found |
 | `half_links` with ten dropouts; T = 8 with 30% dead links (simulated) | Every round after the first few is saved; before, none |
 | Twelve hospitals at 50 B/s, five of which hang when a round is due | Four rounds of four; before, a stall |
 | `field_network` with another seed; with T = 8 | 101,100 with 33.1 participants; 71,300 with 34.0 |
@@ -119,6 +119,9 @@ and the optimizer's weights changed between the releases too.
 
 The job ends 2.5 times as soon. The AUC differs by −0.003 ± 0.004, so four pairs neither show a loss nor rule one out.
 Rounds have two participants fewer, and their updates are one version staler.
+
+Staleness may be the cause. After 252 rounds of `real_training`, three runs that trained ahead reached 0.889, 0.919 and
+0.926, and three that did not 0.923 each.
 
 **Unsolved.** The first round of `field_network` is saved after 5.4 to 5.8 s; every later gap is at most 4.3 s. A direction
 of a standard device shows no key until it holds a whole pad, and the first pad has spares for one failure in eight.
