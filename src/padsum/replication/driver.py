@@ -94,7 +94,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
             client_count=self.client_count,
             # A stall of this process delays the question, not the answer.
             etcd_silence_s=max(self._etcd.silence_s - 2 * self._peers.stall_s, 0.0),
-            is_busy=self._faults.is_busy,
+            busy_share=self._faults.busy_share,
             is_gaining_clients=self._faults.is_gaining_clients,
         )
 

@@ -20,7 +20,7 @@ MIN_WRITE_DELAY_S = 0.05
 MIN_ETCD_SILENCE_S = 1.5
 MIN_CLIENT_SHARE = 0.8
 # A process that runs or waits for a core for this share of the time measures its own load, which a successor would
-# inherit. Only delays that are BUSY_DELAY_FACTOR times longer then count.
+# inherit. Only delays that are up to BUSY_DELAY_FACTOR times longer then count.
 MAX_BUSY_SHARE = 0.5
 BUSY_DELAY_FACTOR = 10
 SETTLING_TIME_S = 10.0
@@ -56,6 +56,11 @@ class WriteTimer:
         return write_timed
 
 
+def _compute_write_margin_s(busy_share: float) -> float:
+    """A writing thread's waits for the process grow with busy time / idle time, as in any queue."""
+    return MIN_WRITE_DELAY_S * min(max(busy_share / max(1 - busy_share, 1e-3), 1), BUSY_DELAY_FACTOR)
+
+
 def find_fault(own: Health, others: Sequence[Health], min_client_count: int) -> tuple[Degradation, Fault | None]:
     """Return the most harmful respect in which `own` is clearly worse than one of `others`."""
     if not others:
@@ -69,14 +74,15 @@ def find_fault(own: Health, others: Sequence[Health], min_client_count: int) -> 
         return Degradation.LINK, Fault("link", f"it transfers {own_rate}, and another coordinator {best_rate}")
     if own.client_count < min_client_count <= max_client_count:
         return Degradation.NO_ROUTE, route
-    if own.client_count + 1 < MIN_CLIENT_SHARE * max_client_count and not (own.is_busy or own.is_gaining_clients):
+    is_busy = own.busy_share > MAX_BUSY_SHARE
+    if own.client_count + 1 < MIN_CLIENT_SHARE * max_client_count and not (is_busy or own.is_gaining_clients):
         return Degradation.ROUTE, route
-    factor, best_silence_s = BUSY_DELAY_FACTOR if own.is_busy else 1, min(other.etcd_silence_s for other in others)
+    factor, best_silence_s = BUSY_DELAY_FACTOR if is_busy else 1, min(other.etcd_silence_s for other in others)
     if own.etcd_silence_s > factor * MIN_ETCD_SILENCE_S + SLOWDOWN_FACTOR * best_silence_s:
         return Degradation.ETCD, Fault("etcd", "its etcd member has stopped, hangs or is cut off from the others")
     # The other's longest write counts, so that disks which slow down together never look different.
     best_s = min((other.max_write_latency_s for other in others if other.write_latency_s), default=None)
-    if best_s is not None and own.write_latency_s > factor * MIN_WRITE_DELAY_S + SLOWDOWN_FACTOR * best_s:
+    if best_s is not None and own.write_latency_s > _compute_write_margin_s(own.busy_share) + SLOWDOWN_FACTOR * best_s:
         detail = f"a write takes {own.write_latency_s * 1000:.0f} ms, and at another coordinator {best_s * 1000:.0f} ms"
         return Degradation.DISK, Fault("disk", detail)
     return Degradation.NONE, None
@@ -89,13 +95,9 @@ class FaultTracker:
         self.degradation = Degradation.NONE
         self.fault: Fault | None = None
         self._degraded_s = 0.0
-        self._busy_share = 0.0
+        self.busy_share = 0.0
         self._busy_sample: tuple[float, float] | None = None
         self._max_client_count, self._gained_at = 0, -SETTLING_TIME_S
-
-    @property
-    def is_busy(self) -> bool:
-        return self._busy_share > MAX_BUSY_SHARE
 
     @property
     def is_gaining_clients(self) -> bool:
@@ -106,7 +108,7 @@ class FaultTracker:
         now = get_monotonic_time()
         if self._busy_sample is not None and (elapsed_s := now - self._busy_sample[0]) > 0:
             share = (busy_time - self._busy_sample[1]) / elapsed_s
-            self._busy_share += (share - self._busy_share) * min(2 * elapsed_s / SETTLING_TIME_S, 1)
+            self.busy_share += (share - self.busy_share) * min(2 * elapsed_s / SETTLING_TIME_S, 1)
         self._busy_sample = now, busy_time
         if client_count > self._max_client_count:
             self._max_client_count, self._gained_at = client_count, now

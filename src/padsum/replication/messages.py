@@ -140,8 +140,8 @@ class Health(Struct, frozen=True, kw_only=True):
     client_count: int = 0
     # How long ago its etcd member last answered and knew of a leader.
     etcd_silence_s: float = 0.0
-    # Its process has lately run, or waited for a core, most of the time.
-    is_busy: bool = False
+    # The share of the recent time for which its process has run or waited for a core.
+    busy_share: float = 0.0
     # `client_count` has lately reached a new maximum, so clients are still connecting.
     is_gaining_clients: bool = False
 
