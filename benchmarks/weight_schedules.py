@@ -199,9 +199,11 @@ def measure_split(source: str, partition: Partition, seed: int) -> dict[str, flo
     shadows = slice(HOSPITAL_COUNT, 4 * HOSPITAL_COUNT)
     forged = honest | {kind: forge_constant_model(honest[kind], np.full(len(job.labels), 25.0)) for kind in KINDS[2:]}
     forged["training"] = forge_training_model(honest["training"], hospitals[shadows], surplus[shadows])
+    # A correctly run job spends most of the validation split's budget on evaluations.
+    correct = honest | {"calibration": honest["evaluation"]}
     values = {
         (is_forged, kind): np.array([compute_values(models[kind], item, None) for item in hospitals], np.float64)
-        for is_forged, models in enumerate((honest, forged))
+        for is_forged, models in enumerate((correct, forged))
         for kind in KINDS
     }
     results, own_surplus = {}, surplus[:HOSPITAL_COUNT]
