@@ -145,7 +145,9 @@ of a standard device shows no key until it holds a whole pad, and the first pad 
   participants. Treating a wait as free only after a wait for key cost `wan` 1.3; that now applies only to trainers, who
   still hold.
 - **No room to catch up.** Hospitals trained ahead only if a round plus training exceeded the period. In `reference` the two
-  were nearly equal, so a slower machine gave 147,000 to 153,000 with key left over. They now train ahead from 70% of it.
+  were nearly equal, so a slower machine gave 147,000 to 153,000 with key left over. Commit `37ba0ef` trains ahead from 70% of it,
+  and gave 162,000 there. It was reverted: `real_training` then had a test AUC of 0.889, 0.919 and 0.926, against 0.923 three
+  times without, and stale updates are too high a price where the key is the limit anyway.
 - **A stall.** A resting site that the participant minimum needed rested for good, because no round opened. A simulation
   seed found it. The sites that a safe round needs never rest, and the plan's timeout follows them.
 - **A wait that fed itself.** Waiting for sites that never came lengthened the measured cycle, and so the next wait. A wait

@@ -5,7 +5,6 @@ from statistics import median
 
 from padsum.scheduling.availability import SAMPLE_COUNT
 from padsum.scheduling.decisions import Overlap
-from padsum.scheduling.planner import FREE_PERIOD_FRACTION
 from padsum.scheduling.settings import RoundSettings
 
 # Rounds share their failures only if that shortens the cycle by this factor.
@@ -46,6 +45,4 @@ class OverlapRule:
             return Overlap.UPLOADS
         if MIN_GAIN_FACTOR * max(shared_period_s, self.collection_s) < self.confirmation_s:
             return Overlap.UNMASKING
-        # Rounds must be able to run faster than the key arrives, or they never make up for a delay.
-        serial_cycle_s = median(self.durations_s) + training_s
-        return Overlap.TRAINING if serial_cycle_s > FREE_PERIOD_FRACTION * period_s else Overlap.NONE
+        return Overlap.TRAINING if median(self.durations_s) + training_s > period_s else Overlap.NONE
