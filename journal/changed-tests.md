@@ -19,7 +19,7 @@ someone who wrote neither the code nor the change. Where the code still allowed 
 | 0160810 | Interval width under 0.2, then 0.25; AUPRC exempt; a missing figure counted as covered | The widest mean is 0.196, and no figure is missing | Needlessly loose. All three restored |
 | 0160810 | That test lost its case with the noise of 14 labels; calibration's has 100 hospitals instead of 36 | Balanced statistics have another layout. `benchmarks/report_coverage.py` has 14 labels | Obsolete, but the suite covers less |
 | 0160810, 5f26469 | A bound must be reached to 0.25 instead of 0.4, and 0.6 instead of 0.85 | These only show that the test is not vacuous. The upper bounds are unchanged, and `test_head.py` reaches 0.85 | Obsolete; as strict for privacy |
-| e6f0be5, 5f26469 | The new estimate "known directions" was exempt from every limit | Cosine 0.67, control 0.52 | A limit of control + 0.2 is added |
+| e6f0be5, 5f26469 | The new estimate "known directions" was exempt from every limit | Over 48 jobs, the cosine exceeds its control by 0.07, with a deviation of 0.12 | A limit of 0.2 is added, for the mean of six seeded jobs. Set for one job after three runs that happened to agree, it failed in at least 5 of 48 |
 | 42b90cb | Plug-in tests rewritten for forked prediction; "a failure is no faster" deleted | Crashes and hangs are new cases, but only a hang's timing was tested | Stricter but for that case, which is added again |
 | f7f42ab | The comparison with DCMTK inverts contradictory MONOCHROME1 files | Same tolerance, and the conflict flag is asserted | Old test wrong; stricter |
 | dfe220c | The refused job has another label policy than the default | A data set of 0.1.0 records no policy and now counts as default | Obsolete. Such a set with other options joins a default job unnoticed |
@@ -44,10 +44,14 @@ someone who wrote neither the code nor the change. Where the code still allowed 
 | 9205794 | The recovery property gives all coordinators one latency | Without any fault, 20 ms gives 0.61 to 0.63 of the rate at 1 ms, below the limit of 0.7. Seeds 1018 and 1048 pass at both | Old test wrong. No leader hands over for latency, and no test shows that |
 | 7fa8b9a, c6225a4, a6b878b | More faults in the soak; all near routes fail; repeats cost 7/6 instead of 5/4 | | Stricter |
 | 37ba0ef | The overlap test's stock follows the rate | The old stock fails at 1 KB/s, but was 10,000 s of key that expires in 900 s | Old workload impossible |
+| 33e30da | The lying coordinator plans a negligible weight | Its tests judge refusals and the rank of the masks, which no weight changes | As strict |
+| c3c09c9 | A replica's load is a share instead of a flag | Two cases are new | Stricter |
 
 Two simulation seeds had stalled with "11 are ready and min_participants is 11": 166 at 37f2bb5 and 29 at 8c93d52. Later commits
 change every seed's trace, so passing proves nothing. With only the resting rule of e55f6d7 applied to those commits, both
 traces are identical up to the stall and then open the missing round. That commit fixed the cause, and has a test.
+
+Most of `tests/learning` draws unseeded noise. Repeated 18 times (the PyTorch and export tests 3 times), no other test failed.
 
 ## A spoiled centering round
 
