@@ -168,7 +168,7 @@ class Contributor:
             values = encoding.build_statistic_layout(progress).spread_values(values)
         else:
             lag = progress.training_count - contribution.training_count
-            weight *= max(compute_staleness_weight(lag), _MIN_STALENESS_WEIGHT)
+            weight *= max(compute_staleness_weight(progress.job, lag), _MIN_STALENESS_WEIGHT)
             if progress.job.has_feedback:
                 return self._encode_with_feedback(np.multiply(values, weight, dtype=np.float32), model, quantizer)
         return quantizer.quantize(values, NoiseSource(), weight)

@@ -28,6 +28,8 @@ _BALANCED_DIRECTION_SCALE: Final = 0.0057  # See journal/balanced-training.md.
 _FULL_STEP_BUDGET: Final = 2.75  # About that of epsilon 8.
 # A bounded sum does not shrink near the optimum, so momentum may span only a small share of a short job.
 _BOUNDED_MOMENT_SHARE: Final = 0.007
+# A lower weight leaves the noise unchanged, which costs a bounded sum more AUC than a lag of twice this share of a job.
+_BOUNDED_LAG_UNIT_SHARE: Final = 0.025
 
 
 def get_state_names(job: JobSpec) -> tuple[str, ...]:
@@ -90,6 +92,8 @@ def compute_step(progress: JobProgress, direction: FloatArray, state: Mapping[st
     return step
 
 
-def compute_staleness_weight(lag: int) -> float:
+def compute_staleness_weight(job: JobSpec, lag: int) -> float:
     """Return the weight of an update that was computed `lag` training rounds ago (journal/stale-updates.md)."""
-    return 1 / math.sqrt(1 + max(lag - 2, 0))
+    is_bounded = job.clips_patients and job.hospital_level != "off"
+    lag_unit = max(job.rounds * _BOUNDED_LAG_UNIT_SHARE, 1) if is_bounded else 1
+    return 1 / math.sqrt(1 + max(lag / lag_unit - 2, 0))
