@@ -1,7 +1,7 @@
 # Independent check of changed tests
 
 A test whose limit or workload changes may have been wrong, or may be hiding a failure. Each change below was judged by
-someone who wrote neither the code nor the change. Where the code still allowed it, the original limit was tried again.
+a model that wrote neither the code nor the change. Where the code still allowed it, the original limit was tried again.
 
 ## Verdicts
 
@@ -46,6 +46,8 @@ someone who wrote neither the code nor the change. Where the code still allowed 
 | 37ba0ef | The overlap test's stock follows the rate | The old stock fails at 1 KB/s, but was 10,000 s of key that expires in 900 s | Old workload impossible |
 | 33e30da | The lying coordinator plans a negligible weight | Its tests judge refusals and the rank of the masks, which no weight changes | As strict |
 | c3c09c9 | A replica's load is a share instead of a flag | Two cases are new | Stricter |
+| 866b5f5 | "Known directions": excess under 0.2 in one unseeded job, then in the mean of six seeded ones | Over 30 seeds the excess is 0.06 with a deviation of 0.13, and 4 jobs exceed 0.2. The test's seeds give 0.12, the highest of five sets of six. With `hospital_level="off"` they give 0.27 and fail; epsilon 32 gives 0.16 and passes | Old limit failed by chance. Hides no failure, but detects only a large one. The other estimates must still be under 0.3 in every job |
+| 23a2e9c | Random bytes: AUC above 0.85, 0.92 and 0.92 in one unseeded job, then 0.9, 0.92 and 0.92 in the mean of three seeded ones | Spoiled centering, 15 seeds: mean 0.936 against 0.963 without a fault, one job at 0.881, and means of three from 0.924 to 0.946 (the test's: 0.942). The 15 jobs with a later fault are all at 0.93 or more. Without that commit's fix this test still passes, and the one with 40 hospitals fails | The seeds are typical, and exactness and suspension are still checked per job. **The mean hides a rare loss of 0.08,** part of the open fault below |
 
 Two simulation seeds had stalled with "11 are ready and min_participants is 11": 166 at 37f2bb5 and 29 at 8c93d52. Later commits
 change every seed's trace, so passing proves nothing. With only the resting rule of e55f6d7 applied to those commits, both
@@ -65,7 +67,7 @@ probes until the exclusions end, for at most 120 passed probes. One transient wr
 | 24 hospitals, 1 faulty from the second | 0.954 | 0.949 | 0.949 |
 | 40 hospitals, 2 faulty from the first | 0.969 | 0.967 | 0.965, with the weight of a6b878b |
 
-**With 24 hospitals the loss is still 0.014 to 0.02,** in two samples. The center's norm, 0.88, is then estimated at 0.63 to 1.09. More weight for repeats
+**With 24 hospitals the loss is still 0.014 to 0.027,** in three samples. The center's norm, 0.88, is then estimated at 0.63 to 1.09. More weight for repeats
 would weaken the protection of hospitals. A probe before every job's first round should remove most of the loss, but adds a
 saved round to each job; it was not built.
 
