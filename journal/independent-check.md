@@ -117,8 +117,8 @@ Seen, and left as they are:
 
 ## Review of changed tests
 
-Four checks had been changed by their own authors after a false alarm. The second reviewer tested the first three changes,
-and a third reviewer the last.
+Four checks had been changed by their own authors after a false alarm. A second model tested the first three changes,
+and a third model the last.
 
 | Change | As strict? |
 |---|---|
@@ -129,7 +129,7 @@ and a third reviewer the last.
 
 ## Repetition on commit 071b153
 
-The second reviewer ran everything again with new seeds, on virtual machines with AMD EPYC processors. No run was repeated.
+The second model ran everything again with new seeds, on virtual machines with AMD EPYC processors. No run was repeated.
 
 **One machine.** The 16 cases ran with three seeds each, two at a time on 8 cores: 7,653 saved rounds, 118,688 uploads,
 1,832,077 keys, 10,600 timed faults and dropouts, **no violation** and no stall. New leaders finished 57 closed rounds.

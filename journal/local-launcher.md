@@ -41,7 +41,7 @@ again and names one that is taken.
 
 A wheel cannot carry etcd. `padsum install-etcd` uses a package manager that is present, and copies the one executable
 beside the virtual environment's Python. `apt-get install etcd-server` was rejected: it needs root and starts a
-system-wide service. The package is downloaded with private package lists and unpacked. With a nearby package cache,
+system-wide service. The package is downloaded with private package lists and unpacked. With a nearby mirror,
 conda-forge took 0.6 s (3.4.16) and Debian 4.5 s (3.4.23).
 
 ## Start-up time

@@ -54,7 +54,7 @@ fails only when no byte arrives, and a leader resigns after ten refusals. A simu
 ## Recovery time
 
 Longest gap in seconds; single full-length runs on quiet 8-core machines, none with a violation. Other changes, to start-up time
-and to the rounds, landed between the runs, so no difference belongs to one change alone.
+and to the rounds, were made between the runs, so no difference belongs to one change alone.
 
 | Scenario | Release | First version of the machine | Later |
 |---|---|---|---|

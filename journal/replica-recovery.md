@@ -48,7 +48,7 @@ real loss, so silence needs 60 s and a refused connection 2 s.
 
 ## What testing found
 
-`tests/protocol/test_recovery.py` checks the rule against every combination of five replica states and every write majority.
+`tests/replication/test_recovery.py` checks the rule against every combination of five replica states and every write majority.
 A driver ran replica processes behind delay proxies, with overlapping random kills, pauses, hangs, partitions, killed etcd
 members, and old or empty disks at a fixed minority. Its six completed runs (3 and 5 replicas, 0 to 40 ms, etcd 3.4.16 and
 3.4.23) had 720 faults and 4,553 saved rounds, each of which was on every replica at the end. It found only liveness bugs:

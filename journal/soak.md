@@ -62,7 +62,7 @@ tripled. A restart of its own coordinator resets it.
 | Until it is a follower, s | 1.26 | 0.67 | 6.73 | 0.77 | 0.61 | 0.75 | 6.71 | 0.59 | 0.72 | 6.73 | 0.62 |
 
 Both count from the daemon's first event. Starting Python came before that, and took 2.4 to 3.0 s at every restart, because
-this machine had no bytecode cache. Neither time grows with the history.
+the test machine had no bytecode cache. Neither time grows with the history.
 
 Three restarts took 6 s longer, always by the same amount. A shorter run reproduced that (AMD EPYC, 32 shared cores):
 
