@@ -1,10 +1,19 @@
 import contextlib
 import os
 
+import msgspec
 import pytest
 
 from padsum.errors import PadsumError
-from padsum.storage import append_durably, lock_directory, rewrite_durably, write_durably, write_verifiable_files
+from padsum.storage import (
+    append_durably,
+    decode_with_checksum,
+    encode_with_checksum,
+    lock_directory,
+    rewrite_durably,
+    write_durably,
+    write_verifiable_files,
+)
 
 
 def test_failed_write_keeps_the_old_content_and_no_temporary_file(tmp_path, monkeypatch):
@@ -69,3 +78,28 @@ def test_rewritten_file_is_whole_after_a_failure_at_any_step(tmp_path, monkeypat
         )
     with lock_directory(tmp_path):
         assert list(tmp_path.iterdir()) == [path]
+
+
+class StoredState(msgspec.Struct):
+    costs: dict[int, float]
+    digest: bytes
+    name: str = ""
+
+
+@pytest.mark.parametrize("codec", [msgspec.json, msgspec.msgpack])
+def test_no_flipped_bit_changes_a_value_with_a_checksum(codec):
+    state = StoredState({1: 0.04, 7: 1e-9}, b"\x00\xffdigest", "first")
+    data = encode_with_checksum(state, codec)
+    assert decode_with_checksum(data, StoredState, codec) == state
+    for index in range(8 * len(data)):
+        damaged = bytearray(data)
+        damaged[index // 8] ^= 1 << index % 8
+        with contextlib.suppress(msgspec.DecodeError):
+            assert decode_with_checksum(bytes(damaged), StoredState, codec) == state
+
+
+@pytest.mark.parametrize("codec", [msgspec.json, msgspec.msgpack])
+def test_files_with_and_without_a_checksum_open_in_both_readers(codec):
+    state = StoredState({1: 0.5}, b"digest")
+    assert decode_with_checksum(codec.encode(state), StoredState, codec) == state
+    assert codec.decode(encode_with_checksum(state, codec), type=StoredState) == state

@@ -6,16 +6,23 @@ import fcntl
 import os
 import shutil
 import tempfile
+import zlib
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from types import ModuleType
+from typing import TypeVar
+
+import msgspec
 
 from padsum.errors import PadsumError
 
 TEMPORARY_PREFIX = ".padsum-"
 TEMPORARY_SUFFIX = ".tmp"
+CHECKSUM_KEY = "checksum"
 
 FileWriter = Callable[[Path, bytes], None]
+ValueT = TypeVar("ValueT")
 
 
 def sync_directory(directory: Path) -> None:
@@ -170,3 +177,23 @@ def hold_lock(directory: Path) -> Iterator[None]:
         yield
     finally:
         os.close(descriptor)
+
+
+def encode_with_checksum(value: object, codec: ModuleType) -> bytes:
+    """Encode a struct or dict with `codec`, msgspec.json or msgspec.msgpack, and prepend the CRC-32 as a member."""
+    members = codec.decode(codec.encode(value), type=dict)
+    return bytes(codec.encode({CHECKSUM_KEY: zlib.crc32(codec.encode(members))} | members))
+
+
+def decode_with_checksum(data: bytes, value_type: type[ValueT], codec: ModuleType) -> ValueT:
+    """Invert `encode_with_checksum`, or raise msgspec.DecodeError. Files of releases up to 0.3.0 have no checksum."""
+    try:
+        members = codec.decode(data, type=dict)
+    except UnicodeDecodeError as error:
+        raise msgspec.DecodeError(str(error)) from error
+    has_checksum, checksum = CHECKSUM_KEY in members, members.pop(CHECKSUM_KEY, None)
+    content = codec.encode(members)
+    if has_checksum and checksum != zlib.crc32(content):
+        raise msgspec.DecodeError(f"{CHECKSUM_KEY}={checksum!r} does not match the content")
+    value: ValueT = codec.decode(content, type=value_type)
+    return value
