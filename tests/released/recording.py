@@ -18,7 +18,7 @@ from pathlib import Path
 
 from tests.support.waiting import wait_until
 
-FIRST_COMMIT, SECOND_COMMIT = RELEASED_COMMITS = ("8813761", "857656b")
+FIRST_COMMIT, SECOND_COMMIT, THIRD_COMMIT = RELEASED_COMMITS = ("8813761", "857656b", "f49cac0")
 ARCHIVED_PATTERNS = (
     "backup",
     "dataset",
@@ -26,7 +26,9 @@ ARCHIVED_PATTERNS = (
     "sample-images",
     "federation/*-0/audit",
     "federation/coordinator-0/data/replica",
-    "federation/coordinator-0/data/roster.json",
+    "federation/coordinator-0/data/*.json",
+    "federation/coordinator-0/data/etcd.crl",
+    "federation/authority/issued",
     "federation/hospital-0/data",
     "federation/*-0/*.toml",
     "federation/*-0/*.json",
@@ -151,7 +153,7 @@ def record_unfinished_job(release):
 def record_federation(release, image_count=40, finished_round_count=20, job_options="", *, records_results=False):
     """Run a job until the block ends. With `records_results`, create all paths of ARCHIVED_PATTERNS.
 
-    With SECOND_COMMIT it follows a job of `finished_round_count` rounds, and is started with `job_options`.
+    After FIRST_COMMIT it follows a job of `finished_round_count` rounds, and is started with `job_options`.
     """
     directory, run_command, is_first = release.directory, release.run_command, release.commit == FIRST_COMMIT
     (directory / "expected").mkdir()
