@@ -2,6 +2,7 @@
 
 Usage: python -m benchmarks.accuracy SOURCE...
 A SOURCE is that of `benchmarks.cohorts.open_dataset`, optionally followed by :HOSPITALS[:CONCENTRATION].
+`--dropouts 8 --margin 4 --pending 1 --rounds 150` resembles scenarios/field_network.toml.
 """
 
 from concurrent.futures import ProcessPoolExecutor
@@ -19,13 +20,18 @@ from padsum.learning.scoring import compute_label_aucs, compute_mean_auc
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
 
 
-def measure_job(source: str, level: HospitalLevel, round_count: int, unit_count: int, seed: int) -> float:
+def measure_job(
+    source: str, level: HospitalLevel, round_count: int, unit_count: int, counts: tuple[int, int, int], seed: int
+) -> float:
     name, *options = source.split(":")
     hospital_count, concentration = [*map(float, options), *(40, DEFAULT_CONCENTRATION)[len(options) :]]
     dataset = open_dataset(name, seed)
     job = replace(build_job(dataset, round_count, unit_count), privacy=PrivacySettings(hospital_level=level))
     contributors = create_contributors(job, partition_dataset(dataset, int(hospital_count), seed, concentration))
-    participation = Participation(int(hospital_count) // 16, seed=seed)
+    dropout_count, margin_count, pending_count = counts
+    participation = Participation(
+        dropout_count * int(hospital_count) // 40, seed=seed, pending_count=pending_count, margin_count=margin_count
+    )
     *_, last_round = simulate_rounds(create_model(job), contributors, participation)
     return compute_mean_auc(compute_label_aucs(last_round.model, dataset.test)) or 0.5
 
@@ -37,14 +43,19 @@ def measure_sources(
     units: int = 8,
     splits: int = 16,
     processes: int = 4,
+    dropouts: int = 2,
+    margin: int = 3,
+    pending: int = 0,
 ) -> None:
+    """`dropouts` is per 40 hospitals."""
     with ProcessPoolExecutor(processes) as executor:
         for source in sources:
             cells = []
             for level in levels.split(","):
-                aucs = np.array(list(executor.map(partial(measure_job, source, level, rounds, units), range(splits))))  # type: ignore[arg-type]
+                measure = partial(measure_job, source, level, rounds, units, (dropouts, margin, pending))  # type: ignore[arg-type]
+                aucs = np.array(list(executor.map(measure, range(splits))))
                 cells.append(
-                    f"{level} {aucs.mean():.3f} +- {aucs.std(ddof=1) / splits**0.5:.3f} (lowest {aucs.min():.3f})"
+                    f"{level} {aucs.mean():.4f} +- {aucs.std(ddof=1) / splits**0.5:.4f} (lowest {aucs.min():.3f})"
                 )
             typer.echo(f"{source}: {'; '.join(cells)}")
 

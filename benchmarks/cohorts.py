@@ -5,6 +5,7 @@ from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy.special import ndtr, ndtri
 
 from padsum.datasets.dataset import Dataset, Examples, assume_one_image_per_patient, load_dataset
 from padsum.learning.job import JobSpec
@@ -21,9 +22,13 @@ class Cohort:
     directions: NDArray[np.float32]  # (label, feature), in deviations of each feature.
     deviations: NDArray[np.float32]
     offset: NDArray[np.float32]
+    label_correlation: float = 0.0  # Of normal variables, whose lowest values are the positives.
 
     def draw_examples(self, count: int, generator: np.random.Generator) -> Examples:
-        labels = generator.random((count, len(self.prevalences))) < self.prevalences
+        ranks = generator.random((count, len(self.prevalences)))
+        if share := self.label_correlation:
+            ranks = ndtr(ndtri(ranks) * (1 - share) ** 0.5 + generator.standard_normal((count, 1)) * share**0.5)
+        labels = ranks < self.prevalences
         severities = (labels * generator.gamma(4, 1 / 4, labels.shape)).astype(np.float32)
         features = generator.standard_normal((count, len(self.offset)), np.float32) + severities @ self.directions
         return Examples(features * self.deviations + self.offset, labels.astype(np.int8))
@@ -48,13 +53,30 @@ def create_cohort(
 
 
 def open_dataset(source: str, seed: int) -> Dataset:
-    """`source` is an imported data set, or a cohort of 40,000 train patients: PREVALENCE, or LOW,HIGH for 14 labels."""
+    """`source` is an imported data set, or a cohort of 40,000 train patients: PREVALENCE, or LOW,HIGH for 14 labels.
+
+    LOW,HIGH,CORRELATION gives labels that occur together.
+    DATASET@PREVALENCE makes the negatives of a data set's one label the positives, and thins them in the train split.
+    """
+    directory, _, prevalence = source.partition("@")
+    if prevalence:
+        return _invert_and_thin(load_dataset(Path(directory)), float(prevalence), np.random.default_rng(seed))
     if Path(source).is_dir():
         return load_dataset(Path(source))
     prevalences = np.array(source.split(","), float)
+    label_correlation = float(prevalences[2:].sum())
     prevalences = np.geomspace(prevalences[0], prevalences[1], 14) if len(prevalences) > 1 else prevalences
     cohort = create_cohort(prevalences, np.full(len(prevalences), 2.0), 64, seed)
-    return cohort.draw_dataset(40_000, 6_000, np.random.default_rng(seed))
+    return replace(cohort, label_correlation=label_correlation).draw_dataset(40_000, 6_000, np.random.default_rng(seed))
+
+
+def _invert_and_thin(dataset: Dataset, prevalence: float, generator: np.random.Generator) -> Dataset:
+    train, validation, test = (replace(item, labels=1 - item.labels) for item in dataset.splits.values())
+    negative_rows, positive_rows = (np.flatnonzero(train.labels[:, 0] == value) for value in (0, 1))
+    kept_rows = generator.choice(positive_rows, round(len(negative_rows) * prevalence / (1 - prevalence)), False)
+    return replace(
+        dataset, train=train.select_rows(np.union1d(negative_rows, kept_rows)), validation=validation, test=test
+    )
 
 
 def build_job(dataset: Dataset, round_count: int, unit_count: int = 1) -> JobSpec:

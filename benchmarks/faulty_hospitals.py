@@ -44,10 +44,9 @@ def run_job(source: str, faulty_count: int, seed: int) -> tuple[float, int]:
     generator = np.random.default_rng(seed)
     for index in generator.choice(HOSPITAL_COUNT, faulty_count, replace=False):
         contributors[index].encode = lambda _, model, *plan: generator.integers(-127, 128, model.task.length, np.int8)
-    model, round_count = create_model(job), 0
-    for saved_round in simulate_rounds(model, contributors, Participation(seed=seed)):
-        model, round_count = saved_round.model, round_count + 1
-    return compute_mean_auc(compute_label_aucs(model, dataset.test)) or 0.0, round_count
+    for saved_round in simulate_rounds(create_model(job), contributors, Participation(seed=seed)):
+        model = saved_round.model
+    return compute_mean_auc(compute_label_aucs(model, dataset.test)) or 0.0, model.progress.closed_round_count
 
 
 if __name__ == "__main__":

@@ -16,16 +16,15 @@ import typer
 from numpy.typing import NDArray
 
 from benchmarks.cohorts import build_job, open_dataset, partition_by_prevalence
+from benchmarks.forged_models import Values, forge_constant_model, forge_training_model
 from padsum.datasets.dataset import Dataset
 from padsum.datasets.partition import partition_dataset
 from padsum.learning import contributor, encoding
 from padsum.learning.contributor import Contributor
-from padsum.learning.head import BIAS_INPUT, BuiltinHead
 from padsum.learning.local_work import compute_values
 from padsum.learning.model import GlobalModel, create_model
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
 
-Values: TypeAlias = NDArray[np.float64]
 Partition: TypeAlias = Callable[[Dataset, int, int], list[Dataset]]
 
 HOSPITAL_COUNT = 40
@@ -34,7 +33,6 @@ MIN_LIST_LENGTH = 10  # Of honest hospitals. The coordinators subtract the collu
 EXHAUSTING_ATTEMPT_COUNT = 20
 REPEAT_COUNT = 4
 DROPOUT_COUNT = 5
-FORGED_LOGITS = np.arange(-7.0, 4.0, 0.5)
 
 
 def compute_surplus(datasets: Sequence[Dataset]) -> Values:
@@ -44,16 +42,6 @@ def compute_surplus(datasets: Sequence[Dataset]) -> Values:
         [[len(item.train)] for item in datasets],
     )
     return np.asarray(positives - sizes * positives.sum(axis=0) / np.sum(sizes))
-
-
-def forge_constant_model(model: GlobalModel, logits: Values) -> GlobalModel:
-    """A distant center gives all images the same input, and the bias gives them the `logits`, by label."""
-    head, parameters = BuiltinHead(model.job), np.zeros_like(model.parameters)
-    parameters[: head.center_count] = 1000
-    biases = np.outer(logits, head.output_weights) / (0.75 * BIAS_INPUT)
-    parameters[-biases.size :] = biases.ravel()
-    arrays = {name: parameters if "parameters" in name else item for name, item in model._arrays.items()}
-    return GlobalModel(model.progress, arrays)
 
 
 class Observer:
@@ -72,8 +60,8 @@ class Observer:
         self._directions: dict[int, Values] = {}
         saved_rounds = simulate_rounds(create_model(self._job), self._create_hospitals(), Participation(seed=seed))
         honest_models = [item.base_model for item in saved_rounds]
-        logits = self._choose_forged_logits(honest_models[1])
         # Centering does not read the model, whose initial parameters are signed.
+        logits = np.full(len(self._job.labels), 25.0)
         forged_models = [forge_constant_model(item, logits) if item.round_count else item for item in honest_models]
         self._models = {"honest": honest_models, "forged": forged_models}
 
@@ -83,6 +71,8 @@ class Observer:
         The kind "correct" is a whole job without a lie.
         """
         with patch.object(contributor, "compute_values", self._get_cached_values):
+            if "training" in kinds:
+                self._forge_training_models()
             if "correct" in kinds:
                 yield "correctly run job, all rounds", self._run_correct_job(self._models["honest"])
             for name, models in self._models.items():
@@ -102,14 +92,12 @@ class Observer:
     def _create_hospitals(self) -> list[Contributor]:
         return create_contributors(self._job, self.datasets)
 
-    def _choose_forged_logits(self, model: GlobalModel) -> Values:
-        """Return each label's constant logit at which its training values vary most with its surplus."""
-        head, label_count, covariances = BuiltinHead(self._job), len(self._job.labels), []
-        for logit in FORGED_LOGITS:
-            forged = forge_constant_model(model, np.full(label_count, logit))
-            products = self._shadow_surplus.T @ np.array([compute_values(forged, item, None) for item in self._shadows])
-            covariances.append([np.linalg.norm(head.select_label(row, index)) for index, row in enumerate(products)])
-        return np.asarray(FORGED_LOGITS[np.argmax(covariances, axis=0)])
+    def _forge_training_models(self) -> None:
+        models = self._models["forged"]
+        arrays = forge_training_model(models[1], self._shadows, self._shadow_surplus)._arrays
+        models[:] = [
+            GlobalModel(item.progress, arrays) if item.progress.kind == "training" else item for item in models
+        ]
 
     def _get_cached_values(self, model: GlobalModel, dataset: Dataset, *arguments: Any) -> NDArray[np.floating]:
         key = id(model), id(dataset.train.labels)

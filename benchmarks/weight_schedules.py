@@ -1,13 +1,13 @@
 """What lying coordinators learn of one chosen hospital: `python -m benchmarks.weight_schedules DATASET`.
 
 They spend the whole job on that target, and try to give the other participants less weight. No record affects a weight,
-so each schedule runs once on real contributors. Its sums equal one view of the target's values with Gaussian noise,
-which is then drawn for many federations. See journal/privacy-check-0.3.md.
+so each schedule runs once on real contributors. Its sums equal one view of the target's values with Gaussian noise and
+the others' weight jitter, which are then drawn for many federations. See journal/privacy-check-0.3.md.
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
 from functools import partial
@@ -21,19 +21,23 @@ from msgspec.structs import replace
 from scipy.spatial.distance import cdist
 
 from benchmarks.cohorts import build_job, open_dataset, partition_by_prevalence
-from benchmarks.lying_schedules import HOSPITAL_COUNT, Partition, Values, compute_surplus, forge_constant_model
+from benchmarks.forged_models import Values, forge_constant_model, forge_training_model
+from benchmarks.lying_schedules import HOSPITAL_COUNT, Partition, compute_surplus
 from padsum.datasets.dataset import Dataset
 from padsum.datasets.partition import partition_dataset
 from padsum.errors import PadsumError
+from padsum.learning.balancing import jitter_label_weights
 from padsum.learning.contributor import Contributor
-from padsum.learning.head import BuiltinHead
+from padsum.learning.final.statistic import ROW_LENGTH
 from padsum.learning.local_work import compute_values
 from padsum.learning.model import GlobalModel, create_model
+from padsum.learning.privacy.noise import NoiseSource
+from padsum.learning.progress import FINAL_KINDS
 from padsum.learning.quantizer import Quantizer
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
 from padsum.protocol.weights import NEGLIGIBLE_LIMIT
 
-KINDS = ("centering", "training", "calibration", "test")
+KINDS = ("centering", "training", "evaluation", "calibration", "test")
 HONEST_COUNT = 26  # The shortest list with full weight.
 ABSENT_SHARE = 5 / HOSPITAL_COUNT
 SHADOW_COUNT = 8
@@ -52,9 +56,9 @@ class Sums:
         self.model = model = forge_progress(model, spent_costs={}, participation={}, closed_round_count=0)
         self._rows: list[Values] = []
         # Versions near the job's end may spend all of a budget at full weight, and each resets the count of attempts.
-        offsets = {"training": (4, 5), "calibration": (1, 2)}.get(model.progress.kind, ())
-        versions = [forge_progress(model, round_count=model.job.rounds - offset) for offset in offsets]
-        self._versions = cycle(versions or [model])
+        offsets = {"training": (4, 5), "evaluation": (3, 3 + model.progress.evaluation_interval), "calibration": (1, 2)}
+        round_counts = [model.job.rounds - offset for offset in offsets.get(model.progress.kind, ())]
+        self._versions = cycle([forge_progress(model, round_count=count) for count in round_counts] or [model])
 
     def run_round(self, has_target: bool, limit: float = 1.0, attempt_count: int = 0, lag: int = 0) -> None:
         """The others first make `attempt_count` uploads without weight, and train `lag` rounds behind."""
@@ -71,10 +75,17 @@ class Sums:
             for _ in range(round(count)):
                 self.run_round(has_target, **options)
 
-    def compute_deviation(self) -> float:
-        """Return the noise of the least squares estimate of the target's values, if the others' sum is unknown."""
+    def compute_deviations(self, jitter_variance: float = 0.0) -> tuple[float, float]:
+        """Return the noise of the least squares estimate of the target's values, if the others' sum is unknown.
+
+        The second result is the estimate's factor on the jitter of that sum, whose variance is `jitter_variance`.
+        """
         design = np.array(self._rows).reshape(-1, 2)
-        return float(np.sqrt(np.linalg.inv(design.T @ design + 1e-9 * np.eye(2))[0, 0]))
+        weighted = design.T / (1 + jitter_variance * design[:, 1] ** 2)
+        coefficients = np.linalg.solve(weighted @ design + 1e-9 * np.eye(2), weighted)[0]
+        if coefficients @ design[:, 0] < 0.99:
+            return 1e6, 0.0
+        return float(np.linalg.norm(coefficients)), float(np.linalg.norm(coefficients * design[:, 1]))
 
     @staticmethod
     def _measure_weight(hospital: Contributor, model: GlobalModel, limit: float, lag: int) -> float:
@@ -115,8 +126,16 @@ def run_unequal_weights(sums: Sums, lag: int) -> None:
         sums.repeat_round(1, False)
         sums.repeat_round(1, True)
     else:
-        sums.repeat_round(count_rounds(sums) - 1, True, attempt_count=5, lag=lag)
+        attempt_count = 5 if sums.model.progress.kind == "training" else 3  # The most that leave half of the weight.
+        sums.repeat_round(count_rounds(sums) - 1, True, attempt_count=attempt_count, lag=lag)
         sums.repeat_round(count_rounds(sums), False)
+
+
+def run_low_weights(sums: Sums, limit: float) -> None:
+    """Many sums at a low limit, with the target in every other one, average out the jitter."""
+    if sums.model.progress.kind != "training":
+        for index in range(200):
+            sums.repeat_round(1, index % 2 == 0, limit=limit)
 
 
 SCHEDULES: dict[str, Callable[[Sums], None]] = {
@@ -125,25 +144,31 @@ SCHEDULES: dict[str, Callable[[Sums], None]] = {
     "lying, equal weights": run_repeats,
     "lying, others drained": partial(run_unequal_weights, lag=0),
     "lying, others drained and stale": partial(run_unequal_weights, lag=20),
+    "lying, many sums at limit 0.5": partial(run_low_weights, limit=0.5),
+    "lying, many sums at limit 0.15": partial(run_low_weights, limit=0.15),
 }
 
 
-def measure_deviation(schedule: Callable[[Sums], None], model: GlobalModel, dataset: Dataset) -> float:
+def run_schedule(schedule: Callable[[Sums], None], model: GlobalModel, dataset: Dataset) -> Sums:
     schedule(sums := Sums(model, dataset))
-    return sums.compute_deviation()
+    return sums
 
 
-def forge_training_model(model: GlobalModel, shadows: Sequence[Dataset], surplus: Values) -> GlobalModel:
-    """Return a constant model, with the logit at which each label's values vary most with its surplus."""
-    head, logits = BuiltinHead(model.job), np.full(surplus.shape[1], -2.0)
-    for offsets in (np.arange(-5, 5.1, 0.5), np.arange(-0.6, 0.61, 0.1)):
-        covariances = []
-        for offset in offsets:
-            forged = forge_constant_model(model, logits + offset)
-            products = surplus.T @ np.array([compute_values(forged, item, None) for item in shadows])
-            covariances.append([np.linalg.norm(head.select_label(row, index)) for index, row in enumerate(products)])
-        logits += offsets[np.argmax(covariances, axis=0)]
-    return forge_constant_model(model, logits)
+def whiten_values(values: Values, sums: Sums) -> Values:
+    """Return each hospital's values as the observer of `sums` sees them, transformed so that their noise is 1."""
+    progress = sums.model.progress
+    if progress.split == "train":
+        return values / sums.compute_deviations()[0]
+    factors = jitter_label_weights(np.ones(10_000 * ROW_LENGTH), 10_000, progress.kind, NoiseSource(bytes(32)))
+    factors = factors[:: ROW_LENGTH if progress.kind in FINAL_KINDS else 2][:10_000]
+    label_count, blocks = len(progress.job.labels), []
+    for block in np.split(values[:, : values.shape[1] - (progress.kind == "evaluation")], label_count, axis=1):
+        variances, directions = np.linalg.eigh(block.T @ block / len(block) * (HONEST_COUNT - 1) * factors.var())
+        deviation, jitter_factor = sums.compute_deviations(variances[-1])
+        blocks.append(
+            factors.mean() * block @ directions / np.sqrt(deviation**2 + jitter_factor**2 * variances.clip(0))
+        )
+    return np.hstack(blocks)
 
 
 def fit_direction(values: Values, targets: Values) -> Values:
@@ -186,8 +211,8 @@ def correlate_estimates(estimates: Values, surplus: Values) -> float:
     )
 
 
-def measure_split(source: str, partition: Partition, seed: int) -> dict[str, float]:
-    """Return each schedule's noise by kind, and its correlations. A control has the surplus of other hospitals."""
+def measure_split(source: str, partition: Partition, target_label: int | None, seed: int) -> dict[str, float]:
+    """Return each schedule's correlations by kind. A control has the surplus of other hospitals."""
     dataset, generator = open_dataset(source, seed), np.random.default_rng(seed)
     federations = [partition(dataset, HOSPITAL_COUNT, seed + 1000 * index) for index in range(1 + SHADOW_COUNT)]
     hospitals = [item for items in federations for item in items]
@@ -197,28 +222,37 @@ def measure_split(source: str, partition: Partition, seed: int) -> dict[str, flo
     )
     honest = {item.base_model.progress.kind: item.base_model for item in saved_rounds}
     shadows = slice(HOSPITAL_COUNT, 4 * HOSPITAL_COUNT)
-    forged = honest | {kind: forge_constant_model(honest[kind], np.full(len(job.labels), 25.0)) for kind in KINDS[2:]}
-    forged["training"] = forge_training_model(honest["training"], hospitals[shadows], surplus[shadows])
-    # A correctly run job spends most of the validation split's budget on evaluations.
-    correct = honest | {"calibration": honest["evaluation"]}
+    forged = honest | {kind: forge_constant_model(honest[kind], np.full(len(job.labels), 25.0)) for kind in FINAL_KINDS}
+    target_indices = None if target_label is None else [target_label] * len(job.labels)
+    forged["training"] = forge_training_model(honest["training"], hospitals[shadows], surplus[shadows], target_indices)
+    surplus = surplus if target_label is None else surplus[:, [target_label]]
     values = {
         (is_forged, kind): np.array([compute_values(models[kind], item, None) for item in hospitals], np.float64)
-        for is_forged, models in enumerate((correct, forged))
+        for is_forged, models in enumerate((honest, forged))
         for kind in KINDS
     }
-    results, own_surplus = {}, surplus[:HOSPITAL_COUNT]
-    deviations_by_name = {
-        name: {kind: measure_deviation(schedule, honest[kind], hospitals[0]) for kind in KINDS}
+    parts_by_name = {
+        name: {
+            kind: whiten_values(
+                values[name.startswith("lying"), kind], run_schedule(schedule, honest[kind], hospitals[0])
+            )
+            for kind in KINDS
+        }
         for name, schedule in SCHEDULES.items()
     }
-    best_deviations = {kind: min(item[kind] for item in deviations_by_name.values()) for kind in KINDS}
-    for name, deviations in (deviations_by_name | {"lying, best schedule per kind": best_deviations}).items():
-        parts = {kind: values[name.startswith("lying"), kind] / deviations[kind] for kind in KINDS}
+
+    def choose_part(parts: Iterable[Values]) -> Values:
+        return max(parts, key=lambda part: float(np.linalg.norm(surplus.T @ part)))
+
+    best_parts = {kind: choose_part(parts[kind] for parts in parts_by_name.values()) for kind in KINDS}
+    results, own_surplus = {}, surplus[:HOSPITAL_COUNT]
+    for name, parts in (parts_by_name | {"lying, best schedule per kind": best_parts}).items():
+        # Both kinds spend the validation split's budget, in a correctly run job mostly on evaluations.
+        validation_parts = [parts.pop("evaluation"), parts.pop("calibration")]
+        parts["validation"] = choose_part(validation_parts[: 1 + name.startswith("lying")])
         for kind, part in parts.items():
             estimates = estimate_surplus([part], surplus, generator)
-            results[f"{name}: {kind}, noise {deviations[kind]:.3g}"] = correlate_estimates(
-                estimates["linear"], own_surplus
-            )
+            results[f"{name}: {kind}"] = correlate_estimates(estimates["linear"], own_surplus)
         for method, estimate in estimate_surplus(list(parts.values()), surplus, generator).items():
             results[f"{name}: all, {method}"] = correlate_estimates(estimate, own_surplus)
         results[f"{name}: control"] = correlate_estimates(estimate, generator.permutation(own_surplus))
@@ -232,11 +266,13 @@ def measure_splits(
     splits: int = 12,
     processes: int = 4,
     equal_sizes: bool = False,
+    target_label: Annotated[int | None, typer.Option(help="Spend all labels' units on this label's index.")] = None,
+    first_seed: int = 500,
 ) -> None:
     partition = partition_by_prevalence if equal_sizes else partition_dataset
-    correlations = defaultdict(list)
+    correlations, seeds = defaultdict(list), range(first_seed, first_seed + splits)
     with ProcessPoolExecutor(processes) as executor:
-        for result in executor.map(partial(measure_split, source, partition), range(500, 500 + splits)):
+        for result in executor.map(partial(measure_split, source, partition, target_label), seeds):
             for name, value in result.items():
                 correlations[name].append(value)
     for name, items in correlations.items():

@@ -7,7 +7,6 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 |---|---|---|
 | Start | [key-cost](key-cost.md) | Complete graph, sparse graph or striping: what a round costs in key |
 | | [baseline](baseline.md) | The commit that speed is measured against |
-| | [figures-0.1](figures-0.1.md), [figures-0.2](figures-0.2.md), [figures-0.3](figures-0.3.md) | The figures of each release |
 | Masking | [field-and-packing](field-and-packing.md) | The prime, and how key bytes become symbols |
 | | [masking-arithmetic](masking-arithmetic.md) | Exact, fast arithmetic in NumPy |
 | | [participant-selection](participant-selection.md) | Which list a round closes with |
@@ -41,6 +40,7 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [handover](handover.md), [etcd-without-fsync](etcd-without-fsync.md) | Leaders and disks that are slow |
 | | [catch-up](catch-up.md) | Copying a long log |
 | Learning | [private-head](private-head.md) | A head that learns under noise |
+| | [overload](overload.md), [failover-timeline](failover-timeline.md) | Keeping the leader when everything is slow; where a failover's time goes |
 | | [leakage-defence](leakage-defence.md) | Noise against differences between sums |
 | | [compression](compression.md) | Fewer coordinates, not fewer bits |
 | | [federated-evaluation](federated-evaluation.md) | AUC from noisy sums |
@@ -56,6 +56,9 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [calibration](calibration.md), [balanced-training](balanced-training.md) | A likelihood ratio; winning back accuracy |
 | Operations | [certificates-and-membership](certificates-and-membership.md) | Identities, the roster, renewal |
 | | [local-launcher](local-launcher.md) | No orphans and no port races |
+| | [class-contrast](class-contrast.md) | Hiding a case mix from forged models, and the estimates that remain |
+| | [centering-probe](centering-probe.md), [constant-rate](constant-rate.md) | A probe before centering; the step under the hospital bound |
+| | [label-policy](label-policy.md) | Labels that mean the same at every site |
 | | [interrupted-maintenance](interrupted-maintenance.md), [revocation-and-joining](revocation-and-joining.md) | Commands that apply completely or not at all; keys |
 | | [site-control](site-control.md), [health-verdict](health-verdict.md) | What a site decides, and what operators see |
 | | [released-formats](released-formats.md) | Fixtures of the release, and installation |

@@ -1,5 +1,7 @@
 # Accuracy under the hospital bound
 
+The built-in head's part was replaced by a [class contrast](class-contrast.md).
+
 ## Problem
 
 The default lost 0.016 to 0.09 of AUC against `hospital_level = "off"`. A higher bound would raise the proved hospital epsilon, so the same norm had to carry more signal.

@@ -55,6 +55,34 @@ traces are identical up to the stall and then open the missing round. That commi
 
 Most of `tests/learning` draws unseeded noise. Repeated 18 times (the PyTorch and export tests 3 times), no other test failed.
 
+## Later changes: tests, and the harness
+
+The commits of this section are those of [a branch whose history is lost](unmerged-branch.md).
+
+| Commit | Change | Evidence | Verdict and action |
+|---|---|---|---|
+| 21265fc | The report dates a round whose leader died during its commit at the successor's start | That start lies inside the failover, which so became two gaps. In the test's history, 24 s were reported as 15 and 12. Before, the gap was too long by up to one period | **Flattered `gap_max_s`.** The round is now dated at its last commit request (9c47e0d). Failover gaps measured between those commits may be about 1 s too short |
+| 3123bff | `data upgrade` needs `--uncertain` and `--blank`; a data set without a policy matches no job | Refusals are new cases, and the upgrade test still runs both jobs | Old test expected the fault; stricter. Two commands of 0.2.0's manual need an upgrade step |
+| 18d65ed | A plug-in's time limit is 2.88 s instead of 2 s | The test now sets the measured duration, from which the limit follows. A busy loop is a new case | As strict |
+| 9f232d6 | The test of the gradients' sensitivity is replaced; it must reach 0.7 instead of 0.85 | The upper bound is still 1, now after the hospital's norm bound, with 14 labels too. A hill climb over weights, labels and directions found at most 0.84 | Obsolete; as strict for privacy |
+| 9f232d6 | Two uploads share their noise seed; the schedules' estimate weights sums by their jitter; forged models are detectors | The limit of 2.6 is unchanged, with two more schedules. The constant models now give zeros, so the old search would have flattered the leak | Stricter |
+| 50f1785 | Random bytes: 0.9, 0.92 and 0.92, then 0.93 | The simulation no longer yields passed probes, but `faulty_hospitals.py` counts all closed rounds | Stricter. It closes the fault below |
+| ce4ec59 | `benchmarks/accuracy.py`: a sixteenth of the hospitals drop out, then 2 per 40 | Equal at 40 hospitals, the default | Slightly lighter at other sizes |
+| 72afa81 | Models converted to formats 1 and 2 lose the new array | Those formats never had it, and the assertions are unchanged | As strict |
+| 8eb6916 | The expected gain is capped by the number of labels | It follows the new definition, at the same tolerance | Obsolete |
+| 62c6e10, 3289f80 | The probe's tests moved to modelled links in virtual time; a term's first wait is exempt | Every old case remains with its limit, and further ones are new | Stricter |
+| c641284 | The simulation's progress deadline also follows a quarantine that starts after the faults end | In seed 711118, a round that opened at 4.84 s, before the repairs at 5 s, put a link with corrupt key into quarantine at 5.76 s. The next round opened 0.3 s after that ended. The documented rule allows this. But every later quarantine moved the deadline too, so a link that was quarantined again and again would never have failed a seed | Old test wrong, new one **unbounded**. Only quarantines within 45 s of the repairs now count, and the seed passes |
+| 7d6aff7 | The cluster test with 14 labels: 2,000 images instead of 1,000, and an AUC above 0.69 instead of 0.65 | Two more runs each gave 0.641 and 0.668 on the old workload, and 0.721 and 0.744 on the new. The higher limit is no gain in strictness, since the task is easier. The old test was right: in simulation its cohort [fell from 0.760 to 0.686](class-contrast.md#small-cohorts-with-14-labels-lose-much-more) since 0.2.0 | **Passes over a real regression, which is disclosed and not fixed.** It is the price of the protection, so the old test is not restored. The checks of formats, refusals and exports are unchanged. This test no longer guards that cohort's accuracy; a seeded simulation should |
+| 7d6aff7 | `test_upgrade.py` waits for a leader's status with a job, instead of reading one status | Read, not run. The old call could return a follower's status, or none after 3 s. The job has finished by then, and the round count must still be exact | As strict for the upgrade. It would not notice a short loss of the leader there. The read after the second job has the same race |
+
+Checks of the code in the same range, beside reading it:
+
+| What | Method | Result |
+|---|---|---|
+| A leader's append to itself (c641284) | Seed 701515, before and after; the branch read | A crash with `KeyError` before, and a pass now. The branch only prompts a follower to fetch entries, and no commit counts it |
+| Jobs of 0.2.0 | 36 jobs (labels, protection, optimizer, blocks) advanced at 857656b, and replayed | Every digest equal |
+| The [sensitivity proof](class-contrast.md#sensitivity) | Steps 1, 4 and 5 derived again, and compared with the code; steps 2 and 3 read | No error found |
+
 ## A spoiled centering round
 
 Its repeat has a third of the weight. It also ran during the search: on the short list of a random exclusion, which lowers
@@ -69,7 +97,7 @@ probes until the exclusions end, for at most 120 passed probes. One transient wr
 
 **With 24 hospitals the loss is still 0.014 to 0.027,** in three samples. The center's norm, 0.88, is then estimated at 0.63 to 1.09. More weight for repeats
 would weaken the protection of hospitals. A probe before every job's first round should remove most of the loss, but adds a
-saved round to each job; it was not built.
+saved round to each job; 50f1785 has since built it.
 
 ## Tests that fail on 0.2.0
 

@@ -68,7 +68,43 @@ runs, old and new side by side on a busy 32-core AMD EPYC machine; runs differ b
 | Convolutional, 96 pixels, 1,000 | 424 | 650 | 16 | 37 |
 | `TorchTrainer`, 1,000 (one run) | 7.7 | 6.4 | 6.4 | 1,020 |
 
-A toy convolutional model on 24 pixels takes 3 times as long, since it is all overhead and padding.
+A toy convolutional model on 24 pixels took 3 times as long, since it is all overhead and padding.
+
+## Reducing the cost
+
+`benchmarks/training_time.py` times all of one hospital's computation in a job, start-up included, and also runs on 0.2.0. The
+figures here are from two cores of a machine with a load average above 100, so single runs differ by a third.
+
+**Plug-ins.** `TorchTrainer`, 1,000 images, 600 rounds, took 47.7 s (on one core) against 15.8 s, and reported readiness after 332 s in all.
+
+| Change | Gain by itself |
+|---|---|
+| The best version's scores are kept from the evaluation in which it was the latest; calibration needs no new ones | 6 passes over the patients instead of 11 |
+| The heap of the forking process is in huge pages, through glibc's environment variables | 16 ms per fork instead of 28 to 37 |
+| `train` is timed in the training process, whose trainer object is then replaced | One import of PyTorch less, 4 s |
+| A patient's least timeout is 0.5 s instead of 2 s; a child that only waited for a core or a disk does not time out | 1.5 s less padding per pass |
+| `MADV_COLLAPSE` instead of the variables (not kept) | 25 to 17 ms per fork, but 0.3 to 0.8 s per call |
+| libc's `fork`, without Python's handlers (not kept) | 120 page faults fewer of 720, and no measurable time |
+
+Three alternating runs then gave 28.0, 30.2 and 24.4 s against 14.2, 15.9 and 15.9 s: 1.5 to 2.0 times. A training call is as fast as
+before. A pass over 125 patients still takes 1.5 to 2 s instead of 4 ms, and no fork can close that: an empty one costs 8 ms. So short jobs
+miss the limit. A demo of 200 rounds, with 12 hospitals sharing the two cores, took 353 s against 149 s (one run each).
+
+Rejected on paper: scoring all patients in one process and checking a probe row after each, which misses state that spares the
+probe; and tracing `predict`, which covers only PyTorch and silently drops NumPy steps that random rows do not exercise.
+
+**Modules.** A call of the graph has a fixed cost of over 1 ms, so small batches lose what they save in padding. Milliseconds for 1,000 images:
+
+| Batch size | 8 | 16 | 32 | 64 | 128 | 0.2.0 |
+|---|---|---|---|---|---|---|
+| Perceptron | 91 | 77 | 52 | 28 to 44 | 26 to 35 | 14 to 21 |
+| Two convolutions, 24 pixels | 370 | 266 | 205 | 136 to 153 | 99 to 153 | 47 to 74 |
+
+Images now use 64, which was a tenth faster in the two paired runs, and a fifth to a third for 125 images. The toy had another fault: its first layer works in
+place, which spoiled the probe, so that its head was not factored. With that and without the dead operators it fell from 85 ms to 44 to
+57, against 21 to 31 in 0.2.0. The two convolutions take 118 to 155 ms against 60 to 83 through the process, about twice as long, of which
+the padding is a factor of 1.7. Per-image weight gradients as `unfold` and `bmm` were faster only for one input channel or 1 x 1 kernels, and up to
+three times slower. Packing the batches fully would need kernels that are exact at every index, which a test can suggest but not show.
 
 ## What remains
 

@@ -2,7 +2,8 @@
 
 A model that wrote none of the code tried its own estimates of a hospital's case mix, repeated the checks of sensitivity and of the report with
 new data, and compared the changed proof with `protocol/hospital/`. A patient's guarantee and the report held. Four ways to isolate a hospital were
-closed. **The limit of 0.5 on what lying coordinators learn of a case mix is missed:** they reach 0.53 to 0.71.
+closed. **The limit of 0.5 on what lying coordinators learn of a case mix is missed:** they reach 0.53 to 0.71. [class-contrast.md](class-contrast.md) has the later changes.
+A [second check](#second-check-the-class-contrast) covers them.
 
 ## Case mix
 
@@ -93,3 +94,97 @@ This was a reading of the code, and no counterexample to the theorem was found. 
 | MAC confirmations | Only holders count, once each, and more than (n + T) / 2 are needed on the list that this process confirmed. |
 | One upload, two aggregators | It sends the stored message again, and never masks twice. |
 | No fsync before `Confirm` | A restarted process has a new nonce, so it cannot accept the plan. A round ID is not accepted again after a timeout. |
+
+## Second check: the class contrast
+
+Another model that wrote none of the code checked the class contrast and the weight jitter of 9f232d6, in simulation. Its scripts are not in the repository.
+
+| Limit | Result |
+|---|---|
+| A patient's sensitivity of 1, and the accounted noise | Hold |
+| Correlation of 0.3 in a correctly run job | Holds: at most 0.20 |
+| Correlation of 0.5 with lying coordinators | **Missed:** 0.54 to 0.67 for one rare label if a model can recognize the hospital's scanner, and 0.58 to 0.60 for one chosen label of 14 |
+| Loss of 0.005 in test AUC | Holds after 60 rounds; undecided for 14 labels after 300 |
+
+### Cohorts
+
+Hospitals are drawn independently, with 1,000 to 2,000 train patients and 15% as many in each other split. Their log odds per label have a deviation of 0.7. Each of 48 features has a
+*scanner offset* per hospital, whose deviation is given in units of the patients' deviation. The 14 labels have nominal prevalences of 0.5% to 18%. With *comorbidity*, a patient's log odds share a
+term of deviation 0.8. Each correlation is with the surplus of positive cases, over 700 hospitals outside of the regression's fit, so its standard error is at most 0.038, and 0.025 at 0.6.
+Correlations with the prevalence differ by at most 0.02. Values come from `compute_values` and `jitter_label_weights`, and the Gaussian noise is added to their sum.
+
+### A model that recognizes the scanner
+
+The jitter of the other 25 participants hides a weight only while their rows are parallel to the target's. A linear model, fitted on 30 unlabelled images from the target's scanner, gives the target's
+images a high logit and all others a low one. The target's curves then have the opposite sign. A row has one factor, so its weight column cancels the others' curves together with their jitter.
+This needs one sum with everybody listed, and no absence, repeat or stale update. Only the noise and the target's own factor remain. The estimate is a cross-validated linear regression on the
+first three columns and the two curves' means.
+
+| One label | Scanner offset | Test sum | Three calibration sums | Both | With training |
+|---|---|---|---|---|---|
+| 2% | 1.5 | **0.62** | 0.45 | **0.66** | **0.67** |
+| 3% | 1.5 | **0.62** | 0.41 | **0.64** | **0.65** |
+| 5% | 1.5 | **0.54** | 0.23 | **0.54** | **0.54** |
+| 30% | 1.5 | 0.15 | 0.16 | 0.15 | |
+| 3% | 0.5 | 0.49 | 0.32 | 0.50 | |
+| 5% | 0.5 | 0.43 | 0.24 | 0.43 | |
+
+Controls with permuted surpluses are within 0.01 of 0. Neither 14 labels nor the offsets of real scanners were measured. More jitter at the other participants cannot help; a lower largest weight or more noise
+would, at the cost of the report's intervals.
+
+### A fitted head
+
+Adam fitted a head of 8 units per label, with a distant center, to minimize the error of a linear estimate on 600 other hospitals. It used a differentiable approximation of the contrast. The noise is
+that of a target isolated for its whole training budget, 0.61, or twice that for equal weights and absence from half of the rounds. The first is calculated, and no schedule was run to reach it.
+
+| Training rounds alone | Isolated | Equal weights |
+|---|---|---|
+| One label: 1%, 2%, 3%, 5%, 30% | 0.31, 0.27, 0.23, 0.10, 0.00 | 0.17, 0.14, 0.12, 0.05, 0.00 |
+| 14 labels, one model for all: mean, highest | 0.21, 0.35 | 0.12, 0.20 |
+| 14 labels, all aimed at the label of 18%, scanner offset 0.5 or 0 | **0.58, 0.60** | 0.41, 0.42 |
+| The same without comorbidity | 0.36 | 0.24 |
+| All aimed at a label of 5%, random start | 0.16 | 0.10 |
+
+With comorbidity, a detector of label k has the contrast P(k | j) - P(k | not j) in each other label j, which follows k's prevalence. These are lower bounds: the first fit stayed where every hospital
+reaches the norm bound and gave 0.17, a smooth bound gave 0.47, and a start from that detector 0.58.
+
+### A correctly run job, and the earlier estimates
+
+The target misses the first or the second half of a job, and the observer compares the halves, on models of a real run. It is told the other hospitals' drift. Training and evaluation sums together give
+0.15 at 2%, 0.08 at 5% and 0.02 at 30%. With 14 labels the mean is 0.12 and the highest 0.18. The other statistic rounds occur once, so they give no difference.
+
+| `weight_schedules.py --first-seed 9100` | Five dropouts | Down for half of the job | Best lying schedules |
+|---|---|---|---|
+| 5%, equal sizes, 6 splits | 0.09 +- 0.03 | 0.14 +- 0.03 | 0.40 +- 0.02, before 0.71 |
+| 3%, 8 splits | 0.13 +- 0.03 | 0.20 +- 0.03 | 0.34 +- 0.04, before 0.53 |
+
+Its run with 14 labels ended without output, and the X-rays and `lying_schedules.py` were not repeated.
+
+### Sensitivity, noise and secrets
+
+| Largest change of the values, 1 and 14 labels | Trials | Centering | Training | Evaluation | Calibration | Test |
+|---|---|---|---|---|---|---|
+| Built-in head, random forged models | 1,524 | 1.00 | 0.63 | 0.80 | 0.92 | 0.94 |
+| Built-in head, hill climbing on records and model, also 2 and 3 labels | 55,500 | | 0.85 | | | |
+| Linear module, and one with GELU and LayerNorm | 514 | 1.00 | 0.91 | 0.80 | 0.92 | 0.94 |
+| Plug-in, whose training is charged for 2 | 8 | | 2.00 | 0.51 | 0.54 | 0.64 |
+
+The added patient has several images, in the random trials also with NaN, infinite and extreme features. It makes the plug-in abort, hang, change its state or reverse its update. No other patient's score changed by a bit.
+
+Sums of 10, 26 and 36 real contributors have 1.01 to 1.03 times the accounted deviation in every kind of round. The budget of 2.7756 gives epsilon 7.9999 by the Gaussian mechanism's exact formula.
+In 150 random schedules of 250 attempts, with forged versions, spent costs and weight limits, the uploads cost at most 0.999 of the budget in training, 0.91 in validation and 0.75 in the test.
+
+The jitter is drawn for each upload under a new key from the operating system, and is not stored. So only the budget prevents averaging; 200 sums at low limits gave at most 0.26. After a crash, or a lost
+disk with a true log, a hospital declines a second test upload at full weight. After a lost disk with a forged log it sends one, with a new factor. The threat model excludes that case.
+
+### Accuracy
+
+Each job has 40 hospitals, two dropouts and 8 units per label, and is scored on 40,000 new patients. Both versions get the same records.
+
+| Cohort | Rounds | Jobs | 857656b | Change at ce4ec59 | At 72afa81 | At 8eb6916 |
+|---|---|---|---|---|---|---|
+| 2% | 60 | 6 | 0.721 | +0.149 | +0.152 | |
+| 5% | 60 | 6 | 0.831 | +0.049 | +0.051 | |
+| 30% | 60 | 6 | 0.879 | +0.004 | +0.005 | |
+| 14 labels | 60 | 4, 10, 6 | 0.859 to 0.864 | -0.0035 | -0.0047 +- 0.0005 | -0.0037 +- 0.0007 |
+| 14 labels | 300 | 2 | 0.864 | | **-0.0053** | |

@@ -58,3 +58,8 @@ If the disks are too full for that entry, the prune stops at the job's last chec
 Exit code 2 keeps a unit down. A data set that is not mounted yet and a clock that is not set yet now give 1. That alone would
 have destroyed evidence: each start opens a new audit file, only 64 are kept, and a unit restarts every 2 s. So the data set
 is opened before the audit log.
+
+## `recover` on a healthy federation
+
+On two cores shared with other work, a test's `padsum recover --yes` forced a recovery and paused the job, although the leader had never lost its term.
+The leader's status had evidently missed its timeout of 3 s, and the followers' statuses alone were read as an election. The command now changes nothing while a majority follows a leader.

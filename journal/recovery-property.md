@@ -25,3 +25,15 @@ A seed takes 15 CPU-seconds, so the tests run only a few, and the others keep th
 **Two faults of the property itself.** When participant lists became bitmaps, it silently counted rounds instead of updates.
 And two seeds "resumed at half of the rate" because the leadership had moved from a machine with 1 ms of latency to one with
 20 ms. The coordinators of one run now have the same latency. The limit behind that stays: no leader hands over for latency alone.
+
+**At `8833d40`** 3 of 240 fresh seeds fail (5015, 5216, 5255), each at 69% of the earlier rate against the limit of 70%.
+All three resumed within 2.1 s. Two then lost a round, and the third had an unusually fast baseline. The limit was left as it is.
+
+**Their causes.** Two were one fault of the system. A hospital's update is usable while its base is current, or for
+`max_staleness_s`. After an outage, hospitals reported old updates as ready; the next version and the next plan then arrived
+together, the version expired the updates, and 7 or 28 declines lost the round. A hospital now withdraws and recomputes an
+update in the last quarter of that time, and offers an older one only while no round is active. The first version of that fix
+was never sent to the leader, because a status that is not ready was taken for a claimed update, and its test passed because
+training took no time there.
+
+The third had a cause in the choice of overlap and spares. It lowers the rate only, and its changes were [left out](unmerged-branch.md).

@@ -34,3 +34,18 @@ the first batch of manifests before the acknowledgement timer started, so the ti
 Early answers now count towards the quorum, and rounds with two pauses close in 0.7 s. And when a key server was killed,
 the next round opened on the stock from before, failed too, and 37 healthy hospitals were suspended for 5 s. After a lost
 round the leader now waits for fresh stock reports, and blames nobody when more than half of the members fail together.
+
+## A closed round that cannot finish
+
+Three of 111 runs had a gap of 12 to 21 s, each after "no response" from connected holders. Later rounds are saved only after
+such a round has ended. The leader waited four times the open phase, or 12.5 s for an inherited round, and an open phase that has
+sat out a key server's timeout is already 3 s long.
+
+Reading the holder's code gave one way to stay silent. A holder whose fetch is still pending confirms with `can_respond`, and
+sends no response if the fetch then fails. Seven cuts of a key server on 3 cores did not reproduce it, so that this was the cause
+in those runs is an inference. The fix therefore has two parts, each with a scripted test that fails without it:
+
+- The acknowledgement of the failed fetch marks the holder as unable to respond. A new message from the holder would say the same.
+- Once 60% of the responses are in, the rest are awaited for twice the time since the list was closed, counted from the last
+  answer or reconnection. The wait is at least 1 s, and at least the time in which the links replace a round's key: giving up
+  sooner would cost more than it saves, by a factor of 90 in `whole_network`.

@@ -129,3 +129,11 @@ On 10 cores of a loaded AMD EPYC, at about 1,100 seeds per minute:
 | `116efee`, with the stricter check of consumed pads | 20,000 new ones, 20,000 to 39,999 | 0 |
 | `bc7c639` | 40,000 new ones, 100,000 to 139,999 | fault 5, and a false report of the checker |
 | `b5dcd01`, with the corrected checker | 24,000 new ones, 200,000 to 223,999 | 0 |
+
+## Two of the fresh seeds of 0.3.0
+
+- **701515 crashed a coordinator.** A leader with a full and slow disk had acknowledged less than its own head, and had no record
+  left to write. It then sent itself the empty append that tells a follower to catch up, and it is not among its own peers.
+- **711118 was a false alarm.** The progress timeout is documented to start after the last quarantine, but it was computed when the
+  faults ended. A round that was still open then put a link into quarantine for 60 s. With 12 hospitals, all of them needed and a complete graph,
+  rounds resumed after 62 s. The timeout is now computed at each check.

@@ -143,3 +143,25 @@ violation. Cells are the median and, in parentheses, the largest of the runs.
 The coordinator gained about 10 MB where it had gained 29, which is 0.3 KB per round, and nothing in the last 10 minutes. An hour
 still does not prove a plateau. etcd stopped near 113 MB after the eighth restart, the level of the first soak. Its directory again
 grew once, by one log file. The slow join is more frequent than the first soak suggested: 16 of 36 restarts.
+
+## The hospital's memory, once sites fail by the clock
+
+A later soak with pauses and partitions showed hospitals rising evenly from 85 to 88 MB over 27,000 rounds. Wrong guesses:
+
+- **An object per round.** `tracemalloc` showed only bounded caches filling, but it ran after a forced collection, which hid the cause.
+- **The pad sizes' cache of 16,384 entries.** It held a few dozen.
+
+Without the forced collection, `gc.get_stats` showed that the oldest generation was never collected, and the middle one once in
+seven minutes: rounds create almost no cycles. A closed connection is one, with a TLS buffer of 256 KB. Up to nine dead
+connections were waiting per hospital. Daemons now collect once a minute, which is cheap because the imports are frozen.
+
+One run of `soak` with two dropouts per round, on two cores, 1,200 rounds. Seven hospitals collected and seven did not; mean
+anonymous memory in KB:
+
+| Minute | 1 | 3 | 5 | 7 | 9 |
+|---|---|---|---|---|---|
+| Without | 46,669 | 47,283 | 47,367 | 47,743 | 48,006 |
+| With | 46,653 | 46,872 | 46,852 | 47,023 | 47,043 |
+
+With it, Python's block count is constant, where it rose by 8,000. The buffers still fragment the heap, whose free pages the
+trim returns.

@@ -18,7 +18,7 @@ must send first, and they record the version in the first header of each connect
 
 A data set of 0.1.0 records no label policy, and any job made with `--data` had one. Recording the defaults during
 `data upgrade` would leave no way to correct them, and would not help sites that have already run it. Instead, no policy counts as
-the defaults, and `data upgrade` can state other values once.
+the defaults, and `data upgrade` can state other values once. That gave wrong results, and was [replaced](label-policy.md).
 
 ## The way back
 

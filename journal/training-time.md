@@ -31,11 +31,31 @@ The floor of 0.1 s costs where a round takes only 0.25 s. It makes all sites bel
 
 A hang cannot be told from slow work unless there is a limit, and the limit must pass with and without the record.
 
-- `predict`: a patient has 2 s, or 20 times the probe's duration. If none used it up, that time is added before rounding.
+- `predict`: a patient has 0.5 s, or 20 times the probe's duration. If none used it up, that time is added before rounding.
   Several hanging patients add up, and can show.
-- `train`: the limit is 1.5 times the duration on random records of the same shape, measured in a process of its own. At the
-  limit the hospital sends noise, and the call goes on. If it succeeds, the next round takes its update and the limit rises
-  for 8 calls; a hang never raises it. The first call has its own limit, because it imports libraries.
+- `train`: the hospital is ready at the first grid point above 1.4 times the duration on random records of the same shape, and
+  the limit is 90% of that. At the limit the hospital repeats its last update once and then sends noise, and the call goes on. If it
+  succeeds, the next round takes its update and the limit rises for 8 calls; a hang never raises it.
 
 So a record that makes `train` slow but finite can show, and so can a hang in a plug-in that refuses random records or reads
-its own. A plug-in's site is ready after about 2.2 times its training time, and at least 0.28 s.
+its own.
+
+At first the limit was 1.5 times the duration and at least 0.25 s, and was then rounded with the margin like any duration. A site
+was ready after 2.2 times its training time and at least 0.28 s; now after less than twice that time, and at least 0.1 s. Over a
+job of 600 rounds the reported durations fell from 332 s to 94 to 99 s. In a demo with 12 hospitals on two cores, one call was late without an
+update to repeat.
+
+## Paced rounds
+
+The grid still gave the rough size of a site above 4,000 images. To hide it, small sites must be as slow as large ones.
+
+| Option | Result |
+|---|---|
+| A higher floor for all | Slows every unpaced federation |
+| Large sites train on a sample of fixed size | One patient then displaces another, which doubles the sensitivity |
+| The leader announces a floor | A lying leader announces none |
+| The site's `keys.round_interval_s` | Bundles of 0.1.0 lack it, and its default would slow them to a round in 4.5 s |
+| **A floor of the site's own, which `init` sets to a fortieth of the interval (chosen)** | Free, since paced rounds wait anyway |
+
+At the default of 180 s every site is ready after 4.5 s, which covers about 200,000 images of the built-in head (by extrapolation from
+10,000). A larger share would delay the retry of a lost round. Unpaced rounds keep the floor of 0.1 s, and the leak above it.

@@ -5,6 +5,7 @@ import pytest
 
 from padsum import events
 from padsum.audit.checker import verify_history
+from padsum.audit.replicas import SavedRound
 from padsum.bench import records
 from padsum.bench.archive import merge_archives, pack_run
 from padsum.bench.dropouts import RoundDropout
@@ -98,6 +99,24 @@ def test_report_counts_the_measured_interval_only(layout, tmp_path):
     }
     assert {name: report[name] for name in expected_fields} == expected_fields
     assert report["violations"], "no hospital recorded an update, and no replica has an aggregate"
+
+
+@pytest.mark.parametrize(
+    ("commit_times_s", "expected_gaps_s"), [((9,), [24, 4, 3, 3, 2]), ((9, 19), [14, 13, 4, 3, 2]), ((), [27, 4, 3, 2])]
+)
+def test_round_whose_leader_failed_during_the_commit_ends_a_gap_at_its_last_commit_request(
+    layout, monkeypatch, commit_times_s, expected_gaps_s
+):
+    monkeypatch.setattr("padsum.bench.report._read_logged_saves", lambda _: {7: SavedRound(7, (0, 1), b"sum", b"")})
+    opened = [(8, events.RoundOpenCommitted(round_id, 1, b"", (), (), 0)) for round_id in (7, 8)]
+    commits = [(elapsed_s, events.BlobsReplicated((b"sum",), (0, 1))) for elapsed_s in commit_times_s]
+    gained, saved = (20, events.LeadershipGained(2)), (33, build_saved_event(9, 12))
+    write_events(layout, "coordinator-2/events-1.jsonl", *opened, *commits, gained, saved)
+
+    report = build_report(layout, verify_history(layout.directory))
+
+    assert [gap["gap_s"] for gap in report["longest_gaps"]] == expected_gaps_s
+    assert report["saved_rounds"] == 4
 
 
 def test_report_times_each_coordinator_restart(layout):

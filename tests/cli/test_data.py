@@ -15,6 +15,7 @@ def test_synthesize_check_import_and_split(tmp_path):
     assert "synthetic-000007.png" in run_padsum(*arguments, expected_exit_code=1).stderr
     assert "Imported 49 examples (0 newly embedded)" in run_padsum(*arguments, "--skip-invalid").stdout
     job_fields = tomllib.loads(run_padsum("data", "check", output).stdout.split("\n\n")[0])
+    assert job_fields.pop("label_policy") == {"uncertain": "missing", "blank": "missing", "vote": "none"}
     assert job_fields == {"backbone": "builtin-v1", "feature_count": 576, "labels": ["effusion", "atelectasis"]}
     run_padsum("data", "split", output, "--hospitals", 2, "--output", tmp_path)
     train_counts = [len(load_dataset(tmp_path / name).train) for name in ("hospital-0", "hospital-1", "dataset")]
@@ -49,8 +50,9 @@ def test_format_1_opens_without_patients_until_it_is_upgraded(tmp_path):
     (output / "dataset.json").write_text(json.dumps({"format_version": 1} | {key: manifest[key] for key in keys}))
     expected = load_dataset(output)
     assert not expected.has_patients
-    assert "no patient index" in run_padsum("data", "upgrade", output, expected_exit_code=1).stderr
-    run_padsum("data", "upgrade", output, "--one-image-per-patient")
+    command, policy = ("data", "upgrade", output), ("--uncertain", "missing", "--blank", "missing")
+    assert "no patient index" in run_padsum(*command, *policy, expected_exit_code=1).stderr
+    run_padsum(*command, *policy, "--one-image-per-patient")
     train = load_dataset(output).train
     assert train.patient_indices.tolist() == list(range(len(train)))
     assert (train.features == expected.train.features).all()

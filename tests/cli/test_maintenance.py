@@ -5,7 +5,8 @@ import shutil
 
 import pytest
 
-from padsum.operations.client import CoordinatorsUnavailableError
+from padsum.cli.maintenance import recover_log
+from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient
 from padsum.operations.ports import PortAllocator
 from tests.support.cluster import run_padsum
 from tests.support.waiting import WAIT_TIMEOUT_S, wait_until
@@ -32,6 +33,19 @@ def test_rolling_restart_keeps_saved_rounds(cluster):
     assert after.abandoned_round_count == before.abandoned_round_count
     assert cluster.call_operator(lambda client: client.get_model(before.version_round_id)) == model
     assert "Nothing was changed" in run_padsum("recover", cluster.directory, "--yes").stdout
+
+
+def test_recover_changes_nothing_while_only_the_leaders_reply_is_late(cluster, monkeypatch, capsys):
+    before, get_statuses = wait_until_healthy(cluster).replication, OperatorClient.get_replica_statuses
+
+    async def get_follower_statuses(client):
+        return {key: status for key, status in (await get_statuses(client)).items() if key != before.leader_id}
+
+    monkeypatch.setattr(OperatorClient, "get_replica_statuses", get_follower_statuses)
+    recover_log(cluster.directory, yes=True)
+
+    assert "a majority of the coordinators follows it" in capsys.readouterr().out
+    assert cluster.wait_for_rounds().replication.generation == before.generation
 
 
 def test_sigterm_of_the_leader_hands_over_and_abandons_no_round(cluster):

@@ -99,7 +99,7 @@ def test_wrong_symbols_name_their_hospital_and_cost_no_round(cluster, hospital_i
     def list_faulty_ids(status):
         return {index for index, hospital in enumerate(status.hospitals) if "faulty" in hospital.problem}
 
-    earlier_ids = list_faulty_ids(cluster.get_status())
+    earlier_ids = list_faulty_ids(cluster.wait_for_status(lambda _: True, "the leader answers"))
     with replace_hospital(cluster, hospital_id, alter_message):
         status = cluster.wait_for_status(
             lambda status: expected_problem in status.hospitals[hospital_id].problem, "the faulty hospital is named"

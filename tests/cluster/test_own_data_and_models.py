@@ -52,7 +52,7 @@ def test_dicom_and_png_files_with_14_labels_train_on_an_onnx_backbone_and_mismat
     images.mkdir()
     write_onnx_backbone(tmp_path / "backbone.onnx", ("batch", 1, 96, 96))
     rows = ["Image Index,Finding Labels,Patient ID"]
-    for index, (image, labels) in enumerate(draw_examples(1000, label_count=14)):
+    for index, (image, labels) in enumerate(draw_examples(2000, label_count=14)):
         name = f"{index}.dcm" if index % 2 else f"{index}.png"
         inverted = 4095 - image.astype(np.uint16) * 16
         (images / name).write_bytes(encode_dicom(inverted, "MONOCHROME1", 12) if index % 2 else encode_image(image))
@@ -82,7 +82,7 @@ def test_dicom_and_png_files_with_14_labels_train_on_an_onnx_backbone_and_mismat
         run_padsum("export", cluster.directory, "-o", tmp_path / "model.onnx", "--backbone", backbone)
     assert [hospital.last_included_round_id for hospital in status.hospitals[:4]] == [None] * 4
     assert len(status.job.evaluations[-1].labels) == 14
-    assert np.mean(read_test_aucs(model_path, data)) > 0.65
+    assert np.mean(read_test_aucs(model_path, data)) > 0.69
     output = run_padsum("predict", model_path, images / "0.png", images / "1.dcm", "--backbone", backbone).stdout
     assert [len(row) for row in csv.reader(output.splitlines())] == [15, 15, 15]
     batch = np.stack([decode_image((images / name).read_bytes(), 96).pixels[None] for name in ("0.png", "1.dcm")])

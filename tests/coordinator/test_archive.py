@@ -60,6 +60,17 @@ async def test_saved_index_avoids_a_scan_and_keeps_the_names_of_pruned_jobs(tmp_
         await find_job_number(archive, "b")
 
 
+async def test_probes_and_rejected_sums_are_no_rounds_of_the_job(tmp_path):
+    log, model = MemoryLog(), create_model(JobSpec(parameter_count=1000, rounds=3))
+    log.blobs[model.digest] = model.serialize()
+    log.append_entry(JobChanged("running", model.digest, True))
+    for round_id, job_round_count in enumerate((1, 1, 1, 2), 1):
+        log.append_entry(RoundSaved(round_id, (1,), round_id, b"", b"", False, job_round_count=job_round_count))
+    log.state.index = len(log.entries)
+    (job,) = await Archive(log, tmp_path).list_jobs()
+    assert (job.round_count, job.last_round_id, job.is_finished) == (2, 4, False)
+
+
 @pytest.mark.parametrize("job_names", [("x",), ("x", "y", "z")])
 async def test_index_of_another_log_is_rebuilt(tmp_path, job_names):
     await Archive(MemoryLog("a", "b"), tmp_path).job_index.save_file()

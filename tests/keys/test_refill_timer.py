@@ -49,3 +49,10 @@ def test_status_is_reused_only_while_it_is_recent_and_its_stock_remains(timer):
     assert timer.reuse_status(1000, 2)
     timer.record_draw(2000)
     assert not timer.reuse_status(1000, 2)
+
+
+@pytest.mark.parametrize(("latency_s", "expected_interval_s"), [(0.01, 0.5), (0.5, 1.5), (4, DRAW_INTERVAL_S)])
+def test_slow_replies_lengthen_the_first_steps(timer, latency_s, expected_interval_s):
+    timer.restart_ramp(10)
+    timer.record_status(create_status(10), 10, 10 + latency_s)
+    assert [timer.is_due(RATE, 10 + expected_interval_s + offset_s) for offset_s in (-0.1, 0.1)] == [False, True]

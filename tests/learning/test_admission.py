@@ -18,6 +18,7 @@ from tests.support.learning import (
     build_dataset,
     build_examples,
     build_job,
+    convert_to_format,
 )
 from tests.support.operators import AUTHORITY, create_operator_signer
 
@@ -100,7 +101,7 @@ def test_changed_statement_and_changed_initial_parameters_are_refused(contributo
 
 def test_job_of_format_1_continues_once_it_is_signed(contributor):
     model = create_model(build_job())
-    model = advance_model(load_model(GlobalModel(replace(model.progress, format_version=1), model._arrays).serialize()))
+    model = advance_model(load_model(convert_to_format(model, 1).serialize()))
     with pytest.raises(JobRefusedError, match="padsum job update"):
         contributor.check_job(model)
     upgraded = load_model(model.update_job(sign_update(model.progress, model.job, SIGNER)).serialize())

@@ -3,16 +3,17 @@ import pytest
 
 from benchmarks.cohorts import open_dataset
 from benchmarks.lying_schedules import measure_split
-from benchmarks.weight_schedules import SCHEDULES, measure_deviation
+from benchmarks.weight_schedules import SCHEDULES, run_schedule
 from padsum.errors import PadsumError
-from padsum.learning.balancing import build_evaluation_values, build_final_values
+from padsum.learning.balancing import build_evaluation_values, build_final_values, jitter_label_weights
 from padsum.learning.final.statistic import CALIBRATION_THRESHOLDS, ROW_LENGTH
 from padsum.learning.job import PrivacySettings
 from padsum.learning.model import create_model
 from padsum.learning.privacy.budget import HospitalBudget
 from padsum.learning.privacy.hospital_bound import compute_list_weight
+from padsum.learning.privacy.noise import NoiseSource
 from padsum.learning.settings import LearningSettings
-from tests.support.learning import advance_to, build_contributor, build_dataset, build_job, upload_update
+from tests.support.learning import advance_to, build_contributor, build_dataset, build_job, seed_noise, upload_update
 
 
 def build_vectors(scores, labels, row_weights, max_weight):
@@ -62,7 +63,8 @@ def test_hospital_scales_its_upload_by_the_plans_minimum():
     for honest_count in (10, 26):
         contributor = build_contributor(dataset=build_dataset(500), privacy=model.job.privacy, lifetime_epsilon=400)
         contributor.hospital_count = 40
-        symbols = upload_update(contributor, model, model.plan_encoding(10), honest_count)
+        with seed_noise(np.random.default_rng(0)):  # Both uploads get the same jitter.
+            symbols = upload_update(contributor, model, model.plan_encoding(10), honest_count)
         weights.append(symbols.reshape(-1, ROW_LENGTH)[:, 0].mean())
     assert weights[0] / weights[1] == pytest.approx(0.25 / 0.65, abs=0.03)
 
@@ -97,5 +99,27 @@ def test_repeats_give_no_more_weight_to_a_hospital_that_missed_the_first_attempt
 def test_no_schedule_isolates_a_hospital_in_a_single_release(kind, schedule):
     """A forged spent cost of 1e-9 once gave two attempts at a high weight, and 1.2 times the noise."""
     model = advance_to(create_model(build_job()), kind)
-    deviation = measure_deviation(SCHEDULES[schedule], model, build_dataset())
+    deviation, _ = run_schedule(SCHEDULES[schedule], model, build_dataset()).compute_deviations()
     assert deviation * np.sqrt(model.progress.max_round_cost) > 2.6
+
+
+@pytest.mark.parametrize(("kind", "expected_deviation"), [("evaluation", 0.25), ("calibration", 0.25), ("test", 0.175)])
+def test_jitter_changes_each_labels_weight_and_no_ratio(kind, expected_deviation):
+    row_length = 2 if kind == "evaluation" else ROW_LENGTH
+    values = np.ones(2000 * row_length + (kind == "evaluation"))
+    result = jitter_label_weights(values, 2000, kind, NoiseSource(bytes(32)))
+    rows = result[: 2000 * row_length].reshape(2000, -1)
+    exponents = np.where(np.arange(row_length) == 2, 2, 1)
+    assert rows == pytest.approx(rows[:, :1] ** exponents)
+    assert 0 <= rows.min() <= rows.max() <= 1
+    assert rows[:, 0].std() == pytest.approx(expected_deviation, rel=0.1)
+    assert kind != "evaluation" or result[-1] == 1  # The vote.
+
+
+@pytest.mark.parametrize("kind", ["evaluation", "calibration", "test"])
+@pytest.mark.parametrize("schedule", SCHEDULES)
+def test_no_schedule_averages_out_the_jitter(kind, schedule):
+    """The factor on the jitter of the others' sum is 1.4 for two sums, and would fall to 0.14 with 200."""
+    model = advance_to(create_model(build_job(rounds=60)), kind)
+    deviation, jitter_factor = run_schedule(SCHEDULES[schedule], model, build_dataset()).compute_deviations()
+    assert deviation > 4 or jitter_factor > (1 if kind == "test" else 0.25)

@@ -7,24 +7,6 @@ from padsum.learning.head import BuiltinHead
 from tests.support.learning import NO_PRIVACY, build_examples, build_job
 
 
-@pytest.mark.parametrize("label_count", [1, 3])
-def test_balanced_gradients_have_sensitivity_one(label_count):
-    head, generator, distances = BuiltinHead(build_job(label_count, parameter_count=1)), np.random.default_rng(0), []
-    parameters = np.zeros(head.parameter_count, np.float32)
-    for _ in range(300):
-        image_counts = generator.integers(1, generator.choice([2, 4]), generator.choice([2, 10, 400]))
-        row_count, start = image_counts.sum(), image_counts[0]
-        labels = generator.choice([-1, 0, 1], (row_count, label_count), p=generator.dirichlet([0.1, 0.2, 0.2]))
-        signs = generator.choice([-1, 1], (row_count, 1), p=generator.dirichlet([0.2, 0.2]))
-        labels[:start], signs[:start] = generator.integers(2), generator.choice([-1, 1])
-        examples = Examples(signs.astype(np.float32) * np.ones(24, np.float32), labels.astype(np.int8))
-        weights = np.repeat(1 / image_counts, image_counts).astype(np.float32)
-        parts = [(examples.select_rows(rows), weights[rows]) for rows in (slice(None), slice(start, None))]
-        larger, smaller = (head.sum_clipped_gradients(parameters, *part, 0.01) for part in parts)
-        distances.append(np.linalg.norm(larger - smaller))
-    assert 0.85 < max(distances) <= 1
-
-
 def test_preconditioning_keeps_the_common_part_of_the_units_and_shrinks_the_rest():
     head = BuiltinHead(build_job(parameter_count=100_000))
     total = np.random.default_rng(0).integers(-127, 128, 100_004).astype(np.int8)

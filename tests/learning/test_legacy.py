@@ -11,7 +11,7 @@ from padsum.learning.model import GlobalModel, create_model, load_model
 from padsum.learning.report.page import build_job_report, render_page
 from padsum.learning.report.participation import Participation as ReportParticipation
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
-from tests.support.learning import advance_model, build_dataset, build_job
+from tests.support.learning import advance_model, build_dataset, build_job, convert_to_format
 
 JOB = build_job(rounds=24)
 
@@ -19,7 +19,7 @@ JOB = build_job(rounds=24)
 @pytest.mark.parametrize("round_count", [0, 1, 21, 22, 23])
 def test_job_finishes_with_balanced_statistics(round_count):
     model = create_model(JOB)
-    model = GlobalModel(replace(model.progress, format_version=2), model._arrays)
+    model = convert_to_format(model, 2)
     for _ in range(round_count):
         model = advance_model(model)
     model, contributors = (

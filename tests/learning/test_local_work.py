@@ -38,7 +38,7 @@ def test_one_patient_moves_the_values_by_at_most_one(kind, label_count, level, i
             arrays = features, labels, np.minimum(np.arange(len(labels)), count)
             smaller = compute_hospital_values(model, *(array[:count] for array in arrays))
             distances.append(np.linalg.norm(compute_hospital_values(model, *arrays) - smaller))
-    is_balanced = (kind, level) == ("training", "label")  # test_head.py has its worst case.
+    is_balanced = (kind, level) == ("training", "label")  # test_class_contrast.py has its worst case.
     assert (0.25 if is_balanced else 0.75) < max(distances) <= 1.00001
 
 

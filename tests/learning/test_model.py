@@ -102,7 +102,7 @@ def test_malformed_model_is_refused():
     stored = msgspec.msgpack.decode(data)
     size = len(stored["arrays"]["parameters"])
     for changes, message in [
-        ({"format_version": 4}, "format_version=4"),
+        ({"format_version": 5}, "format_version=5"),
         ({"arrays": {"parameters": b"1234"}}, "array lengths"),
         ({"arrays": stored["arrays"] | {"parameters": b"\xff" * size}}, "non-finite"),
         ({"progress": stored["progress"] | {"budget": -1.0}}, "malformed"),

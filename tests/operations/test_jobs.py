@@ -6,8 +6,10 @@ from msgspec.structs import replace
 from padsum.config.federation import Federation
 from padsum.config.nodes import load_coordinator_config, load_operator_config
 from padsum.coordinator.models import create_configured_model
+from padsum.coordinator.requests import NoJobError
+from padsum.datasets.policy import LabelPolicy
 from padsum.learning.job import JobSpec
-from padsum.operations.jobs import update_job
+from padsum.operations.jobs import start_job, update_job
 from padsum.operations.provision import provision_federation
 from padsum.protocol.errors import ProtocolError
 
@@ -25,3 +27,18 @@ async def test_update_does_not_sign_settings_that_the_leader_has_invented(tmp_pa
     client.get_progress.return_value = progress
     await update_job(client, None, None, print, review_job)
     client.update_job.assert_awaited_once()
+
+
+@pytest.mark.parametrize("is_signed", [True, False])
+def test_configured_job_has_the_default_label_policy(tmp_path, is_signed):
+    job = JobSpec(parameter_count=1000)
+    provision_federation(Federation(hospital_count=12, job=job if is_signed else None), tmp_path)
+    progress = create_configured_model(load_coordinator_config(tmp_path / "coordinator-0"), job).progress
+    assert (progress.job.label_policy, bool(progress.signed_job.signature)) == (LabelPolicy(), is_signed)
+
+
+async def test_started_job_has_the_default_label_policy(tmp_path):
+    provision_federation(Federation(hospital_count=12), tmp_path)
+    client = mock.AsyncMock(config=load_operator_config(tmp_path))
+    client.get_progress.side_effect, client.get_remaining_costs.return_value = NoJobError, {}
+    assert (await start_job(client, JobSpec(parameter_count=1000), None, print)).job.label_policy == LabelPolicy()

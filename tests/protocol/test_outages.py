@@ -5,8 +5,10 @@ import pytest
 from padsum.coordinator.monitoring.hospitals import describe_hospitals
 from padsum.errors import PadsumError
 from padsum.events import RoundOpenCommitted
+from padsum.masking.id_sets import pack_ids
+from padsum.protocol.hospital.updates import Updates
 from padsum.protocol.log import RoundAbandoned, RoundClosed, RoundSaved
-from padsum.protocol.round_messages import Upload
+from padsum.protocol.round_messages import Acknowledge, Response, Upload
 from tests.protocol import scripting
 from tests.protocol.scripting import HOSPITAL_COUNT, POLICY, Script
 
@@ -92,6 +94,40 @@ def test_paced_round_that_a_hung_group_spoils_is_retried_at_once(monkeypatch):
     assert last_time - previous_time < 70
 
 
+def close_round_slowly(unanswering_ids):
+    """Return a script and its round, which has collected uploads for 3 s and lacks the responses of these holders."""
+    script = Script(max_active_rounds=1)
+    script.run_until(lambda: script.state.saved_round_count == 5)
+    script.delay_messages(Upload)
+    script.run_for(3.0)
+    round_ = script.leader.round
+    script.delay_messages(Response, unanswering_ids)
+    script.run_until(lambda: round_.closed_phase is not None and round_.closed_phase.decoder.has_quorum)
+    return script, round_
+
+
+@pytest.mark.parametrize(("delay_s", "is_saved"), [(0.8, True), (2.0, False)])
+def test_last_responses_are_awaited_by_the_duration_of_the_others(delay_s, is_saved):
+    script, round_ = close_round_slowly(range(6))
+    script.run_for(delay_s)
+    script.delay_messages()
+    script.run_until(lambda: script.leader.round is not round_)
+
+    assert (round_.plan.round_id in script.get_bodies(RoundSaved)) == is_saved
+
+
+@pytest.mark.parametrize("has_failed", [True, False])
+def test_holders_whose_fetch_fails_after_their_confirmation_are_not_awaited(has_failed):
+    script, round_ = close_round_slowly(range(12))
+    missing_ids = round_.closed_phase.decoder.participant_ids[-1:] if has_failed else ()
+    for holder_id in range(12):
+        message = Acknowledge(round_.plan.round_id, pack_ids(()), missing_ids, ())
+        script.leader.handle_message(holder_id, message, script.now)
+    script.run_for(2.0)
+
+    assert (round_.plan.round_id in script.get_bodies(RoundAbandoned)) == has_failed
+
+
 def test_silent_hospital_is_in_no_plan_from_a_third_of_a_second_on():
     script = Script()
     script.run_until(lambda: script.state.saved_round_count == 5)
@@ -121,3 +157,15 @@ def test_successor_starts_with_the_measurements_of_its_predecessor():
     for malformed in (b"", memory[:-3], memory.replace(b"format_version\x01", b"format_version\x02")):
         with pytest.raises(PadsumError):
             script.leader.import_memory(malformed, 0.0, script.now)
+
+
+def test_no_round_is_planned_on_updates_that_expire_with_the_next_version(monkeypatch):
+    monkeypatch.setattr(scripting, "Updates", lambda encoder, max_staleness_s: Updates(encoder, 2.0))
+    monkeypatch.setattr(scripting.Encoder, "choose_duration", lambda *_: 0.1)
+    script = Script()
+    script.delay_messages(RoundSaved)
+    script.run_for(4.0)
+    script.delay_messages()
+    script.run_until(lambda: len(script.get_bodies(RoundSaved)) >= 8)
+
+    assert not script.get_bodies(RoundAbandoned)

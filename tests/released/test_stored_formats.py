@@ -12,8 +12,9 @@ from padsum.audit.checker import verify_history
 from padsum.config.federation import load_federation
 from padsum.config.nodes import NodeConfig, load_node_config, read_latest_roster, read_roster
 from padsum.config.site import read_consent, read_site_settings
-from padsum.datasets.dataset import load_dataset
+from padsum.datasets.dataset import assume_one_image_per_patient, load_dataset
 from padsum.datasets.policy import LabelPolicy, describe_policy_difference
+from padsum.datasets.writer import save_dataset
 from padsum.hospital.model_store import list_model_paths, read_model
 from padsum.hospital.sent_log import iterate_records, read_totals
 from padsum.hospital.state import read_state
@@ -38,6 +39,7 @@ def release_directory(tmp_path, commit):
 
 
 only_second_release = pytest.mark.parametrize("commit", [SECOND_COMMIT])
+since_second_release = pytest.mark.parametrize("commit", RELEASED_COMMITS[1:])
 
 
 def read_expected(release_directory, name):
@@ -87,7 +89,7 @@ def test_model_gives_the_same_predictions(release_directory, monkeypatch):
 def test_dataset_keeps_every_image(release_directory, commit):
     dataset = load_dataset(release_directory / "dataset")
     features = np.concatenate([split.features for split in (dataset.train, dataset.validation, dataset.test)])
-    image_count = 400 if commit == SECOND_COMMIT else 40
+    image_count = 40 if commit == FIRST_COMMIT else 400
     assert features.shape == (image_count, 576)
     assert len(np.unique(features, axis=0)) == image_count
 
@@ -126,7 +128,7 @@ def test_bundles_open(release_directory):
         assert (config.name, len(config.roster.hospitals)) == (name, 12)
 
 
-@only_second_release
+@since_second_release
 def test_roster_keeps_its_signature_and_revocation(release_directory):
     directory = release_directory / "federation"
     for name in ("hospital-0", "coordinator-0", "operator-admin"):
@@ -137,12 +139,12 @@ def test_roster_keeps_its_signature_and_revocation(release_directory):
     assert load_federation(directory / "authority/federation.toml").job.name == "first"
 
 
-@only_second_release
+@since_second_release
 def test_initial_job_keeps_its_signature(release_directory):
     assert load_node_config(release_directory / "federation/coordinator-0", NodeConfig).load_signed_job() is not None
 
 
-@only_second_release
+@since_second_release
 def test_site_keeps_its_files(release_directory):
     config = load_node_config(release_directory / "federation/hospital-0", NodeConfig)
     assert read_site_settings(config.bundle_directory).no_proxy == "kme.example.org"
@@ -156,7 +158,7 @@ def test_site_keeps_its_files(release_directory):
     assert [model.job.name for model in models] == ["first", "second"]
 
 
-@only_second_release
+@since_second_release
 @pytest.mark.parametrize("source_name", ["backup", "federation/hospital-0"])
 def test_finished_job_keeps_its_models_and_history(release_directory, source_name):
     source_directory, output_path = release_directory / source_name, release_directory / "output.safetensors"
@@ -168,7 +170,7 @@ def test_finished_job_keeps_its_models_and_history(release_directory, source_nam
     assert_contains(history, read_expected(release_directory, "finished-history.json"))
 
 
-@only_second_release
+@since_second_release
 def test_backup_lists_the_jobs_and_reports_the_finished_one(release_directory):
     jobs = json.loads(run_padsum("job", "list", release_directory / "backup", "--json").stdout)
     assert_contains(jobs, read_expected(release_directory, "jobs.json"))
@@ -184,7 +186,7 @@ def test_backup_lists_the_jobs_and_reports_the_finished_one(release_directory):
             assert metrics["estimates"][name] == pytest.approx(expected, abs=0.01)
 
 
-@only_second_release
+@since_second_release
 def test_calibrated_model_gives_the_same_predictions(release_directory, monkeypatch):
     monkeypatch.chdir(release_directory)
     result = run_padsum("predict", "expected/finished-best.safetensors", "sample-images", "--workers", 1)
@@ -211,15 +213,17 @@ def test_hospital_does_not_guess_the_number_of_a_job_without_one(release_directo
 
 
 @pytest.mark.parametrize("commit", [FIRST_COMMIT])
-def test_upgraded_dataset_matches_the_label_policy_of_its_import(release_directory):
-    directory, default_policy, other_policy = (
-        release_directory / "dataset",
-        LabelPolicy(),
-        LabelPolicy(blank="negative"),
-    )
-    run_padsum("data", "upgrade", directory, "--one-image-per-patient")
-    assert describe_policy_difference(load_dataset(directory).label_policy, default_policy) is None
-    assert "upgrade DATASET --blank negative" in describe_policy_difference(None, other_policy)
-    run_padsum("data", "upgrade", directory, "--blank", "negative")
-    assert load_dataset(directory).label_policy == other_policy
-    run_padsum("data", "upgrade", directory, "--blank", "missing", expected_exit_code=2)
+@pytest.mark.parametrize("is_upgraded_by_0_2_0", [False, True])
+def test_dataset_matches_no_job_until_its_label_policy_is_stated(release_directory, is_upgraded_by_0_2_0):
+    directory = release_directory / "dataset"
+    if is_upgraded_by_0_2_0:
+        save_dataset(directory, assume_one_image_per_patient(load_dataset(directory)))
+    command = ("data", "upgrade", directory, "--one-image-per-patient")
+    for options in ((), ("--blank", "negative")):
+        assert "records no label policy" in run_padsum(*command, *options, expected_exit_code=2).stderr
+    assert "data upgrade" in describe_policy_difference(load_dataset(directory).label_policy, LabelPolicy())
+    run_padsum(*command, "--uncertain", "positive", "--blank", "missing")
+    policy = load_dataset(directory).label_policy
+    assert "--uncertain positive" in describe_policy_difference(policy, LabelPolicy())
+    assert describe_policy_difference(policy, LabelPolicy(uncertain="positive")) is None
+    run_padsum(*command, "--uncertain", "missing", expected_exit_code=2)

@@ -20,10 +20,12 @@ from padsum.learning.privacy.budget import LEDGER_NAME
 from padsum.learning.weights import load_weights, serialize_weights
 from padsum.operations.client import CoordinatorsUnavailableError
 from padsum.operations.results import fetch_weights, serialize_aggregate
+from padsum.transport.framing import PROTOCOL_VERSION
 from tests.released.recording import FIRST_COMMIT, RELEASED_COMMITS, UNFINISHED_ROUND_COUNT, Release, record_federation
 from tests.support.cluster import run_padsum
 from tests.support.waiting import wait_until
 
+UPGRADE_OPTIONS = ("--one-image-per-patient", "--uncertain", "missing", "--blank", "missing")
 LATE_NAME = "hospital-11"
 STATE_NAMES = ("federation", "backup", "dataset")
 # One process runs all exports, because its start takes longer than an export.
@@ -180,7 +182,7 @@ def upgrade_all_but_one_site(recording, nodes):
             shutil.copytree(directory / "dataset", directory / dataset_name)
             path = nodes.directory / name / "node.toml"
             path.write_text(path.read_text().replace('dataset"', f'{dataset_name}"'))
-        run_padsum("data", "upgrade", directory / "dataset-0", "--one-image-per-patient")
+        run_padsum("data", "upgrade", directory / "dataset-0", *UPGRADE_OPTIONS)
         import_options = ["--output", directory / "dataset", "--one-image-per-patient", "--workers", 1]
         run_padsum("data", "import", directory / "images", *import_options)
     nodes.start([name for name in hospital_names if name != LATE_NAME])
@@ -197,15 +199,16 @@ def test_sites_follow_the_servers_and_two_jobs_finish(recording, nodes, tmp_path
 
     [problem] = [item for item in status["health"]["problems"] if item["cause"] == "hospital_outdated"]
     assert problem["hospital_ids"] == [11]
-    assert f"padsum {'0.1.0' if is_first else '0.2.0'}" in problem["summary"]
-    assert "has protocol_version=3" in nodes.read_log(LATE_NAME)
+    assert f"padsum 0.{RELEASED_COMMITS.index(recording.release.commit) + 1}.0" in problem["summary"]
+    assert f"has protocol_version={PROTOCOL_VERSION}" in nodes.read_log(LATE_NAME)
     nodes.stop([LATE_NAME])
     if is_first:
-        run_padsum("data", "upgrade", directory / "dataset-late", "--one-image-per-patient")
+        run_padsum("data", "upgrade", directory / "dataset-late", *UPGRADE_OPTIONS)
     nodes.start([LATE_NAME])
     check_stored_data(recording, federation_directory)
     run_padsum("job", "wait", federation_directory, "--timeout", 400)
-    assert get_status(federation_directory)["job"]["round_count"] == UNFINISHED_ROUND_COUNT
+    status = nodes.wait_for_status(lambda status: status["job"], "the leader answers")
+    assert status["job"]["round_count"] == UNFINISHED_ROUND_COUNT
     run_padsum("export", federation_directory, "-o", tmp_path / "model.safetensors")
     run_padsum("report", federation_directory, "-o", tmp_path / "report.html")
     costs, job = read_ledger_costs(federation_directory), recording.status["job"]
@@ -268,7 +271,7 @@ def test_federation_returns_to_its_backup_without_a_lower_version_or_ledger(reco
             path.write_text(json.dumps(ledger))
         costs = {key: cost for key, cost in costs.items() if key[1] != "test"}
     for path in nodes.directory.glob("coordinator-*"):
-        (path / "data").rename(path / "data-0.3.0")
+        (path / "data").rename(path / "data-upgraded")
         release.run_command(f"restore {path} backup")
     # A bare majority waits for `recover`, which skips the round IDs that the hospitals have seen.
     nodes.start(majority_names := ["coordinator-0", "coordinator-1"], is_release=True)

@@ -2,12 +2,13 @@
 
 import asyncio
 import re
+import signal
 import socket
 
 import psutil
 import pytest
 
-from padsum.replication.etcd.process import choose_election_timeout_ms
+from padsum.replication.etcd.process import UNRESPONSIVE_TIMEOUT_S, choose_election_timeout_ms
 from padsum.transport.tls import Address
 from tests.support.waiting import wait_until_async
 
@@ -29,6 +30,17 @@ async def test_etcd_inherits_no_proxy(cluster, monkeypatch):
     await wait_until_async(lambda: etcd._process not in (None, process), "the member was replaced")
 
     assert not [name for name in psutil.Process(etcd._process.pid).environ() if "proxy" in name.lower()]
+
+
+async def test_hung_member_is_replaced(cluster):
+    await cluster.wait_until_healthy()
+    etcd = cluster.replicas[(await cluster.save_rounds(1))[1]]._etcd
+    (process := etcd._process).send_signal(signal.SIGSTOP)
+    await wait_until_async(lambda: etcd._unanswered_s > 1, "the member stopped answering")
+
+    etcd._unanswered_s += UNRESPONSIVE_TIMEOUT_S
+
+    await wait_until_async(lambda: etcd._process is not process and etcd.voter_id, "the member was replaced")
 
 
 async def test_commits_wait_for_no_fsync_of_etcd(cluster):

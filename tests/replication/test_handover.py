@@ -20,7 +20,7 @@ from tests.support.waiting import wait_until_async
 
 @pytest.fixture
 def short_delays(monkeypatch):
-    monkeypatch.setattr(health, "FAULT_DISPLAY_DELAY_S", 0.0)
+    monkeypatch.setattr(health, "FAULT_DELAY_S", 0.0)
     monkeypatch.setattr(health, "SETTLING_TIME_S", 0.5)
     # All replicas and the test share one process, which is always busy.
     monkeypatch.setattr(health, "MAX_BUSY_SHARE", math.inf)
@@ -36,8 +36,9 @@ async def find_healthy_leader(cluster):
 
 def slow_down_link(replica):
     """The replicas share this process, its traffic counters and its cores, so the probe's inputs are replaced."""
-    replica._link_probe._get_traffic = lambda: (0, 0)
-    replica._link_probe._environment = dataclasses.replace(replica._environment, get_busy_time=lambda: 0.0)
+    replica._link_probe._environment = dataclasses.replace(
+        replica._environment, get_busy_time=lambda: 0.0, get_traffic_bytes=lambda: (0, 0)
+    )
     return replica
 
 

@@ -3,9 +3,9 @@
 from msgspec.structs import replace
 
 from padsum.replication.machine.context import Observation
-from padsum.replication.machine.effects import AdvanceHead, CollectEvidence, SendAppend
+from padsum.replication.machine.effects import AcquireTerm, AdvanceHead, CollectEvidence, SendAppend
 from padsum.replication.machine.recovery import Evidence
-from padsum.replication.machine.replica import ReplicaMachine
+from padsum.replication.machine.replica import CANDIDATE_SPACING_S, ReplicaMachine
 from padsum.replication.messages import LocalState, Report
 from tests.replication.exploration.search import Run
 from tests.replication.exploration.starts import start_healthy
@@ -48,6 +48,30 @@ def test_entries_go_to_the_followers_while_etcd_commits_the_previous_one():
     operations = run.nodes[0].machine.context.operations
     assert isinstance(operations["etcd"], AdvanceHead) and len(operations["etcd"].records) == 1
     assert isinstance(operations[1], SendAppend) and len(operations[1].request.records) == 2
+
+
+def test_leader_whose_disk_has_an_entry_of_a_later_term_sends_no_append_to_itself():
+    machine = start_healthy().nodes[0].machine
+    own, *peers = machine.view.reports
+    ballot = replace(own.local.last_ballot, term=own.term + 1)
+
+    effects = machine.poll(Observation(replace(own.local, last_ballot=ballot), tuple(peers)), 0.0)
+
+    assert machine.view.own.leader_id == 0
+    assert not [item for item in effects if isinstance(item, SendAppend) and item.replica_id == 0]
+
+
+def test_follower_that_hears_of_a_term_before_its_leader_does_not_depose_that_one():
+    machine = start_healthy().nodes[2].machine
+    own, leader, follower = machine.view.reports
+    local = replace(own.local, etcd_leader_id=own.local.etcd_member_id)
+    peers = (replace(leader, leader_id=None, term=leader.term + 1), follower)
+
+    def is_campaigning(now):
+        return any(isinstance(item, AcquireTerm) for item in machine.poll(Observation(local, peers), now))
+
+    assert not is_campaigning(100.0)
+    assert is_campaigning(100.0 + CANDIDATE_SPACING_S)
 
 
 def test_forced_generation_is_kept_after_a_wait_longer_than_the_election_timeout():

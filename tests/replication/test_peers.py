@@ -6,12 +6,12 @@ from padsum.config.nodes import load_coordinator_config
 from padsum.operations.provision import provision_federation
 from padsum.replication import peers
 from padsum.replication.environment import Environment
-from padsum.replication.messages import Heartbeat, LocalState, ReplicaStatus, Report
+from padsum.replication.messages import Health, Heartbeat, LocalState, ReplicaStatus, Report
 
 
 @pytest.mark.parametrize(
     ("busy_s", "blob_bytes", "expected_timeout_s"),
-    [(4.0, 0, 12.0), (0.3, 2e6, 2.0), (0.3, 30e6, 10.0), (0.3, 1e9, 15.0)],
+    [(4.0, 0, 12.0), (7.0, 0, 21.0), (0.3, 2e6, 2.0), (0.3, 30e6, 10.0), (0.3, 1e9, 15.0)],
 )
 def test_load_and_large_blobs_raise_failure_timeout_and_pause_does_not(
     tmp_path, busy_s, blob_bytes, expected_timeout_s
@@ -30,24 +30,28 @@ def test_load_and_large_blobs_raise_failure_timeout_and_pause_does_not(
 
 
 @pytest.mark.parametrize(
-    ("is_deposed", "round_trip_s", "is_live"), [(False, 0.01, True), (True, 0.01, False), (True, 0.5, True)]
+    ("is_deposed", "round_trip_s", "successor_id", "is_live"),
+    [(False, 0.01, None, True), (True, 0.01, None, False), (True, 0.5, None, True), (True, 0.01, 2, True)],
 )
 def test_short_silence_is_a_failure_only_if_etcd_agrees_and_the_link_is_not_lossy(
-    tmp_path, monkeypatch, is_deposed, round_trip_s, is_live
+    tmp_path, monkeypatch, is_deposed, round_trip_s, successor_id, is_live
 ):
     provision_federation(Federation(hospital_count=11), tmp_path)
     now = 0.0
     monkeypatch.setattr(peers, "get_monotonic_time", lambda: now)
     peer_set = peers.PeerSet(load_coordinator_config(tmp_path / "coordinator-0"), Environment(), [0], lambda: None)
-    report = Report(replica_id=1, incarnation=("", 0), local=LocalState(etcd_member_id="1"))
-    heartbeat = Heartbeat(report, 0, 0.0, 0, ReplicaStatus(coordinator_id=1, state="leader"))
+    report = Report(replica_id=1, incarnation=("", 0), local=LocalState(etcd_member_id="1"), successor_id=successor_id)
+    heartbeat = Heartbeat(report, 0, 0, ReplicaStatus(coordinator_id=1, state="leader"))
     peer_set.receive_heartbeat(1, heartbeat)
+    # The stalls of another replica say nothing about this one.
+    stalled = ReplicaStatus(coordinator_id=2, state="joining", health=Health(stall_s=1.0))
+    peer_set.receive_heartbeat(2, Heartbeat(Report(replica_id=2, incarnation=("", 0)), 0, 0, stalled))
     peer_set.by_id[1].round_trips.append((now, round_trip_s))
     peer_set.suspect_peer("1" if is_deposed else "2")
 
     for _ in range(10):
         peer_set.handle_tick(now := now + Environment.tick_s, 0.0)
 
-    assert bool(peer_set.get_reports()) == is_live
+    assert (report in peer_set.get_reports()) == is_live
     peer_set.receive_heartbeat(1, heartbeat)
-    assert peer_set.get_reports() and not peer_set.by_id[1].is_suspected
+    assert report in peer_set.get_reports() and not peer_set.by_id[1].is_suspected

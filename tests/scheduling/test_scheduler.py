@@ -128,7 +128,7 @@ def test_outage_is_named():
 def test_missing_hospitals_are_named():
     wait = plan_layout(create_scheduler(), 0, live_ids=range(38), ready_ids=range(13))
 
-    assert "13 are ready and min_participants is 14" in wait.reason
+    assert "to compute their updates: 13 are ready and min_participants is 14" in wait.reason
     assert "disconnected or silent: hospitals 38, 39" in wait.reason
 
 

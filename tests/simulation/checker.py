@@ -51,6 +51,7 @@ class Checker:
         self.rounds = {}
         # Round ID -> the published RoundSaved body, and the aggregate's bytes.
         self.saved_rounds, self.aggregates = {}, {}
+        self.forgotten_round_count = 0
         # An operator has permitted the deletion of earlier aggregates.
         self.first_kept_round_id = 0
         # By machine name, so a second copy of a hospital has its own.
@@ -147,6 +148,7 @@ class Checker:
 
     def forget_saved_rounds(self):
         """Release the rounds so far from P3, after a loss of disks beyond what it promises to survive."""
+        self.forgotten_round_count += len(self.saved_rounds)
         for records in (self.saved_rounds, self.aggregates, self._saved_terms, self._min_welcome_round_ids):
             records.clear()
 

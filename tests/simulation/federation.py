@@ -146,8 +146,10 @@ class Simulation:
     def _wait_for_progress(self):
         timeline, repaired_at = self.timeline, self.timeline.now
         self.log("FAULTS END")
-        deadline = max(repaired_at, self.quarantine_end_time) + PROGRESS_TIMEOUT_S
         while problem := self._find_missing_progress(repaired_at):
+            # A round from before the repairs may still cause a quarantine. Later ones must not extend the deadline.
+            if timeline.now <= repaired_at + PROGRESS_TIMEOUT_S:
+                deadline = max(repaired_at, self.quarantine_end_time) + PROGRESS_TIMEOUT_S
             if timeline.now > deadline:
                 timeline.report_violation("progress", problem)
                 raise timeline.violation
@@ -164,6 +166,7 @@ class Simulation:
             virtual_seconds=round(timeline.now),
             opened_rounds=len(checker.rounds),
             saved_rounds=len(checker.saved_rounds),
+            forgotten_rounds=checker.forgotten_round_count,
             narrow_rounds=sum("width" in round_.plan["task"] for round_ in checker.rounds.values()),
             generations=len(self.etcd_clusters),
             forced_recoveries=leader.state.recovery_term > 0,

@@ -32,6 +32,10 @@ class TinyModel:
         return EVALUATION_TASK if len(self.steps) % EVALUATION_PERIOD == EVALUATION_PERIOD - 1 else TRAINING_TASK
 
     @property
+    def round_count(self):
+        return len(self.steps)
+
+    @property
     def is_statistic_round(self):
         return self.task is EVALUATION_TASK
 
@@ -39,6 +43,9 @@ class TinyModel:
         return msgspec.msgpack.encode(self.steps)
 
     rejected_round_id = None
+
+    def needs_probe(self, sender_ids):
+        return False
 
     def plan_encoding(self, honest_count, weight_limit=1.0):
         return bytes([honest_count % 256])

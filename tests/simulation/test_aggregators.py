@@ -188,13 +188,18 @@ def test_connections_to_aggregators_outlive_a_change_of_leader_in_mid_round(mess
 
     def run_faults(simulation):
         leader = run_until_spread(simulation)
-        run_until_sent(simulation, message_type)
-        round_id, machine = max(simulation.checker.rounds), simulation.aggregators[0]
+        checker, is_closed, round_ids = simulation.checker, message_type in ("Close", "Response"), []
+        # Rounds overlap, so the latest one need not be the one in that phase.
+        while not round_ids:
+            run_until_sent(simulation, message_type)
+            unsaved_ids = checker.rounds.keys() - checker.saved_rounds.keys()
+            round_ids = [key for key in unsaved_ids if bool(checker.rounds[key].participant_ids) == is_closed]
+        round_id, machine = max(round_ids), simulation.aggregators[0]
         connection_ids = list_sessions(machine)
         leader.stop(is_power_loss=True)
         run_until(simulation, lambda: any(item.term for item in simulation.coordinators))
         run_until(simulation, lambda: max(simulation.checker.saved_rounds) >= round_id)
-        assert (round_id in simulation.checker.saved_rounds) == (message_type in ("Close", "Response"))
+        assert (round_id in simulation.checker.saved_rounds) == is_closed
         assert list_sessions(machine) & connection_ids
         leader.start()
 

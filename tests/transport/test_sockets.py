@@ -16,7 +16,7 @@ from padsum.operations.provision import provision_federation
 from padsum.transport.connection import connect
 from padsum.transport.listener import listen
 from padsum.transport.tls import Address, Identity, create_client_context, create_server_context
-from tests.support.waiting import WAIT_TIMEOUT_S
+from tests.support.waiting import WAIT_TIMEOUT_S, wait_until_async
 
 SERVER_IDENTITY = Identity("coordinator", "0")
 DESCRIPTOR_LIMIT = 128
@@ -73,6 +73,23 @@ async def test_idle_connections_leave_descriptors_for_files_and_for_members(conf
             assert len(await connection.receive()) == 1
             connection.abort()
         assert len(os.listdir(f"/proc/{server.pid}/fd")) < resource.prlimit(server.pid, resource.RLIMIT_NOFILE)[0] - 16
+
+
+async def test_backlog_is_served_from_the_newest_connection_on_without_the_closed_ones(config, monkeypatch):
+    served_ports = []
+
+    async def record_connection(tcp_socket, *_):
+        with tcp_socket:
+            served_ports.append(tcp_socket.getpeername()[1])
+
+    monkeypatch.setattr("padsum.transport.listener._open_connection", record_connection)
+    async with listen(Address("127.0.0.1", 0), create_server_context(config.credentials), asyncio.Protocol) as port:
+        with contextlib.ExitStack() as stack:
+            clients = [stack.enter_context(socket.create_connection(("127.0.0.1", port))) for _ in range(4)]
+            clients.pop(2).close()
+            await wait_until_async(lambda: len(served_ports) >= 3, "the connections were served")
+
+            assert served_ports == [client.getsockname()[1] for client in reversed(clients)]
 
 
 async def test_name_whose_first_address_drops_packets_is_reached(config, monkeypatch):

@@ -11,7 +11,7 @@ import numpy as np
 
 from padsum import events
 from padsum.audit.findings import Verification
-from padsum.audit.replicas import read_replica
+from padsum.audit.replicas import SavedRound, read_replica
 from padsum.audit.saved_rounds import CAUGHT_UP_STATES
 from padsum.bench import records
 from padsum.bench.layout import RunLayout, format_node_name
@@ -58,7 +58,7 @@ def build_report(layout: RunLayout, verification: Verification) -> Report:
     save_times = [each.wall_time for each in coordinator_records if isinstance(each.event, events.RoundSaveCommitted)]
     if save_times and any(end.is_job_finished for end in ends):
         interval = Interval(interval.start_time, save_times[-1])
-    rounds = _summarize_rounds(coordinator_records, interval, scenario.federation.hospitals, _read_logged_lists(layout))
+    rounds = _summarize_rounds(coordinator_records, interval, scenario.federation.hospitals, _read_logged_saves(layout))
     return {
         "format_version": REPORT_FORMAT_VERSION,
         "name": scenario.name,
@@ -101,10 +101,10 @@ def _read_events(layout: RunLayout, node_pattern: str, marker: bytes = b"") -> I
     return read_records(layout.history_directory.glob(f"{node_pattern}/events-*.jsonl"), _event_decoder, marker)
 
 
-def _read_logged_lists(layout: RunLayout) -> dict[int, tuple[int, ...]]:
-    """Return the participant list of each round that a replica's log holds as saved and committed."""
+def _read_logged_saves(layout: RunLayout) -> dict[int, SavedRound]:
+    """Return, by ID, each round that a replica's log holds as saved and committed."""
     return {
-        save.round_id: save.participant_ids
+        save.round_id: save
         for replica in map(read_replica, layout.cluster_directory.glob("coordinator-*/data/replica"))
         for save, index in replica.saves.items()
         if index <= replica.commit_index
@@ -115,12 +115,14 @@ def _summarize_rounds(
     audit_records: Iterable[events.AuditRecord],
     interval: Interval,
     hospital_count: int,
-    logged_lists: dict[int, tuple[int, ...]],
+    logged_saves: dict[int, SavedRound],
 ) -> Report:
     participants_by_round: dict[int, tuple[int, ...]] = {}
     reasons_by_round: dict[int, str] = {}
     boundaries = [interval.start_time]
     opened_round_ids: set[int] = set()
+    # By blob digest: when a leader last asked etcd to commit the entry that names it.
+    commit_times: dict[bytes, float] = {}
     leader_count = 0
     for record in audit_records:
         match record.event:
@@ -131,15 +133,21 @@ def _summarize_rounds(
                 reasons_by_round[abandoned.round_id] = abandoned.reason
             case events.RoundOpenCommitted() as opened:
                 opened_round_ids.add(opened.round_id)
+            case events.BlobsReplicated(digests):
+                commit_times |= dict.fromkeys(digests, record.wall_time)
             case events.LeadershipGained():
                 leader_count += 1
     for round_id in opened_round_ids - participants_by_round.keys():
         if round_id > max(participants_by_round, default=0):
             continue
-        if round_id in logged_lists:  # Its leader lost the term before it learned that the commit had succeeded.
-            participants_by_round[round_id] = logged_lists[round_id]
+        if round_id in logged_saves:  # Its leader lost the term before it learned that the commit had succeeded.
+            participants_by_round[round_id] = logged_saves[round_id].participant_ids
+            # The failover follows that commit, so the successor's start would cut it into two shorter gaps.
+            if (commit_time := commit_times.get(logged_saves[round_id].aggregate_digest)) is not None:
+                boundaries.append(commit_time)
         else:
             reasons_by_round.setdefault(round_id, "the leader changed while the round was open")
+    boundaries.sort()
     gaps_s = np.diff([*boundaries, interval.end_time])
     counts = [len(participant_ids) for participant_ids in participants_by_round.values()]
     round_counts = Counter(member_id for member_ids in participants_by_round.values() for member_id in member_ids)

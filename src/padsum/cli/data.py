@@ -212,28 +212,30 @@ def upgrade_data(
     uncertain: UncertainOption = None,
     blank: BlankOption = None,
 ) -> None:
-    """Add a patient index to a data set of format 1, without its source. Otherwise, run its import again.
+    """Add a patient index and a label policy to a data set of format 1. If you have its source, import that again.
 
-    --uncertain and --blank change no label: they record what that import used, if it was not "missing".
+    --uncertain and --blank change no label: they record what its import used.
     """
     from padsum.datasets.dataset import assume_one_image_per_patient, check_patients, load_dataset, read_manifest
-    from padsum.datasets.policy import LabelPolicy
+    from padsum.datasets.policy import UNKNOWN_POLICY_MESSAGE, LabelPolicy, format_options
     from padsum.datasets.writer import save_dataset
     from padsum.storage import lock_directory
 
     manifest = read_manifest(dataset_directory)
-    policy = LabelPolicy(uncertain or "missing", blank or "missing") if uncertain or blank else manifest.label_policy
-    if manifest.label_policy not in (None, policy):
+    if (policy := manifest.label_policy) is None:
+        if uncertain is None or blank is None:
+            raise ConfigError(f"{dataset_directory} {UNKNOWN_POLICY_MESSAGE}")
+        policy = LabelPolicy(uncertain, blank)
+    elif uncertain not in (None, policy.uncertain) or blank not in (None, policy.blank):
         raise ConfigError(f"{dataset_directory} records another label policy; import it again to change that")
-    if manifest.has_patients and policy == manifest.label_policy:
-        print(f"{dataset_directory} already has a patient index.")
-        return
-    with lock_directory(dataset_directory):
-        dataset = dataclasses.replace(load_dataset(dataset_directory), label_policy=policy)
-        if not one_image_per_patient:
-            check_patients(dataset, dataset_directory)
-        save_dataset(dataset_directory, assume_one_image_per_patient(dataset))
-    print(f"Each example of {dataset_directory} now counts as one patient.")
+    if not manifest.has_patients or manifest.label_policy is None:
+        with lock_directory(dataset_directory):
+            dataset = dataclasses.replace(load_dataset(dataset_directory), label_policy=policy)
+            if not one_image_per_patient:
+                check_patients(dataset, dataset_directory)
+            save_dataset(dataset_directory, assume_one_image_per_patient(dataset))
+    options = format_options({"uncertain": policy.uncertain, "blank": policy.blank})
+    print(f"{dataset_directory} has a patient index, and the label policy {options}.")
 
 
 @app.command("synthesize")

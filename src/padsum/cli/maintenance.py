@@ -132,12 +132,14 @@ def recover_log(directory: OperatorArgument, yes: YesOption = False) -> None:
     from padsum.config.nodes import load_operator_config
     from padsum.operations.client import describe_problem
     from padsum.operations.maintenance import force_recovery
-    from padsum.operations.recovery import describe_loss
+    from padsum.operations.recovery import describe_loss, is_leader_only_silent
 
-    if (
-        problem := describe_problem(call_coordinators(directory, lambda client: client.get_replica_statuses()))
-    ) is None:
+    statuses = call_coordinators(directory, lambda client: client.get_replica_statuses())
+    if (problem := describe_problem(statuses)) is None:
         print("The coordinators have a leader and a complete log. Nothing was changed.")
+        return
+    if is_leader_only_silent(statuses):
+        print("The leader did not answer, but a majority of the coordinators follows it. Nothing was changed.")
         return
     print(f"Rounds have stopped: {problem}.")
     summaries = call_coordinators(directory, lambda client: client.get_log_summaries())

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Annotated, Any
 
 from msgspec import Meta, Struct, field
+from msgspec.structs import replace
 
 from padsum.config.address import Address, is_loopback
 from padsum.config.key_devices import check_key_devices
@@ -22,6 +23,7 @@ FEDERATION_VERSION = 1
 MAX_HOSPITAL_COUNT = 4096
 MAX_AGGREGATOR_COUNT = 256
 COORDINATOR_COUNTS = (3, 5)
+MAX_DEFAULT_MIN_TRAINING_S = 18.0  # The built-in head takes this long for about a million images.
 HOSPITALS_PER_KEY_SERVER = 10
 MAX_DEFAULT_KEY_SERVER_COUNT = 8
 
@@ -165,6 +167,13 @@ class Federation(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             KeyShard(key_server_id=index, first_hospital_id=boundaries[index], address=require_address(spec.address))
             for index, spec in enumerate(self.key_servers)
         )
+
+    def get_learning_settings(self, hospital: HospitalSpec) -> LearningSettings:
+        """Paced rounds leave time to hide how long a hospital trains (journal/training-time.md)."""
+        learning = hospital.learning or self.learning
+        if learning.min_training_s is not None or not self.rounds.interval_s:
+            return learning
+        return replace(learning, min_training_s=min(self.rounds.interval_s / 40, MAX_DEFAULT_MIN_TRAINING_S))
 
     def get_key_settings(self, hospital_id: int, hospital: HospitalSpec) -> KeySettings:
         """Needs a resolved federation."""

@@ -13,7 +13,7 @@ from padsum.config.address import Address
 from padsum.config.keys import Duration, KeySettings, KeyShard, KeySupply, NodeId
 from padsum.config.toml import build_table, convert_table, encode_table, read_table
 from padsum.errors import ConfigError
-from padsum.learning.job import JobSpec
+from padsum.learning.job import JobSpec, set_default_label_policy
 from padsum.learning.settings import LearningSettings
 from padsum.learning.signed_job import SignedJob
 from padsum.masking.policy import Policy
@@ -171,7 +171,8 @@ class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
             signed_job = msgspec.json.decode(path.read_bytes(), type=SignedJob)
         except msgspec.DecodeError as error:
             raise ConfigError(f"{path}: {error}") from None
-        return signed_job if signed_job.decode_statement().job == self.job else None
+        jobs = () if self.job is None else (self.job, set_default_label_policy(self.job))
+        return signed_job if signed_job.decode_statement().job in jobs else None
 
     def load_dashboard_token(self) -> str:
         return _read_dashboard_token(self.bundle_directory)

@@ -1,5 +1,6 @@
 """Earlier jobs, rounds, models and aggregates, from a replica or from a backup."""
 
+from functools import partial
 from pathlib import Path
 
 from padsum.coordinator.job_index import JobIndex
@@ -36,8 +37,12 @@ class Archive:
         last_index = min(before_index - 1, self._log.state.index) if before_index else self._log.state.index
         async for entry in iterate_entries_backwards(self._log, 1, last_index):
             if isinstance(body := entry.body, RoundSaved | RoundAbandoned):
-                ids, reason = (tuple(body.participant_ids), None) if isinstance(body, RoundSaved) else ((), body.reason)
-                rounds.append(RoundInfo(body.round_id, entry.index, entry.wall_time, ids, body.drawn_key_bytes, reason))
+                build_info = partial(RoundInfo, body.round_id, entry.index, entry.wall_time)
+                rounds.append(
+                    build_info(tuple(body.participant_ids), body.drawn_key_bytes, None, body.job_round_count)
+                    if isinstance(body, RoundSaved)
+                    else build_info((), body.drawn_key_bytes, body.reason)
+                )
                 if len(rounds) == count:
                     break
         return rounds

@@ -150,7 +150,8 @@ class HospitalConnections:
             tick_s = IDLE_TICK_S if self.term is None else self.term.dispatcher.traffic_interval_s
             await asyncio.sleep(tick_s)
             roster = self._get_roster().roster
-            timeout_s = get_silence_timeout(LINK_TIMEOUT_S, self.service.aggregator.get_frame_limit())
+            base_timeout_s = max(LINK_TIMEOUT_S, self._replica.stall_timeout_s)
+            timeout_s = get_silence_timeout(base_timeout_s, self.service.aggregator.get_frame_limit())
             for name, aggregator in self.links.items():
                 role, _, node_id = name.partition("-")
                 if role == "aggregator" and int(node_id) not in roster.aggregator_ids:
@@ -178,4 +179,6 @@ class HospitalConnections:
             aggregator.roster_version = signed_roster.roster.version
             aggregator.link.send(messages.UpdateRoster(signed_roster))
         term = None if self.term is None else self.term.leader.term
-        aggregator.link.send(messages.LinkState(term, self._needs_witnesses, get_monotonic_time()))
+        aggregator.link.send(
+            messages.LinkState(term, self._needs_witnesses, get_monotonic_time(), self._replica.stall_timeout_s)
+        )

@@ -15,10 +15,12 @@ from padsum.coordinator.models import replay_entries
 from padsum.coordinator.requests import JobInfo
 from padsum.coordinator.timeline import Timeline
 from padsum.errors import PadsumError
+from padsum.learning.encoding import get_weight_limit
 from padsum.learning.model import GlobalModel, load_model
 from padsum.learning.progress import JobProgress
 from padsum.protocol.history import ModelHistory
 from padsum.protocol.log import Entry, JobArchived, JobChanged, RoundAbandoned, RoundSaved
+from padsum.protocol.weights import PROBE_LIMIT
 from padsum.storage import FileWriter, write_durably
 
 FORMAT_VERSION = 2
@@ -96,6 +98,8 @@ class JobIndex:
             elif progress.kind == "centering":
                 # The aggregate decides whether centering is repeated. The costs of later rounds follow from the log.
                 progress = await self._load_progress(job.settings_digest, job.settings_index, entry.index)
+            elif body.job_round_count == progress.round_count:
+                progress = progress.skip_round(body.summary, get_weight_limit(body.encoding) == PROBE_LIMIT)
             else:
                 progress = progress.record_round(body.summary)
         timeline.progress = progress
@@ -131,10 +135,11 @@ def _apply_entry(jobs: list[JobInfo], entry: Entry) -> None:
         jobs[body.job_number - 1] = replace(jobs[body.job_number - 1], archived_digest=body.model_digest)
     elif isinstance(body, RoundSaved) and jobs:
         job = jobs[-1]
+        round_count = job.round_count + 1 if body.job_round_count is msgspec.UNSET else body.job_round_count
         jobs[-1] = replace(
             job,
-            round_count=job.round_count + 1,
-            first_round_id=job.first_round_id or body.round_id,
+            round_count=round_count,
+            first_round_id=job.first_round_id or (body.round_id if round_count else None),
             last_round_id=body.round_id,
             version_index=entry.index,
         )

@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator.log_reader import LogReader, iterate_entries
-from padsum.learning.job import JobSpec
+from padsum.learning.job import JobSpec, set_default_label_policy
 from padsum.learning.model import GlobalModel, create_model, create_signed_model, load_model
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.history import ModelHistory, apply_step
@@ -68,7 +68,7 @@ class ModelStore:
 def create_configured_model(config: CoordinatorConfig, job: JobSpec) -> GlobalModel:
     """Return the first model of `job`, from node.toml. If it is unsigned, hospitals wait for `padsum job update`."""
     signed_job = config.load_signed_job()
-    return create_model(job) if signed_job is None else create_signed_model(signed_job)
+    return create_model(set_default_label_policy(job)) if signed_job is None else create_signed_model(signed_job)
 
 
 async def load_checkpoint(log: LogReader, digest: bytes, load_model: ModelLoader) -> ModelHistory:

@@ -123,7 +123,7 @@ class GetLogSummary(BaseRequest, frozen=True):
 
 
 class RoundInfo(msgspec.Struct, frozen=True):
-    """`abandon_reason` is None for a saved round."""
+    """`abandon_reason` is None for a saved round, and `job_round_count` is that of its RoundSaved entry."""
 
     round_id: int
     entry_index: int
@@ -131,6 +131,7 @@ class RoundInfo(msgspec.Struct, frozen=True):
     participant_ids: tuple[int, ...]
     drawn_key_bytes: int
     abandon_reason: str | None
+    job_round_count: int | msgspec.UnsetType = msgspec.UNSET
 
 
 class JobInfo(msgspec.Struct, frozen=True):

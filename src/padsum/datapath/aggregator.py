@@ -94,6 +94,7 @@ class Uplink:
     meter: SilenceMeter = field(default_factory=SilenceMeter)
     term: int | None = None
     needs_witnesses: bool = False
+    stall_timeout_s: int = 0
     reported_ids: frozenset[int] = frozenset()
 
 
@@ -240,6 +241,7 @@ class Aggregator:
         """Raise PadsumError for an invalid roster or plan."""
         if isinstance(command, messages.LinkState):
             uplink.term, uplink.needs_witnesses = command.term, command.needs_witnesses
+            uplink.stall_timeout_s = command.stall_timeout_s
             present_ids = self.get_present_ids(uplink.coordinator_id)
             changed_ids = None if present_ids == uplink.reported_ids else present_ids
             uplink.reported_ids = present_ids
@@ -252,8 +254,8 @@ class Aggregator:
 
     def handle_tick(self, tick_s: float, now: float) -> None:
         """`tick_s` is the intended time since the last tick."""
-        timeout_s = get_silence_timeout(LINK_TIMEOUT_S, self._upload_limit_bytes)
         for uplink in self.uplinks:
+            timeout_s = get_silence_timeout(max(LINK_TIMEOUT_S, uplink.stall_timeout_s), self._upload_limit_bytes)
             if uplink.meter.measure_silence(uplink.link.received_bytes, tick_s) >= timeout_s:
                 uplink.link.abort(f"no byte in {timeout_s:.3g} s")
         self._update_beacon()
@@ -304,11 +306,12 @@ class Aggregator:
 
     def _update_beacon(self) -> None:
         """Beacons keep their order with the leader's messages, so none of an earlier term follows a new beacon."""
+        stall_timeout_s = 0 if self._attachment is None else self._attachment.uplink.stall_timeout_s
         beacon = Beacon(
             self.term,
             any(uplink.needs_witnesses for uplink in self.uplinks),
             None if self._attachment is None else self._attachment.uplink.coordinator_id,
-            get_silence_timeout(ROUTE_TIMEOUT_S, self._upload_limit_bytes),
+            get_silence_timeout(max(ROUTE_TIMEOUT_S, stall_timeout_s), self._upload_limit_bytes),
             self.is_draining,
         )
         if beacon != self._beacon:

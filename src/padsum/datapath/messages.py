@@ -23,6 +23,8 @@ class LinkState(_Message, frozen=True):
     term: int | None
     needs_witnesses: bool
     sent_at: float
+    # The silence, in whole seconds, that the recent stalls of this coordinator can explain.
+    stall_timeout_s: int = 0
 
 
 class UpdateRoster(_Message, frozen=True):

@@ -60,7 +60,7 @@ class Dataset:
     train: Examples
     validation: Examples
     test: Examples
-    label_policy: LabelPolicy | None = None
+    label_policy: LabelPolicy | None = field(default_factory=LabelPolicy)  # None if format 1 has not recorded it.
     selection: Selection = field(default_factory=Selection)
 
     @property

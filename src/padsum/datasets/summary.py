@@ -9,18 +9,20 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.datasets.dataset import MISSING_LABEL, SPLIT_NAMES, DataError, Dataset
-from padsum.datasets.policy import format_options
+from padsum.datasets.policy import UNKNOWN_POLICY_MESSAGE, format_options
 
 _CHECK_BATCH_SIZE: Final = 1024
 
 
 def describe_dataset(dataset: Dataset) -> str:
-    """The first three lines are the TOML that a job for this data set needs."""
+    """The first paragraph is the TOML that a job for this data set needs."""
+    policy = msgspec.structs.asdict(dataset.label_policy) if dataset.label_policy else {}
     return "\n".join(
         [
             f"backbone = {json.dumps(dataset.backbone, ensure_ascii=False)}",
             f"feature_count = {dataset.feature_count}",
             f"labels = {json.dumps(dataset.label_names, ensure_ascii=False)}",
+            *(f'label_policy.{name} = "{value}"' for name, value in policy.items()),
             "",
             describe_labels(dataset.label_names, [examples.labels for examples in dataset.splits.values()]),
             *_describe_properties(dataset),
@@ -37,6 +39,8 @@ def _describe_properties(dataset: Dataset) -> Iterator[str]:
     yield f"Patients: {', '.join(counts) or 'unknown; import the data again, or see `padsum data upgrade`'}."
     if dataset.label_policy:
         yield f"Label policy: {format_options(msgspec.structs.asdict(dataset.label_policy))}"
+    else:
+        yield f"The data set {UNKNOWN_POLICY_MESSAGE}."
     if selected_names := dataset.selection.views + dataset.selection.modalities:
         yield f"Selected views and modalities: {', '.join(selected_names)}."
     if dataset.image_size:

@@ -20,6 +20,8 @@ class RefillTimer:
         self.estimator = RateEstimator()
         self._status_requested_at = self._refilled_at = self._filling_since = -math.inf
         self._interval_s = 0.0
+        # How long the last status call took, with its time in the queue.
+        self._latency_s = 0.0
         # Set while the pool is about to complete the buffer's first pad.
         self._deferred_until: float | None = None
         self._stock_bytes = self._awaited_pad_bytes = 0
@@ -47,7 +49,7 @@ class RefillTimer:
 
     def record_status(self, status: DeviceStatus | None, requested_at: float, now: float) -> None:
         self._status_requested_at, self._interval_s, self._deferred_until = requested_at, DRAW_INTERVAL_S, None
-        self._refilled_at = requested_at
+        self._refilled_at, self._latency_s = requested_at, now - requested_at
         if status is None:
             return
         had_rate = self.estimator.rate > 0
@@ -79,7 +81,7 @@ class RefillTimer:
         missing_bytes = needed_bytes - status.stock_bytes
         if missing_bytes <= 0 or not self._is_growing or 2 * needed_bytes > status.max_key_count * status.key_size // 8:
             return False
-        delay_s = RAMP_FRACTION * DRAW_INTERVAL_S / 2
+        delay_s = self._get_min_ramp_interval()
         if self.estimator.is_settled:
             delay_s = missing_bytes / self.estimator.rate
         elif not self.is_filling(now):
@@ -90,4 +92,8 @@ class RefillTimer:
 
     def _get_ramp_interval(self, now: float) -> float:
         elapsed_s = now - self._filling_since
-        return RAMP_FRACTION * max(elapsed_s, DRAW_INTERVAL_S / 2) if elapsed_s else math.inf
+        return max(RAMP_FRACTION * elapsed_s, self._get_min_ramp_interval()) if elapsed_s else math.inf
+
+    def _get_min_ramp_interval(self) -> float:
+        """Slow replies lengthen the steps. Otherwise they time out under the load, which restarts the ramp."""
+        return max(RAMP_FRACTION * DRAW_INTERVAL_S / 2, self._latency_s / RAMP_FRACTION)

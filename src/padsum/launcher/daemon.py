@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import gc
 import logging
 import os
 import platform
@@ -46,10 +47,16 @@ def configure_allocator() -> None:
 
 
 async def _trim_heap() -> None:
-    """Release the free pages inside the heap, whose fragmentation grows with the rounds (journal/soak.md)."""
-    while platform.libc_ver()[0] == "glibc":
+    """Free closed connections, and release the free pages inside the heap (journal/soak.md).
+
+    A closed connection is a reference cycle with a TLS buffer of 256 KB. Rounds create almost no other cycles, so
+    the oldest generation would be collected less than once an hour.
+    """
+    while True:
         await asyncio.sleep(HEAP_TRIM_INTERVAL_S)
-        await asyncio.to_thread(ctypes.CDLL(None).malloc_trim, 0)
+        gc.collect()
+        if platform.libc_ver()[0] == "glibc":
+            await asyncio.to_thread(ctypes.CDLL(None).malloc_trim, 0)
 
 
 def run_daemon(node_name: str, serve: Callable[[], Coroutine[Any, Any, object]], log_level: str = "info") -> None:

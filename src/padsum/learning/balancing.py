@@ -7,7 +7,7 @@ pairs. Both classes share w, so no value counts a class. One patient moves each 
 
 import math
 from collections.abc import Iterator
-from typing import TypeAlias
+from typing import Final, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,8 +15,16 @@ from numpy.typing import NDArray
 from padsum.learning.evaluation import compute_logits
 from padsum.learning.final import statistic
 from padsum.learning.privacy.hospital_bound import compute_patient_weight
+from padsum.learning.privacy.noise import NoiseSource
+from padsum.learning.progress import FINAL_KINDS, RoundKind
 
 Values: TypeAlias = NDArray[np.float64]
+
+# A factor of 1 - a u**5, for a uniform u, has the mean 1 - a / 6 and the deviation a / 4. Skew saves weight.
+_JITTER_EXPONENT: Final = 5
+_TEST_JITTER: Final = (
+    0.7  # The test split is read once, and its intervals widen with a. The validation split has a = 1.
+)
 
 
 class _ClassScores:
@@ -74,6 +82,24 @@ def build_final_values(
         curves = np.concatenate([item.compute_curve(thresholds[label_index]) for item in label.classes])
         rows[label_index] = label.weight, label.auc_excess, label.variance_weight, *label.weight * (2 * curves - 1)
     return (rows * statistic.COLUMN_WEIGHTS).ravel() / math.sqrt(len(rows))
+
+
+def jitter_label_weights(
+    values: NDArray[np.floating], label_count: int, kind: RoundKind, source: NoiseSource
+) -> Values:
+    """Return the values of an evaluation or final round, with each label's w times a secret factor of at most 1.
+
+    Results are ratios to the summed w, in which the factors cancel. In the difference of two sums they do not, so the
+    other participants' factors hide one hospital's w (journal/class-contrast.md).
+    """
+    result = values.astype(np.float64)
+    row_length = statistic.ROW_LENGTH if kind in FINAL_KINDS else 2
+    rows = result[: label_count * row_length].reshape(label_count, row_length)
+    factors = 1 - (_TEST_JITTER if kind == "test" else 1) * source.draw_uniform(label_count) ** _JITTER_EXPONENT
+    rows *= factors[:, None]
+    if kind in FINAL_KINDS:
+        rows[:, 2] *= factors  # The sum of the squared patient weights.
+    return result
 
 
 def _iterate_labels(

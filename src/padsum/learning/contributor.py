@@ -16,6 +16,7 @@ from padsum.datasets.dataset import Dataset, load_dataset
 from padsum.errors import PadsumError
 from padsum.learning import encoding
 from padsum.learning.admission import JobRefusedError, JobVerifier, check_compatibility
+from padsum.learning.balancing import jitter_label_weights
 from padsum.learning.feedback import Feedback
 from padsum.learning.job import JobSpec
 from padsum.learning.local_work import compute_values
@@ -45,14 +46,14 @@ class Contribution:
     """Exact local values for the task `task_id`. `Contributor.encode` consumes them.
 
     `private_kind` is the round's kind if the job has privacy. `padding_s` is how much longer the computation would
-    have taken with a record that hangs the plug-in.
+    have taken with a record that hangs the plug-in, or None if no record can.
     """
 
     task_id: str
     training_count: int
     values: NDArray[np.floating] | None = field(repr=False)
     private_kind: RoundKind | None = None
-    padding_s: float = field(default=0.0, repr=False)
+    padding_s: float | None = field(default=None, repr=False)
     is_charged: bool = False
 
 
@@ -83,7 +84,7 @@ class Contributor:
         self._plugin_stack = ExitStack()
         self._verifier = JobVerifier(None)
         self._budget = HospitalBudget(settings, data_directory, hospital_id)
-        self._readiness = ReadinessSchedule()
+        self._readiness = ReadinessSchedule(settings.min_training_s or 0.0)
         self._last_contribution: Contribution | None = None
         self._feedback_path = data_directory and data_directory / FEEDBACK_NAME
         self._feedback: Feedback | None = None
@@ -122,7 +123,7 @@ class Contributor:
         self._budget.reserve_round(progress, 1 + self._is_upload_pending(model))
         values = compute_values(model, self._dataset, trainer)
         private_kind = progress.kind if progress.job.privacy.enabled else None
-        padding_s = trainer.pop_padding() if isinstance(trainer, PatientPredictor) else 0.0
+        padding_s = trainer.pop_padding() if isinstance(trainer, PatientPredictor) else None
         contribution = Contribution(model.task.task_id, progress.training_count, values, private_kind, padding_s)
         self._last_contribution = contribution
         return contribution
@@ -131,7 +132,9 @@ class Contributor:
         """Return how long after its start the computation of `contribution` may count as finished."""
         if contribution.private_kind is None:
             return duration_s
-        return self._readiness.choose_duration(contribution.private_kind, duration_s + contribution.padding_s)
+        kind, padding_s = contribution.private_kind, contribution.padding_s
+        is_fixed = kind == "training" and padding_s is not None
+        return self._readiness.choose_duration(kind, duration_s + (padding_s or 0.0), is_fixed)
 
     def encode(
         self,
@@ -164,6 +167,8 @@ class Contributor:
         contribution.is_charged = True
         min_participants = honest_count + self._collusion_threshold
         weight *= compute_list_weight(progress.job, progress.kind, min_participants, self.hospital_count)
+        if progress.split != "train" and progress.job.hospital_level == "label":
+            values = jitter_label_weights(values, len(progress.job.labels), progress.kind, NoiseSource())
         if progress.kind != "training":
             values = encoding.build_statistic_layout(progress).spread_values(values)
         else:
@@ -207,7 +212,8 @@ class Contributor:
 
             self._plugin = None
             self._plugin_stack.close()
-            private_type = PrivateModuleTrainer if job.has_module else SeparatedTrainer
+            separated_type = partial(SeparatedTrainer, min_duration_s=self._settings.min_training_s or 0.0)
+            private_type = PrivateModuleTrainer if job.has_module else separated_type
             trainer_type = private_type if job.privacy.enabled else IsolatedTrainer
             trainer = trainer_type(self._settings.trainer, context, self._settings.trainer_timeout_s)
             self._plugin_stack.callback(trainer.close)

@@ -5,7 +5,7 @@ units. Each label's logit is a fixed alternating sum of its own leaky ReLU units
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Final
 
 import numpy as np
@@ -26,8 +26,8 @@ _MAX_INPUT_NORM: Final = math.hypot(1, BIAS_INPUT)
 _BOUNDED_BIAS_SCALE: Final = 0.4
 _BOUNDED_UNIT_SCALE: Final = 0.2
 NEGATIVE_SLOPE: Final = 0.5
-# Added to each class, so that a hospital with one class still contributes (journal/balanced-training.md).
-_PSEUDO_PATIENT_COUNT: Final = 16
+# The largest norm of the scaled differences between a label's units, in a gradient of norm 1.
+MAX_UNIT_DIFFERENCE: Final = _BOUNDED_UNIT_SCALE * (1 - NEGATIVE_SLOPE) / (1 + NEGATIVE_SLOPE)
 _INITIAL_DEVIATION: Final = 0.1
 _BATCH_SIZE: Final = 512
 
@@ -39,7 +39,6 @@ class BuiltinHead:
         self.center_count = job.feature_count
         self._label_count = len(job.labels)
         self._is_bounded = job.hospital_level != "off"
-        self._is_balanced = job.balances_classes
         self._units_per_label = max(round(job.parameter_count / ((job.feature_count + 1) * self._label_count)), 1)
         self._matrix_shape = (job.feature_count + 1, self._label_count * self._units_per_label)
         self.parameter_count = self.center_count + math.prod(self._matrix_shape)
@@ -76,16 +75,10 @@ class BuiltinHead:
     ) -> FloatArray:
         """Return the weighted sum of the records' negative loss gradients, clipped to `clip_norm` and divided by it.
 
-        The axes of the result are the input, the label and the label's unit. Balancing the classes keeps the hospital's
-        prevalences from using up the bound on its norm.
+        The axes of the result are the input, the label and the label's unit.
         """
         total = np.zeros(self._matrix_shape, np.float32)
         product = self._build_product(parameters, np.float32)
-        factors = (
-            _compute_class_factors(examples.labels, weights)
-            if self._is_balanced
-            else np.ones((len(examples), 1), np.float32)
-        )
         for rows in _iterate_batches(len(examples)):
             inputs, unit_errors, logits = self._run_forward(parameters, product, examples.features[rows])
             labels = examples.labels[rows]
@@ -93,15 +86,46 @@ class BuiltinHead:
             unit_errors *= errors[:, :, None]
             # A record's gradient is the outer product of two rows, so its norm is the product of theirs.
             norms = _MAX_INPUT_NORM * _compute_row_norms(unit_errors.reshape(len(inputs), -1))
-            unit_errors *= (factors[rows] * (weights[rows] / np.maximum(norms, clip_norm))[:, None])[:, :, None]
+            unit_errors *= (weights[rows] / np.maximum(norms, clip_norm))[:, None, None]
             total += inputs.T @ unit_errors.reshape(len(inputs), -1)
-        groups = total.reshape(len(total), self._label_count, -1)
         if self._is_bounded:
-            groups[-1] *= _BOUNDED_BIAS_SCALE / self._label_count**0.75
-            common_part = groups @ self.output_weights * np.float32(1 - _BOUNDED_UNIT_SCALE)
-            groups *= _BOUNDED_UNIT_SCALE
-            groups += common_part[:, :, None] * self.output_weights
-        return groups
+            total[-1] *= _BOUNDED_BIAS_SCALE
+        return self._group_units(total)
+
+    def sum_probability_gradients(
+        self,
+        parameters: FloatArray,
+        features: FloatArray,
+        clip_norm: float,
+        factors: NDArray[np.floating],
+        common_factors: Sequence[NDArray[np.floating]],
+    ) -> tuple[FloatArray, NDArray[np.float64]]:
+        """Return a sum of the gradients of each label's probability, each clipped to `clip_norm` and divided by it.
+
+        Its axes are those of `sum_clipped_gradients`, and `factors` has the axes row and label. The second result has,
+        for each of `common_factors`, such a sum's part (input, label) that is common to a label's units.
+        """
+        total = np.zeros(self._matrix_shape, np.float32)
+        common_sums = np.zeros((len(common_factors) * self._label_count, len(total)))
+        product = self._build_product(parameters, np.float32)
+        for rows in _iterate_batches(len(features)):
+            inputs, slopes, logits = self._run_forward(parameters, product, features[rows])
+            probabilities = _apply_sigmoid(logits)
+            derivatives = probabilities * (1 - probabilities)
+            # Each slope is 1 or NEGATIVE_SLOPE, so their mean gives their norm.
+            mean_slopes = (slopes * self.output_weights).sum(axis=2)
+            norms = _MAX_INPUT_NORM * np.sqrt((1 + NEGATIVE_SLOPE) * mean_slopes - NEGATIVE_SLOPE) * derivatives
+            scales = derivatives / np.maximum(norms, clip_norm)
+            common_parts = np.hstack([scales * mean_slopes * item[rows] for item in common_factors], dtype=np.float32)
+            common_sums += common_parts.T @ inputs
+            slopes *= (scales * factors[rows]).astype(np.float32)[:, :, None]
+            total += inputs.T @ slopes.reshape(len(inputs), -1)
+        return self._group_units(total), common_sums.reshape(-1, self._label_count, len(total)).swapaxes(1, 2)
+
+    def sum_units(self, total: IntegerVector) -> IntegerVector:
+        """Return the sums (input, label) over each label's units, with their signs in the logit."""
+        groups = total[: math.prod(self._matrix_shape)].reshape(-1, self._label_count, self._units_per_label)
+        return np.asarray(np.einsum("ilu,u->il", groups, self._signs))
 
     def precondition_total(self, total: IntegerVector) -> FloatArray:
         """Return a sum of bounded gradients with less noise between a label's units, and a faster bias.
@@ -109,7 +133,7 @@ class BuiltinHead:
         Integer sums and single float32 operations give the same bits on every machine.
         """
         groups = total[: math.prod(self._matrix_shape)].reshape(-1, self._label_count, self._units_per_label)
-        common_part = np.einsum("ilu,u->il", groups, self._signs).astype(np.float32)
+        common_part = self.sum_units(total).astype(np.float32)
         common_part *= np.float32((1 - _BOUNDED_UNIT_SCALE) / self._units_per_label)
         result = groups.astype(np.float32)
         result *= np.float32(_BOUNDED_UNIT_SCALE)
@@ -125,6 +149,14 @@ class BuiltinHead:
     def project_onto_mean_unit(self, updates: FloatArray) -> FloatArray:
         """Return each row's coordinates in the subspace where a label's units change alike, as they mostly do."""
         return (updates.reshape(-1, self._units_per_label) @ self.output_weights).reshape(len(updates), -1)
+
+    def _group_units(self, total: FloatArray) -> FloatArray:
+        groups = total.reshape(len(total), self._label_count, -1)
+        if self._is_bounded:
+            common_part = groups @ self.output_weights * np.float32(1 - _BOUNDED_UNIT_SCALE)
+            groups *= _BOUNDED_UNIT_SCALE
+            groups += common_part[:, :, None] * self.output_weights
+        return groups
 
     def _build_product(self, parameters: FloatArray, dtype: type[np.floating]) -> ExactProduct:
         """Gradients need only float32's 12 bits. A logit is a float64 sum of halves, which must be exact too."""
@@ -152,16 +184,6 @@ class BuiltinHead:
 def get_parameter_count(job: JobSpec) -> int:
     """Return the length of the job's parameter vector. The built-in head only approximates `job.parameter_count`."""
     return BuiltinHead(job).parameter_count if job.has_builtin_head else job.parameter_count
-
-
-def _compute_class_factors(labels: NDArray[np.int8], weights: FloatArray) -> FloatArray:
-    """Return factors (row, label) that give both classes about the same total weight, with sensitivity 1.
-
-    Each is half of the other class's share, so a new patient adds at most 1/2, and reweights the others by at most 1/2.
-    """
-    negative_counts, positive_counts = (weights @ (labels == value) + _PSEUDO_PATIENT_COUNT for value in (0, 1))
-    counts = np.where(labels == 1, negative_counts, positive_counts)
-    return np.asarray(counts / (2 * (float(weights.sum()) + 2 * _PSEUDO_PATIENT_COUNT)), np.float32)
 
 
 def _iterate_batches(row_count: int) -> Iterator[slice]:

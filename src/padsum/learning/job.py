@@ -17,7 +17,7 @@ MAX_PARAMETER_COUNT: Final = 32_000_000
 MAX_ROUNDS: Final = 100_000_000
 MAX_EPSILON: Final = 500
 _DEFAULT_CLIP_NORM: Final = 0.5
-_BOUNDED_CLIP_NORM: Final = 0.2  # At it, small hospitals too reach the bound on their norm.
+_BOUNDED_CLIP_NORM: Final = 0.1  # At it, small hospitals too reach the bound on their norm.
 
 HospitalLevel = Literal["off", "label", "vector"]  # From the weakest to the strongest.
 OptimizerName = Literal["fedavg", "momentum", "adam"]
@@ -105,7 +105,7 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     control_variates: bool = False
 
     privacy: PrivacySettings = PrivacySettings()
-    label_policy: LabelPolicy | None = None
+    label_policy: LabelPolicy | None = None  # A new job takes the defaults. Only earlier releases left it open.
     tensors: tuple[TensorLayout, ...] = ()  # From the plug-in when the job starts, so that an export runs no code.
 
     def __post_init__(self) -> None:
@@ -178,7 +178,7 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def balances_classes(self) -> bool:
-        """Whether the built-in head gives a label's classes equal weight (journal/balanced-training.md).
+        """Whether the built-in head gives a label's classes equal weight (journal/class-contrast.md).
 
         Without shared noise the hospital bound is higher, and one label's balanced sum would stay far below it.
         """
@@ -225,3 +225,8 @@ def create_vector_job(parameter_count: int, rounds: int = 1_000_000, trainer: st
         parameter_count=parameter_count,
         optimizer="fedavg",
     )
+
+
+def set_default_label_policy(job: JobSpec) -> JobSpec:
+    """Return `job` as a federation starts it. Without a policy, hospitals would accept labels of any meaning."""
+    return msgspec.structs.replace(job, label_policy=job.label_policy or LabelPolicy()) if job.has_data else job

@@ -17,6 +17,7 @@ from padsum.learning.final import statistic
 from padsum.learning.head import BuiltinHead
 from padsum.learning.model import GlobalModel
 from padsum.learning.patient_scores import predict_scores
+from padsum.learning.privacy.class_contrast import sum_class_contrasts
 from padsum.learning.privacy.hospital_bound import get_max_norm, limit_values
 from padsum.learning.trainer import (
     ClipSettings,
@@ -86,9 +87,10 @@ def _sum_patients(model: GlobalModel, examples: Examples, trainer: Plugin | None
     groups: NDArray[np.floating]
     if job.has_module and kind in ("centering", "training"):
         groups = _sum_module_values(model, examples, weights, cast(GradientTrainer, trainer)).reshape(1, 1, -1)
+    elif kind == "training" and job.balances_classes:
+        groups = sum_class_contrasts(job, model.parameters, examples, weights)
     elif kind == "training":
-        head = BuiltinHead(job)
-        groups = head.sum_clipped_gradients(model.parameters, examples, weights, job.get_clip_norm())
+        groups = BuiltinHead(job).sum_clipped_gradients(model.parameters, examples, weights, job.get_clip_norm())
     elif kind == "centering":
         groups = BuiltinHead(job).sum_unit_features(examples, weights).reshape(1, 1, -1)
     elif kind == "evaluation":

@@ -2,7 +2,7 @@
 
 import hashlib
 import secrets
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from functools import cached_property
 from typing import Final
 
@@ -11,13 +11,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from padsum.errors import ConfigError, PadsumError, check_format_version
-from padsum.learning import encoding, head, rounds
+from padsum.learning import encoding, head, rounds, step_gain
 from padsum.learning.job import JobSpec
 from padsum.learning.legacy import format1
 from padsum.learning.legacy.fields import select_fields
 from padsum.learning.optimizers import MAX_MAGNITUDE, get_state_names
 from padsum.learning.privacy.accounting import calibrate_budget
-from padsum.learning.progress import FORMAT_VERSION, SPLITS, JobProgress
+from padsum.learning.progress import FORMAT_VERSION, MAX_PROBED_LIST_COUNT, SPLITS, JobProgress
 from padsum.learning.quantizer import Quantizer
 from padsum.learning.signed_job import JobStatement, SignedJob, sign_statement
 from padsum.learning.trainer import FloatArray
@@ -121,6 +121,14 @@ class GlobalModel:
     @property
     def is_statistic_round(self) -> bool:
         return self.progress.kind != "training"
+
+    def needs_probe(self, sender_ids: Collection[int], /) -> bool:
+        """A repeated centering round has a third of the weight, and no earlier sum of the job has checked a sender."""
+        progress = self.progress
+        if progress.kind != "centering" or not progress.is_released_once or progress.format_version < 4:
+            return False
+        probed_lists = progress.probed_lists
+        return len(probed_lists) < MAX_PROBED_LIST_COUNT and bool(set(sender_ids).difference(*probed_lists))
 
     def can_overlap(self, pending_count: int) -> bool:
         if self.job.clips_patients and pending_count * _ROUNDS_PER_PENDING_ROUND > self.job.rounds:
@@ -247,7 +255,7 @@ def load_model(data: bytes) -> GlobalModel:
     """Return the model that `data` serializes. Raise ModelError if it is malformed."""
     try:
         version = msgspec.msgpack.decode(data, type=_Versioned).format_version
-        if version not in (1, 2):
+        if version not in range(1, FORMAT_VERSION):
             check_format_version("model", version, FORMAT_VERSION, ModelError)
         stored = msgspec.msgpack.decode(data, type=_StoredModel)
         arrays = {name: np.frombuffer(view, "<f4").astype(np.float32) for name, view in stored.arrays.items()}
@@ -260,7 +268,7 @@ def load_model(data: bytes) -> GlobalModel:
     if final and any(item.label_count != len(job.labels) for item in (final.validation, final.test) if item):
         raise ModelError(f"the model's final evaluation does not fit its {len(job.labels)} labels")
     parameter_count = head.get_parameter_count(job)
-    expected_lengths = dict.fromkeys(get_state_names(job), encoding.get_trained_count(job))
+    expected_lengths = _get_state_lengths(job, version)
     expected_lengths["parameters"] = parameter_count
     if stored.progress.best_evaluation is not None:
         expected_lengths["best_parameters"] = parameter_count
@@ -329,4 +337,11 @@ def _is_bounded(array: FloatArray, is_squared: bool = False) -> bool:
 
 
 def _create_state(job: JobSpec) -> dict[str, FloatArray]:
-    return {name: np.zeros(encoding.get_trained_count(job), np.float32) for name in get_state_names(job)}
+    return {name: np.zeros(length, np.float32) for name, length in _get_state_lengths(job, FORMAT_VERSION).items()}
+
+
+def _get_state_lengths(job: JobSpec, format_version: int) -> dict[str, int]:
+    lengths = dict.fromkeys(get_state_names(job), encoding.get_trained_count(job))
+    if job.balances_classes and format_version > 3:
+        lengths[step_gain.STATE_NAME] = (job.feature_count + 1) * len(job.labels) + 1
+    return lengths

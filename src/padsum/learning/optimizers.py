@@ -24,7 +24,9 @@ _BUILTIN_ADAM_OFFSET: Final = 0.005
 _PLUGIN_ADAM_OFFSET: Final = 1e-6
 # Makes the same learning rates apply to bounded hospitals, whose sums say nothing of their numbers of patients.
 _BOUNDED_DIRECTION_SCALE: Final = 0.012
-_BALANCED_DIRECTION_SCALE: Final = 0.0057  # See journal/balanced-training.md.
+_BALANCED_DIRECTION_SCALE: Final = 0.006  # See journal/constant-rate.md.
+_FORMAT3_DIRECTION_SCALE: Final = 0.0057
+_DECAY_SHARE: Final = 0.1  # Of the rounds of a job with balanced classes.
 _FULL_STEP_BUDGET: Final = 2.75  # About that of epsilon 8.
 # A bounded sum does not shrink near the optimum, so momentum may span only a small share of a short job.
 _BOUNDED_MOMENT_SHARE: Final = 0.007
@@ -45,17 +47,19 @@ def get_direction_scale(progress: JobProgress, participant_count: int) -> float:
         # The mean weight per hospital is known from the centering round, so no later round reveals counts.
         return progress.centering_update_count / max(progress.centering_weight, 1.0) / participant_count
     if job.balances_classes and progress.format_version > 2:
-        # A direction with more noise takes shorter steps: with less budget, fewer hospitals or more labels.
-        noise_factor = math.sqrt(len(job.labels) * participant_count * max(_FULL_STEP_BUDGET / progress.budget, 1))
+        # A direction with more noise takes shorter steps: with less budget or fewer hospitals.
+        is_format3 = progress.format_version == 3
+        term_count = participant_count * (len(job.labels) if is_format3 else 1)
+        noise_factor = math.sqrt(term_count * max(_FULL_STEP_BUDGET / progress.budget, 1))
         noise_factor *= 1 if job.can_share_noise else MIN_HONEST_PARTICIPANTS
-        return _BALANCED_DIRECTION_SCALE / noise_factor
+        return (_FORMAT3_DIRECTION_SCALE if is_format3 else _BALANCED_DIRECTION_SCALE) / noise_factor
     noise_factor = 1 if job.can_share_noise else math.sqrt(MIN_HONEST_PARTICIPANTS)
     label_factor = math.sqrt(math.sqrt(math.sqrt(len(job.labels))))
     return _BOUNDED_DIRECTION_SCALE / label_factor / noise_factor / participant_count
 
 
 def get_learning_rate(progress: JobProgress) -> float:
-    """Return the next round's rate. The built-in head's rate falls linearly to 0, which averages out the noise."""
+    """Return the next round's rate. That of per-patient gradients ends at 0, which averages out the noise."""
     job = progress.job
     if not job.clips_patients:
         # Adam ignores the scale that `clip_norm` sets, so its rate must limit the noise that the parameters collect.
@@ -65,7 +69,11 @@ def get_learning_rate(progress: JobProgress) -> float:
     default_rate = min(4_500 / job.rounds, 100.0) * math.sqrt(math.sqrt(len(job.labels)))
     if job.optimizer == "adam":
         default_rate *= 2 * _BUILTIN_ADAM_OFFSET
-    return (job.learning_rate or default_rate) * progress.remaining_round_count / job.rounds
+    rate = job.learning_rate or default_rate
+    if job.balances_classes and progress.format_version > 3:
+        # Most directions keep the noise of every round, which is least for a given sum of rates if those are equal.
+        return rate / 2 * min(progress.remaining_round_count / (_DECAY_SHARE * job.rounds), 1)
+    return rate * progress.remaining_round_count / job.rounds
 
 
 def compute_step(progress: JobProgress, direction: FloatArray, state: Mapping[str, FloatArray]) -> FloatArray:

@@ -14,7 +14,7 @@ from padsum.protocol.model import RoundSummary
 
 RoundKind = Literal["centering", "training", "evaluation", "calibration", "test"]
 
-FORMAT_VERSION: Final = 3
+FORMAT_VERSION: Final = 4
 SPLITS: Final[tuple[Split, ...]] = ("train", "validation", "test")
 FINAL_KINDS: Final = ("calibration", "test")
 MIN_FINAL_JOB_ROUNDS: Final = 20  # A shorter job has no final evaluation.
@@ -25,8 +25,11 @@ _MAX_CHARGED_ATTEMPT_COUNT: Final = 6
 # One centering or test sum reveals no single hospital, but the difference of two does, so repeats get little weight.
 _MAX_REPEATED_COST_RATIO: Final = 7 / 6
 _REPEAT_SHARE: Final = 0.75  # Of what the repeats have left. The first is by far the most likely.
+_TEST_SHARE: Final = 2 / 3  # With its repeats, the test round stays within the budget.
 CENTERING_SHARE: Final = 0.015
 _CENTERING_ATTEMPT_COUNT: Final = 3
+# A sender that is on none of this many lists delays the centering round no further.
+MAX_PROBED_LIST_COUNT: Final = 3
 _DEFAULT_EVALUATION_COUNT: Final = 10
 _PRIVATE_EVALUATION_COUNT: Final = 5
 _MIN_DEFAULT_EVALUATION_INTERVAL: Final = 10
@@ -95,6 +98,8 @@ class JobProgress(msgspec.Struct, frozen=True):
     unsaved_costs: dict[Split, tuple[Amount, ...]] = {}
     # The last round that counted, if later ones were saved but not applied.
     counted_round_id: int | None = None
+    # The lists of the first probes that have passed since the last round that counted.
+    probed_lists: tuple[tuple[int, ...], ...] = ()
 
     @property
     def is_finished(self) -> bool:
@@ -276,6 +281,7 @@ class JobProgress(msgspec.Struct, frozen=True):
             training_count=self.training_count + (self.kind == "training"),
             last_round_id=summary.round_id,
             counted_round_id=None,
+            probed_lists=(),
             closed_round_count=summary.closed_round_count,
             spent_costs=self.spent_costs | {self.split: spent_cost},
         )
@@ -290,6 +296,8 @@ class JobProgress(msgspec.Struct, frozen=True):
             "test": 1,
         }
         own_count = _CALIBRATION_RELEASE_COUNT if self.kind == "calibration" else 1
+        if self.kind == "test" and self.is_released_once and self.format_version > 3:
+            return budget * _TEST_SHARE
         return budget * own_count / (max(release_counts[self.split], 1) + 1)
 
     def _needs_centering(self) -> bool:

@@ -7,13 +7,13 @@ from typing import Final, TypeAlias
 import numpy as np
 from msgspec.structs import replace
 
-from padsum.learning import encoding, head, optimizers
+from padsum.learning import encoding, head, optimizers, step_gain
 from padsum.learning.evaluation import VOTE_SIZE, VOTED_VALUE_SCALE, Evaluation, compute_label_results
 from padsum.learning.feedback import CONTROL_RATE, CONTROL_RETENTION
 from padsum.learning.final.statistic import FinalEvaluation, FinalSum
 from padsum.learning.legacy import histograms
 from padsum.learning.optimizers import MAX_MAGNITUDE
-from padsum.learning.progress import JobProgress, RejectedSums
+from padsum.learning.progress import MAX_PROBED_LIST_COUNT, JobProgress, RejectedSums
 from padsum.learning.quantizer import Quantizer, iterate_chunks
 from padsum.learning.trainer import FloatArray
 from padsum.masking.task import IntegerVector
@@ -36,7 +36,8 @@ def apply_round(
         progress = base.record_round(summary) if is_counted else base.skip_round(summary, weight_limit == PROBE_LIMIT)
         return _reject_sum(progress, summary, norm_ratio), {}
     if weight_limit == PROBE_LIMIT:
-        return base.skip_round(summary, is_probe=True), {}
+        probed_lists = (*base.probed_lists, summary.participant_ids)[:MAX_PROBED_LIST_COUNT]
+        return replace(base.skip_round(summary, is_probe=True), probed_lists=probed_lists), {}
     progress = base.record_round(summary)
     match base.kind:
         case "centering":
@@ -48,10 +49,14 @@ def apply_round(
                 adaptive_step=encoding.choose_adaptive_step(base, quantizer, total, participant_count),
             )
             scale = optimizers.get_direction_scale(base, participant_count)
-            job = base.job
+            job, changed = base.job, {}
+            if (state := arrays.get(step_gain.STATE_NAME)) is not None:
+                scale *= step_gain.compute_gain(state, len(job.labels))
+                deviation = quantizer.get_sum_deviation(participant_count)
+                changed[step_gain.STATE_NAME] = step_gain.add_round(base, state, total, quantizer.step, deviation)
             is_preconditioned = job.has_builtin_head and job.hospital_level != "off" and job.block_count == 1
             values = head.BuiltinHead(job).precondition_total(total) if is_preconditioned else total
-            return progress, apply_training(base, arrays, values, quantizer.step, scale)
+            return progress, {**changed, **apply_training(base, arrays, values, quantizer.step, scale)}
         case "evaluation":
             return _choose_best(record_evaluation(base, progress, total, summary, quantizer.step), arrays)
         case "calibration" | "test":

@@ -68,7 +68,10 @@ def create_contributors(job: JobSpec, datasets: Sequence[Dataset], plugins: Sequ
 def simulate_rounds(
     model: GlobalModel, contributors: Sequence[Contributor], participation: Participation
 ) -> Iterator[SavedRound]:
-    """Run the model's job to its end. Between rounds, the caller may use `contributors` for abandoned rounds."""
+    """Run the model's job to its end, and yield every saved round but the probes that pass.
+
+    Between rounds, the caller may use `contributors` for abandoned rounds.
+    """
     generator = np.random.default_rng(participation.seed)
     slow_contributions: dict[int, tuple[int, Contribution]] = {}
     policy = create_policy(len(contributors))
@@ -106,6 +109,7 @@ def simulate_rounds(
         if draw := suspects.draw_exclusions(round_id, invited_ids, policy.min_participants, model.is_statistic_round):
             invited_ids -= draw.excluded_ids
             weight_limit = PROBE_LIMIT if draw.is_probe else weight_limit
+        weight_limit = PROBE_LIMIT if model.needs_probe(invited_ids) else weight_limit
         contributions = {
             hospital_id: contribution
             for hospital_id in sorted(invited_ids)
@@ -121,7 +125,9 @@ def simulate_rounds(
             contributors[hospital_id].record_round_outcome(included=True)
         summary = RoundSummary(round_id, len(contributions), round_id, encoding, tuple(contributions))
         next_model = model.apply_aggregate(total, summary)
-        suspended_ids.update(suspects.record_outcome(draw, next_model.rejected_round_id == round_id))
-        yield SavedRound(model, exact_values, total, encoding, next_model)
+        is_rejected = next_model.rejected_round_id == round_id
+        suspended_ids.update(suspects.record_outcome(draw, is_rejected))
+        if is_rejected or weight_limit != PROBE_LIMIT:
+            yield SavedRound(model, exact_values, total, encoding, next_model)
         skipped_count = skipped_count + 1 if next_model.round_count == model.round_count else 0
         model = next_model

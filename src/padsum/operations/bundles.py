@@ -101,7 +101,7 @@ def build_hospital_config(
         coordinator_addresses=_get_coordinator_addresses(federation),
         policy=federation.get_policy(),
         keys=federation.get_key_settings(hospital_id, spec),
-        learning=spec.learning or federation.learning,
+        learning=federation.get_learning_settings(spec),
     )
 
 

@@ -13,7 +13,7 @@ from padsum.coordinator.requests import JobStateError, NoJobError
 from padsum.datasets.dataset import get_job_fields, read_manifest
 from padsum.errors import ConfigError
 from padsum.formatting import format_ids
-from padsum.learning.job import JobSpec
+from padsum.learning.job import JobSpec, set_default_label_policy
 from padsum.learning.model import GlobalModel, create_model, sign_update
 from padsum.learning.plugins.prediction import open_plugin
 from padsum.learning.plugins.preparation import prepare_job, set_partition_count
@@ -35,7 +35,7 @@ async def start_job(
 ) -> GlobalModel:
     """Sign and start `job`, and return its first model. A plug-in trainer runs here once, for its parameters."""
     signer, previous = client.config.load_signer(), None
-    job = set_partition_count(job, (await client.get_roster()).next_hospital_id)
+    job = set_partition_count(set_default_label_policy(job), (await client.get_roster()).next_hospital_id)
     job, parameters = await asyncio.to_thread(_load_initial_parameters, job, weights_path)
     with contextlib.suppress(NoJobError):
         previous = (await client.get_progress()).charge_unsaved_rounds((await client.get_status()).closed_round_count)

@@ -27,6 +27,7 @@ LIMITS_VERSION = 1
 _WEAKER_TESTS: dict[str, Any] = {
     "learning.data": lambda *_: False,
     "learning.trainer_timeout_s": lambda *_: False,
+    "learning.min_training_s": lambda new, accepted: (new or 0) < (accepted or 0),
     "learning.trainer": lambda new, accepted: new not in (accepted, BUILTIN_TRAINER),
     "learning.lifetime_epsilon": operator.gt,
     "policy.collusion_threshold": operator.lt,

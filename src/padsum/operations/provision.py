@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from padsum.config.federation import Federation
 from padsum.config.nodes import SIGNED_JOB_FILE_NAME
 from padsum.errors import ConfigError
+from padsum.learning.job import set_default_label_policy
 from padsum.learning.model import create_model
 from padsum.operations.addresses import resolve_federation, update_endpoints
 from padsum.operations.authority import Authority, create_authority
@@ -88,7 +89,7 @@ def _write_bundles(transaction: Transaction, authority: Authority) -> None:
         if federation.job is not None and name == f"operator-{federation.operators[0]}" and keys.tls_key is not None:
             certificate = x509.load_pem_x509_certificate(transaction.get_content(config.credentials.certificate_path))
             signed_job = create_model(
-                federation.job, signer=OperatorSigner(certificate, keys.tls_key)
+                set_default_label_policy(federation.job), signer=OperatorSigner(certificate, keys.tls_key)
             ).progress.signed_job
             for member in coordinators:
                 transaction.write_file(

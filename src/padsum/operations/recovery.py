@@ -4,7 +4,14 @@ from collections.abc import Collection
 
 from padsum.coordinator.requests import LogSummary
 from padsum.formatting import format_wall_time, replace_control_characters
+from padsum.operations.client import ReplicaStatuses, find_leader_status
 from padsum.protocol.log import JobChanged, RoundClosed, RoundSaved
+
+
+def is_leader_only_silent(statuses: ReplicaStatuses) -> bool:
+    """Return whether a majority follows a leader that is missing from `statuses`, such as an overloaded one."""
+    followers = [status for status in statuses.values() if status.leader_id is not None and not status.waiting_for]
+    return find_leader_status(statuses) is None and any(2 * len(followers) > len(item.replicas) for item in followers)
 
 
 def describe_loss(summaries: Collection[LogSummary]) -> list[str]:

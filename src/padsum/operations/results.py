@@ -11,7 +11,7 @@ import safetensors.numpy
 
 from padsum.config.nodes import is_hospital_bundle, load_hospital_config, load_operator_config
 from padsum.coordinator.archive import Archive
-from padsum.coordinator.requests import MAX_ROUND_COUNT, JobInfo, NoJobError, StoredAggregate
+from padsum.coordinator.requests import MAX_ROUND_COUNT, JobInfo, NoJobError, RoundInfo, StoredAggregate
 from padsum.errors import ConfigError
 from padsum.learning.model import GlobalModel, load_model
 from padsum.learning.progress import JobProgress
@@ -84,13 +84,19 @@ async def fetch_job_results(source: ResultSource, job_reference: str | None) -> 
     job = next(job for job in await source.list_jobs() if job.number == number)
     participation, before_index = Participation(model.progress), job.version_index + 1
     round_ids = range(job.first_round_id or 0, (model.progress.last_round_id or -1) + 1)
-    while round_ids and (rounds := await source.get_rounds(MAX_ROUND_COUNT, before_index)):
+    later: RoundInfo | None = None
+    while job.round_count and round_ids and (rounds := await source.get_rounds(MAX_ROUND_COUNT, before_index)):
         for item in rounds:
-            if item.round_id in round_ids:
-                participation.add_round(item.round_id, item.participant_ids)
+            if item.round_id in round_ids and item.abandon_reason is None:
+                # A probe or a rejected sum repeats the `job_round_count` of the round before it.
+                if later and (later.job_round_count is msgspec.UNSET or later.job_round_count != item.job_round_count):
+                    participation.add_round(later.round_id, later.participant_ids)
+                later = item
         if rounds[-1].round_id <= round_ids.start:
             break
         before_index = rounds[-1].entry_index
+    if later and later.job_round_count != 0:
+        participation.add_round(later.round_id, later.participant_ids)
     if isinstance(source, OperatorClient):
         participation.names.update({member.member_id: member.name for member in (await source.get_roster()).hospitals})
     return model, participation

@@ -47,6 +47,7 @@ class RoundSaved(BaseBody, frozen=True):
     """With `has_checkpoint`, the serialized model is stored too, as the blob `model_digest`.
 
     `used_key_bytes` counts the pads of the listed hospitals, and `drawn_key_bytes` those of all contributors.
+    `job_round_count` is the new model's `round_count`. Up to 0.3.0 it is unset, and every saved round counts.
     """
 
     round_id: int
@@ -58,6 +59,7 @@ class RoundSaved(BaseBody, frozen=True):
     used_key_bytes: int = 0
     drawn_key_bytes: int = 0
     encoding: bytes | msgspec.UnsetType = msgspec.UNSET
+    job_round_count: int | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def summary(self) -> RoundSummary:

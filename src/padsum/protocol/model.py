@@ -1,5 +1,6 @@
 """What the round protocol needs to know about learning."""
 
+from collections.abc import Collection
 from typing import Protocol, Self
 
 import msgspec
@@ -31,6 +32,10 @@ class Model(Protocol):
     def task(self) -> Task: ...
 
     @property
+    def round_count(self) -> int:
+        """The job's applied rounds. A probe or a rejected sum is saved, but not applied."""
+
+    @property
     def is_finished(self) -> bool: ...
 
     @property
@@ -42,6 +47,9 @@ class Model(Protocol):
         """The latest saved round whose sum healthy hospitals cannot have produced."""
 
     def serialize(self) -> bytes: ...
+
+    def needs_probe(self, sender_ids: Collection[int], /) -> bool:
+        """Return whether a noise-only sum should first check these senders, since a spoiled round would lose budget."""
 
     def plan_encoding(self, honest_count: int, weight_limit: float = 1.0) -> bytes:
         """Return the scale of a round whose list will have at least `honest_count` honest hospitals."""

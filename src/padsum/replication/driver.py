@@ -32,6 +32,10 @@ from padsum.replication.store import REPLICA_DIRECTORY_NAME, ReplicaStore
 from padsum.replication.transfer import copy_log
 from padsum.tasks import Notifier
 
+# A commit that etcd has not answered through any replica for this many failure timeouts ends the term. No successor
+# could take a term meanwhile either, so only a new generation can help, and that is a last resort.
+COMMIT_TIMEOUT_FACTOR = 5
+
 logger = logging.getLogger(__name__)
 
 
@@ -57,7 +61,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
         )
         self._peers = PeerSet(config, environment, self._store.recent_blob_sizes, self._advance_machine)
         self._etcd = environment.create_etcd(config)
-        self._link_probe = LinkProbe(self._peers, environment, environment.get_traffic_bytes)
+        self._link_probe = LinkProbe(self._peers, environment, lambda: self._machine.leader is not None)
         self._membership = EtcdMembership(
             config, environment, self._etcd, self._peers, self._machine, self._link_probe, self._advance_machine
         )
@@ -90,11 +94,12 @@ class Driver(ABC, Generic[EntryT, StateT]):
             probe_number=probe.number,
             measured_number=probe.measured_number,
             transfer_bytes_per_s=probe.bytes_per_s,
+            filler_bytes_per_s=probe.filler_bytes_per_s,
             is_link_slow=probe.is_slow,
             client_count=self.client_count,
-            # A stall of this process delays the question, not the answer.
-            etcd_silence_s=max(self._etcd.silence_s - 2 * self._peers.stall_s, 0.0),
+            etcd_silence_s=self._faults.etcd_silence_s,
             busy_share=self._faults.busy_share,
+            stall_s=self._peers.stall_s,
             is_gaining_clients=self._faults.is_gaining_clients,
         )
 
@@ -179,7 +184,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
             case effects.AdvanceHead(records=records):
                 if digests := store.list_blob_digests(records):
                     self._observer.record(BlobsReplicated(digests, operation.replica_ids))
-                await advance_head(self._bind_generation(2 * timeout_s), operation)
+                await advance_head(self._bind_generation(COMMIT_TIMEOUT_FACTOR * timeout_s), operation)
             case effects.CollectEvidence(since):
                 return await self._collect_evidence(since)
         return None
@@ -276,4 +281,4 @@ class Driver(ABC, Generic[EntryT, StateT]):
             fault=self._faults.fault,
         )
         report = replace(own, waiting_for=self._get_waiting_reason())
-        return Heartbeat(report, next(self._heartbeat_sequence), self._peers.stall_s, store.state.pruned_index, status)
+        return Heartbeat(report, next(self._heartbeat_sequence), store.state.pruned_index, status)

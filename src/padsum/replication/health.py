@@ -25,8 +25,7 @@ MAX_BUSY_SHARE = 0.5
 BUSY_DELAY_FACTOR = 10
 SETTLING_TIME_S = 10.0
 WRITE_SAMPLE_COUNT = 5
-# The status names a fault once it has lasted this long.
-FAULT_DISPLAY_DELAY_S = 3.0
+FAULT_DELAY_S = 3.0
 
 
 class WriteTimer:
@@ -56,9 +55,10 @@ class WriteTimer:
         return write_timed
 
 
-def _compute_write_margin_s(busy_share: float) -> float:
-    """A writing thread's waits for the process grow with busy time / idle time, as in any queue."""
-    return MIN_WRITE_DELAY_S * min(max(busy_share / max(1 - busy_share, 1e-3), 1), BUSY_DELAY_FACTOR)
+def _compute_write_margin_s(own: Health) -> float:
+    """A writing thread's waits for the process grow with busy time / idle time, as in any queue, and with stalls."""
+    factor = min(max(own.busy_share / max(1 - own.busy_share, 1e-3), 1), BUSY_DELAY_FACTOR)
+    return max(factor * MIN_WRITE_DELAY_S, 2 * own.stall_s)
 
 
 def find_fault(own: Health, others: Sequence[Health], min_client_count: int) -> tuple[Degradation, Fault | None]:
@@ -72,30 +72,34 @@ def find_fault(own: Health, others: Sequence[Health], min_client_count: int) -> 
         rates = own.transfer_bytes_per_s or 0, max(other.transfer_bytes_per_s or 0 for other in others)
         own_rate, best_rate = (f"{rate * 8 / 1e6:.3g} Mbit/s" for rate in rates)
         return Degradation.LINK, Fault("link", f"it transfers {own_rate}, and another coordinator {best_rate}")
-    if own.client_count < min_client_count <= max_client_count:
-        return Degradation.NO_ROUTE, route
     is_busy = own.busy_share > MAX_BUSY_SHARE
-    if own.client_count + 1 < MIN_CLIENT_SHARE * max_client_count and not (is_busy or own.is_gaining_clients):
-        return Degradation.ROUTE, route
+    if not (is_busy or own.is_gaining_clients):
+        if own.client_count < min_client_count <= max_client_count:
+            return Degradation.NO_ROUTE, route
+        if own.client_count + 1 < MIN_CLIENT_SHARE * max_client_count:
+            return Degradation.ROUTE, route
     factor, best_silence_s = BUSY_DELAY_FACTOR if is_busy else 1, min(other.etcd_silence_s for other in others)
     if own.etcd_silence_s > factor * MIN_ETCD_SILENCE_S + SLOWDOWN_FACTOR * best_silence_s:
         return Degradation.ETCD, Fault("etcd", "its etcd member has stopped, hangs or is cut off from the others")
     # The other's longest write counts, so that disks which slow down together never look different.
     best_s = min((other.max_write_latency_s for other in others if other.write_latency_s), default=None)
-    if best_s is not None and own.write_latency_s > _compute_write_margin_s(own.busy_share) + SLOWDOWN_FACTOR * best_s:
+    if best_s is not None and own.write_latency_s > _compute_write_margin_s(own) + SLOWDOWN_FACTOR * best_s:
         detail = f"a write takes {own.write_latency_s * 1000:.0f} ms, and at another coordinator {best_s * 1000:.0f} ms"
         return Degradation.DISK, Fault("disk", detail)
     return Degradation.NONE, None
 
 
 class FaultTracker:
-    """`degradation` is the result of the latest comparison. `fault` is set once a degradation has lasted."""
+    """`degradation` and `fault` are set once a comparison has held for FAULT_DELAY_S.
+
+    Ticks are counted instead of seconds, so that a pause or a stall of this process shows no fault.
+    """
 
     def __init__(self) -> None:
         self.degradation = Degradation.NONE
         self.fault: Fault | None = None
         self._degraded_s = 0.0
-        self.busy_share = 0.0
+        self.busy_share = self.etcd_silence_s = 0.0
         self._busy_sample: tuple[float, float] | None = None
         self._max_client_count, self._gained_at = 0, -SETTLING_TIME_S
 
@@ -113,8 +117,11 @@ class FaultTracker:
         if client_count > self._max_client_count:
             self._max_client_count, self._gained_at = client_count, now
 
+    def observe_etcd(self, silence_s: float, tick_s: float) -> None:
+        self.etcd_silence_s = min(silence_s, self.etcd_silence_s + tick_s)
+
     def compare_replicas(self, own: Health, others: Sequence[Health], min_client_count: int, tick_s: float) -> None:
-        """Ticks are counted instead of seconds, so that a pause of this process shows no fault."""
-        self.degradation, fault = find_fault(own, others, min_client_count)
+        degradation, fault = find_fault(own, others, min_client_count)
         self._degraded_s = 0.0 if fault is None else self._degraded_s + tick_s
-        self.fault = fault if own.is_link_slow or self._degraded_s >= FAULT_DISPLAY_DELAY_S else None
+        has_lasted = own.is_link_slow or self._degraded_s >= FAULT_DELAY_S
+        self.degradation, self.fault = (degradation, fault) if has_lasted else (Degradation.NONE, None)

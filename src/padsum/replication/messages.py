@@ -132,16 +132,19 @@ class Health(Struct, frozen=True, kw_only=True):
     # The median and the longest duration of its recent durable writes.
     write_latency_s: float = 0.0
     max_write_latency_s: float = 0.0
-    # The latest link probe that it knows of, and the one that gave `transfer_bytes_per_s`.
+    # The latest link probe that it knows of, and the one that gave the rates of all traffic and of the filler.
     probe_number: int = 0
     measured_number: int = 0
     transfer_bytes_per_s: float | None = None
+    filler_bytes_per_s: float = 0.0
     is_link_slow: bool = False
     client_count: int = 0
     # How long ago its etcd member last answered and knew of a leader.
     etcd_silence_s: float = 0.0
     # The share of the recent time for which its process has run or waited for a core.
     busy_share: float = 0.0
+    # The longest recent stall of its event loop.
+    stall_s: float = 0.0
     # `client_count` has lately reached a new maximum, so clients are still connecting.
     is_gaining_clients: bool = False
 
@@ -178,7 +181,6 @@ class Heartbeat(Request, frozen=True):
 
     report: Report
     sequence: int
-    stall_s: float
     pruned_index: int
     status: ReplicaStatus
 

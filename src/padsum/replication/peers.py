@@ -20,6 +20,8 @@ from padsum.transport.tls import Identity
 
 MIN_FAILURE_TIMEOUT_S = 2.0
 MAX_FAILURE_TIMEOUT_S = 15.0
+# Stalls that the replicas have measured may raise it further, since a successor would stall too.
+MAX_STALL_TIMEOUT_S = 60.0
 # For a peer whose etcd member has lost etcd's leadership since the last heartbeat. That member is a process of its
 # own, so a stall of the peer's event loop never has this effect.
 MIN_SUSPECT_TIMEOUT_S = 0.45
@@ -99,7 +101,7 @@ class PeerSet:
         self._broadcast_count = 0
         self._broadcast = Notifier()
         self._stalls: deque[tuple[float, float]] = deque()
-        self._tick_at = get_monotonic_time()
+        self._tick_at, self._total_stall_s = get_monotonic_time(), 0.0
         context = environment.create_client_context(config.credentials)
         for peer in config.peers:
             if (peer_id := peer.coordinator_id) != config.coordinator_id:
@@ -121,9 +123,10 @@ class PeerSet:
         return [self.heartbeats[peer.replica_id].status.health for peer in self.get_live_peers()]
 
     def suspect_peer(self, etcd_member_id: str) -> None:
-        """That member has lost etcd's leadership."""
+        """That member has lost etcd's leadership. During a handover that is intended, and no sign of a failure."""
         for peer_id, heartbeat in self.heartbeats.items():
-            self.by_id[peer_id].is_suspected |= heartbeat.report.local.etcd_member_id == etcd_member_id
+            if heartbeat.report.successor_id is None:
+                self.by_id[peer_id].is_suspected |= heartbeat.report.local.etcd_member_id == etcd_member_id
 
     def get_reports(self) -> tuple[Report, ...]:
         return tuple([self.heartbeats[peer.replica_id].report for peer in self.get_live_peers()])
@@ -166,6 +169,7 @@ class PeerSet:
     def handle_tick(self, now: float, busy_s: float) -> None:
         """Since the previous tick, this process has run or waited for a core for `busy_s`."""
         stall_s, self._tick_at = max(now - self._tick_at - self._environment.tick_s, 0.0), now
+        self._total_stall_s += stall_s
         for peer in self.by_id.values():
             peer.heard_at = min(peer.heard_at + stall_s, now)
         # The rest of a stall was a pause of the process, which says nothing about the load.
@@ -173,13 +177,15 @@ class PeerSet:
             self._stalls.append((now, busy_s))
         self.stall_s = _get_recent_maximum(self._stalls, now)
         recent = [item for key, item in self.heartbeats.items() if self.by_id[key].heard_at > now - STALL_WINDOW_S]
-        timeout_s = STALL_FACTOR * max([self.stall_s, *(heartbeat.stall_s for heartbeat in recent)])
-        blob_time_s = max(self._blob_sizes) / BLOB_BYTES_PER_TIMEOUT_S
-        self.failure_timeout_s = min(max(timeout_s, blob_time_s, MIN_FAILURE_TIMEOUT_S), MAX_FAILURE_TIMEOUT_S)
+        timeout_s = STALL_FACTOR * max([self.stall_s, *(heartbeat.status.health.stall_s for heartbeat in recent)])
+        blob_time_s = min(max(self._blob_sizes) / BLOB_BYTES_PER_TIMEOUT_S, MAX_FAILURE_TIMEOUT_S)
+        self.failure_timeout_s = max(min(timeout_s, MAX_STALL_TIMEOUT_S), blob_time_s, MIN_FAILURE_TIMEOUT_S)
         live_peers = self.get_live_peers()
         for peer in self.by_id.values():
-            # On a lossy or congested link, retransmissions delay the heartbeats of both processes.
-            delay_s = max(timeout_s, blob_time_s, STALL_FACTOR * _get_recent_maximum(peer.round_trips, now))
+            # Only that peer's stalls and its link, if it is lossy or congested, delay its heartbeats.
+            heartbeat = self.heartbeats.get(peer.replica_id)
+            peer_stall_s = heartbeat.status.health.stall_s if heartbeat else 0.0
+            delay_s = max(blob_time_s, STALL_FACTOR * max(peer_stall_s, _get_recent_maximum(peer.round_trips, now)))
             peer.suspect_timeout_s = min(max(delay_s, MIN_SUSPECT_TIMEOUT_S), self.failure_timeout_s)
             if peer not in live_peers:
                 peer.failed_at = now
@@ -214,14 +220,19 @@ class PeerSet:
             await asyncio.sleep(TRANSFER_KEEPALIVE_INTERVAL_S)
 
     async def _exchange_heartbeats(self, peer: Peer, build_heartbeat: Callable[[], Heartbeat]) -> None:
+        replied_at = 0.0
         while True:
             broadcast_count, started_at = self._broadcast_count, get_monotonic_time()
+            listened_at = self._get_listening_time() - self._total_stall_s
             # A timeout discards the connection. Under load a TLS handshake spans several stalls, and might never end.
-            timeout_s = min(max(self.failure_timeout_s, HANDSHAKE_STALL_COUNT * self.stall_s), MAX_FAILURE_TIMEOUT_S)
+            timeout_s = max(self.failure_timeout_s, min(HANDSHAKE_STALL_COUNT * self.stall_s, MAX_FAILURE_TIMEOUT_S))
             try:
                 reply = await peer.control.call(build_heartbeat(), Heartbeat, timeout_s)
-                if started_at > peer.failed_at:
-                    peer.round_trips.append((now := get_monotonic_time(), now - started_at))
+                # Neither the handshakes after a failure nor a pause of this process belong to a round trip.
+                if replied_at > peer.failed_at:
+                    round_trip_s = self._get_listening_time() - self._total_stall_s - listened_at
+                    peer.round_trips.append((get_monotonic_time(), round_trip_s))
+                replied_at = get_monotonic_time()
                 self.receive_heartbeat(peer.replica_id, reply)
             except RpcUnavailableError as error:
                 peer.last_error = str(error)

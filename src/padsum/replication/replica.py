@@ -24,6 +24,7 @@ from padsum.replication.messages import (
     ReplicationStatus,
     RunTransaction,
 )
+from padsum.replication.peers import MAX_STALL_TIMEOUT_S, STALL_FACTOR
 from padsum.replication.probing import ProbeTrigger
 from padsum.replication.pruning import delete_pruned_blobs
 from padsum.replication.records import EntryT, StateT, bind_entry_type
@@ -63,6 +64,11 @@ class Replica(Driver[EntryT, StateT]):
         return None if self._faults.fault is None else self._faults.fault.cause
 
     @property
+    def stall_timeout_s(self) -> int:
+        """The silence that this process's recent stalls can explain. A reconnection would only add to its load."""
+        return int(min(STALL_FACTOR * self._peers.stall_s, MAX_STALL_TIMEOUT_S))
+
+    @property
     def is_stopping(self) -> bool:
         return self._machine.is_stopping
 
@@ -93,7 +99,6 @@ class Replica(Driver[EntryT, StateT]):
                     await self._failure
         finally:
             self._is_running = False
-            self._link_probe.close()
             if self._leadership is not None:
                 self._execute_effect(EndTerm("the coordinator is stopping"))
             for task in self._tasks_by_slot.values():
@@ -172,7 +177,7 @@ class Replica(Driver[EntryT, StateT]):
                 self._advance_machine()
                 await self._polled.wait_until(lambda: self._machine.append is not request)
             case ExchangeFiller():
-                return bytes(request.reply_size_bytes)
+                return self._link_probe.answer_request(request)
             case RunTransaction():
                 return await self._transactions.relay_transaction(request)
             case AddEtcdLearner() | PromoteEtcdLearner():
@@ -191,6 +196,7 @@ class Replica(Driver[EntryT, StateT]):
             await asyncio.sleep(tick_s)
             machine, previous_cause = self._machine, self.fault
             self._faults.observe_load(self._environment.get_busy_time(), self.client_count)
+            self._faults.observe_etcd(self._etcd.silence_s, tick_s)
             self._faults.compare_replicas(
                 self._measure_health(), self._peers.get_health(), self.min_client_count, tick_s
             )
@@ -201,7 +207,9 @@ class Replica(Driver[EntryT, StateT]):
                 machine.view.own.is_voter and leader.local.committed.index > self.state.index + MAX_FOLLOWER_LAG
             )
             commit_index = None if machine.leader is None else machine.leader.head.index
-            if trigger.handle_tick(tick_s, commit_index, self._is_commit_expected(), is_lagging and fault is None):
+            is_due = trigger.handle_tick(tick_s, commit_index, self._is_commit_expected(), is_lagging and fault is None)
+            # More filler would only delay the handover.
+            if is_due and not self._link_probe.is_slow:
                 self._link_probe.request_probe()
 
     def _get_leadership(self) -> Leadership[EntryT, StateT]:

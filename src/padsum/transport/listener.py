@@ -4,8 +4,10 @@ import asyncio
 import contextlib
 import logging
 import resource
+import select
 import socket
 import ssl
+from collections import deque
 from collections.abc import AsyncIterator, Callable
 
 from padsum.errors import PadsumError
@@ -57,34 +59,68 @@ async def listen(
 async def _accept_sockets(
     listener: socket.socket, context: ssl.SSLContext | None, create_protocol: ProtocolFactory
 ) -> None:
-    async with asyncio.TaskGroup() as tasks:
-        while True:
-            try:
-                tcp_socket = await _admit_socket((await asyncio.get_running_loop().sock_accept(listener))[0])
-            except OSError as error:
-                logger.warning("cannot accept a connection: %s", error)
-                await asyncio.sleep(ACCEPT_RETRY_S)
-                continue
-            task = tasks.create_task(_open_connection(tcp_socket, context, create_protocol))
-            _anonymous_connections[task] = None
-            task.add_done_callback(_anonymous_connections.pop)
-            # A task that is cancelled before its first step would not close its socket.
-            await asyncio.sleep(0)
+    """Handshakes start with the newest connection, one per iteration of the event loop.
+
+    In the order of arrival, an overloaded server would reach each client only after that one's timeout, and the retries
+    would keep it overloaded (journal/overload.md).
+    """
+    waiting: deque[socket.socket] = deque()
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                await _drain_backlog(listener, waiting)
+                if context is not None and _has_peer_closed(waiting[-1]):
+                    waiting.pop().close()
+                    continue
+                task = tasks.create_task(_open_connection(waiting.pop(), context, create_protocol))
+                _anonymous_connections[task] = None
+                task.add_done_callback(_anonymous_connections.pop)
+                # A task that is cancelled before its first step would not close its socket.
+                await asyncio.sleep(0)
+    finally:
+        for tcp_socket in waiting:
+            tcp_socket.close()
 
 
-async def _admit_socket(tcp_socket: socket.socket) -> socket.socket:
-    """The kernel allocates the lowest free descriptor, so a high one shows that all below it are in use."""
+async def _drain_backlog(listener: socket.socket, waiting: deque[socket.socket]) -> None:
+    """Move the kernel's queue to `waiting`, as far as descriptors allow. Return once `waiting` has a socket."""
     limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
-    if not 0 < limit * (1 - RESERVED_DESCRIPTOR_FRACTION) <= tcp_socket.fileno():
-        return tcp_socket
+    while True:
+        try:
+            tcp_socket, _ = listener.accept() if waiting else await asyncio.get_running_loop().sock_accept(listener)
+            # The kernel allocates the lowest free descriptor, so a high one shows that all below it are in use.
+            is_scarce = 0 < limit * (1 - RESERVED_DESCRIPTOR_FRACTION) <= tcp_socket.fileno()
+            waiting.append(await _replace_oldest(tcp_socket, waiting, limit) if is_scarce else tcp_socket)
+            if is_scarce or len(waiting) >= LISTEN_BACKLOG:
+                return
+        except BlockingIOError:
+            return
+        except OSError as error:
+            logger.warning("cannot accept a connection: %s", error)
+            if waiting:
+                return
+            await asyncio.sleep(ACCEPT_RETRY_S)
+
+
+def _has_peer_closed(tcp_socket: socket.socket) -> bool:
+    poller = select.poll()
+    poller.register(tcp_socket, select.POLLRDHUP)
+    return bool(poller.poll(0))
+
+
+async def _replace_oldest(tcp_socket: socket.socket, waiting: deque[socket.socket], limit: int) -> socket.socket:
+    """Close a connection whose peer has shown no certificate, and return a copy of `tcp_socket` with its descriptor."""
     with tcp_socket:
-        if not _anonymous_connections:
+        if waiting:
+            waiting.popleft().close()
+        elif _anonymous_connections:
+            oldest = next(iter(_anonymous_connections))
+            oldest.cancel()
+            await asyncio.wait([oldest])
+            # The event loop closes its descriptor in the next iteration.
+            await asyncio.sleep(0)
+        else:
             raise OSError(f"the connections are close to the descriptor limit of {limit}")
-        oldest = next(iter(_anonymous_connections))
-        oldest.cancel()
-        await asyncio.wait([oldest])
-        # The event loop closes its descriptor in the next iteration, and the copy then takes that number.
-        await asyncio.sleep(0)
         return tcp_socket.dup()
 
 

@@ -115,6 +115,7 @@ def open_faulty_trainer(tmp_path):
         ("1 / 0", [0.5, 0.5]),
         ("os.kill(os.getpid(), 11)", [0.5, 0.5]),
         ("time.sleep(600)", [0.5, 0.5]),
+        ("while True: pass", [0.5, 0.5]),
         ("features[0] = np.nan", [0.5, 1]),
         ("self.sign = -1", [0, 0]),
     ],
@@ -125,7 +126,7 @@ def test_record_that_breaks_predict_changes_no_other_patient(open_faulty_trainer
     with open_faulty_trainer(fault) as trainer:
         scores = predict_scores(build_job(), np.ones(1, np.float32), examples, trainer)
         # The time that the hanging patient takes is what the other hospitals add before they report readiness.
-        assert (trainer.pop_padding() == 0) == ("sleep" in fault)
+        assert (trainer.pop_padding() == 0) == ("sleep" in fault or "while" in fault)
     assert scores[[1, 3], 0].tolist() == expected_scores
     assert np.array_equal(scores[::2], 0.5 + np.tanh(features[::2]) / 2)
 
@@ -135,18 +136,18 @@ def test_training_with_its_padding_lasts_the_time_limit_with_and_without_a_hang(
     examples = Examples(np.float32([[value]]), np.zeros((1, 1), np.int8))
     with open_faulty_trainer("time.sleep(600)") as trainer:
         trainer.load_plugin()
-        trainer._time_limits_s, started_at = [2.0], time.monotonic()
-        with pytest.raises(TrainerError, match="time_limit_s=2") if value == 99 else nullcontext():
+        trainer._random_duration_s, started_at = 2.0, time.monotonic()
+        with pytest.raises(TrainerError, match=r"time_limit_s=2\.88") if value == 99 else nullcontext():
             trainer.train(np.zeros(1, np.float32), examples, 0)
         padding_s = trainer.pop_padding()
-        assert time.monotonic() - started_at + padding_s >= 2
+        assert time.monotonic() - started_at + padding_s >= 2.88
         assert (padding_s == 0) == (value == 99)
 
 
 @pytest.mark.parametrize("fault", ["1 / 0", "os.kill(os.getpid(), 11)"])
 def test_training_that_fails_is_no_faster(open_faulty_trainer, fault):
     with open_faulty_trainer(fault) as trainer:
-        trainer._time_limits_s, started_at = [600.0], time.monotonic()
+        trainer._random_duration_s, started_at = 600.0, time.monotonic()
         with pytest.raises(TrainerError):
             trainer.train(np.zeros(1, np.float32), Examples(np.float32([[99]]), np.zeros((1, 1), np.int8)), 0)
         assert time.monotonic() - started_at + trainer.pop_padding() >= 600
@@ -155,7 +156,7 @@ def test_training_that_fails_is_no_faster(open_faulty_trainer, fault):
 def test_slow_training_delivers_its_update_late_and_raises_the_time_limit(open_faulty_trainer):
     examples = Examples(np.float32([[99]]), np.zeros((1, 1), np.int8))
     with open_faulty_trainer("time.sleep(1)") as trainer:
-        trainer._time_limits_s = [0.1]
+        trainer._random_duration_s = 0.05
         with pytest.raises(TrainerError, match="still running"):
             trainer.train(np.zeros(1, np.float32), examples, 0)
         assert train_until_success(trainer, np.float32([5]), examples) == 6
@@ -172,3 +173,32 @@ def test_scores_of_many_patients_keep_their_rows(open_faulty_trainer):
     with open_faulty_trainer("") as trainer:
         scores = predict_scores(build_job(), np.ones(1, np.float32), examples, trainer)
     np.testing.assert_allclose(scores, 0.5 + np.tanh(features) / 2, atol=1e-6)
+
+
+def test_late_training_repeats_the_last_update_once(open_faulty_trainer):
+    parameters, labels = np.zeros(1, np.float32), np.zeros((1, 1), np.int8)
+    with open_faulty_trainer("time.sleep(600)") as trainer:
+        trainer._random_duration_s = 600.0
+        assert trainer.train(parameters, Examples(np.float32([[1]]), labels), 0) == 1
+        trainer._random_duration_s, hanging = 0.05, Examples(np.float32([[99]]), labels)
+        assert trainer.train(parameters + 5, hanging, 0) == 6
+        with pytest.raises(TrainerError, match="still running"):
+            trainer.train(parameters, hanging, 0)
+
+
+def test_timing_on_random_records_leaves_no_state(tmp_path):
+    source = FAULTY_SOURCE.replace("return parameters + 1", "self.sign += 1; return parameters + self.sign")
+    (tmp_path / "counting.py").write_text(source)
+    context = TrainerContext(1, ("mass",), {"fault": ""})
+    with closing(separation.SeparatedTrainer(f"{tmp_path}/counting.py:FaultyTrainer", context, 60, 600)) as trainer:
+        assert trainer.train(np.zeros(1, np.float32), Examples(np.float32([[1]]), np.zeros((1, 1), np.int8)), 0) == 2
+
+
+def test_best_version_is_scored_once(open_faulty_trainer):
+    examples, other_examples = (Examples(np.float32([[value]]), np.zeros((1, 1), np.int8)) for value in (0, 50))
+    with open_faulty_trainer("") as trainer:
+        best_scores = trainer.predict_patients(np.zeros(1, np.float32), examples)
+        for version in range(1, 5):
+            assert trainer.predict_patients(np.float32([version]), examples) is not best_scores
+            assert trainer.predict_patients(np.zeros(1, np.float32), examples) is best_scores
+        assert trainer.predict_patients(np.zeros(1, np.float32), other_examples) == 1

@@ -3,13 +3,15 @@ import math
 import numpy as np
 import pytest
 
+from padsum.config.federation import Federation, HospitalSpec
 from padsum.learning.model import create_model
 from padsum.learning.privacy.readiness import ReadinessSchedule
 from padsum.protocol.hospital.updates import Updates
+from padsum.scheduling.settings import RoundSettings
 from tests.support.learning import NO_PRIVACY, build_contributor, build_job
 
 
-def observe_readiness(contributor, model, duration_s, padding_s=0.0):
+def observe_readiness(contributor, model, duration_s, padding_s=None):
     """Return the first millisecond at which the update is ready, and the reported duration."""
     updates = Updates(contributor, max_staleness_s=600)
     updates.handle_model(model, False, 0)
@@ -26,11 +28,28 @@ def observe_readiness(contributor, model, duration_s, padding_s=0.0):
 
 @pytest.mark.parametrize(
     ("duration_s", "padding_s", "expected_s"),
-    [(0.001, 0, 0.1), (0.07, 0, 0.1), (0.26, 0, 0.4), (0.28, 0, 0.4), (0.1, 2, 3.2), (2.1, 0, 3.2)],
+    [(0.001, None, 0.1), (0.07, None, 0.1), (0.26, None, 0.4), (0.28, None, 0.4), (0.1, 2, 3.2), (2.1, 0, 3.2)],
 )
 def test_readiness_and_reported_duration_lie_on_the_grid(duration_s, padding_s, expected_s):
     observed = observe_readiness(build_contributor(), create_model(build_job()), duration_s, padding_s)
     assert observed == (round(1000 * expected_s), expected_s)
+
+
+def test_paced_federation_hides_the_size_of_every_hospital():
+    learning = Federation(hospital_count=12).get_learning_settings(HospitalSpec())
+    for duration_s in (0.002, 0.14, 3.0):  # About 100 to 220,000 images.
+        contributor = build_contributor(min_training_s=learning.min_training_s)
+        assert observe_readiness(contributor, create_model(build_job()), duration_s)[0] == 4526
+    assert (
+        Federation(hospital_count=12, rounds=RoundSettings(interval_s=0))
+        .get_learning_settings(HospitalSpec())
+        .min_training_s
+        is None
+    )
+
+
+def test_duration_that_is_padded_to_a_time_limit_is_not_delayed_again():
+    assert ReadinessSchedule().choose_duration("training", 0.38, is_fixed=True) == 0.4
 
 
 def test_job_without_privacy_is_not_delayed():

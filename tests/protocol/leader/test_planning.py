@@ -2,9 +2,12 @@
 
 import msgspec
 import numpy as np
+import pytest
 
 from padsum.events import HospitalSuspended
 from padsum.protocol import log
+from padsum.protocol.messages import Status
+from padsum.protocol.weights import PROBE_LIMIT
 from tests.protocol.scripting import HOSPITAL_COUNT, Encoder, Script, TrainingModel
 
 
@@ -19,7 +22,19 @@ class CheckingModel(TrainingModel):
         return msgspec.msgpack.encode(weight_limit)
 
     def apply_aggregate(self, total, summary):
-        return CheckingModel(super().apply_aggregate(total, summary).steps)
+        return type(self)(super().apply_aggregate(total, summary).steps)
+
+
+class StatisticModel(CheckingModel):
+    is_statistic_round = True
+
+    def can_overlap(self, pending_count):
+        return False
+
+
+class CenteringModel(StatisticModel):
+    def needs_probe(self, sender_ids):
+        return not self.steps and len(sender_ids) == HOSPITAL_COUNT
 
 
 class SiteEncoder(Encoder):
@@ -33,13 +48,11 @@ class SiteEncoder(Encoder):
 
 
 class CheckingScript(Script):
-    model_type = CheckingModel
+    def load_model(self, data):
+        return self.model_type(Script.load_model(data).steps)
 
-    @staticmethod
-    def load_model(data):
-        return CheckingModel(Script.load_model(data).steps)
-
-    def __init__(self):
+    def __init__(self, model_type=CheckingModel):
+        self.model_type = model_type
         super().__init__()
         self.encoders = [SiteEncoder(self._generator, None, None) for _ in self.hospitals]
         for hospital, encoder in zip(self.hospitals, self.encoders, strict=True):
@@ -77,3 +90,40 @@ def test_drained_hospital_is_not_invited_and_a_drained_federation_lowers_the_lim
     weight_limit, participant_ids = script.save_rounds(5)
     assert 0.011 < weight_limit <= 0.022 and len(participant_ids) == HOSPITAL_COUNT
     assert not script.get_bodies(log.RoundAbandoned)
+
+
+def test_round_is_a_probe_while_the_model_needs_one():
+    script = CheckingScript(CenteringModel)
+    assert [script.save_rounds(1)[0] for _ in range(3)] == [PROBE_LIMIT, 1.0, 1.0]
+
+
+@pytest.mark.parametrize(("model_type", "is_covered"), [(StatisticModel, True), (CheckingModel, False)])
+def test_only_a_statistic_round_is_a_probe_for_as_long_as_the_search_excludes_hospitals(model_type, is_covered):
+    script = CheckingScript(model_type)
+    script.encoders[2].value = 1
+    script.save_rounds(1)
+    script.encoders[2].value = 0
+    rounds = [script.save_rounds(1) for _ in range(60)]
+    counts = {len(participant_ids) for weight_limit, participant_ids in rounds if weight_limit != PROBE_LIMIT}
+    assert (counts == {HOSPITAL_COUNT}) == is_covered and counts
+
+
+@pytest.mark.parametrize(("model_type", "is_awaited"), [(StatisticModel, True), (CheckingModel, False)])
+def test_only_a_statistic_round_waits_for_a_hospital_that_is_still_computing(model_type, is_awaited):
+    script = CheckingScript(model_type)
+    script.save_rounds(5)
+    script.alter_message = lambda key, item: (
+        msgspec.structs.replace(item, is_ready=False) if key == 5 and isinstance(item, Status) else item
+    )
+    script.save_rounds(2)
+    saved_count = len(script.get_bodies(log.RoundSaved))
+    script.run_for(3)
+    assert (len(script.get_bodies(log.RoundSaved)) == saved_count) == is_awaited
+
+
+def test_sum_of_a_probe_does_not_predict_the_next_field():
+    script, totals = CheckingScript(CenteringModel), []
+    script.leader.planner.widths.record_sum = lambda task, total, participant_count: totals.append(total)
+
+    assert script.save_rounds(1)[0] == PROBE_LIMIT and not totals
+    assert script.save_rounds(1)[0] == 1.0 and len(totals) == 1

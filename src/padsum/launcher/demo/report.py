@@ -27,7 +27,8 @@ MODEL_FILE_NAME = "model.safetensors"
 class DemoReport(msgspec.Struct, frozen=True, kw_only=True):
     """`test_auc` is the final model's mean AUC over the labels that have both classes in the central test split.
 
-    `validation_auc` holds the round count and the noisy federated estimate of each evaluation.
+    `validation_auc` holds the round count and the noisy federated estimate of each evaluation. `saved_rounds`
+    omits probes and rejected sums.
     """
 
     format_version: int = 1
@@ -61,7 +62,7 @@ def build_report(
     job, progress = model.job, model.progress
     aucs = _compute_test_aucs(model, test)
     return DemoReport(
-        saved_rounds=status.saved_round_count,
+        saved_rounds=model.round_count,
         abandoned_rounds=status.abandoned_round_count,
         test_auc=compute_mean_auc(aucs),
         test_auc_by_label=dict(zip(job.labels, aucs, strict=True)),

@@ -8,6 +8,7 @@ import msgspec
 _LAST_FIELDS: Final = {
     1: {"JobProgress": "highest_auc", "JobSpec": "privacy", "PrivacySettings": "delta", "Evaluation": "labels"},
     2: {"JobProgress": "participation", "JobSpec": "tensors", "FinalSum": "deviation", "RejectedSums": "suspect_ids"},
+    3: {"JobProgress": "counted_round_id", "JobSpec": "tensors"},
 }
 
 

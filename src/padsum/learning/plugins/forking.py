@@ -6,6 +6,7 @@ only that patient's scores. See journal/patient-independence.md.
 
 import math
 import os
+import select
 import signal
 import socket
 import sys
@@ -16,6 +17,7 @@ from functools import partial
 from typing import Final, TypeAlias
 
 import numpy as np
+import psutil
 from numpy.typing import NDArray
 
 from padsum.clock import get_monotonic_time
@@ -30,7 +32,7 @@ _PROBE_ROW_COUNT: Final = 8
 _SCORE_TOLERANCE: Final = 1e-4
 _PROBE_TIMEOUT_S: Final = 30.0
 _MIN_PATIENTS_PER_WORKER: Final = 16
-_MIN_PATIENT_TIMEOUT_S: Final = 2.0
+_MIN_PATIENT_TIMEOUT_S: Final = 0.5
 _TIMEOUT_FACTOR: Final = 20  # Of a patient's timeout over the duration of the probe.
 
 
@@ -73,7 +75,7 @@ def predict_patients(
     scores, timeout_count = np.empty((len(features), label_count)), 0
     with ExitStack() as stack:
         # Forking takes most of the time, so each core has a process that forks for its share of the patients.
-        connections = [stack.enter_context(_start_fork(partial(predict_share, share))) for share in shares]
+        connections = [stack.enter_context(_start_fork(partial(predict_share, share)))[0] for share in shares]
         for rows, connection in zip(map(np.concatenate, shares), connections, strict=True):
             values = np.frombuffer(receive_exactly(connection, 8 * (len(rows) * label_count + 1), None))
             scores[rows], timeout_count = values[:-1].reshape(-1, label_count), timeout_count + int(values[-1])
@@ -95,14 +97,23 @@ def _predict_patient(
 
 def _run_forked(compute: Callable[[], NDArray[np.floating]], shape: tuple[int, ...], timeout_s: float) -> Scores:
     """Raise EOFError if the child ends without a result of `shape`, and TimeoutError after `timeout_s`."""
-    with _start_fork(lambda: np.reshape(compute(), shape)) as connection:
-        data = receive_exactly(connection, 8 * math.prod(shape), get_monotonic_time() + timeout_s)
+    with _start_fork(lambda: np.reshape(compute(), shape)) as (connection, process_id):
+        while not select.select([connection], [], [], timeout_s)[0]:
+            if not _is_starved(psutil.Process(process_id), timeout_s):
+                raise TimeoutError
+        data = receive_exactly(connection, 8 * math.prod(shape), get_monotonic_time() + _PROBE_TIMEOUT_S)
     return np.frombuffer(data).reshape(shape)
 
 
+def _is_starved(process: psutil.Process, timeout_s: float) -> bool:
+    """A child that has waited for a core or a disk does not hang. One that has just ended has sent its result."""
+    is_sleeping = process.status() in (psutil.STATUS_SLEEPING, psutil.STATUS_STOPPED)
+    return not is_sleeping and sum(process.cpu_times()[:2]) < timeout_s / 2
+
+
 @contextmanager
-def _start_fork(compute: Callable[[], NDArray[np.floating]]) -> Iterator[socket.socket]:
-    """Yield the connection on which a child sends its result as float64. The child is killed afterwards."""
+def _start_fork(compute: Callable[[], NDArray[np.floating]]) -> Iterator[tuple[socket.socket, int]]:
+    """Yield the connection on which a child sends its result as float64, and its ID. The child is killed afterwards."""
     connection, child_connection = socket.socketpair()
     if not (process_id := os.fork()):
         try:
@@ -115,7 +126,7 @@ def _start_fork(compute: Callable[[], NDArray[np.floating]]) -> Iterator[socket.
             os._exit(0)
     child_connection.close()
     try:
-        yield connection
+        yield connection, process_id
     finally:
         connection.close()
         os.kill(process_id, signal.SIGKILL)

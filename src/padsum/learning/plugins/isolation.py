@@ -106,6 +106,10 @@ class IsolatedTrainer:
         """Start the process now. It has seen no examples yet, so a failure here reveals nothing about them."""
         self._call_method("loading", None, None)
 
+    def reload_plugin(self) -> None:
+        """Call the factory again in the running process, whose libraries stay loaded."""
+        self._call_method("loading", self._load_request, (0,), max(self._timeout_s, MIN_LOAD_TIMEOUT_S))
+
     def get_initial_parameters(self) -> FloatArray:
         return self._call_method("get_initial_parameters", InitialParametersRequest(), None)
 

@@ -43,6 +43,10 @@ def _map_file(path: str) -> NDArray[Any]:
     return np.lib.format.open_memmap(path, mode="r")
 
 
+def clear_mapped_files() -> None:
+    _map_file.cache_clear()
+
+
 Array: TypeAlias = InlineArray | MappedArray
 
 

@@ -1,11 +1,11 @@
 """A plug-in under privacy: what it has seen of one record must not reach another record's score, or its timing."""
 
+import hashlib
 import logging
+import statistics
 import tempfile
 from collections import deque
 from concurrent.futures import Future, ThreadPoolExecutor, wait
-from contextlib import closing
-from functools import partial
 from pathlib import Path
 from typing import Final
 
@@ -14,12 +14,16 @@ from numpy.typing import NDArray
 
 from padsum.clock import get_monotonic_time
 from padsum.learning.plugins.isolation import IsolatedTrainer
+from padsum.learning.privacy.readiness import round_duration
 from padsum.learning.trainer import Examples, FloatArray, Inputs, TrainerContext, TrainerError
 
-_MIN_TIME_LIMIT_S: Final = 0.25
-_TIME_LIMIT_FACTOR: Final = 1.5
+# Readiness is reported at the first grid point above this multiple of the duration, so after less than twice as long.
+_DURATION_FACTOR: Final = 1.4
+_TIME_LIMIT_FRACTION: Final = 0.9  # Of that point. The rest is for clipping and for the ledger.
 _RECENT_CALL_COUNT: Final = 8
-_MAX_WARM_UP_S: Final = 30.0  # A longer first call is timed only once.
+_TIMED_CALL_COUNT: Final = 4
+_MAX_TIMING_S: Final = 30.0  # No further call on random records starts after this long.
+_CACHED_SCORE_COUNT: Final = 3  # The latest version, and the two that the best one may be.
 _RANDOM_ROW_COUNT: Final = 1024
 
 logger = logging.getLogger(__name__)
@@ -39,16 +43,16 @@ class SeparatedTrainer:
     the calls did not use, so that the hospital can report readiness at the same time with and without such a record.
     """
 
-    def __init__(self, import_path: str, context: TrainerContext, timeout_s: float) -> None:
-        self._create_process = partial(IsolatedTrainer, import_path, context, timeout_s)
-        self._training_process = self._create_process()
-        self._prediction_process = self._create_process()
+    def __init__(self, import_path: str, context: TrainerContext, timeout_s: float, min_duration_s: float = 0) -> None:
+        self._training_process = IsolatedTrainer(import_path, context, timeout_s)
+        self._prediction_process = IsolatedTrainer(import_path, context, timeout_s)
+        self._min_duration_s = min_duration_s
         self._executor = ThreadPoolExecutor(1, "plugin-training")
         self._running_call: Future[FloatArray] | None = None
-        # For the first call, which often imports libraries, and for later ones.
-        self._time_limits_s: list[float] = []
+        self._repeatable_update: FloatArray | None = None
+        self._random_duration_s: float | None = None
         self._recent_durations_s: deque[float] = deque(maxlen=_RECENT_CALL_COUNT)
-        self._is_warm = False
+        self._scores: dict[tuple[bytes, int], tuple[Examples, NDArray[np.floating]]] = {}
         self._padding_s = 0.0
 
     def load_plugin(self) -> None:
@@ -58,30 +62,39 @@ class SeparatedTrainer:
         return self._prediction_process.get_initial_parameters()
 
     def train(self, parameters: FloatArray, examples: Examples, seed: int) -> FloatArray:
-        """Raise TrainerError at the time limit. The call then goes on, and a later one returns its update.
+        """At the time limit, repeat the last update once, or raise TrainerError. A later call returns the late update.
 
         The limit comes from random records. Only a recent call that succeeded late raises it, so a hang never does.
         """
-        self._time_limits_s = self._time_limits_s or self._measure_time_limits(examples)
-        limit_s = self._time_limits_s.pop(0) if len(self._time_limits_s) > 1 else self._time_limits_s[0]
+        if self._random_duration_s is None:
+            self._random_duration_s = self._measure_duration(examples)
+        limit_s = self._choose_time_limit(self._random_duration_s)
         if (duration_s := max(self._recent_durations_s, default=0.0)) > limit_s:
-            limit_s = _choose_time_limit(duration_s)
+            limit_s = self._choose_time_limit(duration_s)
         started_at = get_monotonic_time()
         call = self._running_call or self._executor.submit(self._compute_update, parameters, examples, seed)
         is_done = bool(wait([call], limit_s or None).done)
         self._running_call = None if is_done else call
         self._padding_s += max(started_at + limit_s - get_monotonic_time(), 0.0)
-        if not is_done:
+        update, self._repeatable_update = self._repeatable_update, None
+        if is_done:
+            update = self._repeatable_update = call.result()
+        if update is None:
             raise TrainerError(f"train is still running after time_limit_s={limit_s:g}")
-        return parameters + call.result()
+        return parameters + update
 
     def predict(self, parameters: FloatArray, features: FloatArray) -> NDArray[np.floating]:
         return self.predict_patients(parameters, Examples(features, np.empty((len(features), 0), np.int8)))
 
     def predict_patients(self, parameters: FloatArray, examples: Examples) -> NDArray[np.floating]:
-        scores, padding_s = self._prediction_process.predict_forked(parameters, examples)
-        self._padding_s += padding_s
-        return scores
+        """An evaluation also scores the best version, which an earlier one has scored as the latest."""
+        key = hashlib.sha256(parameters.tobytes()).digest(), id(examples)
+        if (entry := self._scores.pop(key, None)) is None:
+            scores, padding_s = self._prediction_process.predict_forked(parameters, examples)
+            self._padding_s += padding_s
+            entry = examples, scores  # The entry keeps `examples` alive, so that its ID is not reused.
+        self._scores = dict([*self._scores.items(), (key, entry)][-_CACHED_SCORE_COUNT:])
+        return entry[1]
 
     def pop_padding(self) -> float:
         padding_s, self._padding_s = self._padding_s, 0.0
@@ -96,29 +109,31 @@ class SeparatedTrainer:
         self.load_plugin()  # A restart after a crash is no training time.
         started_at = get_monotonic_time()
         update = self._training_process.train(parameters, examples, seed) - parameters
-        if self._is_warm:
-            self._recent_durations_s.append(get_monotonic_time() - started_at)
-        self._is_warm = True
+        self._recent_durations_s.append(get_monotonic_time() - started_at)
         return update
 
-    def _measure_time_limits(self, examples: Examples) -> list[float]:
-        """Time a process of its own on random records. A limit of 0 is none, for a plug-in that refuses them."""
-        with tempfile.TemporaryDirectory() as directory, closing(self._create_process()) as process:
+    def _measure_duration(self, examples: Examples) -> float:
+        """Time `train` on random records, then replace the trainer object. Return 0 if it refuses them."""
+        process = self._training_process
+        with tempfile.TemporaryDirectory() as directory:
             try:
                 parameters, random_examples = process.get_initial_parameters(), _draw_examples(examples, directory)
-                limits_s: list[float] = []
-                while len(limits_s) < 2 and sum(limits_s) < _MAX_WARM_UP_S:
+                durations_s: list[float] = []
+                while len(durations_s) < _TIMED_CALL_COUNT and sum(durations_s) < _MAX_TIMING_S:
                     started_at = get_monotonic_time()
                     process.train(parameters, random_examples, 0)
-                    limits_s.append(_choose_time_limit(get_monotonic_time() - started_at))
+                    durations_s.append(get_monotonic_time() - started_at)
+                process.reload_plugin()
             except TrainerError:
                 logger.warning("train fails on random records, so its first successes set the time limit")
-                return [0.0]
-        return limits_s
+                return 0.0
+        return statistics.median_low(durations_s)  # The first call often imports libraries.
 
-
-def _choose_time_limit(duration_s: float) -> float:
-    return max(_TIME_LIMIT_FACTOR * duration_s, _MIN_TIME_LIMIT_S)
+    def _choose_time_limit(self, duration_s: float) -> float:
+        """Return 0, which is no limit, for a duration of 0."""
+        return duration_s and _TIME_LIMIT_FRACTION * round_duration(
+            max(_DURATION_FACTOR * duration_s, self._min_duration_s)
+        )
 
 
 def _draw_examples(examples: Examples, directory: str) -> Examples:

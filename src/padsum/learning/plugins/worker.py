@@ -31,6 +31,7 @@ from padsum.learning.plugins.messages import (
     Reply,
     Request,
     TrainRequest,
+    clear_mapped_files,
     copy_array,
     receive_payload,
     send_message,
@@ -82,6 +83,8 @@ class RequestHandler:
     def _call_trainer(self, request: Request) -> Any:
         match request:
             case LoadRequest(import_path, context):
+                vars(self).clear()  # An earlier trainer may hold a GPU's memory.
+                clear_mapped_files()
                 self._trainer, self._context = load_trainer(import_path, context), context
                 return []
             case InitialParametersRequest():

@@ -17,6 +17,8 @@ LEDGER_NAME: Final = "privacy-ledger.json"
 # One fsync covers up to 32 uploads, and a crash forfeits at most a thousandth of the budget or two rounds.
 _MAX_RESERVED_ROUNDS: Final = 32
 _RESERVED_ROUND_SHARE: Final = 0.001
+# On the validation split, a lower weight costs its product with this, or many sums would average out their jitter.
+_MIN_CHARGED_WEIGHT: Final = 0.75
 
 logger = logging.getLogger(__name__)
 
@@ -85,7 +87,8 @@ class HospitalBudget:
         weight = math.sqrt(cost / progress.max_round_cost)
         if progress.kind == "centering" or (progress.kind == "test" and progress.job.hospital_level != "off"):
             return weight
-        return weight * min(FULL_WEIGHT_ATTEMPT_COUNT / self._count_attempts(progress), 1)
+        weight *= min(FULL_WEIGHT_ATTEMPT_COUNT / self._count_attempts(progress), 1)
+        return min(weight, weight * weight / _MIN_CHARGED_WEIGHT) if _has_min_charge(progress) else weight
 
     def charge_upload(self, progress: JobProgress, weight_limit: float | None = None) -> float:
         """Charge one upload, and return the weight by which its values must be scaled to cost no more.
@@ -98,8 +101,9 @@ class HospitalBudget:
                 # All participants get the same low weight, even in their first upload, which is charged in full. A
                 # higher one would let the repeats reveal a hospital that the first attempt has left out.
                 spent_cost = self._ledger.get_job_cost(progress.split, progress.job_id)
-                cost_floor = progress.max_round_cost - spent_cost
                 repeat_cost = progress.compute_round_cost(max(spent_cost, progress.max_round_cost))
+                # So is each repeat, or many at a low limit would average out `balancing.jitter_label_weights`.
+                cost_floor = max(progress.max_round_cost - spent_cost, repeat_cost)
                 weight = math.sqrt(repeat_cost / progress.max_round_cost)
             if not can_afford_limit(weight, weight_limit):
                 raise PadsumError(
@@ -108,7 +112,8 @@ class HospitalBudget:
             weight = min(weight, weight_limit / 2 if is_repeat else weight_limit)
         if not progress.job.privacy.enabled:
             return weight
-        cost = max(weight * weight * progress.max_round_cost, cost_floor)
+        charged_weight = max(weight, _MIN_CHARGED_WEIGHT * _has_min_charge(progress))
+        cost = max(weight * charged_weight * progress.max_round_cost, cost_floor)
         if not self._ledger.charge_cost(progress.split, progress.job_id, cost):
             raise PadsumError(f"round_cost={cost:.3g} is not reserved; the update is computed again")
         self._attempt_count = self._count_attempts(progress)
@@ -138,3 +143,7 @@ class HospitalBudget:
             split: min(cost, bounds[split].get_hospital_cost(self._hospital_ids)) if split in bounds else cost
             for split, cost in costs.items()
         }
+
+
+def _has_min_charge(progress: JobProgress) -> bool:
+    return progress.split == "validation" and progress.job.hospital_level == "label"

@@ -21,7 +21,8 @@ _FORMAT2_MULTI_LABEL_NORM: Final = 1.4
 _CENTERING_NORM: Final = 50.0
 # A hospital's largest weight in a statistic of one label. Below about twice this, the weight follows the count of the
 # rarer class. The test round needs the highest for its intervals; the others share the validation split's budget.
-_MAX_BALANCED_WEIGHTS: Final = {"evaluation": 4.0, "calibration": 4.0, "test": 8.0}
+_MAX_BALANCED_WEIGHTS: Final = {"evaluation": 4.5, "calibration": 4.5, "test": 8.0}
+_FORMAT3_BALANCED_WEIGHTS: Final = {"evaluation": 4.0, "calibration": 4.0, "test": 8.0}
 _UNBOUNDED_WEIGHT_SHARE: Final = 0.25
 # What an upload reveals about its sender grows with the share of the roster that a list may omit.
 _FULL_WEIGHT_OMITTED_SHARE: Final = 0.25
@@ -59,7 +60,8 @@ def get_max_norm(job: JobSpec, kind: RoundKind, format_version: int = FORMAT_VER
     if kind == "centering":
         return _CENTERING_NORM
     if kind in _MAX_BALANCED_WEIGHTS:
-        return _MAX_BALANCED_WEIGHTS[kind] * math.sqrt(math.sqrt(len(job.labels)))
+        weights = _MAX_BALANCED_WEIGHTS if format_version > 3 else _FORMAT3_BALANCED_WEIGHTS
+        return weights[kind] * math.sqrt(math.sqrt(len(job.labels)))
     # If each hospital adds all of the noise, a sum has at least this many times the variance.
     variance_factor = 1 if job.can_share_noise else MIN_HONEST_PARTICIPANTS
     multi_label_norm = _MULTI_LABEL_NORM if format_version > 2 else _FORMAT2_MULTI_LABEL_NORM

@@ -117,12 +117,12 @@ class GradientClipper:
             tensors = {name: self._network.get_parameter(name).detach() for name in self._scales}
             tensors = {name: value + torch.randn_like(value) * self._scales[name] for name, value in tensors.items()}
             torch.manual_seed(0)
-            expected, _ = self.compute_gradients(tensors, probe[:1], labels)
+            expected, _ = self.compute_gradients(tensors, probe[:1].clone(), labels)  # A layer may work in place.
             self._factored_layers = {
                 key: item for key, item in layers.items() if value_counts[item] == item.in_features
             }
             torch.manual_seed(0)
-            gradients, layer_inputs = self.compute_gradients(tensors, probe[:1], labels)
+            gradients, layer_inputs = self.compute_gradients(tensors, probe[:1].clone(), labels)
         for name, inputs in layer_inputs.items():
             if not ((gradients[name].T @ inputs).flatten() - expected[name]).norm() <= 1e-4 * expected[name].norm():
                 del self._factored_layers[name]

@@ -122,6 +122,8 @@ class Hospital:
         # These follow the current leader and only inform its scheduling.
         self._seen_plan_round_id = self._drawn_round_id = self._ended_round_id = 0
         self._sent_status: Status | None = None
+        # Whether the leader counts on the update of `_sent_status`, which no plan has claimed.
+        self._has_offered_update = False
         self._is_reading_stock = False
         self._report_stock_at = math.inf
         self._stock_lifetime_s = 0.0
@@ -217,7 +219,7 @@ class Hospital:
         if self.following.handle_beacon(coordinator_id, beacon, self._clock()):
             self._effects.append(Send(witness := self.build_witness(), coordinator_id))
             model = self._versions.model
-            ready_task_id = model.task.task_id if model and self._has_unclaimed_update(model, self._clock()) else ""
+            ready_task_id = model.task.task_id if model and self._can_offer_update(model, self._clock()) else ""
             hello = Hello(
                 term=self.following.term,
                 boot_nonce=self._identity.boot_nonce,
@@ -323,6 +325,7 @@ class Hospital:
         )
         self._effects.append(Record(event))
         if request is not None:
+            self._has_offered_update = False
             is_ready = self._rounds[plan.round_id].claims_update = self._has_unclaimed_update(model, self._clock())
             if is_ready:
                 self._updates.record_claim(model, plan.round_id, self._clock())
@@ -381,6 +384,9 @@ class Hospital:
         is_claimed = any(item.claims_update for item in self._rounds.values())
         return self._updates.is_ready(model, now) and not is_claimed and not self._get_abstention()
 
+    def _can_offer_update(self, model: Model, now: float) -> bool:
+        return self._has_unclaimed_update(model, now) and self._updates.can_offer(model, now, bool(self._rounds))
+
     def _start_training(self, now: float) -> None:
         model = self._versions.model
         if model is None or self.welcome is None or not self.welcome.is_job_running or self._get_abstention():
@@ -394,7 +400,7 @@ class Hospital:
 
     def _report_readiness(self, welcome: Welcome, now: float) -> None:
         model = self._versions.model
-        is_ready = model is not None and welcome.is_job_running and self._has_unclaimed_update(model, now)
+        is_ready = model is not None and welcome.is_job_running and self._can_offer_update(model, now)
         status = Status(
             ended_round_id=self._ended_round_id,
             task_id="" if model is None else model.task.task_id,
@@ -407,10 +413,10 @@ class Hospital:
         # The leader knows that its plan has claimed the update, so that change needs no message.
         sent, is_claimed = self._sent_status, not is_ready and self._seen_plan_round_id > self._ended_round_id
         get_fields = attrgetter("ended_round_id", "problem", "abstention")
-        if is_claimed and sent and get_fields(sent) == get_fields(status):
+        if is_claimed and sent and not self._has_offered_update and get_fields(sent) == get_fields(status):
             return
         if status != sent:
-            self._sent_status = status
+            self._sent_status, self._has_offered_update = status, is_ready
             remaining_cost = max(self._updates.get_remaining_cost(), 0.0)
             weight = 1.0 if model is None else self._updates.get_weight(model)
             self._effects.append(Send(msgspec.structs.replace(status, remaining_cost=remaining_cost, weight=weight)))

@@ -108,12 +108,24 @@ class Updates:
             and (update.base_digest == model.digest or now <= update.started_at + self._max_staleness_s)
         )
 
+    def can_offer(self, model: Model, now: float, has_active_rounds: bool) -> bool:
+        """Return whether the update is ready and will still be when a plan arrives, possibly behind the next version.
+
+        After an outage the updates of all hospitals expire together, and their declines would lose the round.
+        """
+        if not self.is_ready(model, now):
+            return False
+        update = self._pending[model.task.task_id]
+        margin_s = (self._max_staleness_s - update.duration_s) / 4
+        is_fresh = now <= update.started_at + self._max_staleness_s - margin_s
+        return is_fresh or (update.base_digest == model.digest and not has_active_rounds)
+
     def start_computation(self, model: Model, round_id: int, now: float) -> Compute | None:
         """Unless `trains_ahead`, training waits for the outcome of the last upload and starts from the next version."""
         is_busy = self._computing is not None or (self._pending_round_id is not None and not self.trains_ahead)
         if is_busy or self._is_job_refused or now < self.retry_at or model.is_finished:
             return None
-        if self.is_ready(model, now) and not (self.trains_ahead and now >= self.successor_at):
+        if self.can_offer(model, now, has_active_rounds=False) and not (self.trains_ahead and now >= self.successor_at):
             return None
         self.successor_at = math.inf
         self._update_count += 1

@@ -15,11 +15,12 @@ from padsum.protocol.aggregate import MAGIC, encode_aggregate, verify_aggregate
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.leader.effects import Commit
 from padsum.protocol.leader.health import RoundObservations
+from padsum.protocol.leader.latency import MAJORITY_FRACTION
 from padsum.protocol.log import Entry, RoundClosed, RoundSaved
 from padsum.protocol.macs import MAC_BYTES, get_mac
 from padsum.protocol.model import Model
 from padsum.protocol.plan import RoundPlan
-from padsum.protocol.round_messages import Close, Confirm, Reject, Response, Unmask
+from padsum.protocol.round_messages import Acknowledge, Close, Confirm, Reject, Response, Unmask
 from padsum.protocol.signing import compute_digest
 
 CLOSED_SUM_FORMAT_VERSION = 2
@@ -84,6 +85,15 @@ class Decoder:
     @property
     def has_quorum(self) -> bool:
         return len(self._confirmations) >= self._plan.confirmation_threshold
+
+    @property
+    def has_most_responses(self) -> bool:
+        return len(self._answered_ids) >= MAJORITY_FRACTION * len(self._responder_ids)
+
+    def add_acknowledgement(self, holder_id: int, message: Acknowledge) -> None:
+        """A holder confirms with `can_respond` while it still fetches pads. It never responds if that fetch fails."""
+        if not {*message.missing_ids, *message.corrupt_ids}.isdisjoint(self.participant_ids):
+            self._incomplete_ids.add(holder_id)
 
     def add_confirmation(self, holder_id: int, message: Confirm) -> None:
         self._require_holder(holder_id)
@@ -169,6 +179,7 @@ class Decoder:
             has_checkpoint,
             used_key_bytes=self._closed_sum.pad_count * get_pad_bytes(self._scheme),
             drawn_key_bytes=self._plan.count_key_bytes(self._scheme),
+            job_round_count=next_model.round_count,
         )
         return Commit(body, (decoded.aggregate, next_model.serialize()) if has_checkpoint else (decoded.aggregate,))
 

@@ -35,6 +35,7 @@ class RoundPlanner:
         # Of the last plan.
         self.overlap = Overlap.NONE
         self.draw: Draw | None = None
+        self.is_probe = False
         self.weight_limit = 1.0
         self._low_weights: dict[int, float] = {}
         self._blocked_since = math.inf
@@ -97,7 +98,8 @@ class RoundPlanner:
                 self.widths.record_key_shortage(model.task)
             return decision
         self.overlap, self._blocked_since = decision.overlap, math.inf
-        weight_limit = PROBE_LIMIT if self.draw is not None and self.draw.is_probe else self.weight_limit
+        is_probe = (self.draw is not None and self.draw.is_probe) or model.needs_probe(decision.layout.contributor_ids)
+        self.is_probe, weight_limit = is_probe, PROBE_LIMIT if is_probe else self.weight_limit
         self._policy = msgspec.structs.replace(self._policy, min_participants=decision.min_participants)
         return create_planned_round(
             round_id=round_id,

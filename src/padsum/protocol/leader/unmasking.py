@@ -7,13 +7,17 @@ from padsum.protocol.leader.decoding import Decoder
 from padsum.protocol.leader.effects import Effect, Send
 from padsum.protocol.leader.timing import Timing
 from padsum.protocol.round_messages import Confirm, Reject
+from padsum.scheduling.readiness import OVERDUE_FACTOR
 
 
 class ClosedRound:
     """The round is lost in any of three cases.
 
-    It reaches `expires_at`, when the holders destroy their pads. No awaited holder has had a message in transit for
-    `idle_timeout_s`. The reachable holders have been too few for `reconnect_timeout_s`.
+    It reaches `expires_at`, when the holders destroy their pads. No awaited holder has answered, reconnected or had a
+    message in transit for `idle_timeout_s`. The reachable holders have been too few for `reconnect_timeout_s`.
+
+    `idle_timeout_s` is an upper bound. Once most responses are in, their duration replaces it, but a round is always
+    awaited for as long as its key takes to replace.
     """
 
     def __init__(
@@ -26,7 +30,7 @@ class ClosedRound:
         now: float,
     ) -> None:
         self.decoder = decoder
-        self.deadline = self._progressed_at = now
+        self.deadline = self._progressed_at = self._closed_at = now
         self._timing = timing
         self._expires_at = expires_at
         self._idle_timeout_s = idle_timeout_s
@@ -35,6 +39,7 @@ class ClosedRound:
         # The connected holders that need an Unmask message.
         self._waiting_ids: set[int] = set()
         self._too_few_since = math.inf
+        self._awaited_ids: set[int] = set()
 
     def add_holders(self, holder_ids: Collection[int]) -> list[Effect]:
         """Return the messages so far, for holders that are connected with the boot nonce of the plan."""
@@ -59,10 +64,18 @@ class ClosedRound:
     def get_failure_reason(self, now: float) -> str | None:
         """Return why the round is lost, or None while it may still finish. Updates `deadline`."""
         timing, unanswered_ids = self._timing, self.decoder.get_unanswered_ids()
-        if not timing.transferring_ids.isdisjoint(unanswered_ids & self._connected_ids):
+        previous_ids, self._awaited_ids = self._awaited_ids, unanswered_ids & self._connected_ids
+        if self._awaited_ids != previous_ids or not timing.transferring_ids.isdisjoint(self._awaited_ids):
             self._progressed_at = now
+        if self.decoder.has_most_responses:
+            measured_s = max(OVERDUE_FACTOR * (now - self._closed_at), self._reconnect_timeout_s, timing.period_s)
+            self._idle_timeout_s = min(self._idle_timeout_s, measured_s)
         is_possible = self.decoder.can_finish(self._connected_ids - timing.silent_ids)
-        self._too_few_since = math.inf if is_possible else min(self._too_few_since, now)
+        # As in the open phase, a silent holder has been unreachable since its last byte.
+        silent_since = [timing.silent_since[key] for key in self._awaited_ids & timing.silent_ids]
+        has_connections = self.decoder.can_finish(self._connected_ids)
+        failed_at = max(silent_since, default=now) if has_connections else now
+        self._too_few_since = math.inf if is_possible else min(self._too_few_since, failed_at)
         self.deadline = min(
             self._expires_at,
             self._progressed_at + self._idle_timeout_s,

@@ -76,7 +76,7 @@ class EtcdClient:
     async def close(self) -> None:
         await self._session.close()
 
-    async def _post_json(self, path: str, body: Json, timeout_s: float = REQUEST_TIMEOUT_S) -> Json:
+    async def _post_json(self, path: str, body: Json, timeout_s: float | None = REQUEST_TIMEOUT_S) -> Json:
         timeout = aiohttp.ClientTimeout(total=timeout_s)
         try:
             async with self._session.post(f"/v3/{path}", json=body, timeout=timeout) as response:
@@ -102,7 +102,8 @@ class EtcdClient:
         return TransactionResult(reply.get("succeeded", False), values)
 
     async def get_status(self) -> EtcdStatus:
-        reply = await self._post_json("maintenance/status", {})
+        """This has no timeout, which would add a TLS handshake to the work of a member that is short of CPU."""
+        reply = await self._post_json("maintenance/status", {}, None)
         return EtcdStatus(reply["header"]["member_id"], reply.get("leader"), int(reply.get("dbSize", 0)))
 
     async def list_members(self) -> list[EtcdMember]:

@@ -85,7 +85,8 @@ class EtcdProcess:
         self._process: subprocess.Popen[bytes] | None = None
         self._client: EtcdClient | None = None
         self._lock = asyncio.Lock()
-        self._answered_at = 0.0
+        # The sum of the waits since the member's last answer. Unlike the clock, it omits the stalls of this process.
+        self._unanswered_s = 0.0
         self.status: EtcdStatus | None = None
         self._voter_id: str | None = None
         self._is_bootstrap = False
@@ -151,7 +152,7 @@ class EtcdProcess:
             )
             assert self._process.stderr is not None
             os.set_blocking(self._process.stderr.fileno(), False)
-            self._is_bootstrap, self._answered_at = is_bootstrap, get_monotonic_time()
+            self._is_bootstrap, self._unanswered_s = is_bootstrap, 0.0
 
     def kill(self) -> None:
         """End the member at once. Its data is never read again, so it needs no clean shutdown."""
@@ -177,24 +178,40 @@ class EtcdProcess:
         while True:
             process = self._process
             if process is not None and self.is_running:
-                with contextlib.suppress(EtcdError):
-                    status = await self.client.get_status()
-                    if process is self._process:
-                        self.status, self._answered_at, self._failure = status, get_monotonic_time(), None
-                        self._connected_at = self._answered_at if status.leader_id else self._connected_at
-                        on_status()
+                if (status := await self._request_status()) is not None and process is self._process:
+                    self.status, self._unanswered_s, self._failure = status, 0.0, None
+                    self._connected_at = get_monotonic_time() if status.leader_id else self._connected_at
+                    on_status()
                 exit_code, output = process.poll(), _read_output(process)
                 if exit_code not in (None, -signal.SIGKILL):
                     self._failed_at = get_monotonic_time()
                     self._failure = f"etcd at {self._config.name} exited with code {exit_code}: {output}"
                     logger.error("%s", self.failure)
-                elif exit_code is None and get_monotonic_time() - self._answered_at > UNRESPONSIVE_TIMEOUT_S:
+                elif exit_code is None and self._unanswered_s > UNRESPONSIVE_TIMEOUT_S:
                     logger.warning("etcd has not answered for %g s and is replaced", UNRESPONSIVE_TIMEOUT_S)
                     self.kill()
             for _ in range(round(STATUS_INTERVAL_S / URGENT_STATUS_INTERVAL_S)):
                 await asyncio.sleep(URGENT_STATUS_INTERVAL_S)
+                self._unanswered_s += URGENT_STATUS_INTERVAL_S
                 if self.is_running and (self.status is None or is_urgent()):
                     break
+
+    async def _request_status(self) -> EtcdStatus | None:
+        async def request_status() -> EtcdStatus | None:
+            with contextlib.suppress(EtcdError):
+                return await self.client.get_status()
+            return None
+
+        request = asyncio.create_task(request_status())
+        try:
+            while self._unanswered_s <= UNRESPONSIVE_TIMEOUT_S:
+                await asyncio.wait([request], timeout=STATUS_INTERVAL_S)
+                if request.done():
+                    return request.result()
+                self._unanswered_s += STATUS_INTERVAL_S
+            return None
+        finally:
+            request.cancel()
 
     def _build_command(
         self, name: str, peer_urls: Mapping[str, str], is_bootstrap: bool, election_timeout_ms: int

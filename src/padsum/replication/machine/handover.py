@@ -13,14 +13,14 @@ from padsum.replication.messages import Degradation, Report
 # A successor may lack this many committed entries.
 MAX_SUCCESSOR_LAG = 8
 FAILED_HANDOVER_DELAY_S = 10.0
-# For each degradation: how long it must last, and how long the application may then take to finish its work. A slow
-# link has been measured twice already. It and the loss of most clients keep the work in progress from ending.
+# For each degradation: how long it must be reported, and how long the application may then take to finish its work.
+# A slow link and the loss of most clients keep the work in progress from ending.
 DELAYS_S = {
-    Degradation.DISK: (5.0, 600.0),
-    Degradation.ETCD: (3.0, 600.0),
-    Degradation.ROUTE: (5.0, 600.0),
-    Degradation.LINK: (0.0, 0.25),
-    Degradation.NO_ROUTE: (5.0, 0.25),
+    Degradation.DISK: (2.0, 600.0),
+    Degradation.ETCD: (1.0, 600.0),
+    Degradation.ROUTE: (2.0, 600.0),
+    Degradation.LINK: (0.0, 0.0),
+    Degradation.NO_ROUTE: (2.0, 0.25),
 }
 
 

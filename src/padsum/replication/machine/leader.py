@@ -184,7 +184,7 @@ class LeaderRole:
             if self._pending and records[0].ballot <= self._pending[0][0].ballot <= records[-1].ballot:
                 self._attempt_counts[report.replica_id] = self._attempt_counts.get(report.replica_id, 0) + 1
             request = Append(records[-1].ballot, parent, records, blobs)
-        elif acknowledged < self._head_sequence:
+        elif acknowledged < self._head_sequence and report is not view.own:
             request = Append(self._get_ballot(self._head_sequence), self.head)
         else:
             return

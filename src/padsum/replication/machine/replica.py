@@ -72,6 +72,8 @@ class ReplicaMachine:
         self.context.begin_poll(now)
         for report in observation.peers:
             self._observe_term(report.generation_number, report.term)
+        if self.find_leader(observation.peers) is not None:
+            self.context.timers.pop("new term", None)
         # A step ends at a change of role, so that none acts on an outdated view.
         self.view, previous = self._build_view(observation), None
         while self.view.own != previous:
@@ -132,8 +134,10 @@ class ReplicaMachine:
         return leader if leader and (leader.generation_number, leader.term) >= known else None
 
     def _observe_term(self, generation_number: int, term: int) -> None:
-        if self._generation is not None and generation_number == self._generation.number:
-            self._term = max(self._term, term)
+        if self._generation is not None and generation_number == self._generation.number and term > self._term:
+            self._term = term
+            # A third replica's report can precede the new leader's, and a campaign would then depose that one.
+            self.context.start_timer("new term", CANDIDATE_SPACING_S)
 
     def _build_view(self, observation: Observation) -> View:
         context, local, peers, catch_up = self.context, observation.local, observation.peers, self._catch_up
@@ -251,7 +255,8 @@ class ReplicaMachine:
             # No term can be taken during an election in etcd, and its winner is the best candidate.
             is_etcd_electing = all(report.local.etcd_member_id != etcd_leader_id for report in view.reports)
             rank += 2 * (is_etcd_electing or etcd_leader_id is None)
-            if self.context.has_lasted(("leaderless", self._term, etcd_leader_id), rank * CANDIDATE_SPACING_S):
+            is_due = self.context.has_lasted(("leaderless", self._term, etcd_leader_id), rank * CANDIDATE_SPACING_S)
+            if is_due and "new term" not in self.context.timers:
                 self.context.start_operation(AcquireTerm(self._term + 1, self._incarnation, generation.base))
 
     def _may_elect(self, view: View) -> bool:
