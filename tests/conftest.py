@@ -1,4 +1,7 @@
+import numpy as np
 import pytest
+
+from tests.support.learning import seed_noise
 
 
 @pytest.fixture(scope="module")
@@ -9,3 +12,17 @@ def cluster(tmp_path_factory):
     with start_cluster(tmp_path_factory.mktemp("cluster")) as running_cluster:
         running_cluster.wait_for_rounds()
         yield running_cluster
+
+
+@pytest.fixture(autouse=True, scope="module")
+def seeded_module_noise():
+    """Seeds the privacy noise of module-scoped fixtures. Daemons in other processes keep the system's randomness."""
+    with seed_noise(np.random.default_rng(0)):
+        yield
+
+
+@pytest.fixture(autouse=True)
+def seeded_noise():
+    """Gives each test the same noise, whichever tests have run before it."""
+    with seed_noise(np.random.default_rng(1)):
+        yield

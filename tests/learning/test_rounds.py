@@ -5,12 +5,14 @@ import numpy as np
 import pytest
 
 from padsum.datasets.partition import partition_dataset
+from padsum.learning.encoding import get_weight_limit
 from padsum.learning.job import PrivacySettings
-from padsum.learning.model import create_model
+from padsum.learning.model import create_model, load_model
 from padsum.learning.quantizer import CLIP_SYMBOL_COUNT
 from padsum.learning.scoring import compute_label_aucs
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
 from padsum.protocol.model import RoundSummary
+from padsum.protocol.weights import PROBE_LIMIT
 from tests.support.learning import NO_PRIVACY, advance_to, build_dataset, build_job, seed_noise
 
 DATASET = build_dataset()
@@ -31,13 +33,22 @@ def simulate_faulty_job(job, corrupt_symbols, hospital_count=24, faulty_ids=(3,)
 
 @pytest.mark.parametrize("privacy", [PrivacySettings(), PrivacySettings(hospital_level="off"), NO_PRIVACY])
 def test_one_hospitals_clip_symbols_do_not_inflate_the_step(privacy):
-    saved_rounds = simulate_faulty_job(
-        build_job(rounds=80, privacy=privacy),
-        lambda symbols, model: model.progress.kind == "training" and symbols[-CLIP_SYMBOL_COUNT:].fill(127),
-    )
-    first_step, last_step = (item.base_model.build_quantizer(item.encoding).step for item in saved_rounds[1::75])
-    assert last_step < 4 * first_step
-    assert compute_label_aucs(saved_rounds[-1].model, DATASET.test)[0] > 0.93
+    def corrupt_symbols(symbols, model):
+        if model.progress.kind == "training":
+            symbols[-CLIP_SYMBOL_COUNT:] = 127
+
+    def simulate_seeded_job(faulty_ids, seed):
+        with seed_noise(np.random.default_rng(seed)):
+            saved_rounds = simulate_faulty_job(build_job(rounds=80, privacy=privacy), corrupt_symbols, 24, faulty_ids)
+        steps = np.array([item.base_model.build_quantizer(item.encoding).step for item in saved_rounds])
+        return steps, compute_label_aucs(saved_rounds[-1].model, DATASET.test)[0]
+
+    for seed in range(3):
+        (steps, auc), (expected_steps, expected_auc) = simulate_seeded_job((3,), seed), simulate_seeded_job((), seed)
+        assert steps[76] < 4 * steps[1]
+        # By default, the step follows the noise alone.
+        assert privacy != PrivacySettings() or np.array_equal(steps, expected_steps)
+        assert auc == pytest.approx(expected_auc, abs=0.001) and auc > 0.93
 
 
 @pytest.mark.parametrize(
@@ -78,10 +89,36 @@ def simulate_random_bytes(hospital_count, faulty_ids, first_faulty_round, seed):
     return compute_label_aucs(model, DATASET.test)[0]
 
 
-@pytest.mark.parametrize(("first_faulty_round", "min_auc"), [(0, 0.9), (1, 0.92), (30, 0.92)])
-def test_hospital_that_always_sends_random_bytes_is_suspended_and_the_job_learns(first_faulty_round, min_auc):
-    """A repeated centering round has a third of the weight, which costs these 24 hospitals about 0.02."""
-    assert np.mean([simulate_random_bytes(24, {3}, first_faulty_round, seed) for seed in range(3)]) > min_auc
+@pytest.mark.parametrize("first_faulty_round", [0, 1, 30])
+def test_hospital_that_always_sends_random_bytes_is_suspended_and_the_job_learns(first_faulty_round):
+    assert np.mean([simulate_random_bytes(24, {3}, first_faulty_round, seed) for seed in range(3)]) > 0.93
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_hospital_that_is_faulty_from_the_start_spoils_only_probes(seed):
+    saved_rounds = simulate_faulty_job(build_job(rounds=3), lambda symbols, _: symbols[::7].fill(127), seed=seed)
+    centering_rounds = [item for item in saved_rounds if item.base_model.progress.kind == "centering"]
+    *probe_limits, weight_limit = (get_weight_limit(item.encoding) for item in centering_rounds)
+    assert set(probe_limits) == {PROBE_LIMIT} and weight_limit == 1
+    assert centering_rounds[-1].base_model.progress.get_spent_cost("train") == 0
+
+
+def save_probe(model, participant_ids):
+    round_id = model.progress.closed_round_count + 1
+    summary = RoundSummary(round_id, len(participant_ids), round_id, model.plan_encoding(10, 0), participant_ids)
+    return load_model(model.apply_aggregate(np.zeros(model.task.length, np.int32), summary).serialize())
+
+
+def test_centering_waits_until_every_sender_has_passed_a_probe_but_for_at_most_three():
+    model = create_model(build_job())
+    assert model.needs_probe(range(12))
+    model = save_probe(model, tuple(range(12)))
+    assert not model.needs_probe(range(12)) and model.needs_probe(range(13))
+    model = save_probe(model, tuple(range(1, 13)))
+    assert not model.needs_probe(range(13)) and model.needs_probe(range(14))
+    assert not save_probe(model, tuple(range(12))).needs_probe(range(14))
+    assert not advance_to(model, "training").needs_probe(range(14))
+    assert not create_model(build_job(privacy=PrivacySettings(hospital_level="off"))).needs_probe(range(12))
 
 
 def test_two_of_forty_hospitals_that_send_random_bytes_from_the_start_cost_at_most_a_hundredth():

@@ -74,6 +74,11 @@ def _build_replacements(simulation):
         "protocol.signing._agree_on_secret": lambda private_key, peer_public_key: b"",
         # A small limit, so that a short run needs snapshots.
         "protocol.history.MAX_STEP_COUNT": 2,
+        # The state of the whole process, which earlier tests and simulations have filled.
+        "transport.sessions._expiry_times": {},
+        "transport.sessions._protocol_versions": {},
+        "transport.sessions._revoked_keys": set(),
+        "transport.connection._traffic_bytes": [0, 0],
     }
 
 

@@ -1,6 +1,7 @@
 import os
 import subprocess
 import sys
+from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
@@ -11,6 +12,7 @@ SEED_COUNT = 200
 BATCH_SIZE = 20
 
 
+@pytest.mark.filterwarnings("error:coroutine .* was never awaited", "error::pytest.PytestUnraisableExceptionWarning")
 @pytest.mark.parametrize("first_seed", range(0, SEED_COUNT, BATCH_SIZE))
 def test_promises_hold_and_every_hospital_progresses(first_seed):
     for seed in range(first_seed, first_seed + BATCH_SIZE):
@@ -18,7 +20,9 @@ def test_promises_hold_and_every_hospital_progresses(first_seed):
         assert Simulation(seed).run().counts["saved_rounds"] > 0
 
 
-def test_trace_depends_only_on_the_seed():
+def test_trace_depends_only_on_the_seed(monkeypatch):
+    # As after a test with real TLS handshakes in this process.
+    monkeypatch.setattr("padsum.transport.sessions._expiry_times", {"hospital-0": datetime(2030, 1, 1, tzinfo=UTC)})
     seeds = range(3)
     expected_digests = [Simulation(seed).run().trace_digest for seed in reversed(seeds)][::-1]
     script = (
