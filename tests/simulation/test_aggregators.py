@@ -149,7 +149,8 @@ def test_upload_at_two_aggregators_is_added_once(monkeypatch):
         add_copy(summation, hospital_id, upload, aggregator_id)
 
     def run_faults(simulation):
-        run_until_spread(simulation)
+        leader = run_until_spread(simulation)
+        run_until(simulation, lambda: leader.term.leader.is_idle)
         first, second = (machine.node.service.aggregator for machine in simulation.aggregators)
         handle_frame = Aggregator.handle_frame
 

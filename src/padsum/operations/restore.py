@@ -7,8 +7,8 @@ from pathlib import Path
 from padsum.config.nodes import CoordinatorConfig, check_bundle_owner
 from padsum.coordinator.round_log import RoundStore
 from padsum.operations.backup_files import BackupError, BackupLog, BackupManifest, find_damage, require_no_damage
-from padsum.replication.store import REPLICA_DIRECTORY_NAME
-from padsum.storage import lock_directory, merge_directory
+from padsum.replication.store import COMMIT_FILE_NAME, REPLICA_DIRECTORY_NAME
+from padsum.storage import create_directory, lock_directory, merge_directory, write_durably
 
 
 async def restore_backup(config: CoordinatorConfig, backup_directory: Path) -> BackupManifest:
@@ -26,6 +26,8 @@ async def restore_backup(config: CoordinatorConfig, backup_directory: Path) -> B
         shutil.rmtree(staging_directory, ignore_errors=True)
         try:
             await _copy_verified(backup, staging_directory)
+            create_directory(replica_directory)
+            write_durably(replica_directory / COMMIT_FILE_NAME, (staging_directory / COMMIT_FILE_NAME).read_bytes())
             # The log comes last and in one rename, so that no replica ever starts from a part of the backup.
             with contextlib.suppress(FileNotFoundError):
                 (replica_directory / "log").rmdir()
@@ -52,3 +54,4 @@ async def _copy_verified(backup: BackupLog, staging_directory: Path) -> None:
                     await store.write_blob(entry, digest, await backup.read_blob(digest))
         await find_damage(store)
         require_no_damage(store, backup.directory)
+        await store.save_commit()

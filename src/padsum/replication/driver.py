@@ -74,6 +74,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
         self._polled = Notifier()
         self._heartbeat_sequence = itertools.count()
         self._broadcast_state: object = None
+        self._idle_commit_index = 0
         self._state_event: ReplicaStateChanged | None = None
 
     @abstractmethod
@@ -144,8 +145,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
     def _execute_effect(self, effect: effects.Effect) -> None:
         match effect:
             case effects.MarkCommitted(position):
-                if any(snapshot.position == position for snapshot in self._store.snapshots):
-                    self._store.mark_committed(position.index)
+                self._store.commit_position(position)
             case effects.CancelOperation(slot) if slot in self._tasks_by_slot:
                 self._tasks_by_slot[slot].cancel()
             case effects.RunEtcd(generation, is_bootstrap):
@@ -235,10 +235,16 @@ class Driver(ABC, Generic[EntryT, StateT]):
         self._advance_machine()
 
     def _broadcast_changes(self) -> None:
-        """Send the report at once, unless only its log positions and echoes have changed. Those go out in replies."""
+        """Send the report at once, unless only its log positions and echoes have changed. Those go out in replies.
+
+        No further entry tells the followers of a commit that leaves the leader idle, so that one is sent too.
+        """
         own = self._machine.view.own
+        if own.is_leader and own.local.committed == own.local.last:
+            self._idle_commit_index = own.local.committed.index
         local = own.local.is_writable, own.local.has_space, own.local.is_etcd_running, own.local.etcd_member_id
-        if (state := (replace(own, local=LocalState(), echoes=()), local)) != self._broadcast_state:
+        state = replace(own, local=LocalState(), echoes=()), local, self._idle_commit_index
+        if state != self._broadcast_state:
             self._broadcast_state = state
             self._peers.broadcast_heartbeat()
         detail = self._get_waiting_reason() or f"generation {own.generation_number}, term {own.term}"

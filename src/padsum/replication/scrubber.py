@@ -1,4 +1,4 @@
-"""Background tasks on a replica's files: verification, repair from peers, and monitoring of the free space."""
+"""Background tasks on a replica's files: verification, repair from peers, the commit marker and the free space."""
 
 import asyncio
 import contextlib
@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Callable
 from functools import partial
 
 from padsum.errors import PadsumError
-from padsum.replication.errors import DamagedLogError, ReplicationError
+from padsum.replication.errors import DamagedLogError, DiskWriteError, ReplicationError
 from padsum.replication.messages import FetchSegment
 from padsum.replication.peers import PeerSet
 from padsum.replication.store import AnyStore
@@ -104,7 +104,13 @@ async def _repair_segment(store: AnyStore, peers: PeerSet, first_index: int) -> 
 
 
 async def watch_disk(store: AnyStore, is_caught_up: Callable[[], bool], interval_s: float) -> None:
-    """Monitor the free space, and delete the transient blobs that are no longer needed."""
+    """Record the commits, monitor the free space, and delete the transient blobs that are no longer needed."""
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(_save_commits(store))
+        tasks.create_task(_watch_space(store, is_caught_up, interval_s))
+
+
+async def _watch_space(store: AnyStore, is_caught_up: Callable[[], bool], interval_s: float) -> None:
     cleaned_index = 0
     while True:
         await store.probe_disk()
@@ -113,3 +119,14 @@ async def watch_disk(store: AnyStore, is_caught_up: Callable[[], bool], interval
                 await store.delete_transient_blobs()
                 cleaned_index = index
         await asyncio.sleep(interval_s)
+
+
+async def _save_commits(store: AnyStore) -> None:
+    """A log alone does not show that its last entries are committed."""
+    while True:
+        await store.changed.wait_until(lambda: not store.is_commit_saved)
+        with contextlib.suppress(DiskWriteError):
+            if store.write_error is None:
+                await store.save_commit()
+                continue
+        await asyncio.sleep(TICK_S)

@@ -17,12 +17,13 @@ from padsum.events import BlobWritten, Observer
 from padsum.replication.blobs import BlobFiles, has_digest
 from padsum.replication.disk import LOCAL_DISK, Disk
 from padsum.replication.errors import DamagedLogError, DiskWriteError, ReplicationError
-from padsum.replication.records import Ballot, EntryT, LogFormat, Record, Snapshot, StateT
+from padsum.replication.records import Ballot, EntryT, LogFormat, LogPosition, Record, Snapshot, StateT
 from padsum.replication.segments import FORMAT_VERSION, SegmentFiles, Versioned, encode_frame, read_frames
 from padsum.storage import remove_temporary_files
 from padsum.tasks import Notifier
 
 REPLICA_DIRECTORY_NAME = "replica"
+COMMIT_FILE_NAME = "commit"
 READ_BATCH_COUNT = 128
 RECENT_BLOB_COUNT = 512
 # Blobs are refused below this much free space. The rest lets etcd allocate a 64 MB log file and a prune be committed.
@@ -40,6 +41,12 @@ class Progress(Versioned, frozen=True):
 
     promised_generation: int = 0
     pruned_index: int = 0
+
+
+class CommitMarker(Versioned, frozen=True):
+    """A committed entry. The hash ties it to one log, so a marker from another log has no effect."""
+
+    position: LogPosition
 
 
 class ReplicaStore(Generic[EntryT, StateT]):
@@ -62,6 +69,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
         self.changed = Notifier()
         self.snapshots = [Snapshot(log_format.initial_state)]
         self.progress = Progress(FORMAT_VERSION)
+        self._saved_commit = LogPosition()
         self._leader_pruned_index = self._released_index = 0
         self._write_error: str | None = None
         self._write_deadlines: list[float] = []
@@ -87,6 +95,12 @@ class ReplicaStore(Generic[EntryT, StateT]):
     @property
     def last_ballot(self) -> Ballot:
         return record.ballot if (record := self._records.get(self.head_state.index)) else Ballot()
+
+    @property
+    def is_commit_saved(self) -> bool:
+        """Whether `open` would find the last committed entry committed, from a later record or the commit marker."""
+        last = self._records.get(self.head_state.index)
+        return last is None or last.commit_index >= self.state.index or self._saved_commit == self.snapshots[0].position
 
     @property
     def is_stalled(self) -> bool:
@@ -147,6 +161,9 @@ class ReplicaStore(Generic[EntryT, StateT]):
         self._records = {item.entry.index: item for item in (*await self.read_records(self.state.index, 1), *records)}
         if payloads := await self.run_in_thread(lambda: read_frames(self.directory / "progress")):
             self.progress = msgspec.msgpack.decode(payloads[0], type=Progress)
+        if payloads := await self.run_in_thread(lambda: read_frames(self.directory / COMMIT_FILE_NAME)):
+            self._saved_commit = msgspec.msgpack.decode(payloads[0], type=CommitMarker).position
+            self.commit_position(self._saved_commit)
         await self.run_in_thread(lambda: remove_temporary_files(self.directory))
 
     async def close(self) -> None:
@@ -197,6 +214,12 @@ class ReplicaStore(Generic[EntryT, StateT]):
         await self._write_file(self.directory / "progress", encode_frame(progress))
         self.progress = progress
 
+    async def save_commit(self) -> None:
+        """Store the position of the last committed entry. One caller at a time; it needs no `lock`."""
+        position = self.snapshots[0].position
+        await self._write_file(self.directory / COMMIT_FILE_NAME, encode_frame(CommitMarker(FORMAT_VERSION, position)))
+        self._saved_commit = position
+
     async def append_records(
         self, records: Sequence[Record[EntryT]], blobs: Mapping[bytes, bytes], *, is_proposal: bool = False
     ) -> None:
@@ -246,6 +269,11 @@ class ReplicaStore(Generic[EntryT, StateT]):
 
     async def write_blob(self, entry: EntryT, digest: bytes, data: bytes) -> None:
         await self._write_blobs([(entry, digest, data)], lambda: None)
+
+    def commit_position(self, position: LogPosition) -> None:
+        """Mark the entries up to `position` as committed, if the log contains it."""
+        if any(snapshot.position == position for snapshot in self.snapshots):
+            self.mark_committed(position.index)
 
     def mark_committed(self, index: int) -> None:
         """Mark the entries up to `index` as committed. The caller knows that they equal the leader's."""

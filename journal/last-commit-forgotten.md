@@ -1,0 +1,19 @@
+# A restarted coordinator did not know that its last entry was committed
+
+**Found** by independent tests of the recorded history and of the operator's tools, by a model.
+
+**Symptoms.** After a restart without a leader, `padsum backup` omitted a finished job's last round, or refused to extend a
+complete backup. Two coordinators that had excluded the third between paced rounds waited for it after a restart.
+
+**Cause.** Each record holds the commit index from the time of its proposal. Only the next record confirmed an entry, and
+an idle log has none.
+
+**Fix.** `replica/commit` holds the index and hash of the last committed entry. Every replica writes it after each commit that no
+later record confirms, and the leader sends its report at once when a commit leaves it idle. A start applies the marker only if the
+log has that hash, so a marker from before a restore or a downgrade confirms nothing. `padsum restore` writes it for the backup's last entry.
+
+**Cost.** Up to one small durable write per commit and replica, beside the commit path, and one more report to each follower. Earlier
+releases ignore the file. A crash of every replica in the milliseconds between a commit and that write leaves the entry unconfirmed
+until the next leader commits it.
+
+**Test.** `tests/replication/test_commit_marker.py`.
