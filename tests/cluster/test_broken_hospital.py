@@ -42,8 +42,8 @@ def replace_hospital(cluster, hospital_id, alter_message):
     async def connect_altering(address, context, peer):
         connection = await connect(address, context, peer)
         send = connection.send
-        connection.send = lambda frame, is_urgent=False: send(
-            messages.encode_message(alter_message(messages.decode_hospital_message(frame), signer)), is_urgent
+        connection.send = lambda frame, is_urgent=False, check=None: send(
+            messages.encode_message(alter_message(messages.decode_hospital_message(frame), signer)), is_urgent, check
         )
         return connection
 

@@ -2,7 +2,6 @@ import shutil
 
 import pytest
 
-from padsum.config.federation import Federation
 from padsum.config.nodes import load_hospital_config
 from padsum.config.site import read_consent, read_site_settings
 from padsum.errors import ConfigError, PadsumError
@@ -11,19 +10,10 @@ from padsum.hospital.sent_log import SENT_LOG_FILE_NAME, iterate_records, read_t
 from padsum.hospital.site import Site
 from padsum.hospital.state import write_state
 from padsum.operations.limits import accept_limits, check_limits, pin_limits
-from padsum.operations.provision import provision_federation
 from padsum.protocol.hospital.effects import DurableState
 from padsum.protocol.round_messages import Upload
 from padsum.transport.proxy import find_proxy, select_proxy, use_proxy
 from padsum.transport.tls import Address
-
-
-@pytest.fixture
-def config(tmp_path):
-    provision_federation(Federation(hospital_count=12), tmp_path / "federation")
-    config = load_hospital_config(tmp_path / "federation" / "hospital-0")
-    config.data_directory.mkdir()
-    return config
 
 
 def edit_config(config, old, new):

@@ -41,6 +41,7 @@ def keep_update(take_update, self, *arguments):
 def skip_expiry_check(method, *arguments):
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr("padsum.protocol.hospital.round.check_expiry", lambda pads, now: None)
+        patch.setattr("padsum.protocol.hospital.round._get_expiry_time", lambda pads: math.inf)
         return method(*arguments)
 
 

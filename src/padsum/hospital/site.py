@@ -107,7 +107,7 @@ class Site:
         return self._append_record(kind, message.round_id, coordinator_id, frame)
 
     async def sync_record(self) -> bool:
-        """Return whether the record so far is durable. An update may leave only then."""
+        """Return whether the record so far is durable. Masked data may leave only then."""
         try:
             await asyncio.to_thread(sync_records, self._config.data_directory, not self._is_record_linked)
         except OSError as error:

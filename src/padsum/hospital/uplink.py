@@ -30,6 +30,7 @@ from padsum.protocol.messages import (
 )
 from padsum.transport.connection import Channel, Connector
 from padsum.transport.dialer import Dialer
+from padsum.transport.framing import SendCheck
 from padsum.transport.proxy import find_proxy
 from padsum.transport.tls import Address, Identity
 
@@ -105,11 +106,11 @@ class Uplink:
             message = replace(message, blob_offsets=self._blobs.get_offsets())
         return encode_message(message)
 
-    def send(self, frame: bytes, is_urgent: bool) -> None:
+    def send(self, frame: bytes, is_urgent: bool, check: SendCheck | None = None) -> None:
         """Without a route, the frame is dropped."""
         if self._name in self._channels:
             self.sent_at = get_monotonic_time()
-            self._channels[self._name].send(frame, is_urgent)
+            self._channels[self._name].send(frame, is_urgent, check)
 
     async def run(self) -> None:
         while True:

@@ -11,7 +11,7 @@ from typing import Protocol, cast
 import aiohappyeyeballs
 
 from padsum.errors import PadsumError
-from padsum.transport.framing import CHUNK_BYTES, HEADER, Framing, FramingError
+from padsum.transport.framing import CHUNK_BYTES, HEADER, FrameWithdrawnError, Framing, FramingError, SendCheck
 from padsum.transport.proxy import find_proxy, open_tunnel
 from padsum.transport.sessions import record_peer_protocol_version
 from padsum.transport.tls import Address, Identity, IdentityError, get_peer_identity
@@ -47,7 +47,7 @@ class Channel(Protocol):
     @property
     def framing(self) -> Framing: ...
 
-    def send(self, frame: bytes, is_urgent: bool = False) -> None: ...
+    def send(self, frame: bytes, is_urgent: bool = False, check: SendCheck | None = None) -> None: ...
 
     async def receive(self) -> bytes: ...
 
@@ -90,10 +90,11 @@ class Connection(asyncio.Protocol):
         """Return the peer's certificate in DER, or b"" on a transport without TLS."""
         return self._peer_certificate
 
-    def send(self, frame: bytes, is_urgent: bool = False) -> None:
+    def send(self, frame: bytes, is_urgent: bool = False, check: SendCheck | None = None) -> None:
         """Queue `frame` without blocking. An urgent frame overtakes the others, even one that is sent in part.
 
-        On a closed connection this does nothing; `receive` reports the closure.
+        On a closed connection this does nothing; `receive` reports the closure. If `check` fails before all of `frame`
+        has been written, the connection is aborted.
         """
         if self.close_reason is not None or self._transport.is_closing():
             return
@@ -102,7 +103,7 @@ class Connection(asyncio.Protocol):
             self.abort(f"more than {limit_bytes} bytes are unsent")
             return
         self.allow_backlog(len(frame))
-        self.framing.queue_frame(frame, is_urgent)
+        self.framing.queue_frame(frame, is_urgent, check)
         self._write_records()
 
     def allow_backlog(self, size_bytes: int) -> None:
@@ -182,7 +183,12 @@ class Connection(asyncio.Protocol):
 
     def _write_records(self, *, ignores_pause: bool = False) -> None:
         while (ignores_pause or not self._is_writing_paused) and not self._transport.is_closing():
-            if (record := self.framing.pop_record()) is None:
+            try:
+                record = self.framing.pop_record()
+            except FrameWithdrawnError as error:
+                self.abort(str(error))
+                return
+            if record is None:
                 return
             _traffic_bytes[0] += sum(map(len, record))
             self._transport.writelines(record)

@@ -23,10 +23,16 @@ _KIND_FACTOR = 2**24
 _START = struct.Struct(">I")  # frame size
 
 Record = tuple[bytes, bytes | memoryview]  # header, payload
+# Returns why no further byte of a queued frame may be sent, or None.
+SendCheck = Callable[[], str | None]
 
 
 class FramingError(PadsumError):
     """The peer has sent an invalid record. The message is a predicate whose subject is the peer."""
+
+
+class FrameWithdrawnError(PadsumError):
+    """The SendCheck of a queued frame has failed. The frame may be sent in part, so the stream is unusable."""
 
 
 class _Kind(IntEnum):
@@ -53,8 +59,8 @@ class Framing:
         self.received_bytes = 0
         self.unsent_bytes = 0
         self._get_frame_limit = get_frame_limit
-        self._urgent_records: deque[Record] = deque()
-        self._normal_records: deque[Record] = deque()
+        self._urgent_records: deque[tuple[Record, SendCheck | None]] = deque()
+        self._normal_records: deque[tuple[Record, SendCheck | None]] = deque()
         self._unparsed = bytearray()
         self._chunk_remainder_bytes = 0
         # A normal frame, and the urgent one that has interrupted it.
@@ -65,23 +71,31 @@ class Framing:
         """Whether a frame has arrived in part."""
         return bool(self._partial_frames or self._unparsed)
 
-    def queue_frame(self, frame: bytes, is_urgent: bool = False) -> None:
-        """Frames of equal urgency keep their order. `frame` is not copied."""
+    def queue_frame(self, frame: bytes, is_urgent: bool = False, check: SendCheck | None = None) -> None:
+        """Frames of equal urgency keep their order. `frame` is not copied. `check` runs before each of its records."""
         records = self._urgent_records if is_urgent else self._normal_records
+
+        def queue_record(kind: _Kind, payload: bytes | memoryview) -> None:
+            records.append((_build_record(kind, payload), check))
+            self.unsent_bytes += len(payload)
+
         if len(frame) <= CHUNK_BYTES:
-            self._queue_record(records, _Kind.FRAME, frame)
+            queue_record(_Kind.FRAME, frame)
             return
         view = memoryview(frame)
-        self._queue_record(records, _Kind.START, _START.pack(len(frame)))
+        queue_record(_Kind.START, _START.pack(len(frame)))
         for start in range(0, len(frame), CHUNK_BYTES):
-            self._queue_record(records, _Kind.CHUNK, view[start : start + CHUNK_BYTES])
+            queue_record(_Kind.CHUNK, view[start : start + CHUNK_BYTES])
 
     def pop_record(self) -> Record | None:
-        """Return the next record to write, if there is one."""
+        """Return the next record to write, if there is one, or raise FrameWithdrawnError."""
         if not (records := self._urgent_records or self._normal_records):
             return None
-        self.unsent_bytes -= len(records[0][1])
-        return records.popleft()
+        record, check = records.popleft()
+        self.unsent_bytes -= len(record[1])
+        if check is not None and (reason := check()):
+            raise FrameWithdrawnError(reason)
+        return record
 
     def end_stream(self) -> None:
         """Free the buffers. The callback would hold the connection's TLS buffers in a cycle."""
@@ -102,10 +116,6 @@ class Framing:
         else:
             view = memoryview(data)
             self._unparsed += view[self._parse_records(view) :]
-
-    def _queue_record(self, records: deque[Record], kind: _Kind, payload: bytes | memoryview) -> None:
-        records.append(_build_record(kind, payload))
-        self.unsent_bytes += len(payload)
 
     def _parse_records(self, view: memoryview) -> int:
         """Return the number of bytes consumed."""

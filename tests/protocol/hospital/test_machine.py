@@ -1,10 +1,10 @@
 import pytest
 from msgspec.structs import replace
 
-from padsum.protocol.hospital.effects import DrawPads
+from padsum.protocol.hospital.effects import DrawPads, Send
 from padsum.protocol.log import ModelVersion
-from padsum.protocol.messages import Snapshot
-from padsum.protocol.round_messages import Decline, Upload
+from padsum.protocol.messages import Publish, Resend, Snapshot
+from padsum.protocol.round_messages import Decline, Open, Upload
 from tests.protocol.scripting import Script, TrainingModel
 
 
@@ -39,3 +39,28 @@ def test_update_on_a_model_that_replaced_the_plans_is_not_masked(is_replaced):
     assert hospital.welcome.version == version
     assert len(script.get_in_transit(0, Upload)) == (not is_replaced)
     assert len(script.get_in_transit(0, Decline)) == is_replaced
+
+
+def test_resent_upload_keeps_its_job_and_the_expiry_of_its_pads():
+    script = Script()
+    script.run_until(lambda: script.get_in_transit(0, Upload))
+    hospital, [upload] = script.hospitals[0], script.get_in_transit(0, Upload)
+    hospital.handle_message(0, Resend(upload.round_id, needs_upload=True))
+    assert Send(upload, 0, script.now + 900, TrainingModel()) in hospital.poll()
+
+
+@pytest.mark.parametrize(("suspension_s", "is_masked"), [(500, True), (700, False)])
+@pytest.mark.parametrize("buffered_type", [Publish, Open])
+def test_suspension_counts_towards_the_age_of_an_update(buffered_type, suspension_s, is_masked):
+    """The hospital trains on a version, or gets a plan, that has waited in its socket. `max_staleness_s` is 600."""
+    script = Script()
+    script.run_until(lambda: script.get_in_transit(0, buffered_type))
+    hospital, [message] = script.hospitals[0], script.get_in_transit(0, buffered_type)
+    script.now += suspension_s
+    hospital.handle_message(0, message)
+    if buffered_type is Open:
+        assert any(isinstance(effect, DrawPads) for effect in hospital.poll()) == is_masked
+    else:
+        script._poll_hospital(0)
+        next_model = TrainingModel((*script.leader.history.model.steps, (99, (0,) * TrainingModel.task.length)))
+        assert hospital._updates.is_ready(next_model, script.now) == is_masked

@@ -1,5 +1,6 @@
 """What a hospital's state machine asks its daemon to do, in order."""
 
+import math
 from dataclasses import dataclass
 
 import msgspec
@@ -21,10 +22,16 @@ class DurableState(msgspec.Struct, frozen=True):
 
 @dataclass(frozen=True)
 class Send:
-    """Send to `coordinator_id`, or by default to the leader."""
+    """Send to `coordinator_id`, or by default to the leader.
+
+    No byte may leave from `expires_at` on, when the first pad in the message expires. An Upload has the `model` for
+    whose job it was masked.
+    """
 
     message: HospitalMessage
     coordinator_id: int | None = None
+    expires_at: float = math.inf
+    model: Model | None = None
 
 
 @dataclass(frozen=True)

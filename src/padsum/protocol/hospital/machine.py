@@ -16,6 +16,7 @@ from padsum.events import MessageRefused, PlanAccepted, UpdateMasked
 from padsum.masking.pad import Pad
 from padsum.masking.policy import Policy
 from padsum.protocol.errors import ProtocolError
+from padsum.protocol.hospital.backlog import Backlog
 from padsum.protocol.hospital.checks import check_plan
 from padsum.protocol.hospital.effects import (
     DrawPads,
@@ -90,7 +91,7 @@ class _ActiveRound:
 
     content: HospitalRound
     claims_update: bool = False
-    sent_messages: list[Upload | Acknowledge] = field(default_factory=list)
+    sent_messages: list[Send] = field(default_factory=list)
 
 
 class Hospital:
@@ -113,6 +114,7 @@ class Hospital:
         self._versions = versions
         self._updates = updates
         self._clock = clock
+        self._backlog = Backlog()
         self._get_abstention = get_abstention
         self._effects: list[Effect] = []
         self.welcome: Welcome | None = None
@@ -138,6 +140,7 @@ class Hospital:
         elif self.following.is_welcomed or isinstance(message, Welcome):
             try:
                 self._handle_leader_message(message)
+                self._updates.model_current_at = self._backlog.get_arrival_time(self._clock())
             except PadsumError as error:
                 round_id = message.plan.round_id if isinstance(message, Open) else getattr(message, "round_id", None)
                 self.refuse_message(coordinator_id, round_id, error)
@@ -194,7 +197,7 @@ class Hospital:
 
     def poll(self) -> list[Effect]:
         """Every returned Send has its `coordinator_id`. Without a leader, messages for it are dropped."""
-        now = self._clock()
+        self._backlog.get_arrival_time(now := self._clock())
         self._discard_expired_rounds(now)
         self.deadline = min((round_.content.timeout_at for round_ in self._rounds.values()), default=math.inf)
         self._updates.release_contribution(now)
@@ -217,6 +220,7 @@ class Hospital:
 
     def _handle_beacon(self, coordinator_id: int, beacon: Beacon) -> None:
         if self.following.handle_beacon(coordinator_id, beacon, self._clock()):
+            self._backlog.end_backlog(self._clock())
             self._effects.append(Send(witness := self.build_witness(), coordinator_id))
             model = self._versions.model
             ready_task_id = model.task.task_id if model and self._can_offer_update(model, self._clock()) else ""
@@ -246,7 +250,7 @@ class Hospital:
                 self._updates.trains_ahead = message.trains_ahead
             case Resend(round_id, needs_upload) if round_ := self._get_round(round_id):
                 messages = round_.sent_messages
-                self._effects += [Send(item) for item in messages if needs_upload or not isinstance(item, Upload)]
+                self._effects += [item for item in messages if needs_upload or not isinstance(item.message, Upload)]
             case Manifests() | Close() | Unmask():
                 self._handle_round_message(message)
             case Publish():
@@ -334,19 +338,19 @@ class Hospital:
     def _upload_update(self, round_: HospitalRound, pads: Mapping[int, Pad]) -> list[Effect]:
         """Earlier rounds may have been saved since the plan was accepted."""
         model = self._versions.model
-        if model is None or model.task != round_.plan.task.widen() or not self._updates.is_ready(model, self._clock()):
+        if model is None or model.task != round_.plan.task.widen() or not self._has_update(model, self._clock()):
             raise ProtocolError("no update is ready for the plan's model")
         if abstention := self._get_abstention():
             raise ProtocolError(f"this hospital sends no update: {abstention}")
         skipped_ids = round_.select_skips(pads)
         update, vector = self._updates.take_update(model, round_.plan)
-        upload_effects = round_.mask_update(vector, pads, skipped_ids)
+        upload_effects = round_.mask_update(vector, pads, skipped_ids, model)
         event = UpdateMasked(round_.round_id, update.update_id, update.base_round_id, skipped_ids)
         return [RecordUpdate(round_.round_id, vector), Record(event), *upload_effects]
 
     def _add_round_effects(self, round_: _ActiveRound, effects: list[Effect]) -> None:
-        messages = (effect.message for effect in effects if isinstance(effect, Send))
-        round_.sent_messages += [message for message in messages if isinstance(message, Upload | Acknowledge)]
+        sends = (effect for effect in effects if isinstance(effect, Send))
+        round_.sent_messages += [send for send in sends if isinstance(send.message, Upload | Acknowledge)]
         self._effects += effects
 
     def _handle_round_message(self, message: LeaderRoundMessage) -> None:
@@ -382,7 +386,12 @@ class Hospital:
 
     def _has_unclaimed_update(self, model: Model, now: float) -> bool:
         is_claimed = any(item.claims_update for item in self._rounds.values())
-        return self._updates.is_ready(model, now) and not is_claimed and not self._get_abstention()
+        return self._has_update(model, now) and not is_claimed and not self._get_abstention()
+
+    def _has_update(self, model: Model, now: float) -> bool:
+        """After a suspension, `model` may have been replaced by a version that the hospital has not read yet."""
+        lag_s = now - self._backlog.get_arrival_time(now)
+        return self._updates.is_ready(model, now) and lag_s <= self._updates.max_staleness_s
 
     def _can_offer_update(self, model: Model, now: float) -> bool:
         return self._has_unclaimed_update(model, now) and self._updates.can_offer(model, now, bool(self._rounds))

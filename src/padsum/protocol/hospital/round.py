@@ -19,6 +19,7 @@ from padsum.protocol.hospital.effects import DrawPads, Effect, FetchPads, Record
 from padsum.protocol.log import RoundClosed
 from padsum.protocol.macs import Authenticator
 from padsum.protocol.manifests import authenticate_manifest, read_manifest_parts
+from padsum.protocol.model import Model
 from padsum.protocol.plan import RoundPlan
 from padsum.protocol.roster import Roster
 from padsum.protocol.round_messages import (
@@ -51,6 +52,10 @@ def destroy_pads(round_id: int, pads: list[Pad]) -> list[Effect]:
     for pad in pads:
         pad.destroy()
     return [Record(PadsDestroyed(round_id, tuple(pad.key_id for pad in pads)))] if pads else []
+
+
+def _get_expiry_time(pads: list[Pad]) -> float:
+    return min((pad.expires_at for pad in pads), default=math.inf)
 
 
 def _zero_symbols(arrays: Segmented) -> None:
@@ -88,8 +93,7 @@ class HospitalRound:
         self._participant_ids: tuple[int, ...] | None = None
         self._list_digest = b""
         self._signer_ids: tuple[int, ...] | None = None
-        self._response: Response | None = None
-        self._response_expires_at = -math.inf
+        self._response: Send | None = None
 
     def request_pads(self, skipped_ids: tuple[int, ...]) -> DrawPads:
         peer_ids = self._scheme.get_recipient_ids(self._hospital_id, skipped_ids)
@@ -109,8 +113,10 @@ class HospitalRound:
             raise ProtocolError("no link has key")
         return skipped_ids
 
-    def mask_update(self, vector: IntegerVector, pads: Mapping[int, Pad], skipped_ids: tuple[int, ...]) -> list[Effect]:
-        """Consume `pads` and return the upload."""
+    def mask_update(
+        self, vector: IntegerVector, pads: Mapping[int, Pad], skipped_ids: tuple[int, ...], model: Model
+    ) -> list[Effect]:
+        """Consume `pads` and return the upload for the job of `model`."""
         if vector.shape != (self.plan.task.length,) or compute_magnitude(vector) > self.plan.task.bound:
             raise ProtocolError("the quantized update does not fit the task's length and bound")
         recipient_ids = self._scheme.get_recipient_ids(self._hospital_id, skipped_ids)
@@ -128,7 +134,10 @@ class HospitalRound:
         upload = Upload(self.round_id, authenticate_manifest(manifest, self._scheme, self._authenticator), payload)
         used_at = self._clock()
         check_expiry(ordered_pads, used_at)
-        return [Record(PadsUsed(self.round_id, "mask", recipient_ids, key_ids, used_at)), Send(upload)]
+        return [
+            Record(PadsUsed(self.round_id, "mask", recipient_ids, key_ids, used_at)),
+            Send(upload, expires_at=_get_expiry_time(ordered_pads), model=model),
+        ]
 
     def handle_manifests(self, message: Manifests) -> list[Effect]:
         self._require_holder()
@@ -197,7 +206,7 @@ class HospitalRound:
             return [self._record_invalid_macs("list", rejected_ids), Send(Reject(self.round_id, rejected_ids))]
         self._signer_ids = signer_ids
         if self._response is not None:
-            return [Send(self._response)] if self._clock() < self._response_expires_at else []
+            return [self._response] if self._clock() < self._response.expires_at else []
         return self.compute_response()
 
     def compute_response(self) -> list[Effect]:
@@ -210,18 +219,16 @@ class HospitalRound:
         pads = [self._held_pads[sender_id] for sender_id in sender_ids]
         symbols = [self._held_symbols[sender_id] for sender_id in sender_ids]
         payload = self._coder.compute_response(self._hospital_id, self._participant_ids, symbols, self._retained)
-        response = Response(self.round_id, payload)
         used_at = self._clock()
         check_expiry(pads + self._drawn_pads, used_at)
         for sender_id in sender_ids:
             del self._held_pads[sender_id]
         destruction = self._destroy_secrets()
-        self._response = response
-        self._response_expires_at = min((pad.expires_at for pad in pads + self._drawn_pads), default=math.inf)
+        self._response = Send(Response(self.round_id, payload), expires_at=_get_expiry_time(pads + self._drawn_pads))
         return [
             Record(PadsUsed(self.round_id, "response", sender_ids, tuple(pad.key_id for pad in pads), used_at)),
             Record(ResponseSent(self.round_id, self.plan.plan_hash, self._participant_ids, self._signer_ids)),
-            Send(response),
+            self._response,
             *destruction,
         ]
 

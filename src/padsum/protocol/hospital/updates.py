@@ -51,12 +51,14 @@ class PendingUpdate:
     base_round_id: int
     lineage: int
     started_at: float
+    # The base was still the leader's current model at this time.
+    base_current_at: float
     contribution: object = None
     duration_s: float = 0.0
 
 
 class Updates:
-    """An update is usable while its base is the current model, or an ancestor and at most `max_staleness_s` old."""
+    """An update is usable while its base is the current model, or was within the last `max_staleness_s`."""
 
     def __init__(self, encoder: Encoder, max_staleness_s: float) -> None:
         self.problem = ""
@@ -68,8 +70,10 @@ class Updates:
         self.successor_at = math.inf
         # Whether the leader expects to open the next round before the last one has ended.
         self.trains_ahead = False
+        # When the leader's last message arrived. The hospital's model may have been replaced since.
+        self.model_current_at = math.inf
+        self.max_staleness_s = max_staleness_s
         self._encoder = encoder
-        self._max_staleness_s = max_staleness_s
         self._pending: dict[str, PendingUpdate] = {}
         self._computing: PendingUpdate | None = None
         self._update_count = 0
@@ -105,7 +109,7 @@ class Updates:
         return (
             update is not None
             and not self._is_job_refused
-            and (update.base_digest == model.digest or now <= update.started_at + self._max_staleness_s)
+            and (update.base_digest == model.digest or now <= update.base_current_at + self.max_staleness_s)
         )
 
     def can_offer(self, model: Model, now: float, has_active_rounds: bool) -> bool:
@@ -116,8 +120,8 @@ class Updates:
         if not self.is_ready(model, now):
             return False
         update = self._pending[model.task.task_id]
-        margin_s = (self._max_staleness_s - update.duration_s) / 4
-        is_fresh = now <= update.started_at + self._max_staleness_s - margin_s
+        margin_s = (self.max_staleness_s - update.duration_s) / 4
+        is_fresh = now <= update.base_current_at + self.max_staleness_s - margin_s
         return is_fresh or (update.base_digest == model.digest and not has_active_rounds)
 
     def start_computation(self, model: Model, round_id: int, now: float) -> Compute | None:
@@ -130,7 +134,13 @@ class Updates:
         self.successor_at = math.inf
         self._update_count += 1
         self._computing = PendingUpdate(
-            self._update_count, model.task.task_id, model.digest, round_id, self._lineage, now
+            self._update_count,
+            model.task.task_id,
+            model.digest,
+            round_id,
+            self._lineage,
+            now,
+            min(now, self.model_current_at),
         )
         return Compute(model)
 

@@ -1,0 +1,65 @@
+"""The only path by which a masked update or a share leaves a hospital, for first and repeated sends alike."""
+
+import asyncio
+from collections.abc import Callable
+from functools import partial
+from typing import cast
+
+from padsum.clock import get_monotonic_time
+from padsum.hospital.site import Site
+from padsum.hospital.uplink import Uplink
+from padsum.learning.model import GlobalModel
+from padsum.protocol.hospital.effects import Send
+from padsum.protocol.round_messages import Decline, Response, Upload
+
+UNRECORDED_REASON = "cannot write the record of sent data"
+
+
+class MaskedSender:
+    """Consent and expiry are checked before the record, after its fsync, and before each write to the socket."""
+
+    def __init__(
+        self, site: Site | None, uplink: Uplink, send_decline: Callable[[Decline], None], tasks: asyncio.TaskGroup
+    ) -> None:
+        self._site = site
+        self._uplink = uplink
+        self._send_decline = send_decline
+        self._tasks = tasks
+
+    def send_message(self, send: Send) -> None:
+        """`send` holds an Upload or a Response, and has its `coordinator_id`."""
+        frame = self._uplink.encode_message(send.message)
+        if self._site is None:
+            self._send_frame(send, frame)
+        elif reason := self._find_refusal(send):
+            self._decline_round(send, reason)
+        elif self._site.record_message(cast(int, send.coordinator_id), send.message, frame):
+            self._tasks.create_task(self._send_after_sync(self._site, send, frame))
+        else:
+            self._decline_round(send, UNRECORDED_REASON)
+
+    async def _send_after_sync(self, site: Site, send: Send, frame: bytes) -> None:
+        if await site.sync_record():
+            self._send_frame(send, frame)
+        else:
+            self._decline_round(send, UNRECORDED_REASON)
+
+    def _send_frame(self, send: Send, frame: bytes) -> None:
+        """On a slow line, the messages of earlier rounds must not queue behind an upload."""
+        if reason := self._find_refusal(send):
+            self._decline_round(send, reason)
+        else:
+            self._uplink.send(frame, not isinstance(send.message, Upload), partial(self._find_refusal, send))
+
+    def _decline_round(self, send: Send, reason: str) -> None:
+        is_holding = isinstance(send.message, Upload) and reason != UNRECORDED_REASON
+        self._send_decline(Decline(cast(Upload | Response, send.message).round_id, reason, is_holding))
+
+    def _find_refusal(self, send: Send) -> str | None:
+        """A site that abstains still sends shares, unless it has left."""
+        if self._site is not None:
+            self._site.consent.reload_changed_files()
+            abstention = self._site.get_abstention(cast(GlobalModel | None, send.model))
+            if abstention == "left" or (abstention and isinstance(send.message, Upload)):
+                return f"this hospital sends no update: {abstention}"
+        return "a pad has expired before its message was sent" if get_monotonic_time() >= send.expires_at else None

@@ -1,0 +1,167 @@
+"""The daemon between its state machine, whose effects the test supplies, and a socket that the test controls."""
+
+import asyncio
+import contextlib
+import os
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from padsum.clock import get_monotonic_time
+from padsum.config.site import JobDecision
+from padsum.hospital.daemon import HospitalEnvironment, run_hospital
+from padsum.hospital.sent_log import SENT_LOG_FILE_NAME, iterate_records
+from padsum.hospital.site import Site
+from padsum.operations.site import set_state, write_consent
+from padsum.operations.transaction import open_transaction
+from padsum.protocol.hospital.effects import Send, VoidPads
+from padsum.protocol.hospital.machine import Hospital
+from padsum.protocol.messages import Beacon, decode_hospital_message, encode_message
+from padsum.protocol.round_messages import Decline, Manifest, Response, Upload
+from padsum.transport.connection import Connection
+from padsum.transport.framing import CHUNK_BYTES, Framing
+from tests.support.learning import build_job
+from tests.support.planting import plant_wrappers
+from tests.support.waiting import wait_until_async
+
+MODEL = SimpleNamespace(progress=SimpleNamespace(job_id="first", signed_job=None))
+UPLOAD = Upload(1, Manifest(bytes(32), 0, (), (), b""), bytes(3 * CHUNK_BYTES))
+SHARE = Response(1, bytes(8))
+
+
+class Peer:
+    """The leader's end of the hospital's connection. `on_write` runs after each chunk of a large frame."""
+
+    def __init__(self):
+        self.effects, self.messages, self.on_write = [], [], lambda: None
+        self.connection, self.is_aborted = Connection(), False
+        self._framing = Framing(lambda: 2**30)
+
+    async def connect(self, address, context, peer):
+        if peer.node_id or self.is_aborted:
+            await asyncio.Future()
+        transport = mock.Mock(writelines=self._write_record, abort=lambda: setattr(self, "is_aborted", True))
+        transport.is_closing, transport.get_write_buffer_size = lambda: self.is_aborted, lambda: 0
+        with mock.patch("padsum.transport.connection.get_peer_identity", return_value=peer):
+            self.connection.connection_made(transport)
+        self._framing.queue_frame(encode_message(Beacon(1)))
+        self.connection.data_received(b"".join(self._framing.pop_record()))
+        return self.connection
+
+    async def wait_for_outcome(self):
+        """Return the type of the message that ends the hospital's attempt, or None if it has aborted the connection."""
+
+        def list_types():
+            return [type(item) for item in self.messages if isinstance(item, Upload | Response | Decline)]
+
+        await wait_until_async(lambda: list_types() or self.is_aborted)
+        return next(iter(list_types()), None)
+
+    def _write_record(self, record):
+        self._framing.receive_data(b"".join(record))
+        while self._framing.frames:
+            self.messages.append(decode_hospital_message(self._framing.frames.popleft()))
+        if len(record[1]) == CHUNK_BYTES:
+            self.on_write()
+
+
+async def wait_forever(*_):
+    await asyncio.Future()
+
+
+@pytest.fixture
+async def peer(config, monkeypatch):
+    """Yield the peer of a running daemon, which carries out `peer.effects` at its next poll."""
+    peer, poll = Peer(), Hospital.poll
+
+    def poll_with_effects(hospital):
+        effects, peer.effects = peer.effects, []
+        return poll(hospital) + effects
+
+    monkeypatch.setattr(Hospital, "poll", poll_with_effects)
+    (config.bundle_directory / "site.toml").write_text("metrics_port = 0")
+    keys = mock.Mock(run=wait_forever, close=mock.AsyncMock(), void_round=mock.AsyncMock(), list_problems=list)
+    environment = HospitalEnvironment(create_key_client=lambda *_: keys, create_site=Site)
+    peer.daemon = asyncio.create_task(
+        run_hospital(config, connect=peer.connect, contributor=mock.Mock(), environment=environment)
+    )
+    await wait_until_async(lambda: peer.messages or peer.daemon.done())
+    yield peer
+    peer.daemon.cancel()
+    with contextlib.suppress(asyncio.CancelledError):
+        await peer.daemon
+
+
+def record_decision(config, decision):
+    if decision != "refused":
+        set_state(config, decision)
+        return
+    refusal = JobDecision(MODEL.progress.job_id, "", False, 0.0, build_job())
+    with open_transaction(config.bundle_directory) as transaction:
+        write_consent(transaction, config.bundle_directory, lambda old: replace(old, decisions=(refusal,)))
+
+
+def run_at_phase(phase, peer, monkeypatch, action):
+    if phase == "before the record":
+        action()
+    elif phase == "during the fsync":
+        plant_wrappers(monkeypatch, {"hospital.site.sync_records": lambda _, *arguments: action()})
+    else:
+        peer.on_write = action
+
+
+PHASES = [("before the record", Decline), ("during the fsync", Decline), ("during the upload", None)]
+
+
+@pytest.mark.parametrize("decision", ["paused", "refused", "left"])
+@pytest.mark.parametrize(("phase", "expected_type"), PHASES)
+async def test_decision_stops_a_masked_update(config, peer, monkeypatch, decision, phase, expected_type):
+    run_at_phase(phase, peer, monkeypatch, lambda: record_decision(config, decision))
+    peer.effects = [Send(UPLOAD, 0, model=MODEL)]
+    assert await peer.wait_for_outcome() is expected_type
+    assert len(list(iterate_records(config.data_directory))) == (phase != "before the record")
+
+
+@pytest.mark.parametrize(("decision", "expected_type"), [("paused", Response), ("left", Decline)])
+async def test_site_sends_shares_unless_it_has_left(config, peer, decision, expected_type):
+    record_decision(config, decision)
+    peer.effects = [Send(SHARE, 0)]
+    assert await peer.wait_for_outcome() is expected_type
+
+
+@pytest.mark.parametrize(
+    ("message", "phase", "expected_type"), [(SHARE, *PHASES[1]), *((UPLOAD, *item) for item in PHASES)]
+)
+async def test_suspension_past_a_pads_expiry_stops_its_message(peer, monkeypatch, message, phase, expected_type):
+    expires_at = get_monotonic_time() + 900
+
+    def advance_clock():
+        monkeypatch.setattr("padsum.hospital.masked_sender.get_monotonic_time", lambda: expires_at)
+
+    run_at_phase(phase, peer, monkeypatch, advance_clock)
+    peer.effects = [Send(message, 0, expires_at, MODEL)]
+    assert await peer.wait_for_outcome() is expected_type
+
+
+@pytest.mark.parametrize("message", [UPLOAD, SHARE], ids=["update", "share"])
+async def test_record_is_synced_before_its_message_leaves(config, peer, monkeypatch, message):
+    path, synced_states = config.data_directory / SENT_LOG_FILE_NAME, []
+
+    def record_sync(descriptor):
+        if path.exists() and os.path.samestat(os.fstat(descriptor), path.stat()):
+            synced_states.append((path.read_text().count("\n"), message in peer.messages))
+
+    monkeypatch.setattr(os, "fdatasync", record_sync)
+    peer.effects = [Send(message, 0, model=MODEL)]
+    assert await peer.wait_for_outcome() is type(message)
+    assert synced_states == [(1, False)]
+
+
+async def test_shutdown_starts_no_task_for_the_ended_session(peer, monkeypatch):
+    """A hospital that loses its leader between an upload and the end of the round trains ahead."""
+    monkeypatch.setattr(Hospital, "handle_disconnect", lambda *_: peer.effects.append(VoidPads(1, {})))
+    peer.daemon.cancel()
+    await asyncio.wait([peer.daemon])
+    assert peer.effects and peer.daemon.cancelled()
