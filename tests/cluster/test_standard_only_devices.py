@@ -16,7 +16,7 @@ def test_job_trains_on_a_device_that_passes_the_repeat_test(tmp_path):
         "key": {"standard_only": True},
         "key_server_count": 1,
         "key_server": [{"address": address}],
-        "hospital": [{"key_device": [{"address": address}]}] * 12,
+        "hospital": [{"key_device": [{"address": address, "lifetime_s": 303, "max_key_age_s": 3}]}] * 12,
     }
     with start_cluster(tmp_path, overrides) as cluster:
         cluster.wait_for_rounds(3)

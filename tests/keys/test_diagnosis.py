@@ -41,9 +41,8 @@ async def test_devices_are_judged_against_the_job_with_one_key_per_link(
     config = network.load_config("hospital-0")
     async with start_mock_device(network.load_config("key-server-0").credentials) as device:
         device.intercept = lambda call, request: web.Response(status=429) if device.call_counts[call] == 1 else None
-        keys = replace(
-            config.keys, devices=(device.settings,), parameter_count=parameter_count, round_interval_s=interval_s
-        )
+        devices = (replace(device.settings, max_key_age_s=600),)
+        keys = replace(config.keys, devices=devices, parameter_count=parameter_count, round_interval_s=interval_s)
         severity, detail = await diagnosis.check_key_links(replace(config, keys=keys))
     assert (severity, len(device.copies), device.call_counts["dec_keys"]) == (expected_severity, 11, 0)
     assert expected_text in detail

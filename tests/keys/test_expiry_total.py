@@ -13,3 +13,6 @@ async def test_total_survives_a_restart(tmp_path):
         total.expired_bytes += 500
         task.cancel()
         await asyncio.wait([task])
+    path = tmp_path / FILE_NAME
+    path.write_bytes(path.read_bytes().replace(b":1500", b":9500"))
+    assert ExpiryTotal(tmp_path).expired_bytes == 0

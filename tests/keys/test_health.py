@@ -7,6 +7,7 @@ import pytest
 
 from padsum.keys import health
 from padsum.keys.health import HealthTests
+from tests.support.keys import ManualClock
 
 SIZE = 4001
 
@@ -83,3 +84,16 @@ def test_one_repeated_key_of_256_bits_fails():
     assert find_failures(material, tests=tests, key_bytes=32) == {}
     for start in range(0, len(material), 32 * 7):
         assert find_failures(os.urandom(64) + material[start : start + 32], tests=tests, key_bytes=32)
+
+
+@pytest.mark.parametrize(("elapsed_s", "is_refused"), [(899, True), (901, False)])
+def test_device_key_stays_in_a_full_history_for_its_lifetime(monkeypatch, elapsed_s, is_refused):
+    clock = ManualClock()
+    monkeypatch.setattr(health, "get_monotonic_time", clock)
+    monkeypatch.setattr(health, "MIN_DEVICE_SEGMENT_COUNT", 2)
+    tests, material = HealthTests(retention_s=900), generate_bytes(32 * health.HISTORY_SEGMENT_LENGTH)
+    assert find_failures(material, tests=tests, key_bytes=32) == {}
+    clock.now += elapsed_s
+    for seed in range(1, 41):
+        assert find_failures(generate_bytes(len(material), seed), tests=tests, key_bytes=32) == {}
+    assert bool(find_failures(material[:64], tests=tests, key_bytes=32)) == is_refused

@@ -250,3 +250,19 @@ def test_reconnection_of_either_end_repeats_a_lost_offer_without_a_timeout(pair,
     pair.exchange_messages()
     assert not pair.ends[side].is_peer_state_stale
     assert [end.get_stock_bytes(30, pair.now) for end in pair.ends] == [(5 * KEY_BYTES, 0), (0, 5 * KEY_BYTES)]
+
+
+@pytest.mark.xfail(reason="a process cannot notice that it was resumed from a snapshot of its memory", strict=True)
+def test_resumed_memory_snapshot_repeats_no_pad():
+    pair = LinkPair()
+    pair.fill_buffers()
+    read_descriptor, write_descriptor = os.pipe()
+    if not (process_id := os.fork()):
+        try:
+            os.write(write_descriptor, read_material(pair.draw_pad(0, round_id=1)))
+        finally:
+            os._exit(0)
+    os.waitpid(process_id, 0)
+    os.close(write_descriptor)
+    with open(read_descriptor, "rb") as pipe:
+        assert pipe.read() != read_material(pair.draw_pad(0, round_id=2))

@@ -1,6 +1,7 @@
 import asyncio
 import itertools
 import os
+import random
 import shutil
 import uuid
 
@@ -123,7 +124,7 @@ def create_error(status):
     return web.json_response({"message": "try again"}, status=status)
 
 
-@pytest.mark.parametrize(("size_bytes", "key_count"), [(33, 1), (129, 2), (200_001, 1563)])
+@pytest.mark.parametrize(("size_bytes", "key_count"), [(33, 5), (609, 6), (200_001, 1563)])
 async def test_pad_is_joined_from_keys_and_dated_by_the_age_bound(standard_network, relay, size_bytes, key_count):
     relay.pad_bytes, started_at = size_bytes, get_monotonic_time()
     await relay.start_clients(standard_network)
@@ -356,6 +357,52 @@ async def test_key_id_of_an_earlier_process_is_refused(device, relay, network, e
     relay.elapsed_s += elapsed_s
     await relay.wait_for_problem("repeated_delivery")
     assert (await relay.get_stock(), device.call_counts["dec_keys"]) == (0, 0)
+
+
+def start_key_stream(device, first_index=0):
+    """Make `device` deliver fixed keys from `first_index` on, under new IDs. Return the delivered indexes."""
+    indexes, delivered_indexes = itertools.count(first_index), []
+
+    def generate_key():
+        delivered_indexes.append(next(indexes))
+        return random.Random(delivered_indexes[-1]).randbytes(32)
+
+    device.generate_key = generate_key
+    return delivered_indexes
+
+
+@pytest.mark.parametrize("has_empty_disks", [False, True])
+async def test_restarted_hospitals_wait_until_a_restored_device_has_no_earlier_key(
+    device, relay, network, has_empty_disks
+):
+    delivered_indexes = start_key_stream(device)
+    await device.start_clients()
+    first_material = read_material(await relay.run_round())
+    await relay.stop_clients()
+    for hospital_id in (0, 1) if has_empty_disks else ():
+        shutil.rmtree(network.load_config(f"hospital-{hospital_id}").data_directory / "seen-key-ids")
+    repeated_indexes = start_key_stream(device)
+    await device.start_clients(max_key_age_s=600)
+    relay.elapsed_s += 300
+    report_count = relay.report_count
+    await wait_until_async(lambda: relay.report_count > report_count + 100)
+    assert (repeated_indexes, await relay.draw_pad(0), await relay.draw_pad(1)) == ([], None, None)
+    assert "max_key_age_s=600" in await relay.wait_for_problem("restart_wait")
+    start_key_stream(device, len(delivered_indexes))  # The earlier key has reached its maximum age.
+    relay.elapsed_s += 300
+    assert read_material(await relay.run_round()) != first_material
+    await wait_until_async(lambda: not relay.find_problem("restart_wait"))
+
+
+@pytest.mark.parametrize("pad_bytes", [33, PAD_BYTES])
+async def test_stuck_bit_in_short_deliveries_gives_no_pad(device, relay, pad_bytes):
+    generator, relay.pad_bytes = random.Random(0), pad_bytes
+    device.status["stored_key_count"] = device.status["max_key_count"] = 4
+    device.generate_key = lambda: bytes(value & 0x7F for value in generator.randbytes(32))
+    await device.start_clients()
+    await relay.wait_for_stock()
+    assert await relay.draw_pad() is None
+    assert "a bit is stuck" in await relay.wait_for_problem("health_test")
 
 
 async def test_device_whose_keys_are_too_short_is_named(device, relay):

@@ -21,6 +21,7 @@ _DESCRIPTIONS = {
     KeyProblemCause.ERROR_REPLIES: "replies with errors",
     KeyProblemCause.DEVICE_LIMITS: "cannot supply the rounds within its limits",
     KeyProblemCause.REPEATED_DELIVERY: "delivers key more than once",
+    KeyProblemCause.RESTART_WAIT: "may still hold key from before a hospital's start",
     KeyProblemCause.HEALTH_TEST: "delivers key that fails the health tests",
     KeyProblemCause.STORAGE: "delivers key whose IDs the hospital cannot record",
     KeyProblemCause.CERTIFICATE_EXPIRY: "needs a new certificate",

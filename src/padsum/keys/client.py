@@ -69,7 +69,7 @@ class KeyClient:
         self._roster: SignedRoster | None = None
         self._contexts = DeviceContexts(credentials)
         self._demand = Demand(settings.round_interval_s)
-        self._health_tests = HealthTests()
+        self._health_tests = HealthTests(max((device.lifetime_s for device in settings.devices), default=0.0))
         self._seen_ids: SeenKeyIds | None = None
         self._sources: list[tuple[KeyDevice, KeySource]] = []
         self._sources_by_peer: dict[int, KeySource] = {}
@@ -260,7 +260,11 @@ class KeyClient:
         source: KeySource
         if device.standard_only:
             # The federation's own key servers deliver each key once, even across their restarts.
-            guard = RepeatGuard(device.lifetime_s if device in self._settings.devices else 0.0)
+            guard = (
+                RepeatGuard(device.max_key_age_s, device.lifetime_s)
+                if device in self._settings.devices
+                else RepeatGuard()
+            )
             source = StandardSource(
                 self._hospital_id, endpoint, device, self._demand, self._health_tests, self._open_seen_ids(), guard
             )

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from padsum.storage import write_durably
+from padsum.storage import decode_with_checksum, encode_with_checksum, write_durably
 
 FILE_NAME = "expired-key.json"
 FORMAT_VERSION = 1
@@ -28,7 +28,7 @@ class ExpiryTotal:
     def __init__(self, data_directory: Path) -> None:
         self._path, self.expired_bytes = data_directory / FILE_NAME, 0
         with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
-            stored = msgspec.json.decode(self._path.read_bytes(), type=_StoredTotal)
+            stored = decode_with_checksum(self._path.read_bytes(), _StoredTotal, msgspec.json)
             self.expired_bytes = max(stored.expired_bytes, 0) if stored.format_version == FORMAT_VERSION else 0
         self._stored_bytes = self.expired_bytes
 
@@ -44,7 +44,8 @@ class ExpiryTotal:
     def _store_total(self) -> None:
         if (expired_bytes := self.expired_bytes) != self._stored_bytes:
             try:
-                write_durably(self._path, msgspec.json.encode(_StoredTotal(FORMAT_VERSION, expired_bytes)))
+                stored = _StoredTotal(FORMAT_VERSION, expired_bytes)
+                write_durably(self._path, encode_with_checksum(stored, msgspec.json))
                 self._stored_bytes = expired_bytes
             except OSError as error:
                 logger.warning("cannot store the total of expired key: %s", error)

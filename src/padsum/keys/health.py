@@ -6,21 +6,28 @@ They miss a stuck bit and a source that replays good key, so there are also test
 
 import math
 import os
+from collections import deque
 from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
+
+from padsum.clock import get_monotonic_time
 
 # The false alarm probability of one comparison is at most 2^-FALSE_ALARM_BITS.
 FALSE_ALARM_BITS = 64
 REPETITION_CUTOFF = 1 + FALSE_ALARM_BITS // 8
 PROPORTION_WINDOW_BYTES = 512
 PROPORTION_CUTOFF = 27
+# In less key, one of the 64 bit positions of its words is constant too often by chance.
+MIN_BIAS_TEST_BYTES = 8 * (FALSE_ALARM_BITS + 7)
 SAMPLE_BYTES = 16
 # The history holds the start of every key, and about this many further samples of each tested material.
 HISTORY_SAMPLE_COUNT = 8
-HISTORY_BUCKET_BITS = 15
-HISTORY_BUCKET_SIZE = 8
+HISTORY_SEGMENT_LENGTH = 32_768
+# The full segments that the history keeps at least, without and with a device.
+MIN_SEGMENT_COUNT = 8
+MIN_DEVICE_SEGMENT_COUNT = 128
 MAX_RECORDED_BATCH_COUNT = 64
 # A link whose key has failed is not used for this long, and is then tested again.
 QUARANTINE_S = 60.0
@@ -32,11 +39,14 @@ Mask = NDArray[np.bool_]
 
 
 class HealthTests:
-    """One instance tests all links of a hospital in both directions, so it also finds key that two of them share."""
+    """One instance tests all links of a hospital in both directions, so it also finds key that two of them share.
 
-    def __init__(self) -> None:
+    `retention_s` is the longest lifetime of a device's key, or 0 without devices. No younger key is forgotten.
+    """
+
+    def __init__(self, retention_s: float = 0.0) -> None:
         self._multipliers = np.frombuffer(os.urandom(SAMPLE_BYTES), np.uint64) | np.uint64(1)
-        self._history = _FingerprintHistory()
+        self._history = _FingerprintHistory(retention_s)
         # Fingerprints from `record_keys`, which enter the history together before the next test.
         self._recorded: list[Words] = []
 
@@ -48,16 +58,7 @@ class HealthTests:
         rows = data.reshape(-1, row_bytes)
         pair_offsets = (data[1:] == data[:-1]).nonzero()[0]
         window_offsets, window_counts = _match_window_starts(rows)
-        failures: dict[int, str] = {}
-        for row_indexes, reason in (
-            (_find_runs(pair_offsets, row_bytes), f"repetition count test: {REPETITION_CUTOFF} equal bytes in a row"),
-            (
-                (window_counts >= PROPORTION_CUTOFF).nonzero()[0],
-                f"adaptive proportion test: one value {PROPORTION_CUTOFF} times in {PROPORTION_WINDOW_BYTES} bytes",
-            ),
-            (_find_biased_rows(rows), "bias test: a bit is stuck, or the share of set bits is far from one half"),
-        ):
-            failures = dict.fromkeys(row_indexes.tolist(), reason) | failures
+        failures = _find_statistical_failures(rows, pair_offsets, window_counts)
         if len(failures) == len(rows):
             return failures
         repeated_rows = self._find_repeated_rows(data, row_bytes, key_bytes, pair_offsets, window_offsets)
@@ -107,25 +108,52 @@ class HealthTests:
 
 
 class _FingerprintHistory:
-    """A hash table of fixed size, in which each bucket overwrites its oldest fingerprint."""
+    """Sorted segments, of which only the last one grows. They stay in memory, since they derive from pads."""
 
-    def __init__(self) -> None:
-        self._table = np.zeros((2**HISTORY_BUCKET_BITS, HISTORY_BUCKET_SIZE), np.uint64)
-        self._next_slots = np.zeros(len(self._table), np.uint8)
+    def __init__(self, retention_s: float) -> None:
+        self._retention_s = retention_s
+        self._min_segment_count = MIN_DEVICE_SEGMENT_COUNT if retention_s else MIN_SEGMENT_COUNT
+        # With the time of each one's last fingerprint.
+        self._full_segments: deque[tuple[Words, float]] = deque()
+        self._last_segment: Words = np.empty(0, np.uint64)
 
     def add_fingerprints(self, fingerprints: Words) -> Mask:
-        """Return which fingerprints were present."""
-        buckets = (fingerprints >> np.uint64(64 - HISTORY_BUCKET_BITS)).astype(np.intp)
-        is_present: Mask = (self._table.take(buckets, axis=0) == fingerprints[:, None]).any(axis=1)
-        is_pending = ~is_present
-        while is_pending.any():
-            fingerprints, buckets = fingerprints[is_pending], buckets[is_pending]
-            slots = self._next_slots[buckets]
-            self._table[buckets, slots] = fingerprints
-            self._next_slots[buckets] = (slots + 1) % HISTORY_BUCKET_SIZE
-            # Of several fingerprints for one bucket, each pass stores one.
-            is_pending = self._table[buckets, slots] != fingerprints
-        return is_present
+        """Return which fingerprints were present. Those are kept for as long as new ones."""
+        ordered, inverse = np.unique(fingerprints, return_inverse=True)
+        is_present = np.zeros(len(ordered), np.bool_)
+        for segment in filter(len, (self._last_segment, *(item for item, _ in self._full_segments))):
+            is_present |= segment.take(segment.searchsorted(ordered), mode="clip") == ordered
+        self._last_segment = np.insert(self._last_segment, self._last_segment.searchsorted(ordered), ordered)
+        if len(self._last_segment) >= HISTORY_SEGMENT_LENGTH:
+            segments, now = self._full_segments, get_monotonic_time()
+            segments.append((self._last_segment, now))
+            self._last_segment = np.empty(0, np.uint64)
+            while len(segments) > self._min_segment_count and segments[0][1] <= now - self._retention_s:
+                segments.popleft()
+        result: Mask = is_present[inverse]
+        return result
+
+
+def find_pad_failure(material: memoryview) -> str | None:
+    """Test key that was joined from deliveries, which may each have been too short to show a stuck bit or a bias."""
+    data = np.frombuffer(material, np.uint8)
+    pair_offsets, rows = (data[1:] == data[:-1]).nonzero()[0], data[None]
+    return _find_statistical_failures(rows, pair_offsets, _match_window_starts(rows)[1]).get(0)
+
+
+def _find_statistical_failures(rows: Bytes, pair_offsets: Indexes, window_counts: Indexes) -> dict[int, str]:
+    row_bytes = rows.shape[1]
+    failures: dict[int, str] = {}
+    for row_indexes, reason in (
+        (_find_runs(pair_offsets, row_bytes), f"repetition count test: {REPETITION_CUTOFF} equal bytes in a row"),
+        (
+            (window_counts >= PROPORTION_CUTOFF).nonzero()[0],
+            f"adaptive proportion test: one value {PROPORTION_CUTOFF} times in {PROPORTION_WINDOW_BYTES} bytes",
+        ),
+        (_find_biased_rows(rows), "bias test: a bit is stuck, or the share of set bits is far from one half"),
+    ):
+        failures = dict.fromkeys(row_indexes.tolist(), reason) | failures
+    return failures
 
 
 def _find_runs(pair_offsets: Indexes, row_bytes: int) -> Indexes:
@@ -159,6 +187,6 @@ def _find_biased_rows(rows: Bytes) -> Indexes:
     max_deviation = math.sqrt(32 * word_count * (FALSE_ALARM_BITS + 1) * math.log(2))
     is_biased: Mask = np.abs(np.bitwise_count(words).sum(axis=1, dtype=np.int64) - 32 * word_count) > max_deviation
     # One of the 64 bit positions is constant with probability 2^(7 - word_count).
-    if word_count >= FALSE_ALARM_BITS + 7:
+    if rows.shape[1] >= MIN_BIAS_TEST_BYTES:
         is_biased |= (np.bitwise_and.reduce(words, axis=1) | ~np.bitwise_or.reduce(words, axis=1)) != 0
     return is_biased.nonzero()[0]

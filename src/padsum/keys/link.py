@@ -22,8 +22,10 @@ import msgspec
 from cryptography.hazmat.primitives.poly1305 import Poly1305
 from msgspec import Meta, Struct
 
+from padsum.errors import PadsumError
 from padsum.keys.buffer import Block, KeyBuffer, destroy_blocks
 from padsum.keys.etsi import KeyIdText
+from padsum.keys.health import find_pad_failure
 from padsum.keys.wire import KEY_ID_SIZE, split_key_ids, zero_buffer
 from padsum.masking.pad import Pad
 
@@ -52,6 +54,10 @@ _COUNT_BITS = 24
 INDEX_LIMIT = 2**_INDEX_BITS
 
 Index = Annotated[int, Meta(ge=0, lt=INDEX_LIMIT)]
+
+
+class UnhealthyKeyError(PadsumError):
+    """The keys of a pad have failed a health test together, and are destroyed."""
 
 
 class Offer(Struct, frozen=True, array_like=True):
@@ -114,13 +120,13 @@ _decode = msgspec.msgpack.Decoder(LinkMessage).decode
 class BufferedLink:
     """A key expires `lifetime_s` after its request. Call `expire_keys` and `build_payload` periodically."""
 
-    def __init__(self, hospital_id: int, peer_id: int, lifetime_s: float) -> None:
+    def __init__(self, hospital_id: int, peer_id: int, lifetime_s: float, min_drawn_bytes: int = 0) -> None:
         self.is_accepting = True
         self.rate_bytes_per_s = 0.0
         # The offers whose copies the caller has yet to fetch and pass to `add_copies`.
         self.received_offers: deque[ReceivedOffer] = deque()
         self._hospital_id, self._peer_id = hospital_id, peer_id
-        self._lifetime_s = lifetime_s
+        self._lifetime_s, self._min_drawn_bytes = lifetime_s, min_drawn_bytes
         self._stream_id, self.copies_id = _generate_id(), _generate_id()
         self._outgoing, self._incoming = KeyBuffer(), KeyBuffer()
         self._next_index = self._connection_count = 0
@@ -150,6 +156,10 @@ class BufferedLink:
     def count_outgoing_bytes(self, min_lifetime_s: float, now: float) -> int:
         """Include the keys that the peer has not confirmed yet."""
         return self._outgoing.count_bytes(0, INDEX_LIMIT, now + min_lifetime_s - self._lifetime_s)
+
+    def get_drawn_bytes(self, pad_bytes: int) -> int:
+        """Return the key that a pad takes at least: itself and its MAC key, and enough for the health tests."""
+        return max(MAC_KEY_BYTES + pad_bytes, self._min_drawn_bytes)
 
     def count_incoming_bytes(self) -> int:
         return self._incoming.count_bytes(0, INDEX_LIMIT, -math.inf)
@@ -204,10 +214,12 @@ class BufferedLink:
     def draw_pad(
         self, round_id: int, size_bytes: int, min_lifetime_s: float, void_after_s: float, now: float
     ) -> Pad | None:
+        """Return None without enough key, or raise UnhealthyKeyError."""
         first_index = self._find_usable_index(min_lifetime_s, now)
-        blocks = self._outgoing.take_bytes(first_index, self._get_confirmed_index(), MAC_KEY_BYTES + size_bytes)
+        blocks = self._outgoing.take_bytes(first_index, self._get_confirmed_index(), self.get_drawn_bytes(size_bytes))
         if not blocks:
             return None
+        _check_health(blocks)
         self._outgoing.destroy_range(0, first_index)
         self._reservations.setdefault(round_id, (first_index, now + void_after_s))
         mac = _compute_mac(self._hospital_id, self._peer_id, blocks)
@@ -387,6 +399,15 @@ class BufferedLink:
             reference=reference,
             requested_at=requested_at,
         )
+
+
+def _check_health(blocks: list[Block]) -> None:
+    material = memoryview(bytearray().join([block.material for block in blocks]))
+    failure = find_pad_failure(material)
+    zero_buffer(material)
+    if failure is not None:
+        destroy_blocks(blocks)
+        raise UnhealthyKeyError(failure)
 
 
 def _generate_id() -> int:

@@ -1,7 +1,7 @@
-"""Refuses the key of a device that repeats deliveries, until all key that an earlier process received has expired.
+"""Refuses a device's key while an earlier process of this hospital may have received the same key.
 
-`SeenKeyIds` is complete only for the running process: a lost or restored data directory looks like an intact one. See
-journal/standard-only-devices.md.
+Only the running process knows all of its key: a lost or restored data directory looks like an intact one, and a
+restored device may give old key new IDs. See journal/device-restore-key-reuse.md.
 """
 
 import asyncio
@@ -14,16 +14,25 @@ DeliveryCall = Literal["enc_keys", "dec_keys"]
 
 
 class RepeatGuard:
-    """Applies for `duration_s` from its creation. The device must deliver no key that is older than `duration_s`."""
+    """Both times count from the guard's creation.
 
-    def __init__(self, duration_s: float) -> None:
-        self._ends_at = get_monotonic_time() + duration_s
+    After `max_key_age_s`, the device delivers no key that existed before. A device that is seen to repeat deliveries
+    is refused for the whole `lifetime_s`.
+    """
+
+    def __init__(self, max_key_age_s: float = 0.0, lifetime_s: float = 0.0) -> None:
+        now = get_monotonic_time()
+        self._wait_ends_at, self._ends_at = now + max_key_age_s, now + lifetime_s
         self._has_repeated = False
         self._passed_calls: set[DeliveryCall] = set()
         self._lock = asyncio.Lock()
 
     def record_repeat(self) -> None:
         self._has_repeated = True
+
+    def get_wait_s(self, now: float) -> float:
+        """Return for how long no key may be requested."""
+        return max(self._wait_ends_at - now, 0.0)
 
     def get_refusal_s(self, requested_at: float) -> float:
         """Return for how long from `requested_at` the device's key is refused, or 0 if it is not."""

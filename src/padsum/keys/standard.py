@@ -19,8 +19,8 @@ from padsum.keys.buffer import Block, destroy_blocks
 from padsum.keys.device import DeviceApi, choose_key_bytes
 from padsum.keys.endpoint import MAX_CONNECTIONS, Endpoint, is_task_running
 from padsum.keys.etsi import DeviceStatus
-from padsum.keys.health import QUARANTINE_S, HealthTests
-from padsum.keys.link import MAC_KEY_BYTES, MAX_OFFER_KEY_COUNT, BufferedLink
+from padsum.keys.health import MIN_BIAS_TEST_BYTES, QUARANTINE_S, SAMPLE_BYTES, HealthTests
+from padsum.keys.link import MAC_KEY_BYTES, MAX_OFFER_KEY_COUNT, BufferedLink, UnhealthyKeyError
 from padsum.keys.refill_timer import DRAW_INTERVAL_S, RefillTimer
 from padsum.keys.repeat_guard import DeliveryCall, RepeatGuard
 from padsum.keys.seen_ids import SeenKeyIds, SeenKeyIdsFullError
@@ -100,7 +100,7 @@ class StandardSource:
                 task.cancel()
         for peer_id in peer_ids:
             if peer_id not in self._peers:
-                link = BufferedLink(self._hospital_id, peer_id, self._remaining_lifetime_s)
+                link = BufferedLink(self._hospital_id, peer_id, self._remaining_lifetime_s, MIN_BIAS_TEST_BYTES)
                 self._peers[peer_id] = _Peer(peer_id, link)
         self._api.concurrency = -(-MAX_CONNECTIONS // max(2 * len(self._peers), 1))
         return {peer_id: peer.link for peer_id, peer in self._peers.items()}
@@ -109,10 +109,14 @@ class StandardSource:
         self, round_id: int, peer_ids: Sequence[int], size_bytes: int, min_lifetime_s: float, void_after_s: float
     ) -> dict[int, Pad]:
         now, pads = get_monotonic_time(), {}
-        self._recent_draws.append((now, MAC_KEY_BYTES + size_bytes))
+        self._recent_draws.append((now, max(MAC_KEY_BYTES + size_bytes, MIN_BIAS_TEST_BYTES)))
         for peer in filter(None, map(self._peers.get, peer_ids)):
-            if (pad := peer.link.draw_pad(round_id, size_bytes, min_lifetime_s, void_after_s, now)) is not None:
-                pads[peer.peer_id] = pad
+            try:
+                if (pad := peer.link.draw_pad(round_id, size_bytes, min_lifetime_s, void_after_s, now)) is not None:
+                    pads[peer.peer_id] = pad
+                    self._problems.clear_problem(KeyProblemCause.HEALTH_TEST, peer.peer_id, "pad")
+            except UnhealthyKeyError as error:
+                self._quarantine_link(peer, "pad", str(error))
         return pads
 
     async def fetch_pads(self, round_id: int, references: Mapping[int, bytes], size_bytes: int) -> dict[int, Pad]:
@@ -136,6 +140,7 @@ class StandardSource:
                 pool_bytes[index] = peer.link.get_stock_bytes(min_lifetime_s, now)
                 rates[index], overhead_bytes[index] = peer.link.get_total_rate(), self._get_overhead_bytes(peer)
                 pool_bytes[index, 1] -= MAX_UNREPORTED_PAD_COUNT * pad_bytes * peer.link.is_peer_state_stale
+        pool_bytes[pool_bytes < MIN_BIAS_TEST_BYTES] = 0
         if pad_bytes:
             usable_fractions = pad_bytes / (pad_bytes + overhead_bytes)
             pool_bytes = np.minimum(pool_bytes - MAC_KEY_BYTES, pool_bytes * usable_fractions[:, None]).astype(np.int64)
@@ -221,11 +226,19 @@ class StandardSource:
             )
         else:
             self._problems.clear_problem(KeyProblemCause.REPEATED_DELIVERY)
-        return has_lifetime and not refusal_s
+        if wait_s := self._guard.get_wait_s(now):
+            self._problems.report_problem(
+                KeyProblemCause.RESTART_WAIT,
+                f"no key is drawn for another {wait_s:.0f} s, until max_key_age_s={self._device.max_key_age_s:g} has "
+                "passed since the hospital's start; this needs no action",
+            )
+        else:
+            self._problems.clear_problem(KeyProblemCause.RESTART_WAIT)
+        return has_lifetime and not refusal_s and not wait_s
 
     def _get_overhead_bytes(self, peer: _Peer) -> int:
-        """Return a bound on what a pad takes beside its size: its MAC key, and the rest of its last key."""
-        return MAC_KEY_BYTES + self._get_key_bytes(peer)
+        """Return a bound on what a pad takes beside its size: see `get_drawn_bytes`, and the rest of its last key."""
+        return peer.link.get_drawn_bytes(self._demand.pad_bytes) - self._demand.pad_bytes + self._get_key_bytes(peer)
 
     def _get_key_bytes(self, peer: _Peer) -> int:
         return 0 if peer.status is None else choose_key_bytes(peer.status, self._demand.pad_bytes)
@@ -343,6 +356,7 @@ class StandardSource:
             are_ids_new = await self._record_ids(peer, call, blocks)
             is_admitted = (
                 not self._apply_refusal(blocks[0].requested_at)
+                and not self._guard.get_wait_s(blocks[0].requested_at)
                 and are_ids_new
                 and get_monotonic_time() >= peer.refused_until
                 and self._test_health(peer, call, blocks)
@@ -383,11 +397,17 @@ class StandardSource:
 
     def _test_health(self, peer: _Peer, call: DeliveryCall, blocks: list[Block]) -> bool:
         for block in blocks:
-            if failures := self._health_tests.find_failures(block.material, len(block.material), block.key_bytes):
-                self._problems.report_problem(KeyProblemCause.HEALTH_TEST, failures[0], peer.peer_id, call)
-                peer.refused_until = get_monotonic_time() + QUARANTINE_S
-                peer.link.is_accepting = False
-                peer.link.destroy_keys()
+            # A restored device may join its stored keys to keys of another size than before.
+            unit_bytes = math.gcd(block.key_bytes, peer.status.key_size // 8 if peer.status else 0)
+            key_bytes = unit_bytes if unit_bytes >= SAMPLE_BYTES else block.key_bytes
+            if failures := self._health_tests.find_failures(block.material, len(block.material), key_bytes):
+                self._quarantine_link(peer, call, failures[0])
                 return False
         self._problems.clear_problem(KeyProblemCause.HEALTH_TEST, peer.peer_id, call)
         return True
+
+    def _quarantine_link(self, peer: _Peer, call: str, reason: str) -> None:
+        self._problems.report_problem(KeyProblemCause.HEALTH_TEST, reason, peer.peer_id, call)
+        peer.refused_until = get_monotonic_time() + QUARANTINE_S
+        peer.link.is_accepting = False
+        peer.link.destroy_keys()

@@ -15,6 +15,7 @@ class KeyProblemCause(StrEnum):
     ERROR_REPLIES = "error_replies"  # It replies with errors or malformed messages, also after retries.
     DEVICE_LIMITS = "device_limits"  # Its key sizes, key age or request rate cannot supply the rounds.
     REPEATED_DELIVERY = "repeated_delivery"  # It delivered one key ID twice.
+    RESTART_WAIT = "restart_wait"  # It may still hold key from before the hospital's start.
     HEALTH_TEST = "health_test"  # Its key material is stuck, biased or repeating.
     STORAGE = "storage"  # The hospital cannot record key IDs on its disk.
     CERTIFICATE_EXPIRY = "certificate_expiry"  # The key server's certificate expires within 30 days.
