@@ -1,5 +1,6 @@
 """The embedded data set and its stored format: `dataset.json` and one `.npy` file per split and array."""
 
+import zlib
 from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 from pathlib import Path
@@ -97,6 +98,8 @@ class DatasetManifest(_Versioned, frozen=True):
     image_size: int | None = None
     label_policy: LabelPolicy | None = None
     selection: Selection = msgspec.field(default_factory=Selection)
+    # By split and array, the CRC-32 of the values. Releases up to 0.3.0 wrote none.
+    checksums: dict[str, dict[str, int]] = {}
 
     def get_array_layouts(self) -> dict[str, tuple[str, tuple[int, ...]]]:
         """Return the dtype and the row shape of each stored field of `Examples`."""
@@ -175,7 +178,7 @@ def read_manifest(directory: Path) -> DatasetManifest:
 
 
 def load_dataset(directory: Path) -> Dataset:
-    """Map the data set in `directory` into memory. No features are read until they are indexed."""
+    """Map the data set in `directory` into memory, and verify its checksums."""
     manifest = read_manifest(directory)
 
     def map_array(split_name: str, array_name: str, dtype: str, row_shape: tuple[int, ...]) -> NDArray[Any]:
@@ -187,6 +190,9 @@ def load_dataset(directory: Path) -> Dataset:
         expected_shape = (manifest.example_counts.get(split_name), *row_shape)
         if array.shape != expected_shape or array.dtype != dtype:
             raise DataError(f"{path} holds {array.dtype} {array.shape}; expected {np.dtype(dtype)} {expected_shape}")
+        checksum = manifest.checksums.get(split_name, {}).get(array_name)
+        if checksum is not None and checksum != zlib.crc32(array.ravel().data):
+            raise DataError(f"{path} is damaged: it does not have checksum={checksum}; import the data again")
         return array
 
     layouts = manifest.get_array_layouts()

@@ -2,6 +2,7 @@
 
 import os
 import secrets
+import zlib
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass
@@ -128,6 +129,7 @@ def _write_revision(stream: DatasetStream, revision: str) -> None:
         feature_count=template.feature_count,
         label_names=template.label_names,
         example_counts={},
+        checksums={},
         has_patients=template.has_patients,
         image_size=template.image_size,
         label_policy=template.label_policy,
@@ -141,6 +143,7 @@ def _write_revision(stream: DatasetStream, revision: str) -> None:
 
 def _write_split(directory: Path, manifest: DatasetManifest, split_name: str, batches: Iterable[Examples]) -> int:
     layouts = manifest.get_array_layouts()
+    manifest.checksums[split_name] = checksums = dict.fromkeys(layouts, 0)
     with ExitStack() as stack:
         files = {
             name: stack.enter_context(get_array_path(directory, manifest.revision, split_name, name).open("wb"))
@@ -161,7 +164,9 @@ def _write_split(directory: Path, manifest: DatasetManifest, split_name: str, ba
                 array = getattr(batch, name)
                 if np.shape(array) != (len(batch), *row_shape):
                     raise ValueError(f"{name} has shape {np.shape(array)}; expected {(len(batch), *row_shape)}")
-                files[name].write(array.astype(dtype, copy=False).tobytes())
+                data = array.astype(dtype, copy=False).tobytes()
+                files[name].write(data)
+                checksums[name] = zlib.crc32(data, checksums[name])
             row_count += len(batch)
         write_headers(row_count)
         for file in files.values():
