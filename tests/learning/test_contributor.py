@@ -107,20 +107,6 @@ def test_cheaply_charged_updates_are_not_sent_with_less_noise():
     assert feedback.exchange_block(update, slice(0, None, 2), round_cost=1).tolist() == [2]
 
 
-def test_reloaded_error_feedback_is_charged(tmp_path):
-    model = create_model(replace(create_vector_job(40, rounds=20), coordinate_fraction=0.25))
-    trainer = ConstantTrainer(0.01)
-    contributor = build_contributor(tmp_path, trainer)
-    initial_cost = contributor.get_remaining_cost()
-    for _ in range(3):
-        upload_update(contributor, model)
-        model = advance_model(model)
-    contributor.close()
-    contributor = build_contributor(tmp_path, trainer)
-    contributor.compute(model)
-    assert initial_cost - contributor.get_remaining_cost() == pytest.approx((3 + 3) * model.progress.max_round_cost)
-
-
 @pytest.mark.parametrize(("privacy", "expected_fraction"), [(NO_PRIVACY, 0.5), (PrivacySettings(), None)])
 def test_clipped_fraction_of_a_plugin_counts_clipped_updates_or_is_unknown(privacy, expected_fraction):
     model = create_model(replace(create_vector_job(100), privacy=privacy))

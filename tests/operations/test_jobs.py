@@ -41,4 +41,5 @@ async def test_started_job_has_the_default_label_policy(tmp_path):
     provision_federation(Federation(hospital_count=12), tmp_path)
     client = mock.AsyncMock(config=load_operator_config(tmp_path))
     client.get_progress.side_effect, client.get_remaining_costs.return_value = NoJobError, {}
+    client.list_jobs.return_value = client.get_ledger_summaries.return_value = []
     assert (await start_job(client, JobSpec(parameter_count=1000), None, print)).job.label_policy == LabelPolicy()

@@ -73,6 +73,9 @@ class Contributor:
     def check_job(self, model, closed_round_count):
         pass
 
+    def summarize_ledger(self, model):
+        return None
+
     def set_trust(self, authority_certificate, roster):
         pass
 

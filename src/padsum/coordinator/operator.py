@@ -8,7 +8,7 @@ from collections.abc import Callable
 from cryptography import x509
 
 from padsum.config.nodes import CoordinatorConfig
-from padsum.coordinator import maintenance_requests, requests
+from padsum.coordinator import ledgers, maintenance_requests, requests
 from padsum.coordinator.archive import Archive
 from padsum.coordinator.models import ModelStore
 from padsum.coordinator.monitoring.builder import StatusBuilder
@@ -202,10 +202,12 @@ class OperatorService:
                     for member_id, item in sessions.items()
                     if item and item.status
                 }
+            case requests.GetLedgerSummaries():
+                return list(ledgers.collect_summaries(term.leader).values())
             case requests.GetModel(None, None):
                 return requests.StoredModel(term.leader.state.version.round_id, _require_model(term).serialize())
             case requests.GetProgress(None):
-                return _require_model(term).progress
+                return ledgers.add_lost_costs(term.leader, _require_model(term).progress)
             case requests.ChangeRoster(signed_roster):
                 await self._change_roster(term, signed_roster)
             case requests.StartJob() | requests.UpdateJob() | requests.SetJobStatus():
@@ -231,6 +233,10 @@ class OperatorService:
         if isinstance(request, requests.StartJob):
             if status in ("running", "paused") and not (current := _require_model(term)).is_finished:
                 raise requests.JobStateError(f"job {current.job.name!r} is {status}; stop it first")
+            if request.previous_position is not None:
+                progress = _require_model(term).progress.charge_unsaved_rounds(term.leader.state.job_closed_round_count)
+                if progress.position != request.previous_position:
+                    raise requests.OutdatedCostsError(f"job {progress.job.name!r} has changed meanwhile")
             model = load_model(request.model)
             choose_round_field(model.task, len(term.leader.sessions.member_ids))
             await term.commit_change(JobChanged("running", model.digest, is_new_job=True), model)
@@ -238,6 +244,9 @@ class OperatorService:
         model = _require_model(term)
         if status is None or (status == "stopped" and request != requests.SetJobStatus("stopped")):
             raise requests.JobStateError(f"job {model.job.name!r} is stopped; start a new one")
+        if request == requests.SetJobStatus("running"):
+            ledgers.check_revision(term.leader, model.progress, self._config.policy.min_participants)
+        model = model.replace_progress(ledgers.add_lost_costs(term.leader, model.progress))
         if isinstance(request, requests.UpdateJob):
             model = await asyncio.to_thread(model.update_job, request.signed_job)
         else:

@@ -25,6 +25,10 @@ class JobStateError(RemoteError):
     """The job's status does not permit the request."""
 
 
+class OutdatedCostsError(RemoteError):
+    """The previous job has had a round since its costs were signed into the new one."""
+
+
 class PrunedError(RemoteError):
     """Only a backup can hold the requested model or aggregate."""
 
@@ -67,6 +71,10 @@ class GetRemainingCosts(BaseRequest, frozen=True):
     """Replies with what is left of the lifetime privacy budget of each connected hospital."""
 
 
+class GetLedgerSummaries(BaseRequest, frozen=True):
+    """Replies with the LedgerSummary of each connected hospital, or with none if no recovery was ever forced."""
+
+
 class ListJobs(BaseRequest, frozen=True):
     """Replies with a JobInfo for every job, the oldest first."""
 
@@ -82,9 +90,13 @@ class GetAggregate(BaseRequest, frozen=True):
 
 
 class StartJob(BaseRequest, frozen=True):
-    """`model` is the serialized initial model, which contains the JobSpec."""
+    """`model` is the serialized initial model, which contains the JobSpec.
+
+    `previous_position` is the `JobProgress.position` whose costs the model's statement repeats.
+    """
 
     model: bytes
+    previous_position: tuple[str, int | None, int] | None = None
 
 
 class UpdateJob(BaseRequest, frozen=True):
@@ -108,7 +120,7 @@ class ChangeRoster(BaseRequest, frozen=True):
 
 
 ArchiveQuery = GetRounds | GetModel | GetProgress | GetAggregate | GetRoster | ListJobs
-LeaderQuery = ArchiveQuery | GetRemainingCosts
+LeaderQuery = ArchiveQuery | GetRemainingCosts | GetLedgerSummaries
 LeaderRequest = LeaderQuery | StartJob | UpdateJob | SetJobStatus | ChangeRoster
 
 

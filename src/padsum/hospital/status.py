@@ -120,6 +120,6 @@ def build_site_status(config: HospitalConfig, daemon: DaemonStatus, daemon_state
         saved_round_id=totals.saved_round_id,
         update_bytes=totals.update_bytes,
         job_epsilon=job_epsilon,
-        lifetime_epsilon=compute_epsilon(max(map(ledger.get_lifetime_cost, SPLITS)), privacy.delta),
+        lifetime_epsilon=compute_epsilon(ledger.get_lifetime_cost(), privacy.delta),
         lifetime_epsilon_limit=config.learning.lifetime_epsilon if privacy.enabled else None,
     )

@@ -32,6 +32,7 @@ from padsum.learning.quantizer import CLIP_SYMBOL_COUNT, Quantizer
 from padsum.learning.settings import LearningSettings
 from padsum.learning.trainer import FloatArray, Plugin, Trainer, TrainerContext, create_context, describe_plugin
 from padsum.masking.policy import Policy
+from padsum.protocol.messages import LedgerSummary
 from padsum.protocol.roster import Roster
 from padsum.protocol.weights import PROBE_LIMIT
 from padsum.storage import create_directory, write_durably
@@ -84,9 +85,11 @@ class Contributor:
         self._plugin_stack = ExitStack()
         self._verifier = JobVerifier(None)
         self._budget = HospitalBudget(settings, data_directory, hospital_id)
+        self.ledger = self._budget.ledger
         self._readiness = ReadinessSchedule(settings.min_training_s or 0.0)
         self._last_contribution: Contribution | None = None
-        self._feedback_path = data_directory and data_directory / FEEDBACK_NAME
+        self._data_directory = data_directory
+        self._feedback_path: Path | None = None
         self._feedback: Feedback | None = None
         self._feedback_lock = threading.Lock()
         self._pending_actions: dict[bool, Callable[[], None]] = {}
@@ -104,11 +107,19 @@ class Contributor:
         """Return the highest weight that the budget affords for the next upload. No record affects it either."""
         return self._budget.get_weight(model.progress)
 
+    def summarize_ledger(self, model: GlobalModel | None) -> LedgerSummary:
+        return self._budget.summarize_ledger("" if model is None else model.progress.job_id)
+
     def check_job(self, model: GlobalModel, closed_round_count: int | None = None) -> None:
-        """Raise JobRefusedError unless this hospital can take part. `closed_round_count` is the log's count."""
+        """Raise JobRefusedError unless this hospital can take part.
+
+        With `closed_round_count`, the ledger may lack this hospital's uploads in any of that many rounds of the job.
+        """
         self._verifier.verify_model(model)
-        check_compatibility(model.job, self._settings, self._dataset, self._given_trainer)
+        assert model.progress.signed_job is not None
         self._budget.synchronize_ledger(model.progress, closed_round_count)
+        self._budget.accept_revision(model.progress.signed_job)
+        check_compatibility(model.job, self._settings, self._dataset, self._given_trainer)
         if not model.is_finished and (reason := self._budget.find_shortage(model.progress)):
             raise JobRefusedError(reason)
 
@@ -117,6 +128,8 @@ class Contributor:
         self.check_job(model)
         progress = model.progress
         # Whatever can raise comes first, since the time of an error is not hidden.
+        if progress.job.privacy.enabled and progress.job.has_data and self._dataset is not None:
+            self._budget.bind_patients(progress.job_id, self._dataset)
         trainer = self._open_trainer(progress.job)
         if progress.kind == "training" and progress.job.has_feedback:
             self._synchronize_feedback(model)
@@ -189,7 +202,7 @@ class Contributor:
         self._plugin_stack.close()
         # Both files are safe as they are: the ledger overstates the cost, and feedback can be recomputed.
         with suppress(OSError):
-            self._budget.flush()
+            self.ledger.flush()
             self._save_feedback()
 
     def _is_upload_pending(self, model: GlobalModel) -> bool:
@@ -228,15 +241,13 @@ class Contributor:
         if self._feedback is not None and self._feedback.task_id == _get_feedback_id(model):
             self._save_feedback()
             return
-        progress, job = model.progress, model.job
-        create_feedback = partial(Feedback, _get_feedback_id(model), encoding.get_trained_count(job), job.block_count)
-        feedback = create_feedback()
+        job = model.job
+        feedback = Feedback(_get_feedback_id(model), encoding.get_trained_count(job), job.block_count)
+        # Stored blocks may have been sent after they were stored, and with privacy a second release has a cost.
+        is_stored = job.control_variates or not job.privacy.enabled
+        self._feedback_path = self._data_directory / FEEDBACK_NAME if self._data_directory and is_stored else None
         if self._feedback_path is not None:
             feedback.load_state(self._feedback_path)
-        # Stored blocks may have been sent after they were stored, so their updates are charged again.
-        cost = max(feedback.update_counts) * feedback.round_cost
-        if cost and not self._budget.charge_reload(progress, cost):
-            feedback = create_feedback()
         with self._feedback_lock:
             self._feedback = feedback
 
@@ -259,9 +270,12 @@ class Contributor:
                 self._pending_actions[True] = partial(feedback.record_sent_values, sent_values)
                 return symbols
             block = encoding.get_block(progress)
+            earlier_values = feedback.values.copy() if job.privacy.enabled else None
             values = feedback.exchange_block(update, block, progress.max_round_cost)
-        if not job.privacy.enabled:
+        if earlier_values is None:
             self._pending_actions[False] = partial(feedback.restore_block, values, block)
+        else:
+            self._pending_actions[False] = partial(feedback.discard_update, earlier_values)
         return quantize(np.pad(values, (0, math.ceil(len(update) / job.block_count) - len(values))))
 
 

@@ -1,18 +1,23 @@
 """What a hospital carries between training rounds: unsent coordinates, or its control variate."""
 
+import logging
 from pathlib import Path
 from typing import Final
 
 import msgspec
 import numpy as np
 
+from padsum.learning.optimizers import MAX_MAGNITUDE
 from padsum.learning.progress import COST_TOLERANCE
 from padsum.learning.trainer import FloatArray
+from padsum.storage import decode_with_checksum, encode_with_checksum
 
 FORMAT_VERSION: Final = 1
 CONTROL_RATE: Final = 0.1
 # Both sides forget slowly, so a hospital that loses its control variate biases the sums only for a while.
 CONTROL_RETENTION: Final = 0.995
+
+logger = logging.getLogger(__name__)
 
 
 class _StoredFeedback(msgspec.Struct, frozen=True):
@@ -61,6 +66,17 @@ class Feedback:
         self.values[block] += values
         self.update_counts[block.start] += len(self.update_counts)
 
+    def discard_update(self, earlier_values: FloatArray) -> None:
+        """Take the last update out of the unsent blocks. `earlier_values` are the values before `exchange_block`.
+
+        A lost ledger is restored from the rounds that list the hospital, so they may carry no other round's update.
+        """
+        self.update_counts = [max(count - 1, 0) for count in self.update_counts]
+        self.values = earlier_values
+        for index, count in enumerate(self.update_counts):
+            if not count:
+                self.values[index :: len(self.update_counts)] = 0
+
     def advance_control(self, training_count: int) -> FloatArray:
         """Return the control variate for the round `training_count`, after the decay that the model applied too."""
         self.values *= np.float32(CONTROL_RETENTION ** max(training_count - self.training_count, 0))
@@ -77,17 +93,24 @@ class Feedback:
         stored = _StoredFeedback(
             FORMAT_VERSION, self.task_id, self.training_count, self.round_cost, self.update_counts, values
         )
-        return msgspec.msgpack.encode(stored)
+        return encode_with_checksum(stored, msgspec.msgpack)
 
     def load_state(self, path: Path) -> None:
         """Take over the state in `path` if it is this task's. Any other state is skipped: training replaces it."""
         try:
-            stored = msgspec.msgpack.decode(path.read_bytes(), type=_StoredFeedback)
-        except (FileNotFoundError, msgspec.DecodeError):
+            stored = decode_with_checksum(path.read_bytes(), _StoredFeedback, msgspec.msgpack)
+        except FileNotFoundError:
+            return
+        except msgspec.DecodeError as error:
+            logger.warning("%s is damaged, so the feedback restarts from 0: %s", path, error)
             return
         layout = (stored.format_version, stored.task_id, len(stored.values), len(stored.update_counts))
-        if layout == (FORMAT_VERSION, self.task_id, self.values.nbytes, len(self.update_counts)):
-            self.values = np.frombuffer(stored.values, "<f4").astype(np.float32)
-            self.update_counts = stored.update_counts
-            self.training_count = stored.training_count
-            self.round_cost = stored.round_cost
+        if layout != (FORMAT_VERSION, self.task_id, self.values.nbytes, len(self.update_counts)):
+            return
+        values = np.frombuffer(stored.values, "<f4").astype(np.float32)
+        # A file of release 0.3.0 has no checksum. The comparison is false for NaN too.
+        if not (np.abs(values) <= MAX_MAGNITUDE).all():
+            logger.warning("%s has values outside of +-%g, so the feedback restarts from 0", path, MAX_MAGNITUDE)
+            return
+        self.values, self.update_counts = values, stored.update_counts
+        self.training_count, self.round_cost = stored.training_count, stored.round_cost

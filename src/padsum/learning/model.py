@@ -154,6 +154,9 @@ class GlobalModel:
             progress, arrays = rounds.apply_round(self.progress, self._arrays, total, summary, quantizer)
         return GlobalModel(progress, {**self._arrays, **arrays})
 
+    def replace_progress(self, progress: JobProgress) -> "GlobalModel":
+        return self if progress is self.progress else GlobalModel(progress, self._arrays)
+
     def update_job(self, update: SignedJob | JobSpec) -> "GlobalModel":
         """Return this version under the changed job. Spent privacy budget stays spent.
 
@@ -161,11 +164,11 @@ class GlobalModel:
         """
         signed_job = update if isinstance(update, SignedJob) else sign_update(self.progress, update, None)
         statement = signed_job.decode_statement()
-        job, revision = statement.job, self.progress.revision + 1
-        if (statement.job_id, statement.revision) != (self.progress.job_id, revision):
+        job, revision = statement.job, statement.revision
+        if statement.job_id != self.progress.job_id or revision <= self.progress.revision:
             raise ConfigError(
-                f"the update is for job_id={statement.job_id} and revision={statement.revision}, not "
-                f"job_id={self.progress.job_id} and revision={revision}; the job has changed meanwhile"
+                f"the update is for job_id={statement.job_id} and revision={revision}, which does not follow "
+                f"job_id={self.progress.job_id} and revision={self.progress.revision}; the job has changed meanwhile"
             )
         _check_update(self.progress, job)
         progress = replace(
@@ -177,12 +180,14 @@ class GlobalModel:
             format_version=FORMAT_VERSION,
             unsaved_costs=self.progress.list_unsaved_costs(),
         )
-        if (job.bits, job.block_count) != (self.job.bits, self.job.block_count) or job.privacy.enabled:
+        has_new_layout = (job.bits, job.block_count) != (self.job.bits, self.job.block_count)
+        if has_new_layout or job.privacy.enabled or job.control_variates:
             progress = replace(progress, adaptive_step=0.0)
         if self.progress.format_version == 1 and (best := progress.best_evaluation) and best.mean_auc is not None:
             progress = replace(progress, highest_evaluation=best)
         state = _create_state(job)
-        kept_names = {"parameters", "best_parameters", *state}
+        # Each hospital's control variate restarts from 0 in a new revision, and "control" is their sum.
+        kept_names = {"parameters", "best_parameters", *state} - {"control"}
         return GlobalModel(progress, state | {name: self._arrays[name] for name in kept_names & set(self._arrays)})
 
     def _iterate_parts(self) -> Iterator[bytes | memoryview]:
@@ -241,10 +246,14 @@ def create_signed_model(signed_job: SignedJob) -> GlobalModel:
     return _build_first_version(signed_job, parameters)
 
 
-def sign_update(progress: JobProgress, job: JobSpec, signer: OperatorSigner | None) -> SignedJob:
-    """Return the next revision of the job of `progress`, with the settings `job`, which may be unchanged."""
+def sign_update(progress: JobProgress, job: JobSpec, signer: OperatorSigner | None, lost_count: int = 0) -> SignedJob:
+    """Return the next revision of the job of `progress`, with the settings `job`, which may be unchanged.
+
+    It skips the numbers of `lost_count` revisions that hospitals have accepted and a recovery has lost.
+    """
     _check_update(progress, job)
-    return sign_statement(replace(_get_statement(progress), revision=progress.revision + 1, job=job), signer)
+    revision = progress.revision + lost_count + 1
+    return sign_statement(replace(_get_statement(progress), revision=revision, job=job), signer)
 
 
 def compute_parameter_digest(parameters: FloatArray) -> bytes:

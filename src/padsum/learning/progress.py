@@ -1,6 +1,7 @@
 """Everything in a model version except its arrays: the round schedule, the privacy budget and the evaluations."""
 
 import math
+from collections.abc import Collection, Mapping
 from typing import Final, Literal
 
 import msgspec
@@ -104,6 +105,11 @@ class JobProgress(msgspec.Struct, frozen=True):
     @property
     def is_finished(self) -> bool:
         return self.round_count >= self.job.rounds
+
+    @property
+    def position(self) -> tuple[str, int | None, int]:
+        """Differs between any two versions that differ in the rounds that they have charged."""
+        return self.job_id, self.last_round_id, self.closed_round_count
 
     @property
     def started_in_format1(self) -> bool:
@@ -237,6 +243,25 @@ class JobProgress(msgspec.Struct, frozen=True):
         return replace(
             self, spent_costs=spent_costs, participation=participation, closed_round_count=count, unsaved_costs={}
         )
+
+    def raise_costs(self, ledgers: Mapping[int, Mapping[str, float]], hospital_ids: Collection[int]) -> "JobProgress":
+        """Cover the costs in `ledgers`, by hospital ID and split. Other `hospital_ids` get the job's whole increase."""
+        spent_costs, participation = dict(self.spent_costs), dict(self.participation)
+        for split in SPLITS:
+            spent_cost = self.spent_costs.get(split, 0.0)
+            highest_cost = max((ledger.get(split, 0.0) for ledger in ledgers.values()), default=0.0)
+            if highest_cost <= spent_cost * (1 + COST_TOLERANCE):
+                continue
+            bounds = participation.get(split) or ParticipationCosts(spent_cost)
+            listed_costs = dict(bounds.listed_costs)
+            for key in sorted(hospital_ids):
+                cost = listed_costs.get(key, 0.0)
+                if key in ledgers:
+                    listed_costs[key] = max(cost, ledgers[key].get(split, 0.0) - bounds.unlisted_cost)
+                else:
+                    listed_costs[key] = cost + highest_cost - spent_cost
+            spent_costs[split], participation[split] = highest_cost, replace(bounds, listed_costs=listed_costs)
+        return replace(self, spent_costs=spent_costs, participation=participation)
 
     def record_round(self, summary: RoundSummary) -> "JobProgress":
         """Count a saved round, and charge it and every round attempted since the previous one."""

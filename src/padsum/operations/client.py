@@ -17,6 +17,7 @@ from padsum.errors import PadsumError
 from padsum.learning.progress import JobProgress
 from padsum.learning.signed_job import SignedJob
 from padsum.protocol.log import JobStatus
+from padsum.protocol.messages import LedgerSummary
 from padsum.protocol.roster import Roster, SignedRoster
 from padsum.replication.messages import ReplicationStatus
 from padsum.replication.records import LogPosition
@@ -191,6 +192,9 @@ class OperatorClient:
     async def get_remaining_costs(self) -> dict[int, float]:
         return await self.call_leader(requests.GetRemainingCosts(), dict[int, float])
 
+    async def get_ledger_summaries(self) -> list[LedgerSummary]:
+        return await self.call_leader(requests.GetLedgerSummaries(), list[LedgerSummary])
+
     async def list_jobs(self) -> list[requests.JobInfo]:
         return await self._query_log(requests.ListJobs(), list[requests.JobInfo])
 
@@ -206,8 +210,9 @@ class OperatorClient:
     async def get_aggregate(self, round_id: int) -> requests.StoredAggregate:
         return await self._query_log(requests.GetAggregate(round_id), requests.StoredAggregate)
 
-    async def start_job(self, model: bytes) -> None:
-        await self.call_leader(requests.StartJob(model), type(None))
+    async def start_job(self, model: bytes, previous: JobProgress | None = None) -> None:
+        """Raise OutdatedCostsError if the job `previous`, whose costs `model` repeats, has changed meanwhile."""
+        await self.call_leader(requests.StartJob(model, None if previous is None else previous.position), type(None))
 
     async def update_job(self, signed_job: SignedJob) -> None:
         await self.call_leader(requests.UpdateJob(signed_job), type(None))

@@ -2,14 +2,14 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from padsum.config.federation import Federation
 from padsum.config.toml import Table, build_table, convert_table, merge_tables, parse_overrides, read_table
-from padsum.coordinator.requests import JobStateError, NoJobError
+from padsum.coordinator.requests import JobStateError, NoJobError, OutdatedCostsError
 from padsum.datasets.dataset import get_job_fields, read_manifest
 from padsum.errors import ConfigError
 from padsum.formatting import format_ids
@@ -26,6 +26,8 @@ from padsum.protocol.errors import ProtocolError
 from padsum.protocol.operators import verify_operator_signature
 
 MAX_LISTED_HOSPITAL_COUNT = 20
+# A faulty hospital that reports more lost revisions or jobs than this is ignored.
+MAX_LOST_COUNT = 1000
 
 WarningCallback = Callable[[str], object]
 
@@ -34,18 +36,18 @@ async def start_job(
     client: OperatorClient, job: JobSpec, weights_path: Path | None, report_warning: WarningCallback
 ) -> GlobalModel:
     """Sign and start `job`, and return its first model. A plug-in trainer runs here once, for its parameters."""
-    signer, previous = client.config.load_signer(), None
+    signer = client.config.load_signer()
     job = set_partition_count(set_default_label_policy(job), (await client.get_roster()).next_hospital_id)
     job, parameters = await asyncio.to_thread(_load_initial_parameters, job, weights_path)
-    with contextlib.suppress(NoJobError):
-        previous = (await client.get_progress()).charge_unsaved_rounds((await client.get_status()).closed_round_count)
-    # The new job's statement repeats the costs in the previous one, so that statement must be authentic.
-    if previous is not None and not _has_operator_signature(client, previous):
-        previous = replace(previous, signed_job=None)
-    model = await asyncio.to_thread(create_model, job, parameters, signer, previous, len(await client.list_jobs()) + 1)
-    await _check_lifetime_budgets(client, model.progress, report_warning)
-    await client.start_job(model.serialize())
-    return model
+    while True:
+        previous, jobs = await _read_previous_job(client), await client.list_jobs()
+        number = jobs[-1].number if jobs else 0
+        number += _count_lost(number, (item.job_number for item in await client.get_ledger_summaries())) + 1
+        model = await asyncio.to_thread(create_model, job, parameters, signer, previous, number)
+        await _check_lifetime_budgets(client, model.progress, report_warning)
+        with contextlib.suppress(OutdatedCostsError):
+            await client.start_job(model.serialize(), previous)
+            return model
 
 
 async def update_job(
@@ -63,14 +65,33 @@ async def update_job(
     job = build_job(job_path, assignments, base_job=progress.job)
     if not _has_operator_signature(client, progress):
         review_unsigned(job)
+    revisions = (item.revision for item in await client.get_ledger_summaries() if item.job_id == progress.job_id)
+    if lost_count := _count_lost(progress.revision, revisions):
+        report_warning(f"A recovery has lost {lost_count} updates of this job. This one replaces them.")
     try:
-        signed_job = sign_update(progress, job, signer)
+        signed_job = sign_update(progress, job, signer, lost_count)
     except ConfigError as error:
         raise JobStateError(str(error)) from None
     if (budget := calibrate_budget(job.privacy)) > progress.budget:
         await _check_lifetime_budgets(client, replace(progress, job=job, budget=budget), report_warning)
     await client.update_job(signed_job)
-    return await client.get_progress()
+    revision = signed_job.decode_statement().revision
+    return replace(progress, job=job, budget=budget, revision=revision, signed_job=signed_job)
+
+
+async def _read_previous_job(client: OperatorClient) -> JobProgress | None:
+    try:
+        previous = (await client.get_progress()).charge_unsaved_rounds((await client.get_status()).closed_round_count)
+    except NoJobError:
+        return None
+    # The new job's statement repeats the costs in the previous one, so that statement must be authentic.
+    return previous if _has_operator_signature(client, previous) else replace(previous, signed_job=None)
+
+
+def _count_lost(logged_number: int, reported_numbers: Iterable[int]) -> int:
+    """Return by how much the highest of the hospitals' revisions or job numbers exceeds the log's."""
+    counts = (number - logged_number for number in reported_numbers)
+    return max((count for count in counts if 0 < count <= MAX_LOST_COUNT), default=0)
 
 
 def _has_operator_signature(client: OperatorClient, progress: JobProgress) -> bool:

@@ -180,6 +180,21 @@ class Resend(BaseMessage, frozen=True):
     needs_upload: bool
 
 
+class LedgerSummary(msgspec.Struct, frozen=True, array_like=True):
+    """What a hospital's privacy ledger knows, and a forced recovery may have taken from the log.
+
+    `costs` are by split. They and the highest accepted `revision` belong to `job_id`. `job_number` is the highest of
+    any job.
+    """
+
+    job_id: Text = ""
+    costs: Annotated[dict[Text, Annotated[float, msgspec.Meta(ge=0, le=1e9)]], msgspec.Meta(max_length=3)] = (
+        msgspec.field(default_factory=dict)
+    )
+    revision: Offset = 0
+    job_number: Offset = 0
+
+
 class Status(BaseMessage, frozen=True):
     """Sent after every round and whenever readiness changes. `problem` says why the hospital cannot contribute.
 
@@ -197,6 +212,7 @@ class Status(BaseMessage, frozen=True):
     remaining_cost: Annotated[float, msgspec.Meta(ge=0)] = math.inf
     abstention: Abstention | None = None
     weight: Annotated[float, msgspec.Meta(ge=0, le=1)] = 1.0
+    ledger: LedgerSummary | None = None
 
 
 class StockReport(BaseMessage, frozen=True):

@@ -252,7 +252,7 @@ def test_rounds_that_were_lost_before_a_job_was_stopped_are_restored_in_the_next
     previous = progress.charge_unsaved_rounds(progress.closed_round_count + 2)
     budget = HospitalBudget(LearningSettings(), None, 0)
     budget.synchronize_ledger(create_model(build_job(), previous=previous).progress, 0)
-    assert budget._ledger.get_lifetime_cost("test") == pytest.approx(spend_from_empty_disk(progress, 0, 2))
+    assert budget.ledger.get_job_cost("test", progress.job_id) == pytest.approx(spend_from_empty_disk(progress, 0, 2))
 
 
 @pytest.mark.parametrize("former_ids", [(), (3,)])

@@ -1,16 +1,21 @@
 """A hospital's own accounting: how much of each job's budget and of its lifetime budget an upload may spend."""
 
+import hashlib
 import logging
 import math
 from pathlib import Path
 from typing import Final
 
+from padsum.datasets.dataset import Dataset
 from padsum.errors import PadsumError
+from padsum.learning.admission import JobRefusedError
 from padsum.learning.privacy.accounting import compute_lifetime_limit, describe_lifetime_shortage
-from padsum.learning.privacy.ledger import PrivacyLedger
+from padsum.learning.privacy.ledger import JobRevision, PrivacyLedger
+from padsum.learning.privacy.patients import PATIENTS_NAME, PatientRecord
 from padsum.learning.progress import COST_TOLERANCE, FULL_WEIGHT_ATTEMPT_COUNT, SPLITS, JobProgress
 from padsum.learning.settings import LearningSettings
-from padsum.learning.signed_job import ParticipationCosts, Split
+from padsum.learning.signed_job import ParticipationCosts, SignedJob, Split
+from padsum.protocol.messages import LedgerSummary
 from padsum.protocol.weights import can_afford_limit
 
 LEDGER_NAME: Final = "privacy-ledger.json"
@@ -24,48 +29,91 @@ logger = logging.getLogger(__name__)
 
 
 class HospitalBudget:
-    """Every `progress` must be verified against its signed job. Only `reserve_round` and `flush` write to disk."""
+    """Every `progress` must be verified against its signed job.
+
+    Only `bind_patients`, `reserve_round` and the ledger's own methods write to disk.
+    """
 
     def __init__(self, settings: LearningSettings, data_directory: Path | None, hospital_id: int) -> None:
         self._settings = settings
         self._hospital_ids = {hospital_id, *settings.former_hospital_ids}
-        self._is_stored = data_directory is not None
-        self._ledger = PrivacyLedger(data_directory and data_directory / LEDGER_NAME)
-        self._synchronized_jobs: dict[str, bool] = {}  # By job ID, whether the log's count was known.
+        self._data_directory = data_directory
+        self.ledger = PrivacyLedger(data_directory and data_directory / LEDGER_NAME)
+        self._patients: PatientRecord | None = None
+        self._synchronized_job_ids: set[str] = set()
+        self._accepted_job: SignedJob | None = None
         self._attempted_version: tuple[str, int] | None = None
         self._attempt_count = 0
 
     def synchronize_ledger(self, progress: JobProgress, closed_round_count: int | None) -> None:
-        """Charge every earlier round that may have included this hospital, since the ledger may be old or lost."""
-        job_id, has_count = progress.job_id, closed_round_count is not None
-        if job_id in self._synchronized_jobs and (self._synchronized_jobs[job_id] or not has_count):
+        """Charge every earlier round that may have included this hospital, since the ledger may be old or lost.
+
+        Without `closed_round_count`, this covers only the jobs that this process has not seen before.
+        """
+        job_id = progress.job_id
+        known_ids = self._synchronized_job_ids if closed_round_count is None else set()
+        if job_id in known_ids:
             return
         settled = progress.charge_unsaved_rounds(closed_round_count or 0)
         spent_costs = {split: settled.get_spent_cost(split) for split in SPLITS}
         costs_by_job = {job_id: self._limit_costs(spent_costs, settled.participation)}
         if progress.signed_job is not None:
             statement = progress.signed_job.decode_statement()
-            for key in statement.earlier_costs.keys() - self._synchronized_jobs.keys():
+            for key in statement.earlier_costs.keys() - known_ids:
                 participation = statement.earlier_participation.get(key, {})
                 costs_by_job[key] = self._limit_costs(statement.earlier_costs[key], participation)
         for key, costs in costs_by_job.items():
-            if self._is_stored and costs.get("train") and not self._ledger.get_job_cost("train", key):
+            if self._data_directory and costs.get("train") and not self.ledger.get_job_cost("train", key):
                 logger.warning("the privacy ledger lacks job_id=%s; its cost is restored from the model", key)
             for split, cost in costs.items():
-                self._ledger.raise_job_cost(split, key, cost)
-        self._synchronized_jobs[job_id] = has_count
+                self.ledger.raise_job_cost(split, key, cost)
+        self._synchronized_job_ids.add(job_id)
+
+    def accept_revision(self, signed_job: SignedJob) -> None:
+        """Raise JobRefusedError for a statement that a later one has replaced, which may have lowered epsilon."""
+        if signed_job == self._accepted_job:
+            return
+        statement, digest = signed_job.decode_statement(), hashlib.sha256(signed_job.content).hexdigest()
+        accepted = self.ledger.revisions.get(statement.job_id)
+        if accepted is not None and statement.revision <= accepted.revision and digest != accepted.digest:
+            raise JobRefusedError(
+                f"the job's revision={statement.revision} does not follow revision={accepted.revision}, which this "
+                "hospital has accepted and the coordinators have lost; repeat its changes with `padsum job update`"
+            )
+        self.ledger.revisions[statement.job_id] = JobRevision(statement.revision, digest, statement.job_number or 0)
+        self._accepted_job = signed_job
+
+    def bind_patients(self, job_id: str, dataset: Dataset) -> None:
+        """Raise JobRefusedError if an import has moved a patient whom this job has read."""
+        if self._data_directory is None:
+            return
+        self._patients = patients = self._patients or PatientRecord(self._data_directory / PATIENTS_NAME, dataset)
+        if patients.change == "moved" and patients.job_id == job_id:
+            raise JobRefusedError(
+                "learning.data was imported again during this job, and gives images another split or patient, so "
+                "their budget would be spent twice; import it with the earlier options and restart the hospital"
+            )
+        if patients.change != "kept":
+            self.ledger.merge_splits()
+            self.ledger.store_changes()
+        patients.store_rows(job_id)
+
+    def summarize_ledger(self, job_id: str) -> LedgerSummary:
+        revisions = self.ledger.revisions
+        return LedgerSummary(
+            job_id,
+            {split: cost for split in SPLITS if (cost := self.ledger.get_job_cost(split, job_id))},
+            revisions[job_id].revision if job_id in revisions else 0,
+            max((item.job_number for item in list(revisions.values())), default=0),
+        )
 
     def get_remaining_cost(self) -> float:
         """Return what is left of `learning.lifetime_epsilon`, which is infinite if this hospital sets no limit."""
-        spent_cost = max(self._ledger.get_lifetime_cost(split) for split in SPLITS)
-        return max(compute_lifetime_limit(self._settings) - spent_cost, 0.0)
+        return max(compute_lifetime_limit(self._settings) - self.ledger.get_lifetime_cost(), 0.0)
 
     def find_shortage(self, progress: JobProgress) -> str | None:
         """Return a message if the lifetime budget does not cover the whole job."""
-        other_cost = max(
-            self._ledger.get_lifetime_cost(split) - self._ledger.get_job_cost(split, progress.job_id)
-            for split in SPLITS
-        )
+        other_cost = self.ledger.get_lifetime_cost(excluded_job_id=progress.job_id)
         return describe_lifetime_shortage(progress, compute_lifetime_limit(self._settings) - other_cost)
 
     def reserve_round(self, progress: JobProgress, upload_count: int = 1) -> None:
@@ -75,15 +123,15 @@ class HospitalBudget:
         round_count = int(progress.job.rounds * _RESERVED_ROUND_SHARE) if progress.kind == "training" else 1
         round_count = min(max(round_count, upload_count), _MAX_RESERVED_ROUNDS)
         cost = progress.max_round_cost * (1 + COST_TOLERANCE)
-        rest = max(progress.budget - self._ledger.get_job_cost(progress.split, progress.job_id), 0.0)
+        rest = max(progress.budget - self.ledger.get_job_cost(progress.split, progress.job_id), 0.0)
         required_cost, reserved_cost = min(cost * upload_count, rest), min(cost * round_count, rest)
-        self._ledger.reserve_cost(progress.split, progress.job_id, required_cost, reserved_cost)
+        self.ledger.reserve_cost(progress.split, progress.job_id, required_cost, reserved_cost)
 
     def get_weight(self, progress: JobProgress) -> float:
         """Return the highest weight that the next upload can have."""
         if not progress.job.privacy.enabled:
             return 1.0
-        cost = progress.compute_round_cost(self._ledger.get_job_cost(progress.split, progress.job_id))
+        cost = progress.compute_round_cost(self.ledger.get_job_cost(progress.split, progress.job_id))
         weight = math.sqrt(cost / progress.max_round_cost)
         if progress.kind == "centering" or (progress.kind == "test" and progress.job.hospital_level != "off"):
             return weight
@@ -100,7 +148,7 @@ class HospitalBudget:
             if is_repeat := progress.is_released_once and weight_limit < 1:
                 # All participants get the same low weight, even in their first upload, which is charged in full. A
                 # higher one would let the repeats reveal a hospital that the first attempt has left out.
-                spent_cost = self._ledger.get_job_cost(progress.split, progress.job_id)
+                spent_cost = self.ledger.get_job_cost(progress.split, progress.job_id)
                 repeat_cost = progress.compute_round_cost(max(spent_cost, progress.max_round_cost))
                 # So is each repeat, or many at a low limit would average out `balancing.jitter_label_weights`.
                 cost_floor = max(progress.max_round_cost - spent_cost, repeat_cost)
@@ -114,24 +162,11 @@ class HospitalBudget:
             return weight
         charged_weight = max(weight, _MIN_CHARGED_WEIGHT * _has_min_charge(progress))
         cost = max(weight * charged_weight * progress.max_round_cost, cost_floor)
-        if not self._ledger.charge_cost(progress.split, progress.job_id, cost):
+        if not self.ledger.charge_cost(progress.split, progress.job_id, cost):
             raise PadsumError(f"round_cost={cost:.3g} is not reserved; the update is computed again")
         self._attempt_count = self._count_attempts(progress)
         self._attempted_version = progress.job_id, progress.round_count
         return weight
-
-    def charge_reload(self, progress: JobProgress, cost: float) -> bool:
-        """Charge `cost` for stored error feedback and return True, unless later rounds would lose too much weight."""
-        total_cost = self._ledger.get_job_cost("train", progress.job_id) + cost
-        allowance = (2 * progress.job.block_count + 1) * progress.max_round_cost
-        spent_cost = progress.get_spent_cost("train")
-        if total_cost > spent_cost + min(allowance, (progress.budget - spent_cost) / 2):
-            return False
-        self._ledger.raise_job_cost("train", progress.job_id, total_cost)
-        return True
-
-    def flush(self) -> None:
-        self._ledger.flush()
 
     def _count_attempts(self, progress: JobProgress) -> int:
         """Return the number of uploads on this version, with the next one."""

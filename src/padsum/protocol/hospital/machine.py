@@ -428,7 +428,9 @@ class Hospital:
             self._sent_status, self._has_offered_update = status, is_ready
             remaining_cost = max(self._updates.get_remaining_cost(), 0.0)
             weight = 1.0 if model is None else self._updates.get_weight(model)
-            self._effects.append(Send(msgspec.structs.replace(status, remaining_cost=remaining_cost, weight=weight)))
+            ledger = self._updates.summarize_ledger(model)
+            status = msgspec.structs.replace(status, remaining_cost=remaining_cost, weight=weight, ledger=ledger)
+            self._effects.append(Send(status))
 
     def _report_stock(self, welcome: Welcome, now: float) -> None:
         if self._is_reading_stock:

@@ -1,6 +1,7 @@
 """A hospital's updates between training and masking."""
 
 import math
+from collections import deque
 from collections.abc import Container
 from dataclasses import dataclass
 from typing import Any, Protocol
@@ -8,8 +9,10 @@ from typing import Any, Protocol
 from padsum.errors import PadsumError
 from padsum.masking.task import IntegerVector
 from padsum.protocol.hospital.effects import Compute
+from padsum.protocol.messages import LedgerSummary
 from padsum.protocol.model import Model
 from padsum.protocol.plan import RoundPlan
+from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT
 
 # A training update waits while an evaluation round passes.
 MAX_PENDING_COUNT = 2
@@ -26,8 +29,13 @@ LEAD_TIME = 0.35
 class Encoder(Protocol):
     """The part of a contributor that runs on the protocol's thread."""
 
-    def check_job(self, model: Any, closed_round_count: int) -> None:
-        """Raise PadsumError if this hospital will not contribute to the model's job."""
+    def check_job(self, model: Any, closed_round_count: int | None) -> None:
+        """Raise PadsumError if this hospital will not contribute to the model's job.
+
+        With `closed_round_count`, another process of this hospital may have uploaded in any of that many rounds.
+        """
+
+    def summarize_ledger(self, model: Any) -> LedgerSummary | None: ...
 
     def encode(self, contribution: Any, model: Any, encoding: bytes, honest_count: int) -> IntegerVector: ...
 
@@ -57,6 +65,37 @@ class PendingUpdate:
     duration_s: float = 0.0
 
 
+class _ForeignUploads:
+    """Tracks whether a version may hold uploads that this process has not charged: a predecessor's, or a copy's."""
+
+    def __init__(self) -> None:
+        self.own_round_ids: deque[int] = deque(maxlen=2 * MAX_ACTIVE_ROUND_COUNT)
+        self._own_active_count = 0
+        self._included_round_id = 0
+        self._closed_round_count = -1
+        # The current version, and one for each round that the other process may have left active.
+        self._remaining_version_count = MAX_ACTIVE_ROUND_COUNT + 1
+
+    def record_outcome(self, active_round_ids: Container[int], included_round_id: int) -> None:
+        self._own_active_count = sum(round_id in active_round_ids for round_id in self.own_round_ids)
+        if included_round_id <= self._included_round_id:
+            return
+        self._included_round_id = included_round_id
+        if included_round_id in self.own_round_ids:
+            # Rounds end in order, so this version covers all earlier uploads.
+            self._remaining_version_count = min(self._remaining_version_count, 1)
+        else:
+            self._remaining_version_count = MAX_ACTIVE_ROUND_COUNT + 1
+
+    def count_rounds(self, closed_round_count: int) -> int | None:
+        """Return how many of the job's rounds must be charged, or None if this process has charged all uploads."""
+        if not self._remaining_version_count:
+            return None
+        self._remaining_version_count -= closed_round_count != self._closed_round_count
+        self._closed_round_count = closed_round_count
+        return closed_round_count + self._own_active_count
+
+
 class Updates:
     """An update is usable while its base is the current model, or was within the last `max_staleness_s`."""
 
@@ -81,6 +120,7 @@ class Updates:
         self._retry_delay_s = FIRST_RETRY_S
         self._is_job_refused = False
         self._pending_round_id: int | None = None
+        self._foreign_uploads = _ForeignUploads()
         self._claimed_round_id, self._claimed_at = 0, -math.inf
         # The value of `successor_at` for the next update.
         self._next_successor_at = math.inf
@@ -91,7 +131,7 @@ class Updates:
             self._pending.clear()
         self.retry_at = -math.inf
         try:
-            self._encoder.check_job(model, closed_round_count)
+            self._encoder.check_job(model, self._foreign_uploads.count_rounds(closed_round_count))
         except PadsumError as error:
             self._is_job_refused, self.problem = True, str(error)
         else:
@@ -100,6 +140,9 @@ class Updates:
 
     def get_remaining_cost(self) -> float:
         return self._encoder.get_remaining_cost()
+
+    def summarize_ledger(self, model: Model | None) -> LedgerSummary | None:
+        return self._encoder.summarize_ledger(model)
 
     def get_weight(self, model: Model) -> float:
         return 1.0 if self._is_job_refused else self._encoder.get_weight(model)
@@ -188,10 +231,12 @@ class Updates:
             update.contribution, model, plan.encoding or b"", plan.policy.min_honest_participants
         )
         self._pending_round_id = plan.round_id
+        self._foreign_uploads.own_round_ids.append(plan.round_id)
         return update, vector
 
     def record_outcome(self, active_round_ids: Container[int], included_round_id: int) -> None:
         """Tell the encoder whether the last upload was saved, once its round is no longer active."""
+        self._foreign_uploads.record_outcome(active_round_ids, included_round_id)
         if self._pending_round_id is not None and self._pending_round_id not in active_round_ids:
             self._encoder.record_round_outcome(self._pending_round_id == included_round_id)
             self._pending_round_id = None

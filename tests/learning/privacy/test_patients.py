@@ -1,0 +1,79 @@
+"""A hospital imports its data again while a job runs."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+
+from padsum.learning.admission import JobRefusedError
+from padsum.learning.model import create_model
+from padsum.learning.privacy.patients import PATIENTS_NAME
+from padsum.learning.progress import SPLITS
+from tests.support.learning import (
+    advance_model,
+    build_contributor,
+    build_dataset,
+    build_examples,
+    build_job,
+    upload_update,
+)
+
+EXAMPLES = dataclasses.replace(build_examples(60), patient_indices=np.arange(60, dtype=np.int32) // 2)
+
+
+def select_dataset(train=range(20), validation=range(20, 30), test=range(30, 40), patient_indices=None):
+    examples = EXAMPLES if patient_indices is None else dataclasses.replace(EXAMPLES, patient_indices=patient_indices)
+    splits = (examples.select_rows(np.array(rows)) for rows in (train, validation, test))
+    return dataclasses.replace(build_dataset(1), **dict(zip(SPLITS, splits, strict=True)))
+
+
+@pytest.fixture
+def model(tmp_path):
+    """A job of which the hospital in `tmp_path` has spent some training budget."""
+    model, contributor = create_model(build_job()), build_contributor(tmp_path, dataset=select_dataset())
+    for _ in range(4):
+        upload_update(contributor, model)
+        model = advance_model(model)
+    contributor.close()
+    return model
+
+
+def compute_split_costs(directory, dataset, model):
+    contributor = build_contributor(directory, dataset=dataset)
+    contributor.compute(model)
+    contributor.close()
+    return [build_contributor(directory).ledger.get_job_cost(split, model.progress.job_id) for split in SPLITS]
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"train": range(18), "test": [18, 19, *range(30, 40)]},
+        {"patient_indices": np.arange(60, dtype=np.int32)},
+        {"patient_indices": np.arange(60, dtype=np.int32) // 4},
+    ],
+    ids=["split", "divided patients", "joined patients"],
+)
+def test_job_is_refused_while_a_patient_has_moved(tmp_path, model, changes):
+    with pytest.raises(JobRefusedError, match="another split or patient"):
+        compute_split_costs(tmp_path, select_dataset(**changes), model)
+    assert compute_split_costs(tmp_path, select_dataset(), model)[1:] == [0, 0]
+
+
+def test_new_rows_and_new_patient_numbers_cost_nothing(tmp_path, model):
+    dataset = select_dataset([*range(40, 60), *range(20)], patient_indices=100 - EXAMPLES.patient_indices)
+    assert compute_split_costs(tmp_path, dataset, model)[1:] == [0, 0]
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_patient_who_cannot_be_traced_is_charged_in_every_split(tmp_path, model, is_damaged):
+    if is_damaged:
+        (tmp_path / PATIENTS_NAME).write_bytes((tmp_path / PATIENTS_NAME).read_bytes()[:-1] + b"\x07")
+    dataset = select_dataset() if is_damaged else select_dataset(range(18), test=range(30, 42))
+    assert compute_split_costs(tmp_path, dataset, model) == pytest.approx([model.progress.spent_costs["train"]] * 3)
+
+
+def test_next_job_accepts_moved_patients_and_a_return_to_the_earlier_one_covers_them(tmp_path, model):
+    dataset = select_dataset(range(30, 40), test=range(20))
+    assert compute_split_costs(tmp_path, dataset, create_model(build_job(), previous=model.progress)) == [0, 0, 0]
+    assert compute_split_costs(tmp_path, dataset, model) == pytest.approx([model.progress.spent_costs["train"]] * 3)

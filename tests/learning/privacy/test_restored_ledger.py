@@ -1,0 +1,146 @@
+"""A ledger that has missed uploads, and coordinators that have missed a revision or lie about the past."""
+
+from contextlib import suppress
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from padsum.errors import PadsumError
+from padsum.learning.admission import JobRefusedError
+from padsum.learning.job import PrivacySettings, create_vector_job
+from padsum.learning.model import create_model, sign_update
+from padsum.learning.privacy.budget import LEDGER_NAME
+from padsum.learning.privacy.ledger import PrivacyLedger
+from padsum.masking.policy import create_policy
+from padsum.protocol.hospital.updates import Updates
+from padsum.protocol.model import RoundSummary
+from tests.support.learning import ConstantTrainer, advance_model, build_contributor, upload_update
+
+JOB = create_vector_job(10, rounds=100)
+
+
+class HospitalProcess:
+    """One process of hospital 0, with the calls that the hospital's state machine makes."""
+
+    def __init__(self, model, closed_round_count=0):
+        self._contributor = build_contributor(trainer=ConstantTrainer(1))
+        self._updates = Updates(self._contributor, max_staleness_s=600)
+        self.receive_model(model, closed_round_count=closed_round_count)
+
+    def receive_model(self, model, included_round_id=0, active_round_ids=(), closed_round_count=0):
+        self._model = model
+        self._updates.record_outcome(active_round_ids, included_round_id)
+        self._updates.handle_model(model, True, closed_round_count or model.progress.closed_round_count)
+
+    def upload_update(self, round_id):
+        self._updates.trains_ahead = True
+        assert self._updates.start_computation(self._model, 0, 0.0)
+        self._updates.handle_contribution(self._contributor.compute(self._model), 0.0)
+        self._updates.release_contribution(10.0)
+        self._updates.take_update(
+            self._model, SimpleNamespace(round_id=round_id, encoding=b"", policy=create_policy(40))
+        )
+
+    def count_charged_rounds(self, model):
+        return round(
+            self._contributor.ledger.get_job_cost("train", model.progress.job_id) / model.progress.max_round_cost
+        )
+
+
+def save_round(model, round_id, participant_ids=(0, 1)):
+    summary = RoundSummary(round_id, 14, model.progress.closed_round_count + 1, b"", participant_ids)
+    return model.apply_aggregate(np.zeros(model.task.length, np.int32), summary)
+
+
+def run_own_rounds(process, model, round_ids):
+    for round_id in round_ids:
+        process.upload_update(round_id)
+        process.receive_model(model := save_round(model, round_id), round_id)
+    return model
+
+
+@pytest.mark.parametrize("has_next_job", [False, True])
+def test_process_is_charged_for_the_rounds_of_a_standby_copy(has_next_job):
+    process = HospitalProcess(model := create_model(JOB))
+    model = run_own_rounds(process, model, range(1, 7))
+    for round_id in range(7, 20):
+        model = save_round(model, round_id)
+    process.receive_model(create_model(JOB, previous=model.progress) if has_next_job else model, included_round_id=19)
+    assert process.count_charged_rounds(model) == 19
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_empty_disk_is_charged_for_the_round_that_was_open_at_the_restart(is_saved):
+    process = HospitalProcess(model := save_round(create_model(JOB), 1))
+    model = save_round(model, 2) if is_saved else save_round(model, 3, (1, 2))
+    process.receive_model(model, included_round_id=2 if is_saved else 1)
+    assert process.count_charged_rounds(model) == 2
+
+
+def test_own_overlapping_upload_does_not_hide_that_of_the_earlier_process():
+    process = HospitalProcess(model := save_round(create_model(JOB), 1))
+    process.upload_update(3)
+    process.receive_model(model := save_round(model, 2), included_round_id=2, active_round_ids=(3,))
+    assert process.count_charged_rounds(model) == 3
+
+
+def test_only_process_is_not_charged_for_skipped_round_ids():
+    process = HospitalProcess(model := create_model(JOB))
+    assert process.count_charged_rounds(run_own_rounds(process, model, [1, 2, 6, 7, 12])) == 5
+
+
+def test_lifetime_cost_adds_up_each_jobs_most_expensive_split():
+    ledger = PrivacyLedger(None)
+    for split, job_id, cost in [("train", "a", 2), ("test", "a", 1), ("train", "b", 1), ("test", "b", 3)]:
+        ledger.raise_job_cost(split, job_id, cost)
+    assert ledger.get_lifetime_cost() == 5
+
+
+def test_no_flipped_bit_changes_a_cost(tmp_path):
+    path = tmp_path / LEDGER_NAME
+    PrivacyLedger(path).reserve_cost("train", "ab12", 0.04, 0.04)
+    content = path.read_bytes()
+    for index in range(8 * len(content)):
+        damaged = bytearray(content)
+        damaged[index // 8] ^= 1 << index % 8
+        path.write_bytes(damaged)
+        with suppress(PadsumError):
+            assert PrivacyLedger(path).get_job_cost("train", "ab12") == 0.04
+
+
+def test_revision_never_goes_back_even_after_a_crash(tmp_path):
+    model, contributor = advance_model(create_model(JOB)), build_contributor(tmp_path, ConstantTrainer(1))
+    upload_update(contributor, model)
+    upload_update(contributor, model.update_job(replace(JOB, privacy=PrivacySettings(epsilon=4))))
+    for hospital in (contributor, build_contributor(tmp_path, ConstantTrainer(1))):
+        for replayed in (model, model.update_job(JOB)):
+            with pytest.raises(JobRefusedError, match="does not follow revision=1"):
+                hospital.compute(replayed)
+    upload_update(contributor, model.update_job(sign_update(model.progress, JOB, None, lost_count=1)))
+
+
+def test_lost_rounds_that_ledgers_report_are_restored_for_present_and_absent_hospitals():
+    progress = save_round(create_model(JOB), 1).progress
+    cost = progress.max_round_cost
+    progress = progress.raise_costs({0: {"train": 30 * cost}, 2: {}}, [0, 1, 2])
+    assert progress.get_spent_cost("train") == 30 * cost
+    restored_costs = [progress.participation["train"].get_hospital_cost([key]) for key in range(3)]
+    assert restored_costs == pytest.approx([30 * cost, 30 * cost, 0])
+
+
+@pytest.mark.xfail(reason="a ledger cannot know of uploads that only lying coordinators have seen", strict=True)
+@pytest.mark.parametrize("is_copy", [False, True], ids=["lost ledger", "second copy"])
+def test_lying_coordinators_cannot_spend_a_budget_twice(tmp_path, is_copy):
+    first_model, spent_cost = create_model(replace(JOB, rounds=10)), 0.0
+    for name in ("first", "second" if is_copy else "first"):
+        (tmp_path / name).mkdir(exist_ok=True)
+        (tmp_path / name / LEDGER_NAME).unlink(missing_ok=True)
+        contributor, model = build_contributor(tmp_path / name, ConstantTrainer(1)), first_model
+        with suppress(JobRefusedError):
+            while not model.is_finished:
+                upload_update(contributor, model)
+                model = advance_model(model)
+        spent_cost += contributor.ledger.get_lifetime_cost()
+    assert spent_cost <= first_model.progress.budget
