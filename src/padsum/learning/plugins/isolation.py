@@ -25,6 +25,7 @@ from padsum.learning.plugins.messages import (
     OnnxRequest,
     PatientTimeoutRequest,
     PredictRequest,
+    Progress,
     Reply,
     Request,
     TrainRequest,
@@ -46,8 +47,6 @@ from padsum.learning.trainer import (
 
 # Importing a deep learning framework on a loaded machine can take longer than a training call may.
 MIN_LOAD_TIMEOUT_S: Final = 120.0
-# A timeout ends the process and its cache, so a large site would otherwise never finish its first pass.
-_IMAGES_PER_TIMEOUT: Final = 10_000
 # Otherwise glibc returns each batch's buffers to the kernel, and the page faults double a module's training time.
 _MALLOC_ENVIRONMENT: Final = {"MALLOC_MMAP_THRESHOLD_": str(2**25), "MALLOC_TRIM_THRESHOLD_": str(2**28)}
 _REPLY_DECODER: Final[msgspec.msgpack.Decoder[Reply]] = msgspec.msgpack.Decoder(Reply)
@@ -90,8 +89,9 @@ class _TrainerProcess:
 class IsolatedTrainer:
     """A Trainer whose calls return a finite array of the right shape within `timeout_s`, or raise TrainerError.
 
-    The process starts at the first call. Any failure ends it, because its state (optimizer moments, for example) may
-    be corrupt; the next call starts a new one. `close` may be called from another thread to interrupt a call.
+    A module has `timeout_s` for each batch. The process starts at the first call. Any failure ends it, because its
+    state (optimizer moments, for example) may be corrupt; the next call starts a new one. `close` may be called from
+    another thread to interrupt a call.
     """
 
     def __init__(self, import_path: str, context: TrainerContext, timeout_s: float) -> None:
@@ -123,8 +123,7 @@ class IsolatedTrainer:
         """With `allows_failures`, the scores are not checked."""
         request = PredictRequest(copy_array(parameters), reference_array(features))
         shape = len(features), len(self._load_request.context.label_names)
-        timeout_s = self._get_pass_timeout(features)
-        return self._call_method("predict", request, shape, timeout_s, checks_values=not allows_failures)
+        return self._call_method("predict", request, shape, checks_values=not allows_failures)
 
     def predict_forked(self, parameters: FloatArray, examples: Examples) -> tuple[NDArray[np.floating], float]:
         """Return unchecked scores from one process per patient, and how much longer one more hang would have taken."""
@@ -144,15 +143,13 @@ class IsolatedTrainer:
 
     def sum_features(self, parameters: FloatArray, inputs: Inputs, weights: FloatArray) -> FloatArray:
         request = FeatureSumRequest(copy_array(parameters), reference_array(inputs), copy_array(weights))
-        return self._call_method("sum_features", request, None, self._get_pass_timeout(inputs))
+        return self._call_method("sum_features", request, None)
 
     def sum_gradients(
         self, parameters: FloatArray, inputs: Inputs, labels: NDArray[np.int8], weights: FloatArray, clip: ClipSettings
     ) -> FloatArray:
         arrays = copy_array(parameters), reference_array(inputs), copy_array(weights), reference_array(labels, "int8")
-        return self._call_method(
-            "sum_gradients", GradientSumRequest(*arrays, clip), None, self._get_pass_timeout(inputs)
-        )
+        return self._call_method("sum_gradients", GradientSumRequest(*arrays, clip), None)
 
     def serialize_onnx(self, parameters: FloatArray) -> bytes:
         return self._call_method("serialize_onnx", OnnxRequest(copy_array(parameters)), None).tobytes()
@@ -197,10 +194,6 @@ class IsolatedTrainer:
                     cause = str(error)
                 raise TrainerError(f"trainer {self._load_request.import_path!r} failed in {stage}: {cause}") from error
 
-    def _get_pass_timeout(self, inputs: Inputs) -> float:
-        image_count = len(inputs) if np.ndim(inputs) == 3 else 0
-        return self._timeout_s * max(image_count / _IMAGES_PER_TIMEOUT, 1)
-
     def _start_process(self, timeout_s: float) -> _TrainerProcess:
         with self._state_lock:
             if self._is_closed:
@@ -218,7 +211,8 @@ class IsolatedTrainer:
 def _exchange_messages(process: _TrainerProcess, request: Request, timeout_s: float) -> NDArray[Any]:
     deadline = get_monotonic_time() + timeout_s
     send_message(process.connection, request, deadline)
-    reply = _REPLY_DECODER.decode(receive_payload(process.connection, deadline))
+    while isinstance(reply := _REPLY_DECODER.decode(receive_payload(process.connection, deadline)), Progress):
+        deadline = get_monotonic_time() + timeout_s
     if isinstance(reply, Failure):
         raise (PredictionUnsupportedError if reply.is_prediction_unsupported else TrainerError)(reply.message)
     return reply.decode()

@@ -53,6 +53,7 @@ Array: TypeAlias = InlineArray | MappedArray
 class LoadRequest(msgspec.Struct, frozen=True, tag=True):
     import_path: str
     context: TrainerContext
+    has_cache: bool = True
 
 
 class InitialParametersRequest(msgspec.Struct, frozen=True, tag=True):
@@ -122,7 +123,11 @@ class Failure(msgspec.Struct, frozen=True, tag=True):
     is_prediction_unsupported: bool = False
 
 
-Reply: TypeAlias = InlineArray | Failure
+class Progress(msgspec.Struct, frozen=True, tag=True):
+    """A module starts its next batch. It restarts the timeout, which so depends on no data set's size."""
+
+
+Reply: TypeAlias = InlineArray | Failure | Progress
 
 
 def copy_array(array: Any, dtype: DataType = "float32") -> InlineArray:

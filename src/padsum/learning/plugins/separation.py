@@ -7,9 +7,10 @@ import tempfile
 from collections import deque
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from pathlib import Path
-from typing import Final
+from typing import Any, Final
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from padsum.clock import get_monotonic_time
@@ -30,10 +31,24 @@ logger = logging.getLogger(__name__)
 
 
 class PrivateModuleTrainer(IsolatedTrainer):
-    """One process suffices for a module, which runs as a graph on batches of a fixed shape."""
+    """One process suffices for a module, which runs as a graph on batches of a fixed shape.
+
+    No record can end that process, but the cache grows with their number. If running out of memory gave zeros, one
+    patient could decide on the whole sum, so a failed call is repeated without the cache.
+    """
 
     def predict(self, parameters: FloatArray, features: Inputs, allows_failures: bool = True) -> NDArray[np.floating]:
         return super().predict(parameters, features, allows_failures)
+
+    def _call_method(self, method_name: str, *arguments: Any, **options: Any) -> NDArray[Any]:
+        try:
+            return super()._call_method(method_name, *arguments, **options)
+        except TrainerError as error:
+            if method_name == "loading" or self._is_closed:
+                raise
+            logger.warning("%s; repeating the call in a new process without a cache", error)
+            self._load_request = replace(self._load_request, has_cache=False)
+            return super()._call_method(method_name, *arguments, **options)
 
 
 class SeparatedTrainer:

@@ -8,6 +8,7 @@ import signal
 import socket
 import sys
 import traceback
+from collections.abc import Callable
 from functools import partial
 from typing import Any, cast
 
@@ -28,6 +29,7 @@ from padsum.learning.plugins.messages import (
     OnnxRequest,
     PatientTimeoutRequest,
     PredictRequest,
+    Progress,
     Reply,
     Request,
     TrainRequest,
@@ -65,6 +67,9 @@ class RequestHandler:
     _trainer: Plugin
     _context: TrainerContext
 
+    def __init__(self, report_progress: Callable[[], None]) -> None:
+        self._report_progress = report_progress
+
     def handle_request(self, request: Request) -> Reply:
         try:
             result = self._call_trainer(request)
@@ -82,10 +87,12 @@ class RequestHandler:
 
     def _call_trainer(self, request: Request) -> Any:
         match request:
-            case LoadRequest(import_path, context):
-                vars(self).clear()  # An earlier trainer may hold a GPU's memory.
+            case LoadRequest(import_path, context, has_cache):
+                vars(self).pop("_trainer", None)  # An earlier trainer may hold a GPU's memory.
                 clear_mapped_files()
                 self._trainer, self._context = load_trainer(import_path, context), context
+                if hasattr(self._trainer, "configure_batches"):
+                    self._trainer.configure_batches(self._report_progress, has_cache)
                 return []
             case InitialParametersRequest():
                 return self._trainer.get_initial_parameters()
@@ -121,10 +128,10 @@ def main() -> None:
     socket_descriptor, parent_pipe = map(int, sys.argv[1:])
     del sys.argv[1:]  # A trainer module may parse the command line when it is imported.
     terminate_with_parent(parent_pipe)
-    handler = RequestHandler()
     decoder: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
     with socket.socket(fileno=socket_descriptor) as connection, contextlib.suppress(EOFError, ConnectionError):
         connection.set_inheritable(False)
+        handler = RequestHandler(partial(send_message, connection, Progress()))
         while True:
             send_message(connection, handler.handle_request(decoder.decode(receive_payload(connection))))
 

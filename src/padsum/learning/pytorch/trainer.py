@@ -93,6 +93,7 @@ class ModuleTrainer:
         self._padding_row = self._probe[0].numpy().squeeze(0) * 255 if model.image_size else self._probe[0].numpy()
         self._batched_inputs: dict[int, _BatchedInputs] = {}
         self._free_cache_bytes = MAX_CACHE_BYTES if network.has_stem and context.hospital_id is not None else 0
+        self._report_progress: Callable[[], None] = lambda: None
         # Tracing refuses a model whose own code would run on records, so it belongs to loading.
         self._compute_gradients = self._trace_gradients()
         self._compute_features = self._trace_inference(network.compute_unit_features)
@@ -101,6 +102,11 @@ class ModuleTrainer:
             self._run_stem_batch = trace_function(
                 vmap(self._run_stem), lambda: (torch.rand(self._batch_size, *row_shape),)
             )
+
+    def configure_batches(self, report_progress: Callable[[], None], has_cache: bool) -> None:
+        """Call `report_progress` before each batch. Without `has_cache`, no batch leaves a stem's output in memory."""
+        self._report_progress = report_progress
+        self._free_cache_bytes *= has_cache
 
     def describe_model(self) -> ModelDescription:
         return self._description
@@ -213,6 +219,7 @@ class ModuleTrainer:
         batched = self._get_batched_inputs(inputs)
 
         def compute_rows(rows: RowIndices) -> Result:
+            self._report_progress()
             return compute_batch(self._read_batch(batched, rows), rows)
 
         return compute_batches(compute_rows, batched.batches)
