@@ -202,3 +202,24 @@ def test_best_version_is_scored_once(open_faulty_trainer):
             assert trainer.predict_patients(np.float32([version]), examples) is not best_scores
             assert trainer.predict_patients(np.zeros(1, np.float32), examples) is best_scores
         assert trainer.predict_patients(np.zeros(1, np.float32), other_examples) == 1
+
+
+@pytest.mark.parametrize("values", [[99, 99, 99, 99], [1, 99, 1, 1], [99, 1, 1, 1]])
+def test_first_time_limit_covers_slow_real_records_but_not_one_slow_patient(open_faulty_trainer, values):
+    examples, is_slow = Examples(np.float32(values)[:, None], np.zeros((4, 1), np.int8)), min(values) == 99
+    with open_faulty_trainer(f"time.sleep({3 if is_slow else 600})") as trainer:
+        with nullcontext() if is_slow else pytest.raises(TrainerError, match="still running"):
+            assert trainer.train(np.zeros(1, np.float32), examples, 0) == 1
+        assert (max(trainer._recent_durations_s, default=0) >= 3) == is_slow
+
+
+@pytest.mark.xfail(reason="a late update raises the time limit, or else a slow site would send only noise", strict=True)
+def test_one_slow_record_does_not_change_the_time_of_later_updates(open_faulty_trainer):
+    parameters, labels = np.zeros(1, np.float32), np.zeros((1, 1), np.int8)
+    with open_faulty_trainer("time.sleep(1)") as trainer:
+        trainer._random_duration_s = 0.05
+        train_until_success(trainer, parameters, Examples(np.float32([[99]]), labels))
+        trainer.pop_padding()
+        started_at = time.monotonic()
+        trainer.train(parameters, Examples(np.float32([[1]]), labels), 0)
+        assert time.monotonic() - started_at + trainer.pop_padding() < 1

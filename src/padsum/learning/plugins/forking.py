@@ -12,7 +12,7 @@ import socket
 import sys
 import traceback
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from typing import Final, TypeAlias
 
@@ -22,7 +22,7 @@ from numpy.typing import NDArray
 
 from padsum.clock import get_monotonic_time
 from padsum.learning.plugins.messages import receive_exactly
-from padsum.learning.trainer import FloatArray, TrainerError
+from padsum.learning.trainer import Examples, FloatArray, TrainerError
 from padsum.resources import get_whole_core_count
 
 Scores: TypeAlias = NDArray[np.float64]
@@ -80,6 +80,42 @@ def predict_patients(
             values = np.frombuffer(receive_exactly(connection, 8 * (len(rows) * label_count + 1), None))
             scores[rows], timeout_count = values[:-1].reshape(-1, label_count), timeout_count + int(values[-1])
     return scores, timeout_count
+
+
+def time_training(
+    train: Callable[[Examples], object],
+    examples: Examples,
+    random_examples: Examples,
+    random_timeout_s: float,
+    real_timeout_s: float,
+) -> list[float]:
+    """Return how long `train` takes on `random_examples` and on real records, or zeros if it fails on either.
+
+    Each half of the patients, repeated to the full size, runs in a fork of its own, and the faster one counts. One
+    patient is in only one half, and so delays neither the result nor this call.
+    """
+    assert examples.patient_indices is not None
+    patient_numbers = np.unique(examples.patient_indices, return_inverse=True)[1]
+    halves = [np.resize(np.flatnonzero(patient_numbers % 2 == index), len(examples)) for index in range(2)]
+
+    def time_call(rows: NDArray[np.intp] | None) -> Scores:
+        selected = random_examples if rows is None else Examples(examples.features[rows], examples.labels[rows])
+        started_at = get_monotonic_time()
+        train(selected)
+        return np.array([get_monotonic_time() - started_at])
+
+    def receive_first(connections: list[socket.socket], timeout_s: float) -> float:
+        while connections and (ready := select.select(connections, [], [], timeout_s)[0]):
+            with suppress(EOFError):
+                return float(np.frombuffer(receive_exactly(ready[0], 8, None))[0])
+            connections.remove(ready[0])
+        return 0.0
+
+    with ExitStack() as stack:
+        connections = [stack.enter_context(_start_fork(partial(time_call, rows)))[0] for rows in (None, *halves)]
+        random_s = receive_first(connections[:1], random_timeout_s)
+        real_s = random_s and receive_first(connections[1:], real_timeout_s)
+    return [real_s and random_s, real_s]
 
 
 def _predict_patient(

@@ -21,6 +21,7 @@ from padsum.learning.plugins.messages import (
     ForkedPredictRequest,
     GradientSumRequest,
     InitialParametersRequest,
+    InlineArray,
     LoadRequest,
     OnnxRequest,
     PatientTimeoutRequest,
@@ -28,6 +29,7 @@ from padsum.learning.plugins.messages import (
     Progress,
     Reply,
     Request,
+    TrainingTimeRequest,
     TrainRequest,
     copy_array,
     receive_payload,
@@ -114,10 +116,15 @@ class IsolatedTrainer:
         return self._call_method("get_initial_parameters", InitialParametersRequest(), None)
 
     def train(self, parameters: FloatArray, examples: Examples, seed: int) -> FloatArray:
-        features, labels = reference_array(examples.features), reference_array(examples.labels, "int8")
-        return self._call_method(
-            "train", TrainRequest(copy_array(parameters), features, labels, seed), parameters.shape
-        )
+        return self._call_method("train", _build_train_request(parameters, examples, seed), parameters.shape)
+
+    def time_training(
+        self, parameters: FloatArray, examples: Examples, random_examples: Examples, random_timeout_s: float
+    ) -> list[float]:
+        """Return the result of `forking.time_training`. The process itself sees no record."""
+        real, random = (_build_train_request(parameters, item, 0) for item in (examples, random_examples))
+        request = TrainingTimeRequest(real, random, _copy_patients(examples), random_timeout_s, self._timeout_s)
+        return list(map(float, self._call_method("train", request, (2,), random_timeout_s + 3 * self._timeout_s)))
 
     def predict(self, parameters: FloatArray, features: Inputs, allows_failures: bool = False) -> NDArray[np.floating]:
         """With `allows_failures`, the scores are not checked."""
@@ -129,9 +136,8 @@ class IsolatedTrainer:
         """Return unchecked scores from one process per patient, and how much longer one more hang would have taken."""
         values, row_count = copy_array(parameters), len(examples)
         timeout_s = float(self._call_method("predict", PatientTimeoutRequest(values), (1,))[0])
-        indices = np.arange(row_count) if examples.patient_indices is None else examples.patient_indices
         features, label_count = reference_array(examples.features), len(self._load_request.context.label_names)
-        request = ForkedPredictRequest(values, features, copy_array(indices, "int32"), timeout_s)
+        request = ForkedPredictRequest(values, features, _copy_patients(examples), timeout_s)
         # A timeout of the whole call would let the patients that hang decide on all scores.
         total_timeout_s = self._timeout_s + 2 * row_count * timeout_s
         result = self._call_method("predict", request, (row_count * label_count + 1,), total_timeout_s, False)
@@ -206,6 +212,16 @@ class IsolatedTrainer:
         with self._state_lock:
             process, self._process = self._process, None
         return process.kill() if process else None
+
+
+def _build_train_request(parameters: FloatArray, examples: Examples, seed: int) -> TrainRequest:
+    features, labels = reference_array(examples.features), reference_array(examples.labels, "int8")
+    return TrainRequest(copy_array(parameters), features, labels, seed)
+
+
+def _copy_patients(examples: Examples) -> InlineArray:
+    indices = np.arange(len(examples)) if examples.patient_indices is None else examples.patient_indices
+    return copy_array(indices, "int32")
 
 
 def _exchange_messages(process: _TrainerProcess, request: Request, timeout_s: float) -> NDArray[Any]:

@@ -67,6 +67,16 @@ class TrainRequest(msgspec.Struct, frozen=True, tag=True):
     seed: int
 
 
+class TrainingTimeRequest(msgspec.Struct, frozen=True, tag=True):
+    """The reply is that of `forking.time_training`."""
+
+    real: TrainRequest
+    random: TrainRequest
+    patient_indices: InlineArray
+    random_timeout_s: float
+    real_timeout_s: float
+
+
 class PredictRequest(msgspec.Struct, frozen=True, tag=True):
     parameters: InlineArray
     features: Array
@@ -108,6 +118,7 @@ Request: TypeAlias = (
     LoadRequest
     | InitialParametersRequest
     | TrainRequest
+    | TrainingTimeRequest
     | PredictRequest
     | PatientTimeoutRequest
     | ForkedPredictRequest

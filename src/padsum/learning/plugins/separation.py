@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from padsum.clock import get_monotonic_time
+from padsum.learning.local_work import compute_row_weights
 from padsum.learning.plugins.isolation import IsolatedTrainer
 from padsum.learning.privacy.readiness import round_duration
 from padsum.learning.trainer import Examples, FloatArray, Inputs, TrainerContext, TrainerError
@@ -24,6 +25,10 @@ _TIME_LIMIT_FRACTION: Final = 0.9  # Of that point. The rest is for clipping and
 _RECENT_CALL_COUNT: Final = 8
 _TIMED_CALL_COUNT: Final = 4
 _MAX_TIMING_S: Final = 30.0  # No further call on random records starts after this long.
+# Forks compete for the cores, so a lower ratio of real to random records' duration may be chance.
+_MIN_SLOWDOWN: Final = 2.0
+_FORK_TIMEOUT_FACTOR: Final = 20  # Over the duration on random records. A thread pool can hang in a fork.
+_MIN_FORK_TIMEOUT_S: Final = 5.0
 _CACHED_SCORE_COUNT: Final = 3  # The latest version, and the two that the best one may be.
 _RANDOM_ROW_COUNT: Final = 1024
 
@@ -80,6 +85,7 @@ class SeparatedTrainer:
         """At the time limit, repeat the last update once, or raise TrainerError. A later call returns the late update.
 
         The limit comes from random records. Only a recent call that succeeded late raises it, so a hang never does.
+        The first such call is the one on half of the patients.
         """
         if self._random_duration_s is None:
             self._random_duration_s = self._measure_duration(examples)
@@ -138,11 +144,17 @@ class SeparatedTrainer:
                     started_at = get_monotonic_time()
                     process.train(parameters, random_examples, 0)
                     durations_s.append(get_monotonic_time() - started_at)
+                duration_s = statistics.median_low(durations_s)  # The first call often imports libraries.
+                if compute_row_weights(examples)[1] > 1:
+                    timeout_s = max(_FORK_TIMEOUT_FACTOR * duration_s, _MIN_FORK_TIMEOUT_S)
+                    random_s, real_s = process.time_training(parameters, examples, random_examples, timeout_s)
+                    if real_s > _MIN_SLOWDOWN * random_s:
+                        self._recent_durations_s.append(real_s)
                 process.reload_plugin()
             except TrainerError:
                 logger.warning("train fails on random records, so its first successes set the time limit")
                 return 0.0
-        return statistics.median_low(durations_s)  # The first call often imports libraries.
+        return duration_s
 
     def _choose_time_limit(self, duration_s: float) -> float:
         """Return 0, which is no limit, for a duration of 0."""

@@ -16,7 +16,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from padsum.learning.plugins.forking import measure_patient_timeout, predict_patients
+from padsum.learning.plugins.forking import measure_patient_timeout, predict_patients, time_training
 from padsum.learning.plugins.loading import load_trainer
 from padsum.learning.plugins.messages import (
     DescriptionRequest,
@@ -32,6 +32,7 @@ from padsum.learning.plugins.messages import (
     Progress,
     Reply,
     Request,
+    TrainingTimeRequest,
     TrainRequest,
     clear_mapped_files,
     copy_array,
@@ -99,6 +100,8 @@ class RequestHandler:
             case TrainRequest(parameters, features, labels, seed):
                 examples = Examples(features.decode(), labels.decode())
                 return cast(Trainer, self._trainer).train(parameters.decode(), examples, seed)
+            case TrainingTimeRequest():
+                return self._time_training(request)
             case PatientTimeoutRequest(parameters):
                 predict = partial(self._trainer.predict, parameters.decode())
                 return [measure_patient_timeout(predict, self._context.feature_count, len(self._context.label_names))]
@@ -116,6 +119,16 @@ class RequestHandler:
                 return trainer.sum_features(parameters.decode(), inputs.decode(), weights.decode())
             case OnnxRequest(parameters):
                 return cast(GradientTrainer, self._trainer).serialize_onnx(parameters.decode())
+
+    def _time_training(self, request: TrainingTimeRequest) -> list[float]:
+        real, random, trainer = request.real, request.random, cast(Trainer, self._trainer)
+        return time_training(
+            lambda examples: trainer.train(real.parameters.decode(), examples, real.seed),
+            Examples(real.features.decode(), real.labels.decode(), request.patient_indices.decode()),
+            Examples(random.features.decode(), random.labels.decode()),
+            request.random_timeout_s,
+            request.real_timeout_s,
+        )
 
     def _predict_forked(self, request: ForkedPredictRequest) -> NDArray[np.float64]:
         predict = partial(self._trainer.predict, request.parameters.decode())
