@@ -79,3 +79,9 @@ def test_similar_names_are_refused_unless_a_row_links_them(tmp_path, spelling):
     with pytest.raises(ConfigError, match="differ only in accents, spaces or punctuation"):
         read_table(tmp_path, text, default_rate=9)
     assert len(read_table(tmp_path, f"{text}{spelling},St. Mary's,3\n", default_rate=9).names) == 4
+
+
+def test_unit_inside_a_header_word_is_read_or_refused(tmp_path):
+    assert read_table(tmp_path, "a,b,KeyRateKbps\n0,1,80\n").rates[0, 1] == 10_000
+    with pytest.raises(ConfigError, match="the unit of 'KeyRateInKbps'"):
+        read_table(tmp_path, "a,b,KeyRateInKbps\n0,1,80\n")

@@ -148,7 +148,7 @@ def test_cache_of_format_1_is_not_reused(tmp_path):
     (tmp_path / "labels.csv").write_text("file,mass\na,1\n")
     import_dataset(tmp_path, tmp_path / "dataset", options=create_options())
     with closing(sqlite3.connect(tmp_path / "dataset/cache.sqlite")) as connection:
-        connection.executescript("ALTER TABLE embeddings DROP COLUMN modality; PRAGMA user_version = 1")
+        connection.executescript("ALTER TABLE embeddings DROP COLUMN content; PRAGMA user_version = 1")
     assert import_dataset(tmp_path, tmp_path / "dataset", options=create_options()).source.embedded_count == 1
 
 

@@ -81,7 +81,7 @@ def test_large_rotated_jpeg_is_upright_after_decoding():
     [
         (b"", "not a DICOM, PNG or JPEG"),
         (encode_image(PIXELS)[:2000], "truncated"),
-        (encode_image(PIXELS, "JPEG")[:1000], "truncated"),
+        (encode_image(PIXELS, "JPEG")[:1000], "Premature end"),
         (encode_dicom(WIDE)[:2000], "cannot decode"),
         (encode_image(np.full((300, 200), 77, np.uint8)), "blank"),
         (encode_dicom(np.stack([WIDE, WIDE])), "NumberOfFrames=2"),

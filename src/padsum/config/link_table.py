@@ -20,7 +20,7 @@ MAX_RATE_BYTES_PER_S = 1e12
 _MAX_TITLE_ROWS = 50
 _PREFIX_FACTORS = {"": 1.0, "k": 1e3, "m": 1e6, "g": 1e9, "ki": 2.0**10, "mi": 2.0**20, "gi": 2.0**30}
 _UNIT = r"(?P<prefix>[kmg]i?|)(?P<base>bits?|bytes?|b)(?P<per>(?:/|[ _]per[ _])s(?:ec(?:ond)?)?|ps)"
-_UNIT_PATTERN = re.compile(rf"(?<![a-z]){_UNIT}(?![a-z])", re.IGNORECASE)
+_UNIT_PATTERN = re.compile(rf"(?:(?<![a-z])|(?<=rate)){_UNIT}(?![a-z])", re.IGNORECASE)
 _RATE_PATTERN = re.compile(rf"\+?(?P<number>[\d.,][\d.,'’\s]*(?:e[+-]?\d+)?)\s*(?:{_UNIT})?", re.IGNORECASE)  # noqa: RUF001
 _GROUPED_PATTERNS = {
     ".": re.compile(r"[1-9]\d{0,2}(,\d{3})+(\.\d*)?"),
@@ -128,7 +128,7 @@ def _read_rows(path: Path) -> tuple[list[_Row], str, float]:
         rows.append((line_number, selected))
     unit_text = header[columns[2]]
     unit_match = _UNIT_PATTERN.search(unit_text)
-    if unit_match is None and re.search(r"[(\[/]|bit|byte|(?<![a-z])[kmg]b", unit_text, re.IGNORECASE):
+    if unit_match is None and re.search(r"[(\[/]|bit|byte|[kmg]i?b|bps", unit_text, re.IGNORECASE):
         raise ConfigError(
             f"{path} line {header_line_number}: the unit of {unit_text!r} is not like B/s, KB/s or kbit/s"
         )

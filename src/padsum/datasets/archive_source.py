@@ -173,8 +173,8 @@ def _convert_labels(
             "pass --uncertain negative or --uncertain missing"
         )
     values = values.astype(np.float32)
-    values[is_uncertain] = LABEL_VALUES[options.uncertain or "missing"]
-    values[np.isnan(values)] = LABEL_VALUES[options.blank or "missing"]
+    policy = (("--uncertain", options.uncertain, is_uncertain), ("--blank", options.blank, np.isnan(values)))
+    values[np.isnan(values)] = MISSING_LABEL
     # The value 255 is what -1 becomes in uint8, and is far more often that than a class index.
     max_value = 254 if values.shape[1] == 1 else 1
     is_invalid = (values != np.round(values)) | (values < MISSING_LABEL) | (values > max_value)
@@ -184,10 +184,20 @@ def _convert_labels(
         raise DataError(f"{path} has {values.shape[1]} labels; the limit is {MAX_LABEL_COUNT}")
     class_count = max(int(values.max(initial=0)) + 1, len(stored_names or options.label_names))
     # A column of 1 and 0 is one label, unless the archive names both of its classes.
-    if values.shape[1] == 1 and (class_count > 2 or len(stored_names) == 2):
-        if class_count > MAX_LABEL_COUNT:
-            raise DataError(f"{path} has {class_count} classes; the limit is {MAX_LABEL_COUNT}")
+    has_classes = values.shape[1] == 1 and (class_count > 2 or len(stored_names) == 2)
+    if has_classes and class_count > MAX_LABEL_COUNT:
+        raise DataError(f"{path} has {class_count} classes; the limit is {MAX_LABEL_COUNT}")
+    if has_classes and class_count == 2 and not has_negative.any():
+        # Such a column writes class 0 as -1 or NaN.
+        for _, meaning, is_selected in policy:
+            if meaning == "negative":
+                values[is_selected], is_selected[:] = 0, False
+    if has_classes:
         values = np.where(values == MISSING_LABEL, MISSING_LABEL, values == np.arange(class_count))
+    for option, meaning, is_selected in policy:
+        if has_classes and meaning == "positive" and is_selected.any():
+            raise DataError(f"the labels in {path} are class indices, so {option} positive names no class")
+        values = np.where(is_selected, LABEL_VALUES[meaning or "missing"], values)
     return values.astype(np.int8)
 
 

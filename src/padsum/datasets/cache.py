@@ -3,17 +3,19 @@
 import hashlib
 import sqlite3
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import Final, NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from padsum.datasets.dataset import DataError
 from padsum.datasets.images import PREPROCESSING_VERSION
+from padsum.storage import decode_with_checksum, encode_with_checksum
 
-CACHE_FORMAT_VERSION: Final = 3
+CACHE_FORMAT_VERSION: Final = 4
 
 
 class ItemAttributes(NamedTuple):
@@ -25,10 +27,31 @@ class ItemAttributes(NamedTuple):
     has_polarity_conflict: bool
 
 
+class _Row(msgspec.Struct, frozen=True):
+    key: bytes
+    attributes: ItemAttributes
+    features: bytes
+
+
+def _remove_damaged_cache(path: Path) -> None:
+    """Delete a cache whose SQLite structure is damaged. No other process may use it."""
+    if not path.exists():
+        return
+    try:
+        with closing(sqlite3.connect(path)) as connection:
+            is_intact = connection.execute("PRAGMA integrity_check(1)").fetchone() == ("ok",)
+    except sqlite3.DatabaseError as error:
+        is_intact = error.sqlite_errorcode & 0xFF not in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+    for suffix in () if is_intact else ("-wal", "-shm", ""):
+        path.with_name(path.name + suffix).unlink(missing_ok=True)
+
+
 class EmbeddingCache:
     """Features by backbone identity and content digest, in one SQLite file with one writer and many readers."""
 
-    def __init__(self, path: Path, backbone_identity: str) -> None:
+    def __init__(self, path: Path, backbone_identity: str, is_writer: bool = False) -> None:
+        if is_writer:
+            _remove_damaged_cache(path)
         self._path = path
         self._key_prefix = hashlib.sha256(f"{PREPROCESSING_VERSION} {backbone_identity}".encode()).digest()[:8]
         if not path.exists():
@@ -36,16 +59,13 @@ class EmbeddingCache:
         self._connection = sqlite3.connect(path, timeout=60)
         with self._run_transaction() as connection:
             (version,) = connection.execute("PRAGMA user_version").fetchone()
-            if version < CACHE_FORMAT_VERSION:  # Its features are of an earlier PREPROCESSING_VERSION.
+            if version < CACHE_FORMAT_VERSION:  # Its rows lack a checksum, and may be of files that are now refused.
                 connection.executescript(f"""
                     PRAGMA page_size = 16384;
                     PRAGMA journal_mode = WAL;
                     BEGIN;
                     DROP TABLE IF EXISTS embeddings;
-                    CREATE TABLE embeddings (
-                        key BLOB PRIMARY KEY, patient_digest BLOB, modality TEXT, view TEXT,
-                        has_polarity_conflict INTEGER, features BLOB
-                    );
+                    CREATE TABLE embeddings (key BLOB PRIMARY KEY, content BLOB);
                     PRAGMA user_version = {CACHE_FORMAT_VERSION};
                     COMMIT;
                 """)
@@ -54,27 +74,35 @@ class EmbeddingCache:
             connection.execute("PRAGMA synchronous = NORMAL")
 
     def find_attributes(self, digest: bytes) -> ItemAttributes | None:
-        """Return None if `digest` is not cached."""
-        with self._run_transaction() as connection:
-            query = "SELECT patient_digest, modality, view, has_polarity_conflict FROM embeddings WHERE key = ?"
-            rows = connection.execute(query, (self._key_prefix + digest,)).fetchall()
-        return ItemAttributes(*rows[0]) if rows else None
+        """Return None if `digest` is not cached, or its row is damaged."""
+        row = self._read_rows([digest]).get(digest)
+        return None if row is None else row.attributes
 
     def read_features(self, digests: Sequence[bytes]) -> NDArray[np.float32]:
         """Return the concatenated features of `digests`."""
-        keys = [self._key_prefix + digest for digest in digests]
-        with self._run_transaction() as connection:
-            query = f"SELECT key, features FROM embeddings WHERE key IN ({','.join('?' * len(keys))})"
-            features_by_key = dict(connection.execute(query, keys))
-        return np.frombuffer(b"".join(features_by_key[key] for key in keys), "<f4")
+        if len(rows := self._read_rows(digests)) < len(set(digests)):
+            raise DataError(f"the embedding cache {self._path} was damaged during the import; repeat the command")
+        return np.frombuffer(b"".join(rows[digest].features for digest in digests), "<f4")
 
-    def add_features(self, rows: Iterable[tuple[bytes, ItemAttributes, bytes]]) -> None:
-        """Commit rows of (content digest, attributes, little-endian float32 features)."""
+    def add_features(self, items: Iterable[tuple[bytes, ItemAttributes, bytes]]) -> None:
+        """Commit items of (content digest, attributes, little-endian float32 features)."""
+        rows = (_Row(self._key_prefix + digest, attributes, features) for digest, attributes, features in items)
         with self._run_transaction() as connection:
             connection.executemany(
-                "INSERT OR IGNORE INTO embeddings VALUES (?, ?, ?, ?, ?, ?)",
-                ((self._key_prefix + digest, *attributes, features) for digest, attributes, features in rows),
+                "INSERT OR REPLACE INTO embeddings VALUES (?, ?)",
+                ((row.key, encode_with_checksum(row, msgspec.msgpack)) for row in rows),
             )
+
+    def _read_rows(self, digests: Sequence[bytes]) -> dict[bytes, _Row]:
+        """Return the intact rows by content digest."""
+        rows, keys = {}, [self._key_prefix + digest for digest in digests]
+        query = f"SELECT key, CAST(content AS BLOB) FROM embeddings WHERE key IN ({','.join('?' * len(keys))})"
+        with self._run_transaction() as connection:
+            for key, content in connection.execute(query, keys):
+                with suppress(msgspec.DecodeError):
+                    if (row := decode_with_checksum(content or b"", _Row, msgspec.msgpack)).key == key:
+                        rows[key.removeprefix(self._key_prefix)] = row
+        return rows
 
     def close(self) -> None:
         self._connection.close()

@@ -2,13 +2,19 @@
 
 import io
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any, Final
 
 import numpy as np
 import pydicom
+import simplejpeg
 from numpy.typing import NDArray
+from PIL import Image
+from pydicom.encaps import generate_frames
 from pydicom.pixels.decoders.base import get_decoder
 from pydicom.pixels.processing import apply_color_lut
+from pydicom.pixels.utils import _get_jpg_parameters
+from pydicom.uid import JPEG2000TransferSyntaxes, JPEGBaseline8Bit, JPEGLSTransferSyntaxes, JPEGTransferSyntaxes
 
 from padsum.datasets.dicom_elements import complete_pixel_description, get_code, get_number, get_table_item
 from padsum.datasets.pixels import (
@@ -52,6 +58,8 @@ def decode_dicom(content: bytes) -> tuple[NDArray[Any], GrayTransform, ImageMeta
         raise ImageError(
             f'{transfer_syntax.name} needs a decoder: run `pip install ".[dicom]"` in the padsum source directory'
         )
+    if transfer_syntax in (*JPEGTransferSyntaxes, *JPEGLSTransferSyntaxes, *JPEG2000TransferSyntaxes):
+        _check_stream(dicom)
     pixels = _read_stored_values(dicom)
     if dicom.PhotometricInterpretation == "PALETTE COLOR":
         pixels = apply_color_lut(pixels, dicom)[..., :3]
@@ -60,6 +68,32 @@ def decode_dicom(content: bytes) -> tuple[NDArray[Any], GrayTransform, ImageMeta
     presentation = dicom.PhotometricInterpretation, get_code(dicom, "PresentationLUTShape")
     has_conflict = presentation == ("MONOCHROME1", "IDENTITY")
     return pixels, transform, ImageMetadata(patient_id, _get_modality(dicom), view, has_conflict)
+
+
+def read_modality(path: Path) -> str:
+    """Return "" if the header is unreadable or names no modality."""
+    try:
+        return _get_modality(pydicom.dcmread(path, stop_before_pixels=True))
+    except Exception:  # As in `decode_image`.
+        return ""
+
+
+def _check_stream(dicom: pydicom.Dataset) -> None:
+    """pydicom reshapes the decoded bytes by the DICOM header, and its JPEG decoders accept corrupt data."""
+    stream = next(generate_frames(dicom.PixelData, number_of_frames=1))
+    if dicom.file_meta.TransferSyntaxUID in JPEG2000TransferSyntaxes:
+        with Image.open(io.BytesIO(stream), formats=("JPEG2000",)) as image:
+            shape = image.height, image.width, len(image.getbands())
+    elif parameters := _get_jpg_parameters(stream):
+        shape = parameters["height"], parameters["width"], parameters["components"]
+    else:
+        raise ImageError("the DICOM file's JPEG stream has no frame header")
+    if shape != (expected_shape := (dicom.Rows, dicom.Columns, dicom.SamplesPerPixel)):
+        raise ImageError(
+            f"the DICOM file has (Rows, Columns, SamplesPerPixel)={expected_shape}, but its JPEG stream has {shape}"
+        )
+    if dicom.file_meta.TransferSyntaxUID == JPEGBaseline8Bit:
+        simplejpeg.decode_jpeg(stream, "GRAY", min_height=1, min_width=1, strict=True)
 
 
 def _get_modality(dicom: pydicom.Dataset) -> str:

@@ -65,6 +65,8 @@ def complete_pixel_description(dicom: pydicom.Dataset) -> None:
         if (number := get_number(dicom, keyword)) is None:
             raise ImageError(f"the DICOM file has no {keyword}")
         setattr(dicom, keyword, int(number))
+    if photometric == "MONOCHROME1" and dicom.SamplesPerPixel != 1:
+        raise ImageError(f"the DICOM file is MONOCHROME1 with SamplesPerPixel={dicom.SamplesPerPixel}; expected 1")
     high_bit = get_number(dicom, "HighBit")
     dicom.BitsStored = int(get_number(dicom, "BitsStored") or (high_bit + 1 if high_bit else dicom.BitsAllocated))
     if high_bit is not None and high_bit >= dicom.BitsAllocated and dicom.BitsStored < dicom.BitsAllocated:

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from padsum.datasets.dataset import SPLIT_NAMES, DataError
 from padsum.datasets.filters import describe_exclusion, normalize_modality, normalize_view
-from padsum.datasets.image_index import AMBIGUOUS, ImageIndex, StudyIndex
+from padsum.datasets.image_index import AMBIGUOUS, ImageIndex, StudyIndex, are_directories_compatible
 from padsum.datasets.images import find_images, is_dicom_file
 from padsum.datasets.label_layouts import Labels, is_chexpert_layout
 from padsum.datasets.label_table import LabelTable, open_label_table
@@ -89,14 +89,25 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
     metadata_tables = [open_label_table(path, options.file_column, is_metadata=True) for path in options.metadata_paths]
     _check_columns_exist([table, *metadata_tables], options)
     for metadata_table in metadata_tables:
+        matched_indices = set()
         for row in _iterate_rows(metadata_table, paths, options):
+            matched_indices.update(row.image_indices)
             for index in row.image_indices:
                 add_attributes(index, row, metadata_table)
+        if not matched_indices:
+            raise DataError(f"no row of {metadata_table.path} matches an image, such as {paths[0]}")
+        if unmatched_count := len(paths) - len(matched_indices):
+            labels.notes.append(f"{unmatched_count} images have no row in {metadata_table.path.name}.")
 
     exclusion_counts: Counter[str] = Counter()
     values = np.empty((len(paths), len(labels.names)), np.int8)
     for index, path in enumerate(paths):
-        if exclusion := describe_exclusion(attributes[index].view, attributes[index].modality, options):
+        modality = attributes[index].modality
+        if describe_exclusion("", modality, options) and is_dicom_file(directory / path):
+            from padsum.datasets.dicom import read_modality
+
+            modality = read_modality(directory / path) or modality
+        if exclusion := describe_exclusion(attributes[index].view, modality, options):
             exclusion_counts[exclusion] += 1
             is_usable[index] = False
         elif not readings[index]:
@@ -143,6 +154,7 @@ def _iterate_rows(table: LabelTable, paths: list[str], options: SourceOptions) -
         patient_ids = {normalize_id(get_cell(cells, patient_indices)) for _, cells in table.iterate_rows()}
     else:
         image_index = ImageIndex(paths)
+    names_by_index: dict[int, str] = {}
 
     for line_number, cells in table.iterate_rows():
         name, patient_id = cells[table.key_index], get_cell(cells, patient_indices)
@@ -157,11 +169,18 @@ def _iterate_rows(table: LabelTable, paths: list[str], options: SourceOptions) -
             index = image_index.find_image(name)
             if not (image_indices := [] if index is None or index == AMBIGUOUS else [index]):
                 problem = f"{'no image' if index is None else 'more than one image'} matches {name!r}"
+            elif not are_directories_compatible(other_name := names_by_index.setdefault(image_indices[0], name), name):
+                message = (
+                    f"{name!r} and {other_name!r} both match {paths[image_indices[0]]}; import the directory above"
+                )
+                raise table.create_error(line_number, message)
         if _ROUNDED_ID_PATTERN.fullmatch(patient_id):
             raise table.create_error(
                 line_number, f"a spreadsheet rounded the patient ID {patient_id!r}; save it as text"
             )
         if patient_pattern and is_unknown_patient(patient_id) and (match := re.search(patient_pattern, name)):
+            if any(value is not None for value in match.groups()[: (match.lastindex or 1) - 1]):
+                raise DataError(f"--patient-pattern={patient_pattern!r} captures several parts of {name!r}; expected 1")
             patient_id = match[match.lastindex or 0]
         split = get_cell(cells, split_indices).casefold()
         if split and split not in SPLIT_INDICES:

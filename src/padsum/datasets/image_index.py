@@ -51,6 +51,12 @@ class ImageIndex:
         return self._by_partial_path
 
 
+def are_directories_compatible(first_name: str, second_name: str) -> bool:
+    """Return whether two names of an image can mean one file: the directories of one end with those of the other."""
+    first, second = (reversed(_split_path(name)[:-1]) for name in (first_name, second_name))
+    return all(map(str.__eq__, first, second))
+
+
 class StudyIndex:
     """Finds the directories of a study: those named ID, sID (as in MIMIC-CXR) or studyID."""
 

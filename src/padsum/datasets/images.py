@@ -6,8 +6,9 @@ from pathlib import Path
 from typing import Any, Final, NamedTuple
 
 import numpy as np
+import simplejpeg
 from numpy.typing import NDArray
-from PIL import Image, ImageOps, UnidentifiedImageError
+from PIL import ExifTags, Image, ImageOps, UnidentifiedImageError
 
 from padsum.datasets.pixels import REDUCING_GAP, ImageError, ImageMetadata, check_pixel_count, prepare_pixels
 
@@ -15,6 +16,8 @@ from padsum.datasets.pixels import REDUCING_GAP, ImageError, ImageMetadata, chec
 PREPROCESSING_VERSION: Final = 3
 IMAGE_SUFFIXES: Final = (".png", ".jpg", ".jpeg", ".dcm", ".dicom")
 MAX_FILE_BYTES: Final = 256 * 2**20
+_PNG_BIT_DEPTH_OFFSET: Final = 24  # In the IHDR chunk, which comes first.
+_MIN_HIGH_BYTE_RANGE: Final = 127
 _DICOM_MAGIC: Final = b"DICM"
 _DICOM_MAGIC_OFFSET: Final = 128
 
@@ -84,7 +87,29 @@ def is_dicom_file(path: Path) -> bool:
 def _decode_png_or_jpeg(content: bytes, image_size: int) -> NDArray[Any]:
     with Image.open(io.BytesIO(content), formats=("PNG", "JPEG")) as image:
         check_pixel_count(*image.size)
-        image.draft("L", (image_size * REDUCING_GAP, image_size * REDUCING_GAP))
-        ImageOps.exif_transpose(image, in_place=True)
-        # Conversion to mode L would saturate 16-bit values at 255.
-        return np.asarray(image if image.mode in ("L", "I", "I;16") else image.convert("L"))
+        if image.format != "PNG":
+            return _convert_image(_decode_jpeg(content, image, image_size))
+        if (frame_count := getattr(image, "n_frames", 1)) > 1:
+            raise ImageError(f"the PNG file has {frame_count} frames; expected 1")
+        # Pillow keeps only the high bytes of such a file.
+        is_truncated = content[_PNG_BIT_DEPTH_OFFSET] == 16 and image.mode in ("RGB", "RGBA", "LA")
+        pixels = _convert_image(image)
+    if is_truncated and np.ptp(pixels) < _MIN_HIGH_BYTE_RANGE:
+        raise ImageError("the 16-bit PNG file has color or alpha, and uses under half of its range; save it as gray")
+    return pixels
+
+
+def _decode_jpeg(content: bytes, header: Image.Image, image_size: int) -> Image.Image:
+    """Pillow ignores libjpeg's reports of corrupt data, so it supplies only the scale and the orientation."""
+    header.draft("L", (image_size * REDUCING_GAP, image_size * REDUCING_GAP))
+    mode, color_space, raw_mode = ("CMYK", "CMYK", "CMYK;I") if header.mode == "CMYK" else ("L", "GRAY", "L")
+    pixels = simplejpeg.decode_jpeg(content, color_space, min_height=header.height, min_width=header.width, strict=True)
+    image = Image.frombytes(mode, (pixels.shape[1], pixels.shape[0]), pixels, "raw", raw_mode)
+    image.getexif()[ExifTags.Base.Orientation] = header.getexif().get(ExifTags.Base.Orientation, 1)
+    return image
+
+
+def _convert_image(image: Image.Image) -> NDArray[Any]:
+    ImageOps.exif_transpose(image, in_place=True)
+    # Conversion to mode L would saturate 16-bit values at 255.
+    return np.asarray(image if image.mode in ("L", "I", "I;16") else image.convert("L"))

@@ -95,7 +95,7 @@ def import_dataset(
     with (
         inherit_owner(output_directory),
         lock_directory(output_directory),
-        closing(EmbeddingCache(cache_path, identity)) as cache,
+        closing(EmbeddingCache(cache_path, identity, is_writer=True)) as cache,
         tempfile.TemporaryFile(dir=output_directory) as spool,
     ):
         if not skip_invalid and source.problems:

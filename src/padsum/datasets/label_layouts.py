@@ -2,6 +2,7 @@
 
 import difflib
 import re
+import unicodedata
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
@@ -16,20 +17,24 @@ from padsum.datasets.label_cells import (
     NEGATIVE,
     POSITIVE,
     UNCERTAIN,
+    UNKNOWN,
     is_list_literal,
     parse_code,
     split_findings,
 )
 from padsum.datasets.label_map import LabelMap
 from padsum.datasets.label_table import LabelTable
-from padsum.datasets.names import get_name_key, normalize_name
+from padsum.datasets.names import get_name_key, normalize_name, record_spelling
 from padsum.datasets.policy import LabelPolicy
 from padsum.datasets.source import LABEL_VALUES, NIH_LABEL_NAMES, SourceOptions
 from padsum.datasets.voting import apply_vote, merge_findings
 from padsum.formatting import format_names
 
 _NO_FINDING_NAMES: Final = frozenset({"no_finding", "no_findings", "nofinding", "normal", "none"})
-_NEGATION_PREFIXES: Final = ("no_", "non_", "not_")
+# A longer phrase may assert the finding, as "non-COVID pneumonia" and "no change in effusion" do.
+_NEGATION_PREFIXES: Final = ("no_", "non_", "not_", "no_evidence_of_", "no_sign_of_", "no_signs_of_")
+_SIGN_PATTERN: Final = re.compile(r"^[-\u2010-\u2015\u2212!~#]|[-\u2010-\u2015\u2212\u00b1]\)?$")
+_DETACHED_NEGATION_PATTERN: Final = re.compile(r"(?i),\s*(absent|negative|excluded|ruled out|resolved)\b")
 _MIN_MISSPELLING_SIMILARITY: Final = 0.87  # "pneumonia" scores 0.89 with "pnuemonia" and 0.80 with "pneumonitis".
 _MAX_FINDING_COUNT: Final = 10_000
 _MAX_NAMES_IN_MESSAGE: Final = 30
@@ -73,7 +78,13 @@ def read_label_columns(table: LabelTable, columns: list[str], label_map: LabelMa
     is_report_labeler = is_chexpert_layout(table) or {"subject_id", "study_id", "no_finding"} <= set(table.columns)
     policy = options.create_policy("negative" if is_report_labeler else "missing")
     notes: list[str] = []
-    sources_by_name = _select_sources(table, options.label_names, columns, label_map, options, notes)
+    spellings = dict(label_map.spellings)
+    try:
+        for name in table.header:
+            record_spelling(spellings, name)
+    except ValueError as error:
+        raise table.create_error(table.header_line_number, str(error)) from None
+    sources_by_name = _select_sources(table, options.label_names, columns, table.columns, label_map, options, notes)
     used_columns = sorted({column for sources in sources_by_name.values() for column in sources})
     indices = [table.columns.index(column) for column in used_columns]
     content, row_count = bytearray(), 0
@@ -108,12 +119,12 @@ def read_finding_lists(table: LabelTable, column_index: int, label_map: LabelMap
     nih_names = {*NIH_LABEL_NAMES, *_NO_FINDING_NAMES, *options.label_names, *label_map.labels_by_source}
     indices_by_cell: dict[str, int] = {}
     parsed_cells: list[tuple[dict[str, int], int]] = []
-    cell_indices = []
+    cell_indices, spellings = [], dict(label_map.spellings)
     for line_number, cells in table.iterate_rows():
         if (cell := cells[column_index]) not in indices_by_cell:
             indices_by_cell[cell] = len(parsed_cells)
             try:
-                parsed_cells.append(_parse_findings(cell))
+                parsed_cells.append(_parse_findings(cell, spellings))
             except ValueError as error:
                 raise table.create_error(line_number, f"column {table.columns[column_index]!r} {error}") from None
             if is_nih and (unknown := parsed_cells[-1][0].keys() - nih_names):
@@ -126,7 +137,7 @@ def read_finding_lists(table: LabelTable, column_index: int, label_map: LabelMap
     selected_names = options.label_names or (NIH_LABEL_NAMES if is_nih and not label_map.labels_by_source else ())
     findings -= {name for name in _NO_FINDING_NAMES if name not in selected_names and not label_map.find_source(name)}
     notes: list[str] = []
-    sources_by_name = _select_sources(table, selected_names, sorted(findings), label_map, options, notes)
+    sources_by_name = _select_sources(table, selected_names, sorted(findings), findings, label_map, options, notes)
     _check_unused_findings(table, findings, sources_by_name, label_map, notes)
 
     label_indices_by_finding = defaultdict(list)
@@ -147,32 +158,43 @@ def read_finding_lists(table: LabelTable, column_index: int, label_map: LabelMap
     return Labels(tuple(sources_by_name), values, policy, notes, None if has_lists else is_normal)
 
 
-def _parse_findings(cell: str) -> tuple[dict[str, int], int]:
+def _parse_findings(cell: str, spellings: dict[str, str]) -> tuple[dict[str, int], int]:
     """Return the code of each listed finding, and the code of all others."""
     if (code := parse_code(cell)) not in (None, POSITIVE, NEGATIVE, UNCERTAIN):
         return {}, code
-    codes = {}
-    for text in split_findings(cell):
+    if _DETACHED_NEGATION_PATTERN.search(cell):
+        raise ValueError(f"has the value {cell!r}, which may negate a finding; list only findings that are present")
+    codes: dict[str, int] = {}
+    for text in (unicodedata.normalize("NFKC", item) for item in split_findings(cell)):
         if parse_code(text) is not None or not re.search(r"[^\W\d_]", text):
             raise ValueError(f"has the value {text!r}, which is not the name of a finding")
-        if re.search(r"^[-!~#]|-\)?$", text):
+        if _SIGN_PATTERN.search(text):
             raise ValueError(f"has the value {text!r}, whose sign is ambiguous; list only findings that are present")
-        codes[normalize_name(text)] = UNCERTAIN if "?" in text else POSITIVE
+        record_spelling(spellings, text)
+        name = normalize_name(text)
+        codes[name] = UNCERTAIN if "?" in text and codes.get(name) != POSITIVE else POSITIVE
     if not codes and not is_list_literal(cell):
         return {}, BLANK
-    findings = {name: code for name, code in codes.items() if name not in _NO_FINDING_NAMES}
-    return findings or dict.fromkeys(_NO_FINDING_NAMES, POSITIVE), NEGATIVE
+    if findings := {name: code for name, code in codes.items() if name not in _NO_FINDING_NAMES}:
+        return findings, NEGATIVE
+    # An image that may be abnormal rules out no finding.
+    code = min(codes.values(), default=POSITIVE)
+    return dict.fromkeys(_NO_FINDING_NAMES, code), NEGATIVE if code == POSITIVE else UNKNOWN
 
 
 def _select_sources(
     table: LabelTable,
     selected_names: Sequence[str],
     sources: list[str],
+    table_names: Collection[str],
     label_map: LabelMap,
     options: SourceOptions,
     notes: list[str],
 ) -> dict[str, list[str]]:
-    """Return the findings or columns of each label. Without `selected_names`, all labels are returned, sorted."""
+    """Return the findings or columns of each label. Without `selected_names`, all labels are returned, sorted.
+
+    `table_names` are `sources` and all other names that might mean a label.
+    """
     all_names = sorted(label_map.list_labels().union(*map(label_map.get_labels, sources)))
     names = selected_names or sorted({get_name_key(name): name for name in reversed(all_names)}.values())
     if not 1 <= len(names) <= MAX_LABEL_COUNT:
@@ -182,11 +204,15 @@ def _select_sources(
         )
     sources_by_key = group_sources(sources, label_map)
     sources_by_name = {name: sources_by_key[get_name_key(name)] for name in names}
-    if options.absent is None and (absent_names := [name for name in names if not sources_by_name[name]]):
+    absent_names = [name for name in names if not sources_by_name[name]]
+    if options.absent is None and absent_names:
         raise DataError(
             f"label {absent_names[0]!r} never occurs in {table.path}, which has {_format_list(sources)}. Translate "
             "names with --label-map, or pass --absent negative (no case here) or --absent missing (not assessed)"
         )
+    used_names = set[str]().union(*sources_by_name.values())
+    unused_names = sorted(name for name in table_names if name not in used_names and not label_map.find_source(name))
+    _check_spelling(table, absent_names, unused_names, is_symmetric=True)
     if unused_sources := label_map.labels_by_source.keys() - map(label_map.find_source, sources):
         _check_spelling(
             table,
@@ -208,10 +234,16 @@ def _check_unused_findings(
         notes.append(f"These findings are not among the labels: {_format_list(unused)}.")
 
 
-def _check_spelling(table: LabelTable, names: list[str], other_names: list[str]) -> None:
-    candidates = [name for name in other_names if not name.startswith(_NEGATION_PREFIXES)]
+def _check_spelling(table: LabelTable, names: list[str], other_names: list[str], is_symmetric: bool = False) -> None:
+    """Refuse `other_names` that resemble or contain one of `names` or, with `is_symmetric`, are part of one."""
     for name in names:
-        matches = {other for other in candidates if f"_{name}_" in f"_{other}_"}
+        negations = {prefix + name for prefix in _NEGATION_PREFIXES}
+        candidates = [other for other in other_names if other and other not in negations]
+        matches = {
+            other
+            for other in candidates
+            if f"_{name}_" in f"_{other}_" or (is_symmetric and f"_{other}_" in f"_{name}_")
+        }
         if matches := matches.union(difflib.get_close_matches(name, candidates, cutoff=_MIN_MISSPELLING_SIMILARITY)):
             raise DataError(
                 f"{table.path} has {_format_list(matches)}, which may or may not mean {name!r}. In the file of "

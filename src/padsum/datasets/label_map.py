@@ -6,7 +6,7 @@ from typing import Final
 
 from padsum.datasets.dataset import DataError
 from padsum.datasets.label_table import find_table
-from padsum.datasets.names import get_name_key, normalize_name
+from padsum.datasets.names import get_name_key, normalize_name, record_spelling
 
 _SOURCE_COLUMNS: Final = ("source", "finding", "column", "from")
 _LABEL_COLUMNS: Final = ("label", "target", "to")
@@ -19,6 +19,8 @@ class LabelMap:
     labels_by_source: dict[str, tuple[str, ...]] = field(default_factory=dict)
     readers_by_source: dict[str, str] = field(default_factory=dict)
     sources_by_key: dict[str, str] = field(default_factory=dict)
+    # Of the sources and labels; see `record_spelling`.
+    spellings: dict[str, str] = field(default_factory=dict)
 
     def find_source(self, name: str) -> str | None:
         return self.sources_by_key.get(get_name_key(name))
@@ -48,6 +50,11 @@ def read_label_map(path: Path | None) -> LabelMap:
             raise table.create_error(line_number, "the source is empty")
         if set("|;,") & set(cells[label_index]) or set("|;") & set(cells[table.key_index]):
             raise table.create_error(line_number, "a cell holds several names; use one row per source and label")
+        try:
+            for index in (table.key_index, label_index):
+                record_spelling(label_map.spellings, cells[index])
+        except ValueError as error:
+            raise table.create_error(line_number, str(error)) from None
         source = label_map.sources_by_key.setdefault(get_name_key(name), name)
         labels = label_map.labels_by_source.setdefault(source, (label,) if label else ())
         if bool(labels) != bool(label) or label_map.readers_by_source.setdefault(source, reader) != reader:

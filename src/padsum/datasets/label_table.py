@@ -33,7 +33,7 @@ _MAX_COLUMN_COUNT: Final = 16_384  # A full Excel row.
 
 @dataclass(frozen=True)
 class LabelTable:
-    """`columns` holds the normalized header. Rows are read again on each iteration, so memory stays flat.
+    """`columns` holds the normalized `header`. Rows are read again on each iteration, so memory stays flat.
 
     The column at `key_index` says what a row is about: a file, a study, or a source of a label map.
     """
@@ -41,21 +41,29 @@ class LabelTable:
     path: Path
     separator: str
     header_line_number: int
+    header: tuple[str, ...]
     columns: tuple[str, ...]
     key_index: int
     has_row_per_study: bool = False
 
     def iterate_rows(self) -> Iterator[tuple[int, list[str]]]:
         """Yield the line number and the cells of each data row, padded to the header's length."""
-        for line_number, cells in iterate_csv_rows(self.path, self.separator):
+        header_names = list(map(normalize_name, self.header))
+        header_name_set = set(header_names)
+        for line_number, cells in iterate_csv_rows(self.path, self.separator, is_strict=True):
             if line_number <= self.header_line_number:
                 continue
             if any(cells[len(self.columns) :]):
                 raise self.create_error(line_number, f"has {len(cells)} cells, but the header has {len(self.columns)}")
             cells += [""] * (len(self.columns) - len(cells))
-            is_repeated_header = normalize_name(cells[self.key_index]) == self.columns[self.key_index]
-            if not is_repeated_header:
-                yield line_number, cells
+            key = normalize_name(cells[self.key_index])
+            names = list(map(normalize_name, cells[: len(header_names)])) if key in header_name_set else []
+            if names == header_names:
+                continue
+            if key == header_names[self.key_index] or set(names) == header_name_set:
+                message = f"is a second header whose columns differ from line {self.header_line_number}; align them"
+                raise self.create_error(line_number, message)
+            yield line_number, cells
 
     def find_column(self, names: Sequence[str]) -> int | None:
         return _find_column(self.columns, names)
@@ -97,7 +105,7 @@ def find_table(path: Path, key_columns: Sequence[str]) -> LabelTable | None:
             columns = tuple(map(normalize_name, cells))
             key_index = _find_column(columns, key_columns)
             if key_index is not None and sum(map(bool, columns)) > 1:
-                tables.append(LabelTable(path, separator, line_number, columns, key_index))
+                tables.append(LabelTable(path, separator, line_number, tuple(cells), columns, key_index))
                 break
     if not tables:
         return None
@@ -118,15 +126,19 @@ def _find_column(columns: Sequence[str], names: Sequence[str]) -> int | None:
     return None
 
 
-def iterate_csv_rows(path: Path, separator: str) -> Iterator[tuple[int, list[str]]]:
+def iterate_csv_rows(path: Path, separator: str, is_strict: bool = False) -> Iterator[tuple[int, list[str]]]:
+    """With `is_strict`, a stray quote is an error. Otherwise it joins the following lines into its cell."""
+    line_number = 0
     try:
         with path.open(encoding="utf-8-sig", newline="") as file:
-            reader = csv.reader(file, delimiter=separator, skipinitialspace=True)
+            reader = csv.reader(file, delimiter=separator, skipinitialspace=True, strict=is_strict)
             for row in reader:
-                cells = [cell.strip() for cell in row]
+                line_number, cells = reader.line_num, [cell.strip() for cell in row]
                 if any(cells):
-                    yield reader.line_num, cells
+                    yield line_number, cells
     except UnicodeDecodeError as error:
         raise DataError(f'{path} is not UTF-8 text; save it as "CSV UTF-8"') from error
-    except (OSError, csv.Error) as error:
+    except csv.Error as error:
+        raise DataError(f"cannot read {path} from line {line_number + 1}: {error}; check its quotes") from error
+    except OSError as error:
         raise DataError(f"cannot read {path}: {error}") from error

@@ -1,12 +1,13 @@
 """The choice of the columns that hold a table's labels. See journal/label-tables.md."""
 
 import re
+from functools import lru_cache
 from typing import Final
 
 from padsum.datasets.dataset import DataError
 from padsum.datasets.label_cells import NEGATIVE, POSITIVE, is_list_literal, parse_code, split_findings
 from padsum.datasets.label_layouts import Labels, group_sources, is_nih_layout, read_finding_lists, read_label_columns
-from padsum.datasets.label_map import read_label_map
+from padsum.datasets.label_map import LabelMap, read_label_map
 from padsum.datasets.label_table import FILE_COLUMNS, STUDY_COLUMNS, LabelTable
 from padsum.datasets.names import get_name_key
 from padsum.datasets.source import SourceOptions
@@ -52,7 +53,10 @@ def read_labels(table: LabelTable, options: SourceOptions) -> Labels:
         return read_label_columns(table, all_columns, label_map, options)
     binary_columns, text_columns, empty_columns = _classify_columns(table, options)
     if (finding_index := _choose_finding_column(table, binary_columns, text_columns, bool(names))) is not None:
-        return read_finding_lists(table, finding_index, label_map, options)
+        labels = read_finding_lists(table, finding_index, label_map, options)
+        other_columns = [column for column in text_columns if column != table.columns[finding_index]]
+        _check_other_columns(table, other_columns, labels, label_map)
+        return labels
     if len(names) == len(binary_columns) == 1 and binary_columns[0] in (*_FINDING_COLUMNS, "target"):
         table = table.rename_column(binary_columns[0], names[0])  # Its own name says nothing about the finding.
         return read_label_columns(table, [names[0]], label_map, options)
@@ -61,6 +65,27 @@ def read_labels(table: LabelTable, options: SourceOptions) -> Labels:
     if text_columns:
         labels.notes.append(f"These columns hold no 0 or 1 and are not labels: {', '.join(text_columns)}.")
     return labels
+
+
+def _check_other_columns(table: LabelTable, columns: list[str], labels: Labels, label_map: LabelMap) -> None:
+    """A second column of findings, such as a secondary diagnosis, would be dropped."""
+    label_indices = {get_name_key(name): index for index, name in enumerate(labels.names)}
+    column_indices = {column: table.columns.index(column) for column in columns}
+
+    @lru_cache(maxsize=4096)
+    def list_label_indices(cell: str) -> list[int]:
+        keys = group_sources(split_findings(cell), label_map)
+        return [label_indices[key] for key in keys if key in label_indices]
+
+    for (line_number, cells), values in zip(table.iterate_rows(), labels.values, strict=True) if columns else ():
+        for column, column_index in column_indices.items():
+            for index in list_label_indices(cells[column_index]):
+                if values[index] == NEGATIVE:
+                    raise table.create_error(
+                        line_number,
+                        f"column {column!r} names {labels.names[index]!r}, but the column of findings does not; "
+                        "join the two columns, or select one with --findings-column",
+                    )
 
 
 def _classify_columns(table: LabelTable, options: SourceOptions) -> tuple[list[str], list[str], list[str]]:

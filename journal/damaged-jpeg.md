@@ -1,0 +1,15 @@
+# A damaged JPEG file was accepted
+
+**Found** by an independent test of the researcher's tools, by a model. With one block of 4 KiB zeroed, the image had a
+correlation of 0.44 with the intact one.
+
+**Cause.** Pillow discards libjpeg's warnings about corrupt data, and has no strict mode.
+
+**Fix.** `simplejpeg` decodes in strict mode, at the scale that Pillow chose. It also reads each baseline stream of a DICOM file.
+49 generated files (gray, color, CMYK, progressive, rotated, seven sizes) and the sample X-rays give the same pixels as before,
+bit for bit. A first version converted CMYK to gray inside the decoder, which changed those files' values.
+
+**Cost.** One more dependency, and a second pass over baseline DICOM files. Damage that leaves a valid stream stays undetectable,
+and other compressed DICOM syntaxes rely on their decoders.
+
+**Test.** `test_jpeg_with_a_zeroed_block_is_refused` in `tests/datasets/test_misread_input.py`.

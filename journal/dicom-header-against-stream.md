@@ -1,0 +1,13 @@
+# A DICOM header that contradicted its JPEG stream gave scrambled pixels
+
+**Found** by an independent test of the researcher's tools, by a model. Swapped Rows and Columns, or a color stream under one
+sample per pixel, were imported without a message.
+
+**Cause.** pydicom reshapes the decoded bytes by the DICOM header.
+
+**Fix.** The frame header of a JPEG, JPEG-LS or JPEG 2000 stream must have the same shape. `MONOCHROME1` with three samples, which
+was not inverted, is refused too.
+
+**Cost.** pydicom's parser of JPEG headers is a private function, so a later release may move it.
+
+**Test.** `test_dicom_header_must_match_its_stream` in `tests/datasets/test_misread_input.py`.

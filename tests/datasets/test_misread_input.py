@@ -1,0 +1,231 @@
+"""Input that an import could take for something else gives the right values, or an error that names the cause."""
+
+import io
+import struct
+import zlib
+from functools import partial
+
+import numpy as np
+import pydicom
+import pytest
+from PIL import Image
+from pydicom.encaps import encapsulate
+from pydicom.uid import JPEG2000Lossless, JPEGBaseline8Bit
+
+from padsum.datasets.dataset import DataError
+from padsum.datasets.images import decode_image
+from padsum.datasets.importer import CACHE_NAME, check_source, import_dataset
+from padsum.datasets.pixels import ImageError
+from padsum.datasets.source import SourceOptions
+from tests.support.images import draw_image, encode_dicom, encode_image, write_images
+
+create_options = partial(SourceOptions, validation_fraction=0, test_fraction=0, one_image_per_patient=True)
+PIXELS = np.asarray(Image.fromarray(draw_image()).resize((320, 400)))
+
+
+@pytest.fixture
+def read_table(tmp_path):
+    """Return a function from a table for a.png and b.png to their labels."""
+
+    def read_labels(table, label_map=None, metadata=None, **options):
+        write_images(tmp_path / "images", ["a.png", "b.png"])
+        (tmp_path / "images/labels.csv").write_text(table)
+        if label_map:
+            (path := tmp_path / "map.csv").write_text(f"source,label\n{label_map}")
+            options["label_map_path"] = path
+        if metadata:
+            (path := tmp_path / "metadata.csv").write_text(metadata)
+            options["metadata_paths"] = (path,)
+        return check_source(tmp_path / "images", create_options(**options)).labels.tolist()
+
+    return read_labels
+
+
+@pytest.mark.parametrize("absent", ["negative", "missing"])
+@pytest.mark.parametrize(
+    ("table", "label_name"),
+    [
+        ("file,edema,Pleural Effusion\na,1,1\nb,0,0\n", "effusion"),
+        ("file,edema,Effusion\na,1,1\nb,0,0\n", "pleural_effusion"),
+        ("file,edema,Effusion\na,1,left\nb,0,right\n", "effusion"),
+        ("file,findings\na,edema\nb,effusion\n", "pleural_effusion"),
+    ],
+)
+def test_absent_label_with_a_similar_name_is_refused(read_table, table, label_name, absent):
+    with pytest.raises(DataError, match=f"may or may not mean '{label_name}'"):
+        read_table(table, label_names=("hernia", "edema", label_name), absent=absent)
+
+
+def test_ignored_column_does_not_prevent_an_absent_label(read_table):
+    table, names = "file,edema,Pericardial Effusion\na,1,1\nb,0,0\n", ("edema", "effusion")
+    assert read_table(table, "Pericardial Effusion,\n", label_names=names, absent="negative") == [[1, 0], [0, 0]]
+
+
+@pytest.mark.parametrize("header", ["file,mass,edema", "mass,file,edema"])
+def test_second_header_with_another_column_order_is_refused(read_table, header):
+    with pytest.raises(DataError, match="line 3: is a second header"):
+        read_table(f"file,edema,mass\na,1,0\n{header}\n1,1,0\n", label_names=("edema", "mass"))
+
+
+def test_stray_quote_does_not_swallow_the_following_rows(read_table):
+    with pytest.raises(DataError, match=r"from line 3: .*quotes"):
+        read_table('file,finding,comment\na,edema,\nb,mass,"2 cm\na,mass,\n')
+
+
+@pytest.mark.parametrize("cell", ["Non-COVID pneumonia", "no change in pneumonia", "no effusion + pneumonia"])
+def test_negation_of_something_else_is_refused(read_table, cell):
+    with pytest.raises(DataError, match="may or may not mean 'pneumonia'"):
+        read_table(f"file,finding\na,pneumonia\nb,{cell}\n", label_names=("pneumonia",))
+
+
+@pytest.mark.parametrize("cell", ["non-pneumonia", "No evidence of pneumonia"])
+def test_negation_of_the_label_is_a_negative(read_table, cell):
+    assert read_table(f"file,finding\na,pneumonia\nb,{cell}\n", label_names=("pneumonia",)) == [[1], [0]]
+
+
+@pytest.mark.parametrize("cell", ["mass (\N{MINUS SIGN})", "mass \N{EN DASH}", "mass \xb1", '"mass, absent today"'])
+def test_sign_or_negation_after_a_finding_is_refused(read_table, cell):
+    with pytest.raises(DataError, match=r"line 3: .*list only findings that are present"):
+        read_table(f"file,finding\na,mass\nb,{cell}\n", label_names=("mass",))
+
+
+@pytest.mark.parametrize(
+    ("cell", "expected_labels"),
+    [
+        ("normal?", [-1, -1]),
+        ("mass|mass?", [1, 0]),
+        ("mass?|mass", [1, 0]),
+        ("mass\N{FULLWIDTH QUESTION MARK}", [-1, 0]),
+    ],
+)
+def test_question_mark_is_uncertain_unless_the_finding_is_also_stated(read_table, cell, expected_labels):
+    assert read_table(f"file,finding\na,{cell}\nb,normal\n", label_names=("mass", "normal"), absent="negative") == [
+        expected_labels,
+        [0, 1],
+    ]
+
+
+@pytest.mark.parametrize(
+    ("table", "label_map"),
+    [
+        ("file,finding\na,opacity <3 cm\nb,opacity >3 cm\n", None),
+        ("file,finding\na,opacity 1.5 cm\nb,opacity 15 cm\n", None),
+        ("file,finding\na,opacity <3 cm\nb,normal\n", "opacity >3 cm,mass\n"),
+        ("file,opacity <3 cm\na,1\nb,0\n", "opacity >3 cm,mass\n"),
+        ("file,finding\na,mass\nb,nodule\n", "opacity <3 cm,nodule\nopacity >3 cm,mass\n"),
+    ],
+)
+def test_names_that_differ_only_by_symbols_are_not_merged(read_table, table, label_map):
+    with pytest.raises(DataError, match="only by symbols"):
+        read_table(table, label_map)
+
+
+def test_second_column_of_findings_is_not_dropped(read_table):
+    table = "file,diagnosis,secondary diagnosis\na,mass,mass\nb,edema,{}\n"
+    with pytest.raises(DataError, match="line 3: column 'secondary_diagnosis' names 'mass'"):
+        read_table(table.format("mass"))
+    assert read_table(table.format("fever")) == [[0, 1], [1, 0]]
+
+
+def test_rows_of_another_directory_label_no_image(read_table):
+    with pytest.raises(DataError, match=r"'test/a\.png' and 'train/a\.png' both match"):
+        read_table("file,finding\ntrain/a.png,mass\ntrain/b.png,edema\ntest/a.png,edema\n")
+
+
+def test_metadata_that_matches_no_image_is_refused(read_table):
+    with pytest.raises(DataError, match=r"no row of .*metadata\.csv matches"):
+        read_table("file,mass\na,1\nb,0\n", metadata="file,split\na.dcm,test\nb.dcm,train\n")
+
+
+def test_patient_pattern_with_two_captured_parts_is_refused(read_table):
+    table = "file,mass\na.png,1\nb.png,0\n"
+    with pytest.raises(DataError, match="captures several parts"):
+        read_table(table, patient_pattern=r"(\w)\.(png)")
+    assert read_table(table, patient_pattern=r"(a)\.|(b)\.") == [[1], [0]]
+
+
+@pytest.mark.parametrize(("value", "option"), [(np.nan, "blank"), (-1, "uncertain")])
+def test_image_without_a_class_index_is_in_no_class(tmp_path, value, option):
+    path, embeddings = tmp_path / "a.npz", np.random.default_rng(0).normal(size=(4, 8))
+    np.savez(path, embeddings=embeddings, labels=[0, 1, 2, value])
+    assert check_source(path, create_options(**{option: "negative"})).labels.tolist() == np.eye(4, 3).tolist()
+    with pytest.raises(DataError, match=f"--{option} positive names no class"):
+        check_source(path, create_options(**{option: "positive"}))
+    np.savez(path, embeddings=embeddings, labels=[1, 1, value, value], label_names=["normal", "mass"])
+    assert check_source(path, create_options(**{option: "negative"})).labels.tolist()[1:3] == [[0, 1], [1, 0]]
+
+
+def test_modality_of_a_dicom_file_overrides_the_column(tmp_path):
+    for seed, (name, modality) in enumerate({"a": "DX", "b": "DX", "c": "CT"}.items()):
+        (tmp_path / f"{name}.dcm").write_bytes(encode_dicom(draw_image(seed), Modality=modality))
+    (tmp_path / "labels.csv").write_text("file,modality,mass\na,DX,1\nb,X-ray,0\nc,CT,1\n")
+    assert check_source(tmp_path, create_options(modalities=("DX",))).labels.tolist() == [[1], [0]]
+
+
+@pytest.mark.parametrize("is_header_damaged", [False, True])
+def test_damaged_cache_is_rebuilt(tmp_path, is_header_damaged):
+    write_images(tmp_path, ["a.png", "b.png"])
+    (tmp_path / "labels.csv").write_text("file,mass\na,1\nb,0\n")
+    expected = np.array(import_dataset(tmp_path, tmp_path / "dataset", options=create_options()).dataset.train.features)
+    content = bytearray((path := tmp_path / "dataset" / CACHE_NAME).read_bytes())
+    offset = 0 if is_header_damaged else content.index(expected[0, :8].tobytes())
+    content[offset : offset + 512] = bytes(512)
+    path.write_bytes(content)
+    report = import_dataset(tmp_path, tmp_path / "dataset", options=create_options())
+    np.testing.assert_allclose(report.dataset.train.features, expected, atol=1e-5)
+    assert report.source.embedded_count == 1 + is_header_damaged
+
+
+def encode_compressed_dicom(stream, transfer_syntax=JPEGBaseline8Bit, **elements):
+    dicom, file = pydicom.dcmread(io.BytesIO(encode_dicom(PIXELS, **elements))), io.BytesIO()
+    dicom.PixelData, dicom.file_meta.TransferSyntaxUID = encapsulate([stream]), transfer_syntax
+    dicom.save_as(file)
+    return file.getvalue()
+
+
+@pytest.mark.parametrize(("image_format", "syntax"), [("JPEG", JPEGBaseline8Bit), ("JPEG2000", JPEG2000Lossless)])
+def test_dicom_header_must_match_its_stream(image_format, syntax):
+    stream, color_stream = (encode_image(pixels, image_format) for pixels in (PIXELS, np.dstack([PIXELS] * 3)))
+    expected = decode_image(encode_image(PIXELS), 96).pixels
+    np.testing.assert_allclose(decode_image(encode_compressed_dicom(stream, syntax), 96).pixels, expected, atol=0.03)
+    with pytest.raises(ImageError, match=r"=\(320, 400, 1\), but its JPEG stream has \(400, 320, 1\)"):
+        decode_image(encode_compressed_dicom(stream, syntax, Rows=320, Columns=400), 96)
+    with pytest.raises(ImageError, match=r"its JPEG stream has \(400, 320, 3\)"):
+        decode_image(encode_compressed_dicom(color_stream, syntax), 96)
+
+
+@pytest.mark.parametrize("wrap_stream", [bytes, encode_compressed_dicom])
+def test_jpeg_with_a_zeroed_block_is_refused(wrap_stream):
+    stream = encode_image(PIXELS, "JPEG")
+    with pytest.raises(ImageError, match="Corrupt JPEG data"):
+        decode_image(wrap_stream(stream[:4096] + bytes(4096) + stream[8192:]), 96)
+
+
+def test_monochrome1_with_three_samples_is_refused():
+    with pytest.raises(ImageError, match="SamplesPerPixel=3"):
+        decode_image(encode_dicom(np.dstack([PIXELS] * 3), "RGB", PhotometricInterpretation="MONOCHROME1"), 96)
+
+
+@pytest.mark.parametrize(("color_type", "channel_count"), [(2, 3), (4, 2)])
+def test_16_bit_color_png_is_refused_if_its_low_bytes_matter(color_type, channel_count):
+    def encode_png(shift):
+        rows = np.dstack([PIXELS.astype(np.uint16) << shift] * channel_count).astype(">u2")
+        chunks = [
+            b"IHDR" + struct.pack(">IIBBBBB", 320, 400, 16, color_type, 0, 0, 0),
+            b"IDAT" + zlib.compress(b"".join(b"\0" + row.tobytes() for row in rows)),
+            b"IEND",
+        ]
+        return b"\x89PNG\r\n\x1a\n" + b"".join(
+            (len(chunk) - 4).to_bytes(4) + chunk + zlib.crc32(chunk).to_bytes(4) for chunk in chunks
+        )
+
+    np.testing.assert_array_equal(decode_image(encode_png(8), 96).pixels, decode_image(encode_image(PIXELS), 96).pixels)
+    with pytest.raises(ImageError, match="save it as gray"):
+        decode_image(encode_png(4), 96)
+
+
+def test_animated_png_is_refused():
+    file = io.BytesIO()
+    Image.fromarray(PIXELS).save(file, "PNG", save_all=True, append_images=[Image.fromarray(255 - PIXELS)])
+    with pytest.raises(ImageError, match="2 frames"):
+        decode_image(file.getvalue(), 96)
