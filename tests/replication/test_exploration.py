@@ -4,13 +4,22 @@ import pytest
 
 from tests.replication.exploration.bugs import REPLICA_BUGS
 from tests.replication.exploration.process import clear_caches
-from tests.replication.exploration.search import Bound, explore_states
+from tests.replication.exploration.search import DISASTER_KINDS, Bound, explore_states
 from tests.replication.exploration.starts import STARTS
 from tests.replication.exploration.world import InvariantError
 from tests.support.planting import plant_wrappers
 
 LOSS = "a committed entry is lost"
 SEARCHES_BY_BUG = {
+    "joiner_drops_its_work": ("with_restored_leader", Bound(0), LOSS),
+    "highest_ballot_is_the_newest_log": ("with_restored_leader", Bound(0), LOSS),
+    "any_recovery_accepts_later_losses": ("with_forked_logs", Bound(0), LOSS),
+    "recovery_counts_from_its_own_log": ("with_two_recoveries", Bound(0), "a version does not rise"),
+    "unconfirmed_entry_needs_no_blob": (
+        "with_unconfirmed_version",
+        Bound(1, ("damaged_blob",), 0),
+        "without a majority",
+    ),
     "witnesses_approve_a_log": ("with_stale_majority", Bound(0), LOSS),
     "forced_recovery_skips_only_known_ids": ("forced", Bound(0), "a version does not rise"),
     "trust_before_the_recovery_is_recorded": ("forced", Bound(1, ("etcd",), 0), LOSS),
@@ -42,6 +51,10 @@ def empty_caches():
         ("with_stale_majority", Bound(1, ("crash", "etcd", "force"), 0)),
         ("forced", Bound(1, ("crash", "etcd"), 0)),
         ("with_forgotten_recovery", Bound(1, ("crash",), 0)),
+        ("with_restored_leader", Bound(1, DISASTER_KINDS, 0)),
+        ("with_two_recoveries", Bound(1, ("crash", "force"), 0)),
+        ("with_forked_logs", Bound(1, DISASTER_KINDS, 0)),
+        ("with_unconfirmed_version", Bound(1, ("damaged_blob", "crash"), 0)),
     ],
 )
 def test_no_state_within_the_bound_violates_an_invariant(start, bound):

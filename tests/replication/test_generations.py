@@ -8,10 +8,13 @@ import pytest
 from msgspec.structs import replace
 
 from padsum.coordinator.maintenance_requests import ForceRecovery
+from padsum.protocol.log import JobChanged
+from padsum.protocol.signing import compute_digest
 from padsum.replication.errors import ReplicationError, StorageUnavailableError
 from padsum.replication.machine import leader
 from padsum.replication.machine.proposer import WITNESS_DELAY_S
 from padsum.replication.machine.recovery import RECOVERY_JUMP
+from tests.support.recovery import build_permit
 from tests.support.replicas import HOSPITAL_IDS, close_round
 from tests.support.waiting import wait_until_async
 
@@ -32,8 +35,15 @@ async def set_witnesses(cluster):
 
 
 async def force_recovery(cluster):
-    for replica in cluster.replicas.values():
-        await replica.handle_operator_request(ForceRecovery())
+    """Wait until each replica accepts the request, as `padsum recover` does."""
+    machines = [replica._machine for replica in cluster.replicas.values()]
+    permit = build_permit([machine.view.own for machine in machines])
+
+    def is_accepted():
+        machines[:] = [machine for machine in machines if machine.permit_force(permit)]
+        return not machines
+
+    await wait_until_async(is_accepted, "all had accepted")
 
 
 async def assert_replica_is_awaited(cluster, absent_id):
@@ -194,6 +204,103 @@ async def test_witness_stops_rounds_after_all_disks_have_gone_back(cluster):
         await leadership.confirm()
     await force_recovery(cluster)
     await cluster.assert_no_loss()
+
+
+async def test_coordinator_with_the_witnessed_entry_ends_the_veto(cluster, set_witnesses):
+    """The entry is no saved round, so only the witnesses show that it matters."""
+    await cluster.wait_until_healthy()
+    await cluster.save_rounds(1)
+    await cluster.wait_until_healthy()
+    restore_functions = [cluster.copy_disk(key) for key in range(3)]
+    leader_id, leadership = await cluster.find_leader()
+    closed_entry = await close_round(cluster.replicas[leader_id], leadership)
+    await cluster.stop()
+    restore_intact_disk = cluster.copy_disk(leader_id)
+    for restore_disk in restore_functions:
+        restore_disk()
+    cluster.start()
+    await cluster.find_leader()
+    set_witnesses(closed_entry)
+    await cluster.stop(leader_id)
+    await cluster.wait_for_reason("a hospital holds")
+
+    restore_intact_disk()
+    cluster.start(leader_id)
+
+    for replica in cluster.replicas.values():
+        await wait_until_async(lambda replica=replica: replica.state.closed_entry == closed_entry, "the entry was back")
+
+
+@pytest.mark.parametrize(("hospital_count", "is_veto"), [(1, False), (2, True)])
+async def test_entry_under_an_unknown_key_is_a_veto_if_more_hospitals_hold_it_than_may_collude(
+    cluster, hospital_count, is_veto
+):
+    await cluster.save_rounds(1)
+    leader_id, leadership = await cluster.find_leader()
+    entry = replace(cluster.saved_entries[-1], index=1000, signature=bytes(64))
+
+    for hospital_id in range(hospital_count):
+        cluster.replicas[leader_id].observe_witness(hospital_id, entry)
+
+    with pytest.raises(StorageUnavailableError, match="a hospital holds") if is_veto else contextlib.nullcontext():
+        await leadership.confirm()
+
+
+async def test_recovery_is_refused_under_a_leader_that_can_save_rounds(cluster):
+    await cluster.save_rounds(1)
+    await cluster.wait_until_healthy()
+    request = ForceRecovery(build_permit([replica._machine.view.own for replica in cluster.replicas.values()]))
+
+    for replica in cluster.replicas.values():
+        with pytest.raises(ReplicationError, match="leads, and no hospital contradicts"):
+            await replica.handle_operator_request(request)
+
+
+async def test_recovery_is_refused_unless_it_keeps_the_listed_log(cluster, no_exclusion, set_witnesses):
+    await cluster.wait_until_healthy()
+    intact_id, *restored_ids = await cluster.save_rounds(1)
+    await cluster.wait_until_healthy()
+    restore_functions = [cluster.copy_disk(key) for key in restored_ids]
+    await cluster.save_rounds(2)
+    request = ForceRecovery(build_permit([replica._machine.view.own for replica in cluster.replicas.values()]))
+    await cluster.stop()
+    for restore_disk in restore_functions:
+        restore_disk()
+    cluster.start(*restored_ids)
+    set_witnesses(cluster.saved_entries[-1])
+    await cluster.wait_for_reason("may have an old disk")
+
+    for replica in cluster.replicas.values():
+        await wait_until_async(lambda replica=replica: len(replica._machine.view.reports) == 2, "both were connected")
+        with pytest.raises(ReplicationError, match="is not the listed one"):
+            await replica.handle_operator_request(request)
+        assert replica.needs_witnesses
+        summary = await replica.summarize_log([], None)
+        assert summary.unknown_entries[0] == cluster.saved_entries[-1]
+        assert summary.wall_time == cluster.saved_entries[0].wall_time
+
+    cluster.start(intact_id)
+    await cluster.assert_no_loss()
+
+
+async def test_withdrawn_entry_is_not_committed_by_a_later_generation(cluster):
+    await cluster.wait_until_healthy()
+    leader_id, *follower_ids = await cluster.save_rounds(1)
+    await cluster.wait_until_healthy()
+    _, leadership = await cluster.find_leader()
+    replica, model = cluster.replicas[leader_id], b"a model"
+    index = replica.state.index
+    cluster.full_directories.update(cluster.get_directory(key) for key in follower_ids)
+    with pytest.raises(StorageUnavailableError):
+        await leadership.commit(JobChanged("stopped", compute_digest(model), False), [model])
+    cluster.full_directories.clear()
+    await wait_until_async(lambda: replica.state.index > index, "another entry had replaced it")
+
+    await cluster.stop(*follower_ids)
+    cluster.start(*follower_ids)
+
+    await cluster.assert_no_loss()
+    assert replica.state.job_status == "running"
 
 
 async def test_idle_leader_reports_witness_while_operators_read(cluster):

@@ -9,6 +9,7 @@ from padsum.replication.machine.replica import CANDIDATE_SPACING_S, ReplicaMachi
 from padsum.replication.messages import LocalState, Report
 from tests.replication.exploration.search import Run
 from tests.replication.exploration.starts import start_healthy
+from tests.support.recovery import build_permit
 
 
 def test_proposer_of_five_waits_until_all_promises_are_repeated_by_the_same_processes():
@@ -79,7 +80,7 @@ def test_forced_generation_is_kept_after_a_wait_longer_than_the_election_timeout
     while machine.view.own.installing is None:
         assert now < 60
         if now == 30:
-            machine.permit_force()
+            assert machine.permit_force(build_permit(machine.view.reports)) is None
         if "disk" in machine.context.operations:
             machine.handle_success("disk")
         if CollectEvidence.slot in machine.context.operations:

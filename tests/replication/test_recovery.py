@@ -4,7 +4,8 @@ from itertools import combinations, product
 
 import pytest
 
-from padsum.replication.machine.recovery import Evidence, RecoveryWait, decide_recovery, get_majority, select_source
+from padsum.replication.machine.ordering import select_source
+from padsum.replication.machine.recovery import Evidence, RecoveryWait, decide_recovery, get_majority
 from padsum.replication.messages import LocalState, Report
 from padsum.replication.records import Ballot, LogPosition
 
@@ -39,7 +40,7 @@ def test_recovery_never_loses_majority_write_and_proceeds_when_all_voters_are_pr
         decision = decide_recovery(replica_ids, list(reports.values()))
 
         if not isinstance(decision, RecoveryWait):
-            assert select_source(reports.values()).local.last.index == 2, (writer_ids, states)
+            assert select_source(list(reports.values())).local.last.index == 2, (writer_ids, states)
         else:
             assert not reports.keys() >= set(voter_ids), (writer_ids, states)
 

@@ -153,6 +153,7 @@ class Simulation:
             if timeline.now > deadline:
                 timeline.report_violation("progress", problem)
                 raise timeline.violation
+            self.faults.follow_clock_advice()
             timeline.run_until(timeline.now + CHECK_INTERVAL_S)
         return self.build_result(timeline.now - repaired_at)
 

@@ -1,9 +1,10 @@
 """Faults whose steps wait for a certain state of the coordinators."""
 
-from padsum.coordinator.maintenance_requests import ForceRecovery
 from tests.simulation.faults import Faults
+from tests.support.recovery import build_permit
 
 POLL_INTERVAL_S = 0.01
+RETRY_INTERVAL_S = 0.5
 
 
 class StagedFaults(Faults):
@@ -75,11 +76,30 @@ class StagedFaults(Faults):
         self.inject_forced_recovery(duration_s, interrupt_recovery)
 
     def request_recovery(self):
-        """Do what `padsum recover` does."""
+        """Do what `padsum recover` does, and repeat it while all coordinators refuse."""
         self.is_loss_accepted = True
-        for machine in self._simulation.coordinators:
-            if machine.is_serving:
-                machine.process.start(machine.handle_operator_request(ForceRecovery()), may_return=True)
+        machines = [machine for machine in self._simulation.coordinators if machine.is_serving]
+        reports = [machine.replica_machine.view.own for machine in machines]
+        refusals = [machine.replica_machine.permit_force(build_permit(reports)) for machine in machines]
+        if all(refusals) and not any(report.is_leader and not report.local.lineage.missing for report in reports):
+            self._timeline.schedule(self._timeline.now + RETRY_INTERVAL_S, None, self.request_recovery)
+
+    def follow_clock_advice(self):
+        """Entries that seem later than the recovery, by a wrong clock, wait for the operator once more."""
+        if self.is_loss_accepted and not self._simulation.has_correct_clocks:
+            advice = self.get_recovery_advice()
+            if "that the other lacks" in advice or "a hospital holds" in advice:
+                self.request_recovery()
+
+    def get_recovery_advice(self):
+        """Return the status that advises `padsum recover`, or "". A recovery in progress is awaited."""
+        machines = [machine for machine in self._simulation.coordinators if machine.is_serving]
+        reports = [machine.replica_machine.view.own for machine in machines]
+        if any(report.may_force or report.installing for report in reports):
+            return ""
+        leaders = [machine for machine, report in zip(machines, reports, strict=True) if report.is_leader]
+        reasons = [machine.coordinator.replica._get_waiting_reason() or "" for machine in leaders or machines]
+        return reasons[0] if reasons and all("`padsum recover`" in reason for reason in reasons) else ""
 
     def inject_overlap_failover(self, duration_s):
         """The leader fails with several unfinished rounds."""

@@ -13,6 +13,9 @@ from padsum.protocol.messages import Welcome
 from tests.replication.exploration.bugs import REPLICA_BUGS
 from tests.simulation.federation import Simulation
 from tests.simulation.loop import ViolationError
+from tests.simulation.old_disks import OldDisks
+from tests.simulation.test_old_disks import damage_unconfirmed_aggregate, recover_twice
+from tests.simulation.test_sequences import create_simulations
 from tests.support.planting import plant_wrappers, return_constant
 
 MAX_SEED_COUNT = 80
@@ -178,3 +181,26 @@ def test_simulation_catches_planted_bug(monkeypatch, name):
                 Simulation(seed, fault_kinds=bug.fault_kinds).run()
                 return
     pytest.fail(f"no seed violates {bug.promise}; other violations: {violations[:5]}")
+
+
+def test_random_old_disks_expose_a_joiner_that_drops_its_work(monkeypatch):
+    plant_wrappers(monkeypatch, REPLICA_BUGS["joiner_drops_its_work"])
+    with pytest.raises(ViolationError, match="a replica drops the committed"):
+        for seed in range(MAX_SEED_COUNT):
+            OldDisks(Simulation(seed)).run(OldDisks.run_random_episodes)
+
+
+def test_repeated_recovery_exposes_an_order_by_the_age_of_the_log(monkeypatch):
+    for name in ("recovery_counts_from_its_own_log", "highest_ballot_is_the_newest_log"):
+        plant_wrappers(monkeypatch, REPLICA_BUGS[name])
+    with pytest.raises(ViolationError, match="a replica drops the committed"):
+        OldDisks(create_simulations("striped", 1)[0]).run(recover_twice)
+
+
+def test_damaged_aggregate_exposes_the_commit_of_an_entry_without_its_blob(monkeypatch):
+    async def find_no_index(*_):
+        return None
+
+    plant_wrappers(monkeypatch, {"replication.driver.find_incomplete_index": find_no_index})
+    with pytest.raises(ViolationError, match="progress"):
+        create_simulations("striped", 1)[0].run(damage_unconfirmed_aggregate)

@@ -130,23 +130,24 @@ def recover_log(directory: OperatorArgument, yes: YesOption = False) -> None:
     """Continue from the newest log that a reachable coordinator holds, although saved rounds may be missing from it."""
     from padsum.api.calls import call_coordinators
     from padsum.config.nodes import load_operator_config
-    from padsum.operations.client import describe_problem
-    from padsum.operations.maintenance import force_recovery
-    from padsum.operations.recovery import describe_loss, is_leader_only_silent
+    from padsum.operations.client import describe_problem, find_leader_status
+    from padsum.operations.recovery import describe_loss, force_recovery, plan_recovery
 
     statuses = call_coordinators(directory, lambda client: client.get_replica_statuses())
     if (problem := describe_problem(statuses)) is None:
-        print("The coordinators have a leader and a complete log. Nothing was changed.")
-        return
-    if is_leader_only_silent(statuses):
-        print("The leader did not answer, but a majority of the coordinators follows it. Nothing was changed.")
+        if find_leader_status(statuses) is None:
+            print("The leader did not answer, but a majority of the coordinators follows it. Nothing was changed.")
+        else:
+            print("The coordinators have a leader and a complete log. Nothing was changed.")
         return
     print(f"Rounds have stopped: {problem}.")
-    summaries = call_coordinators(directory, lambda client: client.get_log_summaries())
-    print(*describe_loss(summaries.values()), sep="\n")
+    plan = call_coordinators(directory, plan_recovery)
+    print(*describe_loss(plan), sep="\n")
     if not yes:
         typer.confirm("Continue from the remaining log?", abort=True)
     # The remaining log may lack a removal or a revocation.
     call_coordinators(directory, lambda client: client.offer_roster(load_operator_config(directory).signed_roster))
-    call_coordinators(directory, force_recovery)
-    print("The coordinators have a leader again. An unfinished job waits for `padsum job resume` or `job stop`.")
+    if call_coordinators(directory, lambda client: force_recovery(client, plan)):
+        print("The coordinators have a leader again. An unfinished job waits for `padsum job resume` or `job stop`.")
+    else:
+        print("The coordinators have found a leader without a forced recovery. Nothing was given up or paused.")

@@ -1,6 +1,6 @@
 """Operators' requests to one replica of the round log."""
 
-from padsum.replication.messages import FetchBlob, FetchRecords, Index, Request
+from padsum.replication.messages import FetchBlob, FetchRecords, ForcePermit, Index, Request
 
 
 class GetReplicationStatus(Request, frozen=True):
@@ -36,7 +36,12 @@ class HandOverLeadership(Request, frozen=True):
 
 
 class ForceRecovery(Request, frozen=True):
-    """Permits the receiver, for a short time, to start a generation that may lack committed entries."""
+    """Permits the receiver, for a short time, to start a generation that may lack committed entries.
+
+    The receiver refuses if that would not do what `permit` says.
+    """
+
+    permit: ForcePermit
 
 
 RetentionRequest = PruneAggregates | FreeDiskSpace

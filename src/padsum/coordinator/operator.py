@@ -137,7 +137,7 @@ class OperatorService:
                 return get_peer_expiry_times()
             case requests.GetLogSummary():
                 await self._replica.wait_until_running()
-                return await self._replica.summarize_log(await self._remaining_archive.list_jobs())
+                return await self._summarize_log()
             case requests.QueryRemainingLog(query):
                 await self._replica.wait_until_running()
                 if isinstance(query, maintenance_requests.GetLogPosition):
@@ -162,6 +162,13 @@ class OperatorService:
         except LeadershipLostError as error:
             # Every maintenance request is idempotent, so the next leader may get it again.
             raise NotLeaderError(str(error)) from None
+
+    async def _summarize_log(self) -> requests.LogSummary:
+        archive, revision = self._remaining_archive, None
+        if jobs := await archive.list_jobs():
+            with contextlib.suppress(PadsumError):
+                revision = (await archive.get_progress()).revision
+        return await self._replica.summarize_log(jobs, revision)
 
     async def _confirm_term(self) -> LeaderTerm:
         """Neither a deposed leader nor one whose log a hospital contradicts may answer as if that log were current."""

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator import maintenance_requests as requests
 from padsum.coordinator.leader_memory import LeaderMemory, ShareMemory
+from padsum.coordinator.lineage import build_lineage
 from padsum.coordinator.remaining_log import RemainingLog
 from padsum.coordinator.requests import JobInfo, LogSummary
 from padsum.coordinator.round_log import RoundLogFormat
@@ -23,7 +24,7 @@ from padsum.replication.errors import ReplicationError, RestartRequestedError, S
 from padsum.replication.leadership import Leadership
 from padsum.replication.machine.effects import ControlEntry, ProposeVoters
 from padsum.replication.machine.recovery import Evidence
-from padsum.replication.messages import FetchBlob, FetchRecords
+from padsum.replication.messages import FetchBlob, FetchRecords, Lineage
 from padsum.replication.records import LogPosition
 from padsum.replication.replica import Replica
 from padsum.replication.transfer import serve_fetch
@@ -31,6 +32,7 @@ from padsum.tasks import unwrap_task_errors
 from padsum.transport.connection import Connection
 
 IDLE_CONFIRMATION_INTERVAL_S = 2.0
+WITNESS_INTERVAL_S = 0.5
 # How long rounds may take to end before a handover. systemd kills a service 90 s after SIGTERM.
 OPERATOR_DRAIN_TIMEOUT_S = 600.0
 STOP_DRAIN_TIMEOUT_S = 60.0
@@ -50,7 +52,7 @@ class RoundLeadership:
         create_entry: Callable[[Body, int, LogState], Entry],
     ) -> None:
         self.term = leadership.term
-        self.run_in_term = leadership.run_in_term
+        self.run_in_term, self.wait_until_stored = leadership.run_in_term, leadership.wait_until_stored
         self.resign, self.wait_until_lost = leadership.resign, leadership.wait_until_lost
         # Once `is_handing_over` is set, no further round is opened.
         self.is_handing_over = self.has_active_rounds = False
@@ -68,16 +70,19 @@ class RoundLeadership:
         return self.conflict or self._leadership.find_storage_problem(has_blobs=True) or ""
 
     async def commit(self, body: Body, blobs: Iterable[bytes] = ()) -> Entry:
+        entry = await self.append_entry(body, blobs)
+        if not isinstance(body, log.RoundBody):
+            # The callers of such changes go on to read the replica's state.
+            await self.wait_until_stored()
+        return entry
+
+    async def append_entry(self, body: Body, blobs: Iterable[bytes]) -> Entry:
         """See `Leadership.propose_entry`. A LogError leaves the log unchanged."""
         async with self._lock:
             if not isinstance(body, log.ReplicationBody):
                 await self.require_no_conflict()
             future = self._leadership.propose_entry(lambda state: self._create_entry(body, self.term, state), blobs)
-        entry = await future
-        if not isinstance(body, log.RoundBody):
-            # The callers of such changes go on to read the replica's state.
-            await self._leadership.wait_until_stored()
-        return entry
+        return await future
 
     async def confirm_term(self) -> None:
         """Return only if this replica was the leader after the call. Its state then includes all earlier commits."""
@@ -102,7 +107,7 @@ class RoundReplica(Replica[Entry, LogState]):
     def __init__(self, config: CoordinatorConfig, observer: Observer, environment: Environment | None = None) -> None:
         super().__init__(config, RoundLogFormat(), observer, environment or Environment())
         self._signer = config.load_signer()
-        self._witnessed_job_ids: dict[int, str] = {}
+        self._witnessed_task_ids: dict[int, str] = {}
         self.remaining_log = RemainingLog(self, self._store)
         self._witnesses = Witnesses(config, self._store, self._is_unstored)
         self.min_client_count = config.policy.min_participants
@@ -119,6 +124,7 @@ class RoundReplica(Replica[Entry, LogState]):
                 tasks.create_task(super().run())
                 tasks.create_task(self._wait_for_restart())
                 tasks.create_task(self._drain_rounds())
+                tasks.create_task(self._compare_witnesses())
                 tasks.create_task(self.memory.run())
                 while True:
                     leadership = await self.wait_for_leadership()
@@ -170,21 +176,23 @@ class RoundReplica(Replica[Entry, LogState]):
     def observe_witness(self, hospital_id: int, entry: Entry | None, task_id: str = "") -> None:
         """Note the latest entry on the disk of a hospital of the roster. Its signature is checked later."""
         self._witnesses.observe_entry(hospital_id, entry)
-        self._witnessed_job_ids[hospital_id] = task_id.partition(".")[0]
+        self._witnessed_task_ids[hospital_id] = task_id
 
     async def wait_until_running(self) -> None:
         await self._polled.wait_until(lambda: self._is_running)
 
-    async def summarize_log(self, jobs: list[JobInfo]) -> LogSummary:
-        state = self.remaining_log.state
+    async def summarize_log(self, jobs: list[JobInfo], job_revision: int | None) -> LogSummary:
+        """Describe the log with its unconfirmed entries, which a recovery commits."""
+        unknown_entries, state = await self._witnesses.find_unknown_entries(), self._store.head_state
+        self._advance_machine()
         return LogSummary(
-            ballot=self._store.last_ballot,
-            index=state.index,
-            wall_time=next((entry.wall_time for entry in await self.remaining_log.read_entries(state.index, 1)), None),
+            report=self._machine.view.own,
+            wall_time=None if state.version_entry is None else state.version_entry.wall_time,
             round_id=state.version.round_id,
             jobs=jobs,
-            unknown_entries=self._witnesses.get_unknown_entries(),
-            witnessed_job_ids=set(filter(None, self._witnessed_job_ids.values())),
+            job_revision=job_revision,
+            unknown_entries=unknown_entries,
+            witnessed_task_ids=set(filter(None, self._witnessed_task_ids.values())),
         )
 
     async def handle_operator_request(self, request: requests.MaintenanceRequest) -> object:
@@ -203,21 +211,28 @@ class RoundReplica(Replica[Entry, LogState]):
                 return await self.hand_over(successor_id, OPERATOR_DRAIN_TIMEOUT_S)
             case requests.RestartCoordinator():
                 self._restart_requested.set()
-            case requests.ForceRecovery():
-                self._machine.permit_force()
+            case requests.ForceRecovery(permit):
+                if problem := self._machine.permit_force(permit):
+                    raise ReplicationError(f"{self._config.name} refuses: {problem}")
+                self._advance_machine()
         return None
 
-    def _create_entry(self, body: Body, term: int, state: LogState) -> Entry:
-        wall_time = self._environment.get_wall_time()
+    def _create_entry(self, body: Body, term: int, state: LogState, min_wall_time: float = 0.0) -> Entry:
+        wall_time = max(self._environment.get_wall_time(), min_wall_time)
         return log.create_entry(state, body, term, self._config.coordinator_id, wall_time, self._signer)
 
     def _create_control_entry(self, request: ControlEntry, term: int, state: LogState) -> Entry:
-        body: Body = log.TermStarted()
         if isinstance(request, ProposeVoters):
-            body = log.VotersChanged(request.excluded_ids)
-        elif request.recovery is not None:
-            body = log.LogRecovered(request.recovery.id_floor, is_forced=True)
-        return self._create_entry(body, term, state)
+            return self._create_entry(log.VotersChanged(request.excluded_ids), term, state)
+        if (generation := request.recovery) is None:
+            return self._create_entry(log.TermStarted(), term, state)
+        body = log.LogRecovered(generation.id_floor, is_forced=True)
+        return self._create_entry(body, term, state, generation.min_wall_time)
+
+    def _get_lineage(self) -> Lineage:
+        # A follower only lags, and a leader is vetoed only once it has confirmed its term.
+        missing = self._witnesses.get_missing() if self.leader_id is None or self._get_conflict() else None
+        return build_lineage(self.state, self._store.head_state, missing, self._config.job is not None)
 
     async def _collect_evidence(self, since: float) -> Evidence:
         return await self._witnesses.collect_evidence(since, self._environment.get_wall_time())
@@ -259,6 +274,13 @@ class RoundReplica(Replica[Entry, LogState]):
         """Replicas with space keep their copies, and return them if the prune is never committed."""
         if not self._store.has_space:
             self._store.release_blobs(checkpoint_index)
+
+    async def _compare_witnesses(self) -> None:
+        """Without a leader, no commit does that."""
+        while True:
+            await self._polled.wait_until(lambda: self._is_running and self.leader_id is None)
+            await self._witnesses.find_unknown_entries()
+            await asyncio.sleep(WITNESS_INTERVAL_S)
 
     async def _drain_rounds(self) -> None:
         """A handover waits for the active rounds, because a change of leader costs an open round its key."""

@@ -8,7 +8,7 @@ from padsum.coordinator.maintenance_requests import GetLogPosition
 from padsum.learning.signed_job import SignedJob
 from padsum.protocol.log import Entry, JobStatus, RoundSaved
 from padsum.protocol.roster import SignedRoster
-from padsum.replication.records import Ballot
+from padsum.replication.messages import Report
 from padsum.transport.rpc import RemoteError
 
 # The initial model of 32 million parameters has up to 512 MB with its optimizer state.
@@ -174,20 +174,18 @@ class JobInfo(msgspec.Struct, frozen=True):
 
 
 class LogSummary(msgspec.Struct, frozen=True, kw_only=True):
-    """The end of one coordinator's log. Hospitals hold `unknown_entries`, and models of `witnessed_job_ids`."""
+    """The end of one coordinator's log. Hospitals hold `unknown_entries`, and models of `witnessed_task_ids`.
 
-    ballot: Ballot
-    index: int
+    `wall_time` and `round_id` are those of the last model version. `job_revision` is the last job's, if readable.
+    """
+
+    report: Report
     wall_time: float | None
     round_id: int
     jobs: list[JobInfo]
+    job_revision: int | None
     unknown_entries: tuple[Entry, ...]
-    witnessed_job_ids: set[str]
-
-    @property
-    def order(self) -> tuple[Ballot, int]:
-        """A recovery continues from the log with the highest value."""
-        return self.ballot, self.index
+    witnessed_task_ids: set[str]
 
 
 class StoredModel(msgspec.Struct, frozen=True):

@@ -3,23 +3,28 @@
 import asyncio
 import contextlib
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Self, TypeVar
+
+from msgspec.structs import replace
 
 from padsum.clock import get_monotonic_time
 from padsum.config.endpoints import get_coordinator_addresses
 from padsum.config.nodes import OperatorConfig
 from padsum.config.site import read_site_settings
 from padsum.coordinator import requests
+from padsum.coordinator.lineage import build_milestone
 from padsum.coordinator.maintenance_requests import GetLogPosition, GetReplicationStatus
 from padsum.coordinator.status import FederationStatus
 from padsum.errors import PadsumError
 from padsum.learning.progress import JobProgress
 from padsum.learning.signed_job import SignedJob
-from padsum.protocol.log import JobStatus
+from padsum.protocol.log import Entry, JobStatus
 from padsum.protocol.messages import LedgerSummary
 from padsum.protocol.roster import Roster, SignedRoster
-from padsum.replication.messages import ReplicationStatus
+from padsum.replication.machine.ordering import select_source
+from padsum.replication.machine.recovery import get_majority, list_responsive
+from padsum.replication.messages import FetchRecords, RecordBatch, ReplicationStatus
 from padsum.replication.records import LogPosition
 from padsum.transport.proxy import use_proxy
 from padsum.transport.rpc import AccessDeniedError, NotLeaderError, RpcClient, RpcUnavailableError
@@ -53,8 +58,21 @@ def describe_problem(statuses: ReplicaStatuses) -> str | None:
     """Return what keeps the coordinators from committing."""
     if (leader := find_leader_status(statuses)) is not None:
         return leader.waiting_for
+    # A leader that only this operator cannot reach, or that is overloaded, still has its majority.
+    leader_ids = [status.leader_id for status in statuses.values()]
+    for status in statuses.values():
+        is_silent = status.leader_id is not None and status.leader_id not in statuses
+        if is_silent and 1 + leader_ids.count(status.leader_id) >= get_majority(len(status.replicas)):
+            return status.waiting_for
     reasons = [status.waiting_for for status in statuses.values() if status.waiting_for]
     return max(reasons, key=len, default="the coordinators are electing a leader")
+
+
+def select_summary(summaries: Collection[requests.LogSummary]) -> requests.LogSummary:
+    """Return the newest log, from which a recovery would continue."""
+    reports = [summary.report for summary in summaries]
+    source = select_source(list_responsive(reports) or reports)
+    return next(summary for summary in summaries if summary.report is source)
 
 
 def use_operator_proxy(config: OperatorConfig) -> contextlib.AbstractContextManager[None]:
@@ -159,12 +177,27 @@ class OperatorClient:
                     raise RpcUnavailableError(f"{error}; check with `padsum status` whether it took effect") from None
                 problem = str(error)
             if get_monotonic_time() > deadline:
-                raise NoLeaderError(f"no coordinator leads: {problem}")
+                raise NoLeaderError(f"no coordinator leads: {problem}" if problem else "the leader does not answer")
             await asyncio.sleep(LEADER_RETRY_S)
 
     async def get_log_summaries(self) -> dict[int, requests.LogSummary]:
+        """The logs are compared here, because the coordinators may not reach each other."""
         # A restored coordinator reads its whole log to list the jobs.
-        return await self.call_all(requests.GetLogSummary(), requests.LogSummary, timeout_s=REQUEST_TIMEOUT_S)
+        summaries = await self.call_all(requests.GetLogSummary(), requests.LogSummary, timeout_s=REQUEST_TIMEOUT_S)
+        positions = {summary.report.local.lineage.work.position for summary in summaries.values()}
+        positions |= {build_milestone(entry).position for item in summaries.values() for entry in item.unknown_entries}
+        return {key: await self._add_forked_positions(summary, positions) for key, summary in summaries.items()}
+
+    async def _add_forked_positions(
+        self, summary: requests.LogSummary, positions: Collection[LogPosition]
+    ) -> requests.LogSummary:
+        report, forked = summary.report, []
+        for position in positions:
+            if 0 < position.index <= report.local.last.index:
+                request = FetchRecords(position.index, 1, with_blobs=False)
+                batch = await self.coordinators[report.replica_id].call(request, RecordBatch[Entry], REQUEST_TIMEOUT_S)
+                forked += [position] if all(record.position != position for record in batch.records) else []
+        return replace(summary, report=replace(report, local=replace(report.local, forked_positions=tuple(forked))))
 
     async def _query_log(self, query: requests.ArchiveQuery | GetLogPosition, reply_type: type[Reply]) -> Reply:
         if self._fallback_id is None:
@@ -174,7 +207,7 @@ class OperatorClient:
                 if self._needs_leader:
                     raise
                 summaries = await self.get_log_summaries()
-                self._fallback_id = max(summaries, key=lambda coordinator_id: summaries[coordinator_id].order)
+                self._fallback_id = select_summary(summaries.values()).report.replica_id
                 warnings.warn(
                     f"using the log of coordinator-{self._fallback_id}, which ends with round "
                     f"{summaries[self._fallback_id].round_id} and may lack later ones, because {error}",

@@ -1,4 +1,4 @@
-"""An operator's side of pruning, forced recovery, the handover and the rolling restart."""
+"""An operator's side of pruning, the handover and the rolling restart."""
 
 import asyncio
 import contextlib
@@ -7,7 +7,6 @@ from functools import partial
 
 from padsum.clock import get_monotonic_time
 from padsum.coordinator.maintenance_requests import (
-    ForceRecovery,
     FreeDiskSpace,
     HandOverLeadership,
     PruneAggregates,
@@ -25,8 +24,6 @@ from padsum.operations.client import (
     find_leader_status,
 )
 from padsum.replication.errors import ReplicationError
-from padsum.replication.machine.recovery import get_majority
-from padsum.replication.machine.replica import FORCE_DURATION_S
 from padsum.transport.rpc import RemoteError, RpcUnavailableError
 
 REJOIN_TIMEOUT_S = 120.0
@@ -59,25 +56,13 @@ async def _wait_until(
     return statuses
 
 
-async def force_recovery(client: OperatorClient) -> None:
-    statuses = await client.get_replica_statuses()
-    if len(statuses) < get_majority(len(client.coordinators)):
-        raise ReplicationError(
-            f"only {len(statuses)} of {len(client.coordinators)} coordinators answer: start replacements first, "
-            "with empty disks if need be"
-        )
-    for replica_id in statuses:
-        await client.coordinators[replica_id].call(ForceRecovery(), type(None), REQUEST_TIMEOUT_S)
-    await _wait_until(client, describe_problem, FORCE_DURATION_S + REJOIN_TIMEOUT_S)
-
-
 async def hand_over_leadership(client: OperatorClient, successor_id: int | None) -> tuple[int, int]:
     """Return the IDs of the former leader and of the new one. The request is not repeated: it is not idempotent."""
     if successor_id is not None and successor_id not in client.coordinators:
         raise ConfigError(f"--to={successor_id} is not among the coordinator IDs {sorted(client.coordinators)}")
     statuses = await _wait_until(client, describe_problem, LEADER_TIMEOUT_S)
     if (status := find_leader_status(statuses)) is None:
-        raise CoordinatorsUnavailableError("no coordinator leads")
+        raise CoordinatorsUnavailableError("the leader does not answer")
     leader = client.coordinators[status.coordinator_id]
     return status.coordinator_id, await leader.transfer(HandOverLeadership(successor_id), int, REQUEST_TIMEOUT_S)
 

@@ -1,31 +1,144 @@
-"""What `padsum recover` would keep and lose."""
+"""`padsum recover`: what it would keep and lose, and the request that does exactly that."""
 
-from collections.abc import Collection
+import asyncio
+import contextlib
+from collections.abc import Collection, Iterator
 
+from msgspec import Struct
+
+from padsum.clock import get_monotonic_time
+from padsum.coordinator.lineage import build_milestone
+from padsum.coordinator.maintenance_requests import ForceRecovery
 from padsum.coordinator.requests import LogSummary
-from padsum.formatting import format_wall_time, replace_control_characters
-from padsum.operations.client import ReplicaStatuses, find_leader_status
+from padsum.formatting import format_ids, format_wall_time, replace_control_characters
+from padsum.operations.client import (
+    REQUEST_TIMEOUT_S,
+    OperatorClient,
+    describe_problem,
+    find_leader_status,
+    select_summary,
+)
+from padsum.operations.maintenance import POLL_INTERVAL_S, REJOIN_TIMEOUT_S
 from padsum.protocol.log import JobChanged, RoundClosed, RoundSaved
+from padsum.replication.errors import ReplicationError
+from padsum.replication.machine.ordering import lacks_entry
+from padsum.replication.machine.recovery import get_majority
+from padsum.replication.machine.replica import FORCE_DURATION_S
+from padsum.replication.messages import ForcePermit
+from padsum.transport.rpc import RemoteError, RpcUnavailableError
+
+# A coordinator may not have heard yet of a peer that has just started, or of a leader's veto or end.
+REFUSAL_TIMEOUT_S = 3.0
 
 
-def is_leader_only_silent(statuses: ReplicaStatuses) -> bool:
-    """Return whether a majority follows a leader that is missing from `statuses`, such as an overloaded one."""
-    followers = [status for status in statuses.values() if status.leader_id is not None and not status.waiting_for]
-    return find_leader_status(statuses) is None and any(2 * len(followers) > len(item.replicas) for item in followers)
+class RecoveryPlan(Struct, frozen=True):
+    """`kept` is the newest of `summaries`, which describe the logs of all coordinators that answer."""
+
+    kept: LogSummary
+    summaries: Collection[LogSummary]
+
+    @property
+    def permit(self) -> ForcePermit:
+        listed = tuple(summary.report.local.lineage.work.position for summary in self.summaries)
+        return ForcePermit(self.kept.report.local.lineage.last_work, listed)
 
 
-def describe_loss(summaries: Collection[LogSummary]) -> list[str]:
-    """Compare the newest of the reachable coordinators' logs with what hospitals have shown to any of them."""
-    newest = max(summaries, key=lambda summary: summary.order)
-    lines = ["The remaining log is empty."]
-    if newest.wall_time is not None:
-        lines = [f"The remaining log ends at {format_wall_time(newest.wall_time)}, with round {newest.round_id}."]
+async def plan_recovery(client: OperatorClient) -> RecoveryPlan:
+    summaries = await client.get_log_summaries()
+    if len(summaries) < get_majority(len(client.coordinators)):
+        raise ReplicationError(
+            f"only {len(summaries)} of {len(client.coordinators)} coordinators answer: start replacements first, "
+            "with empty disks if need be"
+        )
+    return RecoveryPlan(select_summary(summaries.values()), list(summaries.values()))
+
+
+def describe_loss(plan: RecoveryPlan) -> list[str]:
+    """Compare the log that stays with the other ones, and with what hospitals have shown to any coordinator."""
+    kept = plan.kept
+    lines = ["The remaining log has no job."]
+    if kept.wall_time is not None:
+        lines = [f"The remaining log ends at {format_wall_time(kept.wall_time)}, with round {kept.round_id}."]
     lines.append("Lost, if they exist: all later rounds, and every later start, update, pause or stop of a job.")
+    lines += [*_describe_other_logs(plan), *_describe_witnessed_entries(plan), *_describe_witnessed_jobs(plan)]
+    if kept.jobs and (job := kept.jobs[-1]).status != "stopped" and not job.is_finished:
+        lines.append(
+            f"Job {job.number} ({job.name!r}) returns to {job.round_count} of {job.planned_round_count} rounds, "
+            "and stays paused."
+        )
+    # The job IDs are the hospitals' texts.
+    return list(map(replace_control_characters, lines))
+
+
+async def force_recovery(client: OperatorClient, plan: RecoveryPlan) -> bool:
+    """Return once the coordinators have a leader: whether that took the forced recovery."""
+    await _send_permit(client, plan)
+    recovery_term = plan.kept.report.local.lineage.recovery.term
+    deadline, idle_since = get_monotonic_time() + FORCE_DURATION_S + REJOIN_TIMEOUT_S, get_monotonic_time()
+    while True:
+        await asyncio.sleep(POLL_INTERVAL_S)
+        statuses, now = await client.get_replica_statuses(), get_monotonic_time()
+        problem, leader = describe_problem(statuses), find_leader_status(statuses)
+        is_forced = any(
+            status.recovery_term > recovery_term for status in statuses.values() if status.leader_id is not None
+        )
+        if any(status.is_forcing for status in statuses.values() if leader is None or status is leader):
+            idle_since = now
+        elif problem is None:
+            return is_forced
+        elif now > idle_since + FORCE_DURATION_S:
+            outcome = "The recovery has taken effect" if is_forced else "No recovery has taken effect"
+            raise ReplicationError(f"{outcome}, and rounds still wait: {problem}")
+        if now > deadline:
+            raise ReplicationError(f"the recovery is still in progress; check with `padsum status`: {problem}")
+
+
+async def _send_permit(client: OperatorClient, plan: RecoveryPlan) -> None:
+    async def find_refusal(replica_id: int) -> str | None:
+        """A request without a reply may have been accepted."""
+        deadline = get_monotonic_time() + REFUSAL_TIMEOUT_S
+        while True:
+            try:
+                with contextlib.suppress(RpcUnavailableError):
+                    await client.coordinators[replica_id].call(
+                        ForceRecovery(plan.permit), type(None), REQUEST_TIMEOUT_S
+                    )
+                return None
+            except RemoteError as error:
+                if get_monotonic_time() > deadline:
+                    return str(error)
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    refusals = await asyncio.gather(*(find_refusal(summary.report.replica_id) for summary in plan.summaries))
+    if all(refusals):
+        raise ReplicationError(
+            f"Nothing was changed: {'; '.join(filter(None, refusals))}. The listed log is that of coordinator "
+            f"{plan.kept.report.replica_id}. If the coordinators cannot all reach each other and this operator, "
+            "connect them, or stop one whose log is to be given up. Then run this command again"
+        )
+
+
+def _describe_other_logs(plan: RecoveryPlan) -> Iterator[str]:
+    ids_by_text: dict[str, list[int]] = {}
+    for summary in plan.summaries:
+        if lacks_entry(plan.kept.report.local, summary.report.local.lineage.work):
+            text = f"ends at {format_wall_time(summary.wall_time or 0.0)}, with round {summary.round_id}"
+            if summary.jobs:
+                job = summary.jobs[-1]
+                text += f" and job {job.number} ({job.name!r}) {job.status} after {job.round_count} rounds"
+            ids_by_text.setdefault(text, []).append(summary.report.replica_id)
+    for text, replica_ids in ids_by_text.items():
+        names = format_ids("coordinator", replica_ids)
+        yield f"- The log of {names} differs, and {text}. Its own entries are lost, and move to replica/replaced/."
+
+
+def _describe_witnessed_entries(plan: RecoveryPlan) -> Iterator[str]:
+    kept = plan.kept
     entries = [
         entry
-        for summary in summaries
+        for summary in plan.summaries
         for entry in summary.unknown_entries
-        if summary is newest or entry.index > newest.index
+        if summary is kept or lacks_entry(kept.report.local, build_milestone(entry))
     ]
     if (entry := max(entries, key=lambda entry: entry.index, default=None)) is not None:
         description = f"log entry {entry.index}"
@@ -33,17 +146,23 @@ def describe_loss(summaries: Collection[LogSummary]) -> list[str]:
             description = f"round {entry.body.round_id}"
         elif isinstance(entry.body, JobChanged):
             description = f"the job as {entry.body.status}"
-        lines.append(f"- Hospitals have seen {description}, at {format_wall_time(entry.wall_time)}.")
-    held_ids = {job_id for summary in summaries for job_id in summary.witnessed_job_ids}
-    for job_id in sorted(held_ids - {job.job_id for job in newest.jobs}):
-        lines.append(
+        yield f"- Hospitals have seen {description}, at {format_wall_time(entry.wall_time)}."
+
+
+def _describe_witnessed_jobs(plan: RecoveryPlan) -> Iterator[str]:
+    """A task ID starts with the job's ID and its revision, separated by dots."""
+    kept, revisions = plan.kept, dict[str, int]()
+    for task_id in {task_id for summary in plan.summaries for task_id in summary.witnessed_task_ids}:
+        job_id, revision, *_ = f"{task_id}.".split(".")
+        revisions[job_id] = max(revisions.get(job_id, 0), int(revision[:18]) if revision.isdecimal() else 0)
+    for job_id in sorted(revisions.keys() - {job.job_id for job in kept.jobs}):
+        yield (
             f"- The job with ID {job_id} is lost, and its privacy budget stays spent. "
             f"A hospital can still run `padsum export BUNDLE --job {job_id}`."
         )
-    if newest.jobs and (job := newest.jobs[-1]).status != "stopped" and not job.is_finished:
-        lines.append(
-            f"Job {job.number} ({job.name!r}) returns to {job.round_count} of {job.planned_round_count} rounds, "
-            "and stays paused."
+    if kept.job_revision is not None and revisions.get(job_id := kept.jobs[-1].job_id or "", 0) > kept.job_revision:
+        yield (
+            f"- Hospitals have accepted revision {revisions[job_id]} of job {job_id}, and the remaining log has "
+            f"revision {kept.job_revision}. They refuse it until `padsum job update` repeats the lost changes, such "
+            "as a lowered epsilon."
         )
-    # The job IDs are the hospitals' texts.
-    return list(map(replace_control_characters, lines))

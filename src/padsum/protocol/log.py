@@ -188,6 +188,9 @@ class LogState(msgspec.Struct, frozen=True):
     # The terms of the latest LogRecovered entry and of the latest forced one.
     recovery_term: int = 0
     forced_recovery_term: int = 0
+    # The highest time of a forced one, and the first JobChanged entry. Releases up to 0.3.0 have stored neither.
+    forced_recovery_time: float = 0.0
+    first_job_index: int = 0
     # The latest recovery, or change of the first roster. Neither is a model version, but hospitals must store it.
     witness_entry: Entry | None = None
     # The blobs of the entries before `pruned_index`, and so the aggregates before `pruned_round_id`, are deleted.
@@ -288,6 +291,7 @@ def apply_body(state: LogState, entry: Entry) -> LogState:
                 version_entry=entry,
                 checkpoint=version,
                 job_status=body.status,
+                first_job_index=entry.index if state.job_status is None else state.first_job_index,
                 job_closed_round_count=0 if body.is_new_job else state.job_closed_round_count,
             )
         case RosterChanged(signed_roster):
@@ -391,4 +395,5 @@ def _apply_recovery(state: LogState, entry: Entry, body: LogRecovered) -> LogSta
     while state.plan is not None:
         state = _abandon_round(state)
     version = ModelVersion(body.round_id_floor, entry.index, state.version.digest)
+    state = replace(state, forced_recovery_time=max(state.forced_recovery_time, entry.wall_time))
     return replace(state, version=version, version_entry=entry, forced_recovery_term=entry.term)

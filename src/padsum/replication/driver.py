@@ -13,8 +13,9 @@ from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
 from padsum.errors import PadsumError
 from padsum.events import BlobsReplicated, Observer, ReplicaStateChanged
+from padsum.replication.comparison import LogComparer
 from padsum.replication.environment import Environment
-from padsum.replication.errors import ReplicationError
+from padsum.replication.errors import BlobUnavailableError, ReplicationError
 from padsum.replication.etcd.log import TransactionRunner, acquire_term, advance_head
 from padsum.replication.etcd.membership import EtcdMembership
 from padsum.replication.etcd.transactions import TransactionRouter
@@ -24,12 +25,13 @@ from padsum.replication.machine import effects
 from padsum.replication.machine.context import Observation
 from padsum.replication.machine.recovery import Evidence
 from padsum.replication.machine.replica import ReplicaMachine
-from padsum.replication.messages import Health, Heartbeat, LocalState, ReplicaStatus
+from padsum.replication.messages import Health, Heartbeat, Lineage, LocalState, ReplicaStatus
 from padsum.replication.peers import PeerSet
 from padsum.replication.probing import LinkProbe
 from padsum.replication.records import EntryT, LogFormat, StateT
 from padsum.replication.store import REPLICA_DIRECTORY_NAME, ReplicaStore
 from padsum.replication.transfer import copy_log
+from padsum.replication.unconfirmed import find_incomplete_index
 from padsum.tasks import Notifier
 
 # A commit that etcd has not answered through any replica for this many failure timeouts ends the term. No successor
@@ -60,6 +62,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
             directory, log_format, observer, self._write_timer.disk
         )
         self._peers = PeerSet(config, environment, self._store.recent_blob_sizes, self._advance_machine)
+        self._comparer = LogComparer(self._store, self._advance_machine)
         self._etcd = environment.create_etcd(config)
         self._link_probe = LinkProbe(self._peers, environment, lambda: self._machine.leader is not None)
         self._membership = EtcdMembership(
@@ -82,6 +85,9 @@ class Driver(ABC, Generic[EntryT, StateT]):
 
     @abstractmethod
     async def _collect_evidence(self, since: float) -> Evidence: ...
+
+    @abstractmethod
+    def _get_lineage(self) -> Lineage: ...
 
     @abstractmethod
     def _get_conflict(self) -> str | None:
@@ -116,11 +122,17 @@ class Driver(ABC, Generic[EntryT, StateT]):
     def _poll_machine(self) -> None:
         machine, peers, store = self._machine, self._peers, self._store
         self._link_probe.poll()
+        reports, comparer, lineage = peers.get_reports(), self._comparer, self._get_lineage()
+        comparer.compare_reports(reports, machine.view.own.generation)
+        if comparer.witnessed is not None and comparer.witnessed.position.index > lineage.work.position.index:
+            lineage = replace(lineage, work=comparer.witnessed)
         local = LocalState(
             promised_generation=max(store.progress.promised_generation, store.last_ballot.generation),
             last_ballot=store.last_ballot,
             last=store.snapshots[-1].position,
             committed=store.snapshots[0].position,
+            lineage=lineage,
+            forked_positions=comparer.forked_positions,
             excluded_id_sets=tuple([snapshot.excluded_ids for snapshot in store.snapshots]),
             is_writable=store.write_error is None,
             has_space=store.has_space,
@@ -130,7 +142,9 @@ class Driver(ABC, Generic[EntryT, StateT]):
             etcd_member_id=self._etcd.voter_id,
             etcd_leader_id=self._etcd.status.leader_id if self._etcd.status else None,
         )
-        observation = Observation(local, peers.get_reports(), peers.get_down_ids(), peers.failure_timeout_s)
+        observation = Observation(
+            local, reports, peers.get_down_ids(), peers.failure_timeout_s, comparer.held_positions
+        )
         for effect in machine.poll(observation, get_monotonic_time()):
             self._execute_effect(effect)
         if self._leadership is not None:
@@ -170,10 +184,13 @@ class Driver(ABC, Generic[EntryT, StateT]):
         store, timeout_s = self._store, self._peers.failure_timeout_s
         match operation:
             case effects.WriteLog():
-                await self._write_log(operation)
+                try:
+                    await self._write_log(operation)
+                finally:
+                    if not operation.records:
+                        self._comparer.reset_answers()
             case effects.SavePromise(generation):
-                async with store.lock:
-                    await store.save_progress(promised_generation=generation)
+                await self._save_promise(generation)
             case effects.SendAppend(replica_id, request):
                 heartbeat = await self._peers.by_id[replica_id].call(request, Heartbeat)
                 self._peers.receive_heartbeat(replica_id, heartbeat)
@@ -221,6 +238,19 @@ class Driver(ABC, Generic[EntryT, StateT]):
                 await store.append_records(operation.records, blobs, is_proposal=True)
             else:
                 await store.truncate_log(parent.index)
+            if operation.commit_index is not None and (
+                index := await find_incomplete_index(store, operation.commit_index, self._peers.fetch_blob)
+            ):
+                raise BlobUnavailableError(f"no reachable coordinator has the blobs of the unconfirmed entry {index}")
+
+    async def _save_promise(self, generation: int) -> None:
+        store = self._store
+        async with store.lock:
+            if index := await find_incomplete_index(store, 0, self._peers.fetch_blob):
+                logger.error("the log now ends before the unconfirmed entry %d, which has lost a blob", index)
+                self._machine.handle_lost_writes()
+                await store.truncate_log(index - 1)
+            await store.save_progress(promised_generation=generation)
 
     def _end_operation(self, operation: effects.Operation, task: asyncio.Task[object]) -> None:
         del self._tasks_by_slot[operation.slot]

@@ -15,6 +15,10 @@ class StorageUnavailableError(ReplicationError):
     """Nothing was committed, and the term continues. The same call may be repeated later."""
 
 
+class EntryWithdrawnError(StorageUnavailableError):
+    """Some disks may hold the entry, so a later generation can commit it until this term has committed another one."""
+
+
 class BlobUnavailableError(ReplicationError):
     """No reachable replica has an intact copy of a blob."""
 

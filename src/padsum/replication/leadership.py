@@ -5,7 +5,12 @@ from collections import deque
 from collections.abc import Callable, Coroutine, Iterable
 from typing import Any, Generic, TypeVar
 
-from padsum.replication.errors import LeadershipLostError, ReplicationError, StorageUnavailableError
+from padsum.replication.errors import (
+    EntryWithdrawnError,
+    LeadershipLostError,
+    ReplicationError,
+    StorageUnavailableError,
+)
 from padsum.replication.machine.handover import select_successor
 from padsum.replication.machine.leader import LeaderRole
 from padsum.replication.machine.replica import ReplicaMachine
@@ -125,7 +130,7 @@ class Leadership(Generic[EntryT, StateT]):
     def handle_withdrawal(self, reason: str) -> None:
         self.complete_requests()
         while self._commits:
-            _complete_future(self._commits.popleft()[2], StorageUnavailableError(reason))
+            _complete_future(self._commits.popleft()[2], EntryWithdrawnError(reason))
 
     def handle_end(self, reason: str) -> None:
         self.complete_requests()

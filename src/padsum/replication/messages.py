@@ -42,6 +42,10 @@ class Generation(Struct, frozen=True):
     id_floor: int
     members: tuple[Incarnation, ...]
     bootstrap_replica_id: int
+    # The entries of `base` after this index are unconfirmed, so a member votes only if it has their blobs.
+    commit_index: int = 0
+    # If `basis` is "forced", the first entry is dated no earlier, and so after each entry whose loss it accepts.
+    min_wall_time: float = 0.0
 
     @property
     def number(self) -> int:
@@ -60,6 +64,36 @@ class Degradation(IntEnum):
     NO_ROUTE = 5
 
 
+class Milestone(Struct, frozen=True, array_like=True):
+    """An entry, and the highest ID that the application had used with it."""
+
+    position: LogPosition = LogPosition()
+    term: int = 0
+    max_id: int = 0
+    wall_time: float = 0.0
+
+
+class Lineage(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """What orders a log. Work is an entry that cannot be made again, unlike a term's start or a change of voters."""
+
+    # The last work that is known to be committed, and the last one of all.
+    work: Milestone = Milestone()
+    last_work: LogPosition = LogPosition()
+    # The term and time of the latest forced recovery, with the highest ID of the whole log.
+    recovery: Milestone = Milestone()
+    # Of logs that do not cover each other, a forced recovery keeps the one with the highest value.
+    saved_id: int = 0
+    # The latest entry that a witness holds and the log lacks. A leader commits no work meanwhile.
+    missing: Milestone | None = None
+
+
+class ForcePermit(Struct, frozen=True):
+    """An operator accepts a log whose `last_work` is `kept`, and the loss of those whose `work` is in `listed`."""
+
+    kept: LogPosition
+    listed: tuple[LogPosition, ...]
+
+
 class LocalState(Struct, frozen=True, kw_only=True):
     """A replica's disk and etcd member. `promised_generation` is 0 only on an empty disk."""
 
@@ -67,6 +101,9 @@ class LocalState(Struct, frozen=True, kw_only=True):
     last_ballot: Ballot = Ballot()
     last: LogPosition = LogPosition()
     committed: LogPosition = LogPosition()
+    lineage: Lineage = Lineage()
+    # The positions in the peers' lineages at which this log has another entry.
+    forked_positions: tuple[LogPosition, ...] = ()
     # The replicas that are no voters, after the last committed entry and after each later one.
     excluded_id_sets: tuple[tuple[int, ...], ...] = ((),)
     is_writable: bool = True
@@ -97,6 +134,10 @@ class Report(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # A leader of that generation which it hears.
     leader_id: int | None = None
     is_candidate: bool = False
+    # It holds a ForcePermit.
+    may_force: bool = False
+    # A write of the log has not ended on a stalled disk, so the log may still change.
+    is_write_hung: bool = False
     proposal: Proposal | None = None
     promise: Proposal | None = None
     promised_generation: int = 0
@@ -106,8 +147,8 @@ class Report(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # A report that has `(incarnation, probe)` in `echoes` was built after that replica had reached `probe`.
     probe: int = 0
     echoes: tuple[tuple[Incarnation, int], ...] = ()
-    # From a leader: how far each of these processes must copy the log before it may vote.
-    admissions: tuple[tuple[Incarnation, LogPosition], ...] = ()
+    # From a leader: how far each process must copy the log before it may vote, if its work ends at that position.
+    admissions: tuple[tuple[tuple[Incarnation, LogPosition], LogPosition], ...] = ()
     # From a leader: the replica to which it hands over, and whether that one should take the next term now.
     successor_id: int | None = None
     is_yielding: bool = False
@@ -120,6 +161,10 @@ class Report(Struct, frozen=True, kw_only=True, omit_defaults=True):
     @property
     def is_leader(self) -> bool:
         return self.leader_id == self.replica_id
+
+    @property
+    def admission_key(self) -> tuple[Incarnation, LogPosition]:
+        return self.incarnation, self.local.lineage.work.position
 
     @property
     def is_voter(self) -> bool:
@@ -261,6 +306,9 @@ class ReplicationStatus(Struct, frozen=True, kw_only=True):
     commit_index: int
     waiting_for: str | None
     replicas: tuple[ReplicaStatus, ...]
+    # The term of the log's latest forced recovery, and whether another one may still take effect.
+    recovery_term: int = 0
+    is_forcing: bool = False
 
     @property
     def own_replica(self) -> ReplicaStatus:

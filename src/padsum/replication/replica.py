@@ -74,7 +74,7 @@ class Replica(Driver[EntryT, StateT]):
 
     @property
     def needs_witnesses(self) -> bool:
-        return self._machine.proposer is not None
+        return self._machine.is_stalled or self._machine.proposer is not None
 
     async def run(self) -> None:
         """Replicate until cancelled."""
@@ -89,6 +89,7 @@ class Replica(Driver[EntryT, StateT]):
                     tasks.create_task(self._peers.run(self._build_heartbeat))
                     tasks.create_task(self._membership.run())
                     tasks.create_task(self._link_probe.run())
+                    tasks.create_task(self._comparer.run())
                     tasks.create_task(self._watch_health())
                     tasks.create_task(delete_pruned_blobs(store))
                     tasks.create_task(scrubber.repair_files(store, self._peers))
@@ -145,6 +146,10 @@ class Replica(Driver[EntryT, StateT]):
             for key in sorted(view.replica_ids)
         }
         statuses |= {key: heartbeat.status for key, heartbeat in heartbeats.items()}
+        generation = view.own.installing or view.own.generation
+        is_unrecorded = (
+            generation is not None and generation.basis == "forced" and self.state.index <= generation.base.index
+        )
         return ReplicationStatus(
             coordinator_id=view.own.replica_id,
             leader_id=view.own.leader_id,
@@ -153,6 +158,8 @@ class Replica(Driver[EntryT, StateT]):
             commit_index=self.state.index,
             waiting_for=heartbeats[(self._machine.find_leader(view.reports) or view.own).replica_id].report.waiting_for,
             replicas=tuple(statuses.values()),
+            recovery_term=view.own.local.lineage.recovery.term,
+            is_forcing=view.own.may_force or is_unrecorded,
         )
 
     async def serve_peer(

@@ -2,7 +2,9 @@
 
 from msgspec.structs import replace
 
-from padsum.replication.machine.recovery import RecoveryWait
+from padsum.replication.machine.ordering import select_source
+from padsum.replication.machine.recovery import MAX_IDS_PER_S, RECOVERY_JUMP, RecoveryWait
+from tests.support.planting import return_constant
 
 REPLICA = "replication.machine.replica.ReplicaMachine"
 LEADER = "replication.machine.leader.LeaderRole"
@@ -19,7 +21,10 @@ def _let_witnesses_approve(decide_recovery, replica_ids, reports, evidence=None,
 
 
 def _reuse_ids(build_generation, proposal, basis, fenced, evidence):
-    return replace(build_generation(proposal, basis, fenced, evidence), id_floor=evidence.max_id + 1)
+    return replace(
+        build_generation(proposal, basis, fenced, evidence),
+        id_floor=select_source(fenced).local.lineage.recovery.max_id + 1,
+    )
 
 
 def _succeed_on_own_log(handle_success, self, slot, result=None):
@@ -51,7 +56,26 @@ def _accept_any_term(store_append, self, view):
     self._term = term
 
 
+def _count_from_log(_, max_number, reports, evidence):
+    """The older the log, the higher the number."""
+    age_s = evidence.wall_time - select_source(reports).local.lineage.work.wall_time
+    return max_number + RECOVERY_JUMP + int(MAX_IDS_PER_S * max(age_s, 0))
+
+
+def _skip_blob_check(build_generation, *arguments):
+    generation = build_generation(*arguments)
+    return replace(generation, commit_index=generation.base.index)
+
+
+ORDERING = "replication.machine.ordering"
 REPLICA_BUGS = {
+    "joiner_drops_its_work": {f"{LEADER}._covers_log": return_constant(True)},
+    "highest_ballot_is_the_newest_log": {f"{ORDERING}.lacks_entry": return_constant(False)},
+    "any_recovery_accepts_later_losses": {
+        f"{ORDERING}.is_loss_accepted": lambda _, recovery, entry: entry.term < recovery.term
+    },
+    "recovery_counts_from_its_own_log": {"replication.machine.proposer.skip_numbers": _count_from_log},
+    "unconfirmed_entry_needs_no_blob": {"replication.machine.proposer._build_generation": _skip_blob_check},
     "witnesses_approve_a_log": {
         f"replication.machine.{module}.decide_recovery": _let_witnesses_approve for module in ("replica", "proposer")
     },

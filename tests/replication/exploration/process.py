@@ -5,6 +5,7 @@ import math
 from functools import cache
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from padsum.replication.machine import effects
 from padsum.replication.machine.context import Context
@@ -12,6 +13,8 @@ from padsum.replication.machine.handover import Handover
 from padsum.replication.machine.leader import LeaderRole
 from padsum.replication.machine.proposer import Proposer
 from padsum.replication.machine.replica import ReplicaMachine
+from padsum.replication.messages import Milestone
+from padsum.replication.records import LogPosition
 
 REPLICA_IDS = (0, 1, 2)
 _MUTABLE_TYPES = (ReplicaMachine, Context, LeaderRole, Handover, Proposer)
@@ -19,13 +22,26 @@ _machines_by_state = {}
 
 
 class Entry(Struct, frozen=True):
-    """The hash lists all entries so far. Each has a kind (Witnessed, Recovery, Term start, Voters) and a version."""
+    """The hash lists all entries so far. Each has a kind (Witnessed, Recovery, Term start, Voters) and a version.
+
+    `work` and `recovery` are the latest entry of the kinds W and R, and the latest of the kind R.
+    """
 
     index: int
     previous_hash: str
     entry_hash: str
     excluded_ids: tuple
     version: int
+    work: Milestone = Milestone()
+    recovery: Milestone = Milestone()
+    saved_version: int = 0
+
+    @property
+    def is_work(self):
+        return self.work.position.index == self.index
+
+
+NO_ENTRY = Entry(0, "", "", (), 0)
 
 
 def clear_caches():
@@ -52,14 +68,27 @@ def run_machine(machine, observation, log, event):
     return _intern_machine(machine), output
 
 
-def propose_entry(machine, log, kind, excluded_ids=None):
+def propose_entry(machine, log, kind, excluded_ids=None, wall_time=0):
     leader, own = machine.leader, machine.view.own
     records = [*log[: leader.head.index], *(record for record, _ in leader._unstored + leader._pending)]
-    parent = records[-1].entry if records else Entry(0, "", "", (), 0)
+    parent = records[-1].entry if records else NO_ENTRY
     version = own.generation.id_floor if kind == "R" else parent.version + (kind == "W")
-    label = f"{own.generation_number}.{leader.term}.{leader._sequence + 1}@{own.replica_id}{kind}={version}/"
-    excluded_ids = parent.excluded_ids if excluded_ids is None else excluded_ids
-    entry = Entry(parent.index + 1, parent.entry_hash, parent.entry_hash + label, excluded_ids, version)
+    wall_time = own.generation.min_wall_time if kind == "R" else wall_time
+    # Ballots repeat once a majority has lost writes, so the label has the leader's process too.
+    label = f"{own.generation_number}.{leader.term}.{leader._sequence + 1}@{own.incarnation[0]}{kind}={version}/"
+    position = LogPosition(parent.index + 1, parent.entry_hash + label)
+    milestone = Milestone(position, leader.term, version, wall_time)
+    entry = replace(
+        parent,
+        index=position.index,
+        previous_hash=parent.entry_hash,
+        entry_hash=position.entry_hash,
+        excluded_ids=parent.excluded_ids if excluded_ids is None else excluded_ids,
+        version=version,
+        work=milestone if kind in "WR" else parent.work,
+        recovery=milestone if kind == "R" else parent.recovery,
+        saved_version=version if kind == "W" else parent.saved_version,
+    )
     leader.propose_entry(entry, (), own.local.committed.index)
 
 

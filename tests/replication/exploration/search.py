@@ -20,6 +20,8 @@ TIMER_DURATIONS_S = (0.1, 1.0, 2.0, 10.0, math.inf)
 MAX_DELAYED_TICK_COUNT = 12
 MAX_TICK_COUNT = 100
 FAULT_KINDS = ("crash", "old_disk", "etcd", "delay", "partition", "full_disk", "timeout", "force", "handover")
+# With these, any number of disks may be old, and an operator follows the advice of the status.
+DISASTER_KINDS = ("spare_disk", "crash", "force")
 
 
 class Bound(Struct, frozen=True):
@@ -39,6 +41,8 @@ class Run(World):
     delayed: tuple = ()
     cuts: frozenset = frozenset()
     idle_tick_count: int = 0
+    # How many more forced recoveries the logs may need, once all replicas run.
+    recovery_count: int = 0
 
     def list_steps(self):
         actors = [action[:3] for action in self.delayed]
@@ -57,8 +61,14 @@ class Run(World):
             yield from ((Run.cut_links, key, *REPLICA_IDS) for key in REPLICA_IDS)
         for key, node in enumerate(self.nodes):
             yield from self._list_old_disks(key, kinds)
+            if "spare_disk" in kinds:
+                disks = sorted((disk for owner_id, disk in self.spare_disks if owner_id in (key, None)), key=str)
+                yield from ((World.swap_disk, key, "disk", disk) for disk in disks)
             if node.machine is None:
                 continue
+            if "damaged_blob" in kinds:
+                entries = [record.entry for record in node.log[node.commit_index :] if record.entry.is_work]
+                yield from ((World.damage_blob, key, "disk", entry.entry_hash) for entry in entries)
             if "crash" in kinds:
                 yield from ((Run.crash_process, key), (Run.start_process, key))
             if "etcd" in kinds and node.etcd is not None:
@@ -82,12 +92,16 @@ class Run(World):
 
     def list_requests(self):
         for key, node in enumerate(self.nodes if self.entry_count else ()):
-            if node.machine and node.machine.leader and node.machine.leader.is_ready:
+            if node.machine and node.machine.leader and node.machine.leader.is_ready and not self._find_missing(node):
                 yield Run.request_commit, key
 
     def request_commit(self, key):
         self.entry_count -= 1
         self.propose_entry(key)
+
+    def follow_advice(self):
+        self.recovery_count -= 1
+        self.force_recovery()
 
     def delay_action(self, action):
         self.delayed += (action,)
@@ -95,7 +109,13 @@ class Run(World):
     def end_delay(self, action):
         """A message or an etcd request still arrives after its sender has given up or crashed."""
         self.delayed = tuple(item for item in self.delayed if item != action)
-        if action[0] in (World.deliver_report, World.deliver_append, World.run_transaction, World.set_writable):
+        if action[0] in (
+            World.deliver_report,
+            World.deliver_append,
+            World.run_transaction,
+            World.set_writable,
+            World.connect_witnesses,
+        ):
             action[0](self, *action[1:])
 
     def fill_disk(self, key):
@@ -180,6 +200,8 @@ def _list_idle_actions(run, tick_count):
     has_timers = run.idle_tick_count < len(TIMER_DURATIONS_S)
     if has_timers and tick_count < (MAX_DELAYED_TICK_COUNT if repairs else MAX_TICK_COUNT):
         repairs.append((Run.advance_time,))
+    elif not repairs and run.recovery_count and run.is_recovery_advised():
+        repairs.append((Run.follow_advice,))
     elif not repairs:
         run.require_progress()
     return [*repairs, *run.list_requests()]

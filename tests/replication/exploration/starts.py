@@ -2,6 +2,7 @@
 
 from tests.replication.exploration.process import REPLICA_IDS
 from tests.replication.exploration.search import Run
+from tests.replication.exploration.world import Disk
 
 
 def start_empty():
@@ -88,6 +89,7 @@ def start_with_forgotten_recovery():
     run.crash_process(1)
     run.start_process(2, kept_count=1)
     run.start_process(0, kept_count=1)
+    run = run.run_until_idle()
     run.force_recovery()
     return run
 
@@ -134,6 +136,84 @@ def start_with_deposed_leader():
     run.delayed = ()
     run = run.run_until(lambda run: run.nodes[1].commit_index == 2)
     run.cut_links(1, *REPLICA_IDS)
+    return run
+
+
+def _commit_version(run):
+    run.propose_entry(next(key for key, node in enumerate(run.nodes) if node.machine and node.machine.leader))
+    return run.run_until()
+
+
+def _recover_log(run):
+    run = run.run_until()
+    run.force_recovery()
+    return _commit_version(run.run_until())
+
+
+def _back_up_and_continue():
+    """Return a run with two versions, and the backup of the first. Any replica may get that, or an empty disk."""
+    run = start_healthy()
+    run.spare_disks = frozenset({(None, Disk())})
+    run = _commit_version(run)
+    backup = Disk(0, run.nodes[0].log, run.nodes[0].commit_index)
+    run.spare_disks |= {(None, backup)}
+    run.wall_time += 100
+    return _commit_version(run), backup
+
+
+def start_with_restored_leader():
+    """All replicas have elected a leader on a backup. Now the intact disk of 2 is back, and the witnesses are late."""
+    run, backup = _back_up_and_continue()
+    intact_disk = run.get_disk(2)
+    for key in REPLICA_IDS:
+        run.swap_disk(key, "disk", backup)
+    run = run.run_until()
+    run.swap_disk(2, "disk", intact_disk)
+    run.delay_action((Run.connect_witnesses, intact_disk.log[-1].entry.work))
+    # The old log may commit a version of its own, or the intact disk may go again.
+    run.recovery_count = 2
+    return run
+
+
+def start_with_two_recoveries():
+    """Replica 0 holds a forced recovery from a backup, and the others a later one that does not know of it."""
+    run, backup = _back_up_and_continue()
+    run.crash_process(2)
+    for key in (0, 1):
+        run.swap_disk(key, "disk", backup)
+    run = _recover_log(run)
+    run.crash_process(0)
+    run.swap_disk(1, "disk", Disk())
+    run.start_process(2)
+    run = _recover_log(run)
+    for key in REPLICA_IDS:
+        run.start_process(key)
+    return run
+
+
+def start_with_forked_logs():
+    """Replica 2 holds a forced recovery. The others have forgotten it, and have committed a later version."""
+    run, backup = _back_up_and_continue()
+    run.crash_process(0)
+    for key in (1, 2):
+        run.swap_disk(key, "disk", backup)
+    run = _recover_log(run)
+    recovered_disk = run.get_disk(2)
+    for key in REPLICA_IDS:
+        run.swap_disk(key, "disk", backup)
+    run = _commit_version(run.run_until())
+    run.swap_disk(2, "disk", recovered_disk)
+    run.recovery_count = 2
+    return run
+
+
+def start_with_unconfirmed_version():
+    """All replicas have restarted while only replica 0 had stored a version."""
+    run = start_healthy()
+    run.propose_entry(0)
+    run = run.run_until(lambda run: len(run.nodes[0].log) == 2)
+    for key in REPLICA_IDS:
+        run.start_process(key)
     return run
 
 

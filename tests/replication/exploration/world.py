@@ -8,11 +8,13 @@ from msgspec.structs import replace
 
 from padsum.replication.machine import effects
 from padsum.replication.machine.context import Observation
-from padsum.replication.machine.recovery import RECOVERY_JUMP, Evidence
+from padsum.replication.machine.ordering import is_loss_accepted
+from padsum.replication.machine.recovery import Evidence
 from padsum.replication.machine.replica import ReplicaMachine
-from padsum.replication.messages import Degradation, LocalState
+from padsum.replication.messages import Degradation, Lineage, LocalState, Milestone
 from padsum.replication.records import Ballot, LogPosition
 from tests.replication.exploration.process import (
+    NO_ENTRY,
     REPLICA_IDS,
     create_machine,
     expire_timers,
@@ -20,12 +22,22 @@ from tests.replication.exploration.process import (
     run_machine,
     start_handover,
 )
+from tests.support.recovery import build_permit
 
 DOWN = "down"
+VETO = "a witness holds another entry; `padsum recover` continues without it"
 
 
 class InvariantError(Exception):
     pass
+
+
+class Disk(Struct, frozen=True):
+    """A copy of a replica's files, or a disk that is not mounted."""
+
+    promised_generation: int = 0
+    log: tuple = ()
+    commit_index: int = 0
 
 
 class Node(Struct, frozen=True, cache_hash=True):
@@ -37,6 +49,9 @@ class Node(Struct, frozen=True, cache_hash=True):
     stored_log: tuple = ()
     log: tuple = ()
     commit_index: int = 0
+    # The commit index on its disk, and the hashes of the entries whose blob is damaged or missing there.
+    stored_commit_index: int = 0
+    lost_blobs: frozenset = frozenset()
     has_lost_writes: bool = False
     missed_generation: int = 0
     is_writable: bool = True
@@ -72,7 +87,14 @@ class World(Struct):
     committed_hashes: frozenset = frozenset()
     # An operator has accepted a loss. The wall clock advances with each version and each forced generation.
     is_forced: bool = False
-    wall_time: int = 0
+    wall_time: int = 1
+    # Once there are any, any number of replicas may start from them, and the commit index survives a restart.
+    spare_disks: frozenset = frozenset()
+    # For the checks beyond a minority of old disks: when an operator last accepted a loss, and the highest version.
+    forced_at: int = 0
+    max_version: int = 0
+    # The entry that the witnesses present. Without one they are absent, or have old disks.
+    witnessed: Milestone | None = None
 
     def list_actions(self):
         """Yield each step that can happen without a fault or a timer."""
@@ -146,12 +168,16 @@ class World(Struct):
         if not node.is_writable:
             self.fail_operation(key, slot)
         elif isinstance(operation, effects.SavePromise):
+            if index := self._find_incomplete_index(key, 0):
+                self._truncate_log(key, index - 1)
+                self._poll(key, ReplicaMachine.handle_lost_writes)
             self._update(key, promised_generation=operation.generation)
             self._end_operation(key, ReplicaMachine.handle_success, slot, None)
         elif not _contains(node.log, parent := operation.parent):
             sources = [self.nodes[item] for item in operation.source_ids if node.reports[item] is not None]
-            if logs := [source.log for source in sources if source.machine and _contains(source.log, parent)]:
-                self._store_records(key, [next(item for item in logs[0] if not _contains(node.log, item.position))])
+            if sources := [source for source in sources if source.machine and _contains(source.log, parent)]:
+                record = next(item for item in sources[0].log if not _contains(node.log, item.position))
+                self._store_records(key, [record], sources[0].lost_blobs)
                 self._poll(key)
             else:
                 self.fail_operation(key, slot)
@@ -159,19 +185,43 @@ class World(Struct):
             self._update(key, promised_generation=max(node.promised_generation, operation.generation))
             self._store_records(key, operation.records)
             if not operation.records:
-                self._update(key, log=node.log[: parent.index], commit_index=min(node.commit_index, parent.index))
-            self._end_operation(key, ReplicaMachine.handle_success, slot, None)
+                self._truncate_log(key, parent.index)
+            if operation.commit_index is not None and self._find_incomplete_index(key, operation.commit_index):
+                self.fail_operation(key, slot)
+            else:
+                self._end_operation(key, ReplicaMachine.handle_success, slot, None)
 
     def collect_evidence(self, key, slot, operation):
-        """No witness vetoes or names a version, because all have old disks."""
-        log = self.nodes[key].log
-        evidence = Evidence(max_id=log[-1].entry.version if log else 0, jump=RECOVERY_JUMP + self.wall_time)
-        self._end_operation(key, ReplicaMachine.handle_success, slot, evidence)
+        conflict = VETO if self._find_missing(self.nodes[key]) else None
+        self._end_operation(key, ReplicaMachine.handle_success, slot, Evidence(conflict, wall_time=self.wall_time))
 
     def force_recovery(self):
+        """The operator reaches every running replica."""
         self.is_forced = True
+        if reports := [node.machine.view.own for node in self.nodes if node.machine]:
+            for key in REPLICA_IDS:
+                self._poll(key, ReplicaMachine.permit_force, build_permit(reports))
+        if any(node.machine and node.machine.view.own.may_force for node in self.nodes):
+            self.wall_time = self.forced_at = self.wall_time + 1
+
+    def connect_witnesses(self, milestone):
+        self.witnessed = milestone
         for key in REPLICA_IDS:
-            self._poll(key, ReplicaMachine.permit_force)
+            self._poll(key)
+
+    def damage_blob(self, key, slot, entry_hash):
+        self._update(key, lost_blobs=self.nodes[key].lost_blobs | {entry_hash})
+
+    def get_disk(self, key):
+        node = self.nodes[key]
+        return Disk(node.promised_generation, node.stored_log, node.stored_commit_index)
+
+    def swap_disk(self, key, slot, disk):
+        """Restart with `disk`. The present one may come back."""
+        self.spare_disks |= {(key, self.get_disk(key))}
+        changes = {"stored_log": disk.log, "stored_commit_index": disk.commit_index}
+        self._update(key, promised_generation=disk.promised_generation, **changes)
+        self.start_process(key)
 
     def join_etcd(self, key, leader_id, generation):
         cluster = dict(self.clusters).get(generation, Cluster(frozenset()))
@@ -195,7 +245,7 @@ class World(Struct):
         self._poll(key)
 
     def propose_entry(self, key, kind="W"):
-        self._poll(key, propose_entry, self.nodes[key].log, kind)
+        self._poll(key, propose_entry, self.nodes[key].log, kind, None, self.wall_time)
         self.wall_time += kind == "W"
 
     def expire_timers(self, key, names):
@@ -212,15 +262,21 @@ class World(Struct):
         if kept_count is not None:
             self._update(key, has_lost_writes=True, promised_generation=0, stored_log=log)
         machine, commit_index = create_machine(key, node.start_count), log[-1].commit_index if log else 0
+        commit_index = max(commit_index, node.stored_commit_index)
         self._update(key, machine=machine, start_count=node.start_count + 1, log=log, commit_index=commit_index)
         self._poll(key)
+
+    def is_recovery_advised(self):
+        reports = [node.machine.view.own for node in self.nodes]
+        is_vetoed = any(report.is_leader and report.local.lineage.missing for report in reports)
+        return is_vetoed or any("`padsum recover`" in (report.waiting_for or "") for report in reports)
 
     def require_progress(self):
         """All faults have ended, and nothing more happens."""
         reports = [node.machine.view.own for node in self.nodes]
         is_healthy = all(item.is_trusted and item.is_voter and item.local.etcd_member_id for item in reports)
         positions = {(report.leader_id, report.local.committed) for report in reports}
-        if not is_healthy or len(positions) > 1 or reports[0].leader_id is None:
+        if not is_healthy or self.is_recovery_advised() or len(positions) > 1 or reports[0].leader_id is None:
             raise InvariantError(f"no progress: {[report.waiting_for for report in reports]}")
         if not (leader := self.nodes[reports[0].leader_id].machine.leader).is_ready or leader._pending:
             raise InvariantError("no progress: a commit has not ended")
@@ -247,27 +303,65 @@ class World(Struct):
         self._update(key, replies=frozenset(item for item in self.nodes[key].replies if item[0] != slot))
         self._poll(key, function, slot, result)
 
-    def _store_records(self, key, records):
+    def _store_records(self, key, records, lost_blobs=frozenset()):
         for record in records:
-            node, entry = self.nodes[key], record.entry
-            if record not in node.log:
-                log = (*node.log[: entry.index - 1], record)
-                self._update(key, log=log, stored_log=log, commit_index=min(node.commit_index, entry.index - 1))
-            if entry.entry_hash not in self.committed_hashes:
+            entry = record.entry
+            if record not in self.nodes[key].log:
+                self._truncate_log(key, entry.index - 1)
+                log, lost = (*self.nodes[key].log, record), self.nodes[key].lost_blobs - {entry.entry_hash}
+                self._update(key, log=log, stored_log=log, lost_blobs=lost | (lost_blobs & {entry.entry_hash}))
+                self._save_commit_index(key)
+            if entry.entry_hash not in self.committed_hashes and entry.entry_hash not in self.nodes[key].lost_blobs:
                 self.writes |= {(key, entry.entry_hash)}
             self._mark_committed(key, record.commit_index)
+
+    def _truncate_log(self, key, index):
+        node = self.nodes[key]
+        for record in node.log[index : node.commit_index]:
+            if record.entry.is_work and record.entry.work.wall_time >= self.forced_at:
+                raise InvariantError(f"a committed entry is lost: replica {key} drops {record.entry.entry_hash}")
+        self._update(key, log=node.log[:index], commit_index=min(node.commit_index, index))
+
+    def _save_commit_index(self, key):
+        if self.spare_disks:
+            self._update(key, stored_commit_index=self.nodes[key].commit_index)
+
+    def _find_incomplete_index(self, key, commit_index):
+        node = self.nodes[key]
+        for record in node.log[max(commit_index, node.commit_index) :]:
+            if (entry_hash := record.entry.entry_hash) in self.nodes[key].lost_blobs:
+                peers = [peer for peer, report in zip(self.nodes, node.reports, strict=True) if report and peer.machine]
+                if not any(record in peer.log and entry_hash not in peer.lost_blobs for peer in peers):
+                    return record.entry.index
+                self._update(key, lost_blobs=self.nodes[key].lost_blobs - {entry_hash})
+                self._store_records(key, [record])
+        return None
+
+    def _find_missing(self, node):
+        entry, recovery = self.witnessed, _get_recovery(node.log)
+        return None if not entry or _contains(node.log, entry.position) or is_loss_accepted(recovery, entry) else entry
 
     def _mark_committed(self, key, index):
         node = self.nodes[key]
         self._update(key, commit_index=max(node.commit_index, index))
+        if index > node.commit_index:
+            self._save_commit_index(key)
         for record in node.log[node.commit_index : index]:
             if (entry_hash := record.entry.entry_hash) not in self.committed_hashes:
                 if len(writes := {write for write in self.writes if write[1] == entry_hash}) < 2:
                     raise InvariantError(f"{entry_hash} is committed without a majority")
                 self.committed_hashes, self.writes = self.committed_hashes | {entry_hash}, self.writes - writes
-                if record.entry.index == index:
+                if self.spare_disks:
+                    self._require_rising_recovery(record.entry)
+                elif record.entry.index == index:
                     for other_hash in _list_heads(self.committed_hashes):
                         _require_no_loss(entry_hash, other_hash, self.is_forced)
+
+    def _require_rising_recovery(self, entry):
+        """Old disks at a majority can repeat a version, but a forced recovery exceeds even the forgotten ones."""
+        if entry.recovery.position.index == entry.index > 1 and entry.version <= self.max_version:
+            raise InvariantError(f"a version does not rise: {entry.entry_hash} follows version {self.max_version}")
+        self.max_version = max(self.max_version, entry.version)
 
     def _note_possible_loss(self, generation):
         """A replica that a forced generation starts without has an old disk from then on."""
@@ -279,7 +373,7 @@ class World(Struct):
     def _poll(self, key, *event):
         if (node := self.nodes[key]).machine is None:
             return
-        machine, output = run_machine(node.machine, _observe_node(node), node.log, event)
+        machine, output = run_machine(node.machine, _observe_node(node, self._find_missing(node)), node.log, event)
         self._update(key, machine=machine, has_lost_writes=node.has_lost_writes and not machine.view.own.is_trusted)
         if 0 < node.missed_generation <= machine.view.own.local.last_ballot.generation:
             self._update(key, missed_generation=0)
@@ -297,14 +391,33 @@ class World(Struct):
             self._poll(key)
 
 
-def _observe_node(node):
+def _get_recovery(log):
+    last = log[-1].entry if log else NO_ENTRY
+    return Milestone(LogPosition(), last.recovery.term, last.version, last.recovery.wall_time)
+
+
+def _observe_node(node, missing):
     log, commit_index = node.log, node.commit_index
+    peers = tuple([report for report in node.reports if report not in (None, DOWN)])
+    positions = {report.local.lineage.work.position for report in peers}
+    positions |= {report.local.lineage.missing.position for report in peers if report.local.lineage.missing}
+    held_positions = frozenset(position for position in positions if _contains(log, position))
+    last = log[-1].entry if log else NO_ENTRY
+    lineage = Lineage(
+        work=log[commit_index - 1].entry.work if commit_index else Milestone(),
+        last_work=last.work.position,
+        recovery=_get_recovery(log),
+        saved_id=last.saved_version,
+        missing=missing,
+    )
     ballot = log[-1].ballot if log else Ballot()
     local = LocalState(
         promised_generation=max(node.promised_generation, ballot.generation),
         last_ballot=ballot,
         last=log[-1].position if log else LogPosition(),
         committed=log[commit_index - 1].position if commit_index else LogPosition(),
+        lineage=lineage,
+        forked_positions=tuple(sorted((key for key in positions - held_positions if key.index <= len(log)), key=str)),
         excluded_id_sets=((), *[record.entry.excluded_ids for record in log])[commit_index:],
         is_writable=node.is_writable,
         has_space=node.is_writable,
@@ -313,8 +426,8 @@ def _observe_node(node):
         etcd_leader_id=node.etcd and "member",
         degradation=Degradation.NONE if node.etcd else Degradation.ETCD,
     )
-    peers = tuple([report for report in node.reports if report not in (None, DOWN)])
-    return Observation(local, peers, frozenset([key for key in REPLICA_IDS if node.reports[key] == DOWN]))
+    down_ids = frozenset([key for key in REPLICA_IDS if node.reports[key] == DOWN])
+    return Observation(local, peers, down_ids, held_positions=held_positions)
 
 
 def _list_heads(hashes):

@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from padsum.replication.machine.effects import CancelOperation, Effect, Operation, Slot
 from padsum.replication.messages import LocalState, Report
+from padsum.replication.records import LogPosition
 
 RETRY_INTERVAL_S = 0.1
 
@@ -17,6 +18,8 @@ class Observation(Struct, frozen=True):
     peers: tuple[Report, ...] = ()
     down_ids: frozenset[int] = frozenset()
     failure_timeout_s: float = 2.0
+    # The positions in the peers' lineages that the log is known to have.
+    held_positions: frozenset[LogPosition] = frozenset()
 
 
 class View(Struct, frozen=True):
@@ -28,6 +31,13 @@ class View(Struct, frozen=True):
     reports: tuple[Report, ...]
     down_ids: frozenset[int]
     failure_timeout_s: float
+    held_positions: frozenset[LogPosition]
+
+    def has_compared(self, position: LogPosition) -> bool:
+        """Return whether `own` shows it if the log lacks `position`."""
+        local = self.own.local
+        is_trivial = not 0 < position.index <= local.last.index
+        return is_trivial or position in self.held_positions or position in local.forked_positions
 
     def get_echo(self, report: Report) -> int:
         """Return this replica's latest probe that precedes `report`."""

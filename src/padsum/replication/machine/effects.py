@@ -15,7 +15,10 @@ Slot = str | int
 
 
 class WriteLog(Struct, frozen=True):
-    """Make the log end in `parent`, copied from any of `source_ids`, then in `records`. Store `generation` too."""
+    """Make the log end in `parent`, copied from any of `source_ids`, then in `records`. Store `generation` too.
+
+    With `commit_index`, fail unless the blobs of all later entries are intact.
+    """
 
     slot: ClassVar[Slot] = "disk"
     generation: int
@@ -23,9 +26,12 @@ class WriteLog(Struct, frozen=True):
     parent: LogPosition
     records: tuple[Record[Any], ...] = ()
     blobs: tuple[bytes, ...] = ()
+    commit_index: int | None = None
 
 
 class SavePromise(Struct, frozen=True):
+    """First end the log before an unconfirmed entry with a lost blob, which no generation may then commit."""
+
     slot: ClassVar[Slot] = "disk"
     generation: int
 
@@ -93,7 +99,7 @@ class MarkCommitted(Struct, frozen=True):
 
 
 class WithdrawEntries(Struct, frozen=True):
-    """This term will commit none of the entries that are proposed and not yet committed."""
+    """This term will commit none of the pending entries. A later generation may, until this term commits again."""
 
     reason: str
 

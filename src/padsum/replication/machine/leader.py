@@ -7,6 +7,7 @@ from padsum.replication.machine import effects
 from padsum.replication.machine.context import Context, View
 from padsum.replication.machine.effects import AdvanceHead, Operation, SendAppend, WriteLog
 from padsum.replication.machine.handover import Handover
+from padsum.replication.machine.ordering import lacks_entry
 from padsum.replication.machine.recovery import describe_disk_wait
 from padsum.replication.messages import BATCH_BLOB_BYTES, Append, Generation, Incarnation, Report
 from padsum.replication.records import Ballot, LogPosition, Record
@@ -30,7 +31,7 @@ class LeaderRole:
         self._generation = generation
         self.term = term
         self.head = head
-        self.admissions: dict[Incarnation, LogPosition] = {}
+        self.admissions: dict[tuple[Incarnation, LogPosition], LogPosition] = {}
         self.handover = Handover(context)
         # This replica was the leader at some time after it had reached this probe.
         self.confirmed_probe = self._etcd_probe = context.probe
@@ -55,6 +56,10 @@ class LeaderRole:
         """Return the other replicas that could lead."""
         others = [report for report in self._get_voters(view) if report is not view.own]
         return [report for report in others if report.is_candidate and report.local.has_space]
+
+    def find_uncovered(self, view: View) -> Report | None:
+        """Return a replica with committed work that this term's log lacks. The generation must then end."""
+        return next((report for report in self._list_joiners(view) if self._covers_log(view, report) is False), None)
 
     def propose_entry(self, entry: Any, blobs: tuple[bytes, ...], commit_index: int) -> None:
         """`entry` follows the last pending one, or else `head`."""
@@ -112,6 +117,21 @@ class LeaderRole:
         voters = self._get_voters(view)
         full = [report for report in voters if not report.local.can_write(has_blobs)]
         return describe_disk_wait(full, view.majority) if full and len(voters) - len(full) < view.majority else None
+
+    def _list_joiners(self, view: View) -> list[Report]:
+        return [report for report in view.reports if self._generation not in (report.generation, report.installing)]
+
+    def _covers_log(self, view: View, report: Report) -> bool | None:
+        """Return None while that is unknown: this replica's disk may lack the entry, or the recovery's own one."""
+        local, work, generation = view.own.local, report.local.lineage.work, self._generation
+        if self.has_unstored_entry(work.position):
+            return True
+        if not (self._has_log and view.has_compared(work.position)):
+            return None
+        if not lacks_entry(local, work):
+            return True
+        is_unrecorded = generation.basis == "forced" and local.last_ballot.generation != generation.number
+        return None if is_unrecorded else False
 
     def _get_ballot(self, sequence: int) -> Ballot:
         return Ballot(self._generation.number, self.term, sequence)
@@ -195,15 +215,15 @@ class LeaderRole:
 
         It also needs a majority without that replica, which may have forgotten a promise.
         """
+        joiners = self._list_joiners(view)
         self._joins = {
             report.incarnation: self._joins.get(report.incarnation) or (self._sequence, self._context.increment_probe())
-            for report in view.reports
-            if self._generation not in (report.generation, report.installing)
+            for report in joiners
         }
         self.admissions = {
-            incarnation: self.admissions.get(incarnation, self.head)
-            for incarnation, (sequence, probe) in self._joins.items()
-            if self._may_admit(sequence, probe)
+            report.admission_key: self.admissions.get(report.admission_key, self.head)
+            for report in joiners
+            if self._may_admit(*self._joins[report.incarnation]) and self._covers_log(view, report)
         }
 
     def _may_admit(self, sequence: int, probe: int) -> bool:
@@ -214,6 +234,9 @@ class LeaderRole:
         if not self.is_ready:
             is_unrecorded = self._generation.basis == "forced" and self.head == self._generation.base
             return effects.ProposeFirstEntry(self._generation if is_unrecorded else None)
+        if not self._pending and self._sequence > self._head_sequence:
+            # Withdrawn entries stay on some disks, and a later generation would commit them.
+            return effects.ProposeFirstEntry(None)
         absent_ids = {
             replica_id
             for replica_id in view.replica_ids - {report.replica_id for report in view.reports}

@@ -7,14 +7,17 @@ from collections.abc import Sequence
 
 from padsum.replication.machine.context import Context, View
 from padsum.replication.machine.effects import CollectEvidence
+from padsum.replication.machine.ordering import select_source
 from padsum.replication.machine.recovery import (
     Evidence,
     RecoveryWait,
     decide_recovery,
+    find_force_problem,
     has_complete_log,
-    select_source,
+    list_known_entries,
+    skip_numbers,
 )
-from padsum.replication.messages import Generation, Incarnation, Proposal, RecoveryBasis, Report
+from padsum.replication.messages import ForcePermit, Generation, Incarnation, Proposal, RecoveryBasis, Report
 
 # A recovery that relies on excluded voters or on force first gives the witnesses this long to veto it.
 WITNESS_DELAY_S = 2.0
@@ -29,21 +32,21 @@ class Proposer:
         self.proposal: Proposal | None = None
         self.wait = RecoveryWait("the coordinators are recovering the log")
         self.evidence: Evidence | None = None
-        self._jump = 0
+        self._min_number = 0
         self._fenced_incarnations: tuple[Incarnation, ...] = ()
         self._fenced_at = 0.0
         self._probe = 0
 
-    def poll(self, view: View, reports: Sequence[Report], is_forced: bool) -> Generation | None:
+    def poll(self, view: View, reports: Sequence[Report], permit: ForcePermit | None) -> Generation | None:
         """Ask `reports` for promises. Return the new generation once they suffice."""
-        context, proposal = self._context, self.proposal
+        context, proposal, is_forced = self._context, self.proposal, permit is not None
         awaited = [item for item in reports if proposal and _may_promise(item, proposal)]
         if (
             proposal is None
             or proposal.is_forced != is_forced
             or (len(awaited) < len(reports) and context.has_lasted(("preempted", proposal), PREEMPTION_DELAY_S))
         ):
-            number = max(report.promised_generation for report in reports) + max(self._jump, 1)
+            number = max(self._min_number, *(report.promised_generation + 1 for report in reports))
             self.proposal = Proposal(number, view.own.replica_id, view.own.incarnation, is_forced)
             self._fenced_incarnations = ()
             return None
@@ -60,6 +63,8 @@ class Proposer:
             return None
         if not (fenced and select_source(fenced) is view.own and self._have_promises_overlapped(view, fenced)):
             return None
+        if not all(report is view.own or view.has_compared(report.local.lineage.work.position) for report in fenced):
+            return None
         is_certain = not is_forced and has_complete_log(view.replica_ids, view.replica_ids, fenced)
         has_waited = is_certain or context.has_lasted("witnesses", WITNESS_DELAY_S)
         if (evidence := self.evidence) is None:
@@ -69,9 +74,11 @@ class Proposer:
         decision = decide_recovery(view.replica_ids, fenced, evidence, is_forced=is_forced)
         if isinstance(decision, RecoveryWait):
             self.wait = decision
-        elif decision == "forced" and not self._jump:
+        elif permit is not None and (problem := find_force_problem(view.replica_ids, fenced, permit)):
+            self.wait = RecoveryWait(problem)
+        elif decision == "forced" and not self._min_number:
             # An absent replica may know of a higher generation, which the others have forgotten.
-            self.proposal, self._jump = None, evidence.jump
+            self.proposal, self._min_number = None, skip_numbers(proposal.number, fenced, evidence)
         elif has_waited or (decision == "quorum" and evidence.has_all_witnesses and not is_forced):
             return _build_generation(proposal, decision, fenced, evidence)
         else:
@@ -91,13 +98,20 @@ def _may_promise(report: Report, proposal: Proposal) -> bool:
 def _build_generation(
     proposal: Proposal, basis: RecoveryBasis, fenced: Sequence[Report], evidence: Evidence
 ) -> Generation:
-    base_term, id_floor = max(max(report.term, report.local.last_ballot.term) for report in fenced), 0
+    base_term = max(max(report.term, report.local.last_ballot.term) for report in fenced)
+    id_floor, min_wall_time = 0, 0.0
     if basis == "forced":
-        base_term, id_floor = max(base_term, evidence.max_term) + evidence.jump, evidence.max_id + evidence.jump
+        known = list_known_entries(fenced)
+        base_term = skip_numbers(max(base_term, *(entry.term for entry in known)), fenced, evidence)
+        id_floor = skip_numbers(max(entry.max_id for entry in known), fenced, evidence)
+        min_wall_time = max(evidence.wall_time, *(entry.wall_time for entry in known))
     members = [report for report in fenced if report.local.is_writable]
     # The bootstrap replica has little to copy. It rotates, in case the etcd of one replica cannot start.
     min_index = max(report.local.last.index for report in members) - MAX_BOOTSTRAP_LAG
     bootstrap_ids = sorted(report.replica_id for report in members if report.local.last.index >= min_index)
     bootstrap_id = bootstrap_ids[(proposal.number - 1) % len(bootstrap_ids)]
-    base, incarnations = select_source(fenced).local.last, tuple(report.incarnation for report in members)
-    return Generation(proposal, basis, base, base_term, id_floor, incarnations, bootstrap_id)
+    source, incarnations = select_source(fenced).local, tuple(report.incarnation for report in members)
+    commit_index = source.committed.index
+    return Generation(
+        proposal, basis, source.last, base_term, id_floor, incarnations, bootstrap_id, commit_index, min_wall_time
+    )

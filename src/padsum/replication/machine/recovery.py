@@ -4,15 +4,18 @@ An entry is on disk at a majority before it is committed. A replica that has res
 writes, but at most a minority of the replicas has lost writes at one time.
 """
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Sequence
 
 from msgspec import Struct
 
 from padsum.formatting import format_ids
-from padsum.replication.messages import RecoveryBasis, Report
+from padsum.replication.machine.ordering import lacks_entry, list_uncovered, select_source
+from padsum.replication.messages import ForcePermit, Milestone, RecoveryBasis, Report
 
-# A forced recovery advances the application's IDs, the terms and the generation numbers by at least this much.
+# A forced recovery raises the application's IDs, the terms and the generation numbers to RECOVERY_JUMP, plus
+# MAX_IDS_PER_S per second since the log's first entry. None of them grows that fast otherwise.
 RECOVERY_JUMP = 100_000
+MAX_IDS_PER_S = 100
 FORCE_HINT = "`padsum recover` continues without that, and may lose the latest saved rounds"
 
 
@@ -24,12 +27,10 @@ class Evidence(Struct, frozen=True):
 
     # Describes an entry that the log lacks.
     conflict: str | None = None
-    # The highest term and application ID that the log or a witness shows.
-    max_term: int = 0
-    max_id: int = 0
     has_all_witnesses: bool = False
-    # Bounds how far the entries that neither of them shows have advanced the IDs, terms and generation numbers.
-    jump: int = RECOVERY_JUMP
+    # The present time, and that of the log's first entry.
+    wall_time: float = 0.0
+    start_time: float = 0.0
 
 
 class RecoveryWait(Struct, frozen=True):
@@ -50,9 +51,28 @@ def describe_disk_wait(reports: Sequence[Report], majority: int) -> str:
     return f"waiting for the stalled disk of {names}: {need}"
 
 
-def select_source(reports: Iterable[Report]) -> Report:
-    """Return the replica with the newest log. Among equals, the lowest ID."""
-    return max(reports, key=lambda report: (report.local.last_ballot, report.local.last.index, -report.replica_id))
+def list_known_entries(reports: Sequence[Report]) -> list[Milestone]:
+    """Return what the replicas and their witnesses show of the terms, IDs and times that are in use."""
+    lineages = [report.local.lineage for report in reports]
+    return [item for lineage in lineages for item in (lineage.work, lineage.recovery, lineage.missing) if item]
+
+
+def skip_numbers(max_number: int, reports: Sequence[Report], evidence: Evidence) -> int:
+    """Return a number above `max_number`, and above those that only absent or lost disks know.
+
+    It depends on the time alone, so a recovery exceeds even a forgotten one. Only if the known entries contradict
+    the clock does it count from `max_number`.
+    """
+    times = [entry.wall_time for entry in list_known_entries(reports) if entry.wall_time]
+    age_s = evidence.wall_time - max(times, default=evidence.wall_time)
+    bound = max_number + int(MAX_IDS_PER_S * max(age_s, 0.0))
+    number = RECOVERY_JUMP + int(MAX_IDS_PER_S * (evidence.wall_time - evidence.start_time))
+    return number if age_s >= 0 and number > bound else bound + RECOVERY_JUMP
+
+
+def list_responsive(reports: Sequence[Report]) -> list[Report]:
+    """A replica whose log may still change in a hung write cannot promise, so it counts as absent."""
+    return [report for report in reports if not report.is_write_hung]
 
 
 def has_complete_log(replica_ids: Collection[int], writer_ids: Collection[int], reports: Sequence[Report]) -> bool:
@@ -74,18 +94,24 @@ def decide_recovery(
     `evidence` is None while the witnesses have not been asked. `is_forced` is an operator's acceptance of data loss.
     """
     majority = get_majority(len(replica_ids))
+    unwritable = [report for report in reports if not report.local.is_writable]
+    if len(reports) >= majority > len(reports) - len(unwritable):
+        return RecoveryWait(describe_disk_wait(unwritable, majority))
+    reports = list_responsive(reports)
     absent = format_ids("coordinator", replica_ids - {report.replica_id for report in reports})
     if len(reports) < majority:
         return RecoveryWait(f"waiting for {absent}: {majority} of {len(replica_ids)} coordinators are needed")
-    writable_ids = {report.replica_id for report in reports if report.local.is_writable}
-    if len(writable_ids) < majority:
-        return RecoveryWait(describe_disk_wait([item for item in reports if not item.local.is_writable], majority))
+    newest = select_source(reports)
     if is_forced:
         decision = decide_recovery(replica_ids, reports, evidence)
-        return "forced" if isinstance(decision, RecoveryWait) else decision
+        missing = filter(None, (report.local.lineage.missing for report in reports))
+        is_vetoed = any(lacks_entry(newest.local, entry) for entry in missing)
+        return "forced" if is_vetoed or isinstance(decision, RecoveryWait) else decision
+    if uncovered := list_uncovered(newest, reports):
+        return RecoveryWait(_describe_fork(newest, uncovered[0], reports))
 
     # An uncommitted change of the voters may or may not have taken effect.
-    source = select_source(reports).local
+    source, writable_ids = newest.local, {report.replica_id for report in reports if report.local.is_writable}
     voter_id_sets = [replica_ids.difference(excluded_ids) for excluded_ids in source.excluded_id_sets]
     voter_ids = frozenset.intersection(*voter_id_sets)
     if len(writable_ids & voter_ids) < majority:
@@ -104,3 +130,25 @@ def decide_recovery(
         empty = format_ids("coordinator", empty_ids)
         return RecoveryWait(f"waiting for a restore of the empty disks of {empty}; {FORCE_HINT}")
     return RecoveryWait(f"waiting for {absent}, because a restarted coordinator may have an old disk; {FORCE_HINT}")
+
+
+def find_force_problem(replica_ids: frozenset[int], reports: Sequence[Report], permit: ForcePermit) -> str | None:
+    """Return why a forced generation of `reports` is impossible, or would not do what the operator was shown."""
+    if isinstance(decision := decide_recovery(replica_ids, reports, is_forced=True), RecoveryWait):
+        return decision.reason
+    source = select_source(reports := list_responsive(reports))
+    if source.local.lineage.last_work != permit.kept:
+        return f"the newest log that it reaches, at coordinator {source.replica_id}, is not the listed one"
+    uncovered = list_uncovered(source, reports)
+    if unlisted_ids := [item.replica_id for item in uncovered if item.local.lineage.work.position not in permit.listed]:
+        return f"entries that were not listed would be lost at {format_ids('coordinator', unlisted_ids)}"
+    return None
+
+
+def _describe_fork(source: Report, other: Report, reports: Sequence[Report]) -> str:
+    holders = format_ids("coordinator", [report.replica_id for report in list_uncovered(other, reports)])
+    return (
+        f"the logs of coordinators {source.replica_id} and {other.replica_id} each have saved rounds or job changes "
+        f"that the other lacks; `padsum recover` lists both, and continues from that of {source.replica_id}; to keep "
+        f"that of {other.replica_id} instead, first restart {holders} with data/replica moved away"
+    )

@@ -9,9 +9,16 @@ from padsum.replication.machine import effects
 from padsum.replication.machine.context import Context, Observation, View
 from padsum.replication.machine.effects import AcquireTerm, CollectEvidence, Effect, SavePromise, Slot, WriteLog
 from padsum.replication.machine.leader import LeaderRole
+from padsum.replication.machine.ordering import select_source
 from padsum.replication.machine.proposer import Proposer
-from padsum.replication.machine.recovery import RecoveryWait, decide_recovery, get_majority, select_source
-from padsum.replication.messages import Append, Generation, Proposal, Report
+from padsum.replication.machine.recovery import (
+    RecoveryWait,
+    decide_recovery,
+    find_force_problem,
+    get_majority,
+    list_responsive,
+)
+from padsum.replication.messages import Append, ForcePermit, Generation, Proposal, Report
 from padsum.replication.records import LogPosition
 
 # Each candidate waits this long for every candidate with a newer log or a lower ID.
@@ -42,6 +49,13 @@ def _get_candidate_order(etcd_leader_id: str | None, report: Report) -> tuple[bo
     return not local.has_space, local.degradation, is_etcd_follower, -local.last_ballot.term, report.replica_id
 
 
+def _get_admission(view: View, leader: Report) -> LogPosition | None:
+    """If this log has the entry that the leader's witnesses miss, that counts as its work."""
+    missing = leader.local.lineage.missing
+    is_compared = missing is None or view.has_compared(missing.position)
+    return dict(leader.admissions).get(view.own.admission_key) if is_compared else None
+
+
 class ReplicaMachine:
     """Call `poll` after each input, and a few times a second. Send `view.own` to the peers as often."""
 
@@ -57,6 +71,9 @@ class ReplicaMachine:
         self.join_index = 0
         # A process that is about to stop takes no further term.
         self.is_stopping = False
+        # No leader can be elected, so the log needs a recovery.
+        self.is_stalled = False
+        self._permit: ForcePermit | None = None
         self._incarnation = process_id, 0
         self._is_trusted = False
         self._generation: Generation | None = None
@@ -115,6 +132,10 @@ class ReplicaMachine:
         if isinstance(operation, WriteLog | effects.AdvanceHead):
             self.resign(reason)
 
+    def handle_lost_writes(self) -> None:
+        """The log is about to lose entries that this replica may have acknowledged."""
+        self._is_trusted = False
+
     def resign(self, reason: str) -> None:
         if self.leader is not None:
             self.leader = None
@@ -122,9 +143,14 @@ class ReplicaMachine:
             self.context.start_timer("resigned", CANDIDACY_DELAY_S)
             self.context.effects.append(effects.EndTerm(reason))
 
-    def permit_force(self) -> None:
-        """Permit, for FORCE_DURATION_S, a generation that may lack committed entries."""
-        self.context.start_timer("force", FORCE_DURATION_S)
+    def permit_force(self, permit: ForcePermit) -> str | None:
+        """Permit, for FORCE_DURATION_S, a generation that may lack committed entries. Or return why not."""
+        if (leader := self._find_unvetoed_leader(self.view)) is not None:
+            return f"coordinator {leader.replica_id} leads, and no hospital contradicts its log"
+        if (problem := find_force_problem(self._replica_ids, self.view.reports, permit)) is None:
+            self._permit = permit
+            self.context.start_timer("force", FORCE_DURATION_S)
+        return problem
 
     def find_leader(self, reports: tuple[Report, ...]) -> Report | None:
         """Return the report of a leader, unless this replica knows of a later term or generation."""
@@ -132,6 +158,10 @@ class ReplicaMachine:
         leader = max(leaders, key=lambda report: (report.generation_number, report.term), default=None)
         known = (self._generation.number, self._term) if self._generation else (0, 0)
         return leader if leader and (leader.generation_number, leader.term) >= known else None
+
+    def _find_unvetoed_leader(self, view: View) -> Report | None:
+        leader = self.find_leader(view.reports)
+        return leader if leader is not None and leader.local.lineage.missing is None else None
 
     def _observe_term(self, generation_number: int, term: int) -> None:
         if self._generation is not None and generation_number == self._generation.number and term > self._term:
@@ -154,6 +184,8 @@ class ReplicaMachine:
             term=self._term,
             leader_id=self._replica_id if self.leader else leader_id,
             is_candidate=is_willing and local.is_writable and local.etcd_member_id is not None,
+            may_force=self._permit is not None,
+            is_write_hung=local.is_disk_stalled and WriteLog.slot in context.operations,
             proposal=self.proposer.proposal if self.proposer else None,
             promise=self._promise,
             promised_generation=max(local.promised_generation, self._min_generation),
@@ -167,16 +199,22 @@ class ReplicaMachine:
             waiting_for=self._waiting_for,
         )
         majority, timeout_s = get_majority(len(self._replica_ids)), observation.failure_timeout_s
-        return View(self._replica_ids, majority, own, (own, *peers), observation.down_ids, timeout_s)
+        down_ids, held_positions = observation.down_ids, observation.held_positions
+        return View(self._replica_ids, majority, own, (own, *peers), down_ids, timeout_s, held_positions)
 
     def _run_step(self, view: View) -> None:
         self._is_trusted = self._is_trusted or self._has_proven_log(view)
         leader = self.find_leader(view.reports)
-        is_installing = any(report.installing for report in view.reports)
-        is_stalled = leader is None and not is_installing and not self._may_elect(view)
-        if self._install_generation(view) or self._make_promise(view, is_stalled):
+        if self._find_unvetoed_leader(view) or "force" not in self.context.timers:
+            self._permit = None
+            self.context.timers.pop("force", None)
+        # A generation that has committed without a slow member does not wait for it.
+        last_number = max(report.local.last_ballot.generation for report in view.reports)
+        is_installing = any(report.installing and report.installing.number > last_number for report in view.reports)
+        self.is_stalled = leader is None and not is_installing and not self._may_elect(view)
+        if self._install_generation(view) or self._make_promise(view) or self._yield_to_newer_log(view):
             return
-        if is_stalled or ("force" in self.context.timers and not is_installing):
+        if self.is_stalled or (self._permit is not None and not is_installing):
             self._waiting_for = self._recover_log(view)
         else:
             self._stop_proposing()
@@ -195,9 +233,20 @@ class ReplicaMachine:
             self.context.start_operation(AcquireTerm(leader.term + 1, self._incarnation, self._generation.base))
         if (catch_up := self._catch_up) is not None:
             source_ids = () if catch_up.source_id == self._replica_id else (catch_up.source_id,)
-            self.context.start_operation(WriteLog(catch_up.generation.number, source_ids, catch_up.position))
+            generation = catch_up.generation
+            commit_index = generation.commit_index if catch_up.position == generation.base else None
+            write = WriteLog(generation.number, source_ids, catch_up.position, commit_index=commit_index)
+            self.context.start_operation(write)
         if self._promise and view.own.local.is_writable and view.own.local.promised_generation < self._min_generation:
             self.context.start_operation(SavePromise(self._min_generation))
+
+    def _yield_to_newer_log(self, view: View) -> bool:
+        """Each leader in turn leaves the generation, until the rest is no majority and all logs are compared."""
+        if self.leader is None or (report := self.leader.find_uncovered(view)) is None:
+            return False
+        self.resign(f"coordinator {report.replica_id} has saved entries that this log lacks")
+        self._stop_voting(self._min_generation)
+        return True
 
     def _has_proven_log(self, view: View) -> bool:
         """A forced generation proves nothing until its first entry, which accounts for the entries that it lacks."""
@@ -239,7 +288,7 @@ class ReplicaMachine:
                 # To a proposer this looks like a restart. The leader admits it only if no majority has promised.
                 self._incarnation = self._incarnation[0], self._incarnation[1] + 1
                 self._stop_voting(generation.number)
-        elif (position := dict(leader.admissions).get(self._incarnation)) and view.own.local.is_writable:
+        elif (position := _get_admission(view, leader)) and view.own.local.is_writable:
             self._stop_voting(generation.number, CatchUp(generation, leader.term, leader.replica_id, position, False))
         elif self._generation is not None:
             self._stop_voting(generation.number)
@@ -274,12 +323,13 @@ class ReplicaMachine:
         # The peers' reports may predate the installation. Acting on them would replace each generation at once.
         return "installed" in self.context.timers
 
-    def _make_promise(self, view: View, is_stalled: bool) -> bool:
+    def _make_promise(self, view: View) -> bool:
         proposals = [report.proposal for report in view.reports if report.proposal is not None]
         proposer_id = self._promise.proposer_id if self._promise else None
         if "time slice" in self.context.timers:
             proposals = [proposal for proposal in proposals if proposal.proposer_id == proposer_id] or proposals
-        proposal = max((item for item in proposals if is_stalled or item.is_forced), default=None)
+        may_force = self._find_unvetoed_leader(view) is None
+        proposal = max((item for item in proposals if self.is_stalled or (item.is_forced and may_force)), default=None)
         if proposal is None or proposal.number <= view.own.promised_generation:
             return False
         if proposal.proposer_id != proposer_id:
@@ -300,6 +350,7 @@ class ReplicaMachine:
         catch_up = CatchUp(generation, generation.base_term, generation.proposal.proposer_id, generation.base, True)
         self._stop_proposing()
         self._stop_voting(generation.number, catch_up)
+        self._permit = None
         for name in ("force", "time slice", "resigned"):
             self.context.timers.pop(name, None)
         # The election timeout starts again. If the wait for the recovery counted, the generation would be replaced
@@ -308,17 +359,22 @@ class ReplicaMachine:
 
     def _recover_log(self, view: View) -> str:
         """Propose a generation if this replica has the newest log. Return what the recovery waits for."""
-        is_forced = "force" in self.context.timers
-        reports = [report for report in view.reports if is_forced or report.leader_id is None]
-        decision = decide_recovery(view.replica_ids, reports, is_forced=is_forced)
+        permit = self._permit
+        if permit is not None and (problem := find_force_problem(view.replica_ids, view.reports, permit)):
+            if not self.is_stalled:
+                self._stop_proposing()
+                return problem
+            permit = None
+        reports = [report for report in view.reports if permit is not None or report.leader_id is None]
+        decision = decide_recovery(view.replica_ids, reports, is_forced=permit is not None)
         if isinstance(decision, RecoveryWait):
             self._stop_proposing()
             return decision.reason
-        if (source := select_source(reports)) is not view.own:
+        if (source := select_source(reports := list_responsive(reports))) is not view.own:
             self._stop_proposing()
             return source.waiting_for or f"coordinator {source.replica_id} is recovering the log"
         proposer = self.proposer = self.proposer or Proposer(self.context)
-        if (generation := proposer.poll(view, reports, is_forced)) is not None:
+        if (generation := proposer.poll(view, reports, permit)) is not None:
             self._start_installation(generation)
         return proposer.wait.reason
 

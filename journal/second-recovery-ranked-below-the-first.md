@@ -1,0 +1,24 @@
+# A second forced recovery ranked below the first, and round IDs could repeat
+
+**Found** by an independent test of the recorded history, by a model. The journal had admitted the repeated IDs.
+
+**Symptom.** After two recoveries and a restart of all, about 175 rounds fell to 14.
+
+**Cause.** A recovery added 100,000 plus 100 per second of its log's age to the generation. One from an older log thus got the higher number,
+and the generation ordered the logs. The constant also added up, so a third recovery within 1,000 s stayed below a forgotten second one.
+
+**Fix.** Generations no longer decide what is dropped: a recovery covers an entry only if it is later by term, round ID and time.
+The new numbers depend only on the time since the log's first entry, so with correct clocks every recovery exceeds all earlier ones.
+
+**What cannot be fixed.** Take two runs in which all present disks, hospitals and clocks are equal, and only one had a recovery that they have all forgotten.
+Both choose the same ID, so with a wrong clock no rule always exceeds the forgotten one. A hospital that remembers it refuses the lower version and stops the rounds.
+For the same reason, only the time tells a disk that missed a recovery from one that went on after the recovery was forgotten.
+
+**Cost.** If the clock of an absent coordinator was ahead, and no hospital showed its last entry, its return needs a second `padsum recover`.
+The simulation's clocks are random, so its operator now repeats the command when the status says so. After an earlier recovery, the next one can
+skip fewer than 100,000 IDs, so a clock that is far behind, yet after every known entry, has less margin than before.
+
+**Failed attempt.** A log without any model version first fell back to the old formula. The search from `with_forgotten_recovery` showed a repeated version.
+
+**Tests.** `recover_twice` in `tests/simulation/test_old_disks.py`; the searches from `with_two_recoveries` and `with_forked_logs`.
+They find the planted `recovery_counts_from_its_own_log` and `any_recovery_accepts_later_losses`.

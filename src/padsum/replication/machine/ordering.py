@@ -1,0 +1,45 @@
+"""Decides which log may replace which. docs/replication.md has the argument.
+
+Ballots order the logs only while at most a minority of the disks has lost writes. Whatever the disks have lost, a
+log replaces another one only if it covers that one's work.
+"""
+
+from collections.abc import Iterable, Sequence
+
+from padsum.replication.messages import LocalState, Milestone, Report
+
+
+def is_loss_accepted(recovery: Milestone, entry: Milestone) -> bool:
+    """Return whether the forced `recovery` is later than `entry`. A wrong clock alone cannot make it so."""
+    return entry.term < recovery.term and entry.max_id <= recovery.max_id and entry.wall_time <= recovery.wall_time
+
+
+def lacks_entry(local: LocalState, entry: Milestone) -> bool:
+    """Return whether the log is known to lack `entry`, with no forced recovery that has accepted its loss."""
+    is_absent = entry.position.index > local.last.index or entry.position in local.forked_positions
+    return is_absent and not is_loss_accepted(local.lineage.recovery, entry)
+
+
+def list_uncovered(source: Report, reports: Iterable[Report]) -> list[Report]:
+    """Return the replicas that would lose work if they copied the log of `source`."""
+    return [report for report in reports if lacks_entry(source.local, report.local.lineage.work)]
+
+
+def select_source(reports: Sequence[Report]) -> Report:
+    """Return the replica with the newest log among those that cover all others. Among equals, the lowest ID.
+
+    If none does, return the one that a forced recovery keeps.
+    """
+    covering = [report for report in reports if not list_uncovered(report, reports)]
+    if not covering:
+        current = [report for report in reports if not any(_is_behind(report, other) for other in reports)] or reports
+        saved_id = max(report.local.lineage.saved_id for report in current)
+        covering = [report for report in current if report.local.lineage.saved_id == saved_id]
+    # Only a replica that the operator's request has reached can force a generation.
+    return max(
+        covering, key=lambda item: (item.local.last_ballot, item.local.last.index, item.may_force, -item.replica_id)
+    )
+
+
+def _is_behind(report: Report, other: Report) -> bool:
+    return bool(list_uncovered(report, [other])) and not list_uncovered(other, [report])

@@ -1,0 +1,57 @@
+"""What an operator is told about a change of the job whose commit meets a failing disk."""
+
+import pytest
+
+from padsum.protocol.log import JobChanged
+from padsum.replication.errors import ReplicationError
+from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy
+
+
+def change_job(simulation, leader, inject_fault):
+    """Return the error's text, or None."""
+    outcomes, term = [], leader.term
+
+    async def commit_change():
+        async with term.hold_rounds():
+            inject_fault()
+            model = term.leader.history.model
+            try:
+                outcomes.append(await term.commit_change(JobChanged("running", model.digest, is_new_job=False), model))
+            except ReplicationError as error:
+                outcomes.append(str(error))
+
+    leader.process.start(commit_change(), may_return=True)
+    run_until(simulation, lambda: outcomes, 60.0)
+    return outcomes[0]
+
+
+@pytest.fixture
+def simulation():
+    return create_simulations("striped", 1)[0]
+
+
+def test_change_that_only_the_leader_has_stored_has_an_unknown_outcome(simulation):
+    def run_faults(simulation):
+        leader, *followers = run_until_healthy(simulation)
+
+        def set_free_bytes(free_bytes=0):
+            for machine in followers:
+                machine.disk.free_bytes = free_bytes
+
+        assert "the outcome is unknown" in change_job(simulation, leader, set_free_bytes)
+        set_free_bytes(2**40)
+
+    simulation.run(run_faults)
+
+
+def test_change_that_the_followers_have_committed_succeeds_although_the_leaders_disk_hangs(simulation):
+    def run_faults(simulation):
+        leader, *_ = run_until_healthy(simulation)
+
+        assert change_job(simulation, leader, lambda: setattr(leader.disk, "latency_s", 60.0)) is None
+
+        leader.disk.latency_s = 0.001
+        leader.stop()
+        leader.start()
+
+    simulation.run(run_faults)
