@@ -23,6 +23,7 @@ from padsum.datasets.source import (
     Source,
     SourceOptions,
 )
+from padsum.datasets.splits import convert_patient_ids
 
 MIN_EMBEDDING_LENGTH: Final = 8  # Standardizing a row removes two degrees of freedom.
 _MAX_LOADED_BYTES: Final = 2**31  # For arrays that are read whole; images and embeddings are streamed.
@@ -83,10 +84,10 @@ def open_archive_source(path: Path, options: SourceOptions) -> Source:
     patient_ids: list[str] = []
     for prefix, count in zip(prefixes, counts, strict=True):
         label_arrays.append(_read_rows(path, f"{prefix}labels", count))
-        has_patients = f"{prefix}patient_ids" in keys
-        patient_ids += (
-            _read_rows(path, f"{prefix}patient_ids", count)[:, 0].astype(str).tolist() if has_patients else [""] * count
-        )
+        if (key := f"{prefix}patient_ids") in keys:
+            patient_ids += convert_patient_ids(_read_rows(path, key, count)[:, 0], f"{key} in {path}")
+        else:
+            patient_ids += [""] * count
     if len({array.shape[1] for array in label_arrays}) > 1 or (kind != "images" and len({s[1] for s in shapes}) > 1):
         raise DataError(f"{path}: the splits differ in their number of labels or in their embedding length")
     stored_names: tuple[str, ...] = ()

@@ -16,7 +16,14 @@ from padsum.datasets.filters import (
     normalize_view,
 )
 from padsum.datasets.source import Source, SourceOptions
-from padsum.datasets.splits import DIGEST_SIZE, assign_splits, find_split_conflicts, hash_patient_id, number_patients
+from padsum.datasets.splits import (
+    DIGEST_SIZE,
+    assign_splits,
+    choose_patient_keys,
+    find_split_conflicts,
+    hash_patient_id,
+    number_patients,
+)
 
 # Arguments: the number of items read so far, and their total.
 ProgressCallback: TypeAlias = Callable[[int, int], None]
@@ -78,13 +85,19 @@ def build_report(
 
     indices = np.flatnonzero(is_usable)
     content_keys = _convert_to_keys(digests)
-    has_patient = np.array([any(pair) for pair in patient_digests], bool)
+    patient_keys = choose_patient_keys(patient_digests)
+    has_patient = np.array(list(map(bool, patient_keys)), bool)
+    padded_keys = bytearray().join(key.ljust(DIGEST_SIZE) for key in patient_keys)
     # Without a patient ID, the content decides, which keeps identical images in one split.
-    group_keys = np.where(has_patient, _choose_patient_keys(patient_digests), content_keys)
+    group_keys = np.where(has_patient, _convert_to_keys(padded_keys), content_keys)
     splits = assign_splits(
         group_keys, source.split_indices[indices], options.validation_fraction, options.test_fraction
     )
-    is_kept = np.ones(len(indices), bool)
+    is_kept = has_patient | options.one_image_per_patient
+    problems += [
+        f"{source.get_item_name(index)}: no patient ID, and its DICOM PatientID belongs to several; {PATIENT_ID_HINT}"
+        for index in indices[~is_kept]
+    ]
     for row in find_split_conflicts(group_keys, splits):
         if has_patient[row]:
             is_kept[row] = False
@@ -92,7 +105,7 @@ def build_report(
             problems.append(f"{name}: is in split {split_name}, but its patient also has images in a later split")
     if duplicate_count := len(find_split_conflicts(content_keys[is_kept], splits[is_kept])):
         notes.append(f"{duplicate_count} examples have an identical copy in another split, which inflates the AUC.")
-    if anonymous_count := np.count_nonzero(~has_patient):
+    if anonymous_count := np.count_nonzero(~has_patient & is_kept):
         notes.append(f"{anonymous_count} examples have no patient ID; with --one-image-per-patient, each is a patient.")
     largest_count = np.unique(group_keys, return_counts=True)[1].max(initial=0)
     if largest_count > max(len(indices) / 2, _MAX_PLAUSIBLE_PATIENT_IMAGES):
@@ -111,13 +124,6 @@ def build_report(
         problems=problems,
         notes=notes,
     )
-
-
-def _choose_patient_keys(patient_digests: list[tuple[bytes, bytes]]) -> NDArray[np.uint64]:
-    """Prefer the tables' ID. An image without one takes that of another image with its DICOM ID, if there is one."""
-    table_digests = {in_file: in_table for in_table, in_file in patient_digests if in_table and in_file}
-    chosen = (in_table or table_digests.get(in_file, in_file) for in_table, in_file in patient_digests)
-    return _convert_to_keys(bytearray().join(digest.ljust(DIGEST_SIZE) for digest in chosen))
 
 
 def _convert_to_keys(digests: bytearray) -> NDArray[np.uint64]:

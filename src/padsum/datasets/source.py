@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field, fields
 from pathlib import Path
-from typing import Any, Final, TypeAlias
+from typing import Any, Final, TypeAlias, get_args
 
 import numpy as np
 from numpy.typing import NDArray
@@ -42,6 +42,11 @@ NIH_LABEL_NAMES: Final = (
     "pleural_thickening",
     "hernia",
 )
+_OPTION_VALUES: Final[dict[str, tuple[object, ...]]] = {
+    **dict.fromkeys(("uncertain", "blank", "absent"), (*LABEL_VALUES, None)),
+    **dict.fromkeys(("one_image_per_patient", "trust_monochrome1"), (False, True)),
+    "vote": get_args(VoteRule),
+}
 
 
 @dataclass(frozen=True)
@@ -70,6 +75,9 @@ class SourceOptions:
     trust_monochrome1: bool = False
 
     def __post_init__(self) -> None:
+        for name, values in _OPTION_VALUES.items():
+            if getattr(self, name) not in values:
+                raise ConfigError(f"{name}={getattr(self, name)!r} must be one of {', '.join(map(repr, values))}")
         fractions = (self.validation_fraction, self.test_fraction)
         if not (min(fractions) >= 0 and sum(fractions) < 1):
             raise ConfigError(

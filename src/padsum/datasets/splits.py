@@ -2,22 +2,37 @@
 
 import hashlib
 import re
-from typing import Final
+import unicodedata
+from collections.abc import Sequence
+from decimal import Decimal
+from typing import Any, Final
 
 import numpy as np
 from numpy.typing import NDArray
 
+from padsum.datasets.dataset import DataError
+from padsum.datasets.names import get_name_key
 from padsum.datasets.source import UNASSIGNED_SPLIT
 
 DIGEST_SIZE: Final = 16
-# What anonymizers and exports write for every patient. As an ID it would put all images into one split.
-_PLACEHOLDER_IDS: Final = {"", "-", "anon", "anonymous", "anonymized", "n/a", "na", "nan", "none", "null", "unknown"}
+_KEY_SIZE: Final = DIGEST_SIZE // 2
+# What anonymizers, exports and failed lookups write for any patient, without punctuation. As an ID it would merge
+# unrelated images, and separate each from its patient's others.
+_PLACEHOLDER_KEYS: Final = {
+    *("", "anon", "anonymous", "anonymized", "anonymised", "redacted", "removed"),
+    *("na", "nan", "nat", "none", "null", "nil", "unknown", "undefined", "missing", "blank", "empty"),
+    *("notavailable", "notfound", "notapplicable"),
+}
+# A spreadsheet's error value in any language, the NULL of database dumps, and the sentinel of numeric columns.
+_PLACEHOLDER_PATTERN: Final = re.compile(r"#(\D+|div/0)[!?]|#(\D/\D|nv)|err:\d{3}|\\n|-1([.,]0+)?")
 _NUMERIC_ID_PATTERN: Final = re.compile(r"(\d+)([.,]0{1,2})?")
+_FLOAT_ID_PATTERN: Final = re.compile(r"[0-9](\.[0-9]+)?e\+[0-9]{2}")
 _TRAIN, _VALIDATION, _TEST = range(3)
 
 
 def is_unknown_patient(patient_id: str) -> bool:
-    return patient_id.strip().casefold() in _PLACEHOLDER_IDS
+    text = _canonicalize_id(patient_id)
+    return get_name_key(text) in _PLACEHOLDER_KEYS or _PLACEHOLDER_PATTERN.fullmatch(text) is not None
 
 
 def normalize_id(text: str) -> str:
@@ -26,11 +41,53 @@ def normalize_id(text: str) -> str:
     return (match[1].lstrip("0") or "0") if (match := _NUMERIC_ID_PATTERN.fullmatch(text)) else text
 
 
+def _canonicalize_id(text: str) -> str:
+    """Also undo Unicode's equivalent forms, invisible characters, and the exponent of a floating-point column."""
+    if not text.isascii():
+        visible_text = "".join(character for character in text if unicodedata.category(character) != "Cf")
+        text = unicodedata.normalize("NFKC", unicodedata.normalize("NFKC", visible_text).casefold())
+    text = normalize_id(text)
+    return f"{Decimal(text):f}" if _FLOAT_ID_PATTERN.fullmatch(text) else text
+
+
 def hash_patient_id(patient_id: str) -> bytes:
-    """Return a digest of the normalized ID, or an empty value if the patient is unknown."""
+    """Return the keys of the normalized ID and of its canonical form, or an empty value if the patient is unknown."""
     if is_unknown_patient(patient_id):
         return b""
-    return hashlib.sha256(normalize_id(patient_id).encode()).digest()[:DIGEST_SIZE]
+    forms = normalize_id(patient_id), _canonicalize_id(patient_id)
+    return b"".join(hashlib.sha256(form.encode()).digest()[:_KEY_SIZE] for form in forms)
+
+
+def choose_patient_keys(patient_digests: Sequence[tuple[bytes, bytes]]) -> list[bytes]:
+    """Return the key of each pair of digests from the tables and from the file, or b"" for an unknown patient.
+
+    The tables' ID comes first. An image without one takes that of the other images with its DICOM ID, unless they have
+    several. An ID with a single spelling keeps the key of that spelling, and so its split of earlier releases.
+    """
+    keys: dict[bytes, bytes] = {}  # By canonical key.
+    table_keys: dict[bytes, bytes] = {}  # Both are canonical.
+    for in_table, in_file in patient_digests:
+        digest = in_table or in_file
+        key, canonical_key = digest[:_KEY_SIZE], digest[_KEY_SIZE:]
+        if keys.setdefault(canonical_key, key) != key:
+            keys[canonical_key] = canonical_key
+        if in_table and in_file and table_keys.setdefault(in_file[_KEY_SIZE:], canonical_key) != canonical_key:
+            table_keys[in_file[_KEY_SIZE:]] = b""
+    return [
+        keys.get(in_table[_KEY_SIZE:] or table_keys.get(in_file[_KEY_SIZE:], in_file[_KEY_SIZE:]), b"")
+        for in_table, in_file in patient_digests
+    ]
+
+
+def convert_patient_ids(values: NDArray[Any], name: str) -> list[str]:
+    """Return the array `name` as text. Raise DataError if its type may have rounded an ID."""
+    if values.dtype.kind == "f" and (is_rounded := np.abs(values) >= 2.0 ** (np.finfo(values.dtype).nmant + 1)).any():
+        raise DataError(
+            f"{name} has type {values.dtype}, which may have rounded the ID {values[is_rounded][0]:.0f}; "
+            "save the original IDs as integers or strings"
+        )
+    texts: list[str] = values.astype(str).tolist()
+    return texts
 
 
 def assign_splits(

@@ -1,10 +1,12 @@
 """Streaming, atomic writing of data sets."""
 
 import os
+import re
 import secrets
+import stat
 import zlib
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Final
@@ -34,6 +36,9 @@ from padsum.storage import create_directory, sync_directory, write_durably
 
 _BATCH_SIZE: Final = 512
 _REVISION_BYTES: Final = 8
+_OWN_NAME_PATTERN: Final = re.compile(
+    r".*-[0-9a-f]{16}\.\w+|dataset\.json|cache\.sqlite.*|problems\.txt|lost\+found|\.padsum-.*"
+)
 
 
 @dataclass(frozen=True)
@@ -59,6 +64,7 @@ def _replace_datasets(streams: Sequence[DatasetStream]) -> None:
     try:
         for stream in streams:
             create_directory(stream.directory)
+            _restrict_directory(stream.directory)
             _remove_unused_files(stream.directory)  # Those of a killed process may be what fills the disk.
             _write_revision(stream, revision)
         staged_paths = [get_staged_manifest_path(stream.directory, revision) for stream in streams]
@@ -100,6 +106,15 @@ def check_replaceable(directory: Path) -> None:
             raise DataError(f"{error}; delete that file or choose another output directory") from error
 
 
+def _restrict_directory(directory: Path) -> None:
+    """Make an existing directory owner-only, unless it has other uses, as /tmp has. Its new files are in any case."""
+    status = directory.stat()
+    is_dedicated = all(_OWN_NAME_PATTERN.fullmatch(path.name) for path in directory.iterdir())
+    if is_dedicated and not status.st_mode & stat.S_ISVTX:
+        with suppress(PermissionError):
+            directory.chmod(stat.S_IMODE(status.st_mode) & ~0o077)
+
+
 def _install_manifest(path: Path) -> None:
     if path.name != MANIFEST_NAME:
         os.replace(path, path.with_name(MANIFEST_NAME))
@@ -138,7 +153,15 @@ def _write_revision(stream: DatasetStream, revision: str) -> None:
     for name in SPLIT_NAMES:
         manifest.example_counts[name] = _write_split(stream.directory, manifest, name, stream.batches_by_split[name])
     content = msgspec.json.format(msgspec.json.encode(manifest)) + b"\n"
+    try:
+        msgspec.json.decode(content, type=DatasetManifest)
+    except msgspec.DecodeError as error:
+        raise DataError(f"{stream.directory} is unchanged, because the new metadata is invalid: {error}") from None
     write_durably(get_staged_manifest_path(stream.directory, revision), content)
+
+
+def _open_private(path: str, flags: int) -> int:
+    return os.open(path, flags, 0o600)
 
 
 def _write_split(directory: Path, manifest: DatasetManifest, split_name: str, batches: Iterable[Examples]) -> int:
@@ -146,7 +169,9 @@ def _write_split(directory: Path, manifest: DatasetManifest, split_name: str, ba
     manifest.checksums[split_name] = checksums = dict.fromkeys(layouts, 0)
     with ExitStack() as stack:
         files = {
-            name: stack.enter_context(get_array_path(directory, manifest.revision, split_name, name).open("wb"))
+            name: stack.enter_context(
+                open(get_array_path(directory, manifest.revision, split_name, name), "wb", opener=_open_private)
+            )
             for name in layouts
         }
 
