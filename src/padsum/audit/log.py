@@ -1,5 +1,7 @@
 """The rotating audit log that every role keeps."""
 
+import contextlib
+import fcntl
 import logging
 import os
 import time
@@ -13,6 +15,8 @@ from padsum.events import AuditRecord, Event, EventsLost
 
 MAX_FILE_BYTES = 32 * 2**20
 MAX_FILE_COUNT = 64
+# A new process continues a file below this size, so that a restart loop leaves few files.
+MAX_CONTINUED_BYTES = 2**20
 FILE_PATTERN = "events-*.jsonl"
 
 logger = logging.getLogger(__name__)
@@ -21,8 +25,8 @@ logger = logging.getLogger(__name__)
 class AuditLog:
     """Appends JSON lines to `events-NNNNNNNN.jsonl`, unbuffered so that they survive SIGKILL.
 
-    Each process starts a new file, so a torn line can only be the last one of a file. `max_file_count=None` keeps
-    every file.
+    A torn line can only be the last one of a file. The oldest files are deleted when the log would exceed the size of
+    `max_file_count` full files; None keeps every file.
     """
 
     def __init__(
@@ -61,7 +65,7 @@ class AuditLog:
         if self._descriptor is None or self._file_bytes >= self._max_file_bytes:
             self.close()
             self._descriptor = self._open_next_file()
-            self._file_bytes = 0
+            self._file_bytes = os.fstat(self._descriptor).st_size
         if os.write(self._descriptor, line) < len(line):
             os.ftruncate(self._descriptor, self._file_bytes)
             raise OSError("short write")
@@ -71,8 +75,37 @@ class AuditLog:
         self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         paths = sorted(self.directory.glob(FILE_PATTERN))
         index = int(paths[-1].stem.removeprefix("events-")) + 1 if paths else 0
+        if paths and (descriptor := self._continue_file(paths[-1])) is not None:
+            return descriptor
         if self._max_file_count is not None:
-            for path in paths[: max(0, len(paths) + 1 - self._max_file_count)]:
-                path.unlink()
-        flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_APPEND
-        return os.open(self.directory / f"events-{index:08d}.jsonl", flags, 0o600)
+            free_bytes = (self._max_file_count - 1) * self._max_file_bytes
+            for path in reversed(paths):
+                # A full file ends with a line that crosses the limit. Retention may delete files at any time.
+                with contextlib.suppress(FileNotFoundError):
+                    free_bytes -= min(path.stat().st_size, self._max_file_bytes)
+                    if free_bytes < 0:
+                        path.unlink()
+        return _open_locked(self.directory / f"events-{index:08d}.jsonl", os.O_CREAT | os.O_EXCL)
+
+    def _continue_file(self, path: Path) -> int | None:
+        """Return a descriptor if the file is small, ends with a whole line, and has no other writer."""
+        try:
+            descriptor = _open_locked(path, 0)
+        except OSError:
+            return None
+        size_bytes = os.fstat(descriptor).st_size
+        is_small = size_bytes < min(MAX_CONTINUED_BYTES, self._max_file_bytes)
+        if is_small and os.pread(descriptor, 1, max(size_bytes - 1, 0)) in (b"", b"\n"):
+            return descriptor
+        os.close(descriptor)
+        return None
+
+
+def _open_locked(path: Path, flags: int) -> int:
+    descriptor = os.open(path, flags | os.O_RDWR | os.O_APPEND, 0o600)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError:
+        os.close(descriptor)
+        raise
+    return descriptor

@@ -81,7 +81,7 @@ def start_hospital(bundle_directory: BundleArgument, log_level: LogLevelOption =
     complete_transaction(bundle_directory)
     config = load_hospital_config(bundle_directory)
     try:
-        # Before the daemon starts a file in its audit log, which holds a limited number of them.
+        # A missing data set is reported before the daemon contacts any other node.
         if config.learning.data is not None:
             load_dataset(config.learning.data)
         run_node(config, lambda: run_hospital(config), log_level)

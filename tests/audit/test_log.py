@@ -1,0 +1,47 @@
+from padsum import events
+from padsum.audit.findings import Findings
+from padsum.audit.history import read_events
+from padsum.audit.log import FILE_PATTERN, MAX_FILE_COUNT, AuditLog
+
+START = events.NodeStarted("hospital-0")
+
+
+def run_process(directory, *recorded_events, **limits):
+    log = AuditLog(directory, **limits)
+    for event in recorded_events:
+        log.record(event)
+    log.close()
+
+
+def list_events(directory):
+    return list(filter(None, read_events(sorted(directory.glob(FILE_PATTERN)), Findings())))
+
+
+def test_restart_loop_deletes_no_event_and_adds_no_file(tmp_path):
+    run_process(tmp_path, START, event := events.VersionShown(1, b""))
+    for _ in range(2 * MAX_FILE_COUNT):
+        run_process(tmp_path, START)
+    assert list_events(tmp_path) == [START, event, *[START] * 2 * MAX_FILE_COUNT]
+    assert len(list(tmp_path.iterdir())) == 1
+
+
+def test_torn_files_are_neither_continued_nor_deleted(tmp_path):
+    for _ in range(2 * MAX_FILE_COUNT):
+        run_process(tmp_path, START)
+        with max(tmp_path.iterdir()).open("ab") as file:
+            file.write(b"{")
+    assert list_events(tmp_path) == [START] * 2 * MAX_FILE_COUNT
+
+
+def test_concurrent_processes_share_no_file(tmp_path):
+    (log := AuditLog(tmp_path)).record(START)
+    run_process(tmp_path, START)
+    log.close()
+    assert len(list(tmp_path.iterdir())) == 2
+
+
+def test_log_keeps_its_latest_events_within_its_size(tmp_path):
+    recorded_events = [events.VersionShown(round_id, b"") for round_id in range(200)]
+    run_process(tmp_path, *recorded_events, max_file_bytes=700, max_file_count=3)
+    kept_events = list_events(tmp_path)
+    assert kept_events == recorded_events[-len(kept_events) :] and len(list(tmp_path.iterdir())) == 3
