@@ -179,10 +179,14 @@ def hold_lock(directory: Path) -> Iterator[None]:
         os.close(descriptor)
 
 
+def compute_checksum(value: object, codec: ModuleType) -> int:
+    return zlib.crc32(codec.encode(value))
+
+
 def encode_with_checksum(value: object, codec: ModuleType) -> bytes:
     """Encode a struct or dict with `codec`, msgspec.json or msgspec.msgpack, and prepend the CRC-32 as a member."""
     members = codec.decode(codec.encode(value), type=dict)
-    return bytes(codec.encode({CHECKSUM_KEY: zlib.crc32(codec.encode(members))} | members))
+    return bytes(codec.encode({CHECKSUM_KEY: compute_checksum(members, codec)} | members))
 
 
 def decode_with_checksum(data: bytes, value_type: type[ValueT], codec: ModuleType) -> ValueT:

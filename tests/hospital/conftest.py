@@ -10,4 +10,5 @@ def config(tmp_path):
     provision_federation(Federation(hospital_count=12), tmp_path / "federation")
     config = load_hospital_config(tmp_path / "federation" / "hospital-0")
     config.data_directory.mkdir()
+    (config.bundle_directory / "site.toml").write_text("metrics_port = 0")
     return config

@@ -3,30 +3,24 @@
 import asyncio
 import contextlib
 import os
-from types import SimpleNamespace
 from unittest import mock
 
 import pytest
-from msgspec.structs import replace
 
 from padsum.clock import get_monotonic_time
-from padsum.config.site import JobDecision
 from padsum.hospital.daemon import HospitalEnvironment, run_hospital
 from padsum.hospital.sent_log import SENT_LOG_FILE_NAME, iterate_records
 from padsum.hospital.site import Site
-from padsum.operations.site import set_state, write_consent
-from padsum.operations.transaction import open_transaction
 from padsum.protocol.hospital.effects import Send, VoidPads
 from padsum.protocol.hospital.machine import Hospital
 from padsum.protocol.messages import Beacon, decode_hospital_message, encode_message
 from padsum.protocol.round_messages import Decline, Manifest, Response, Upload
 from padsum.transport.connection import Connection
 from padsum.transport.framing import CHUNK_BYTES, Framing
-from tests.support.learning import build_job
 from tests.support.planting import plant_wrappers
+from tests.support.sites import MODEL, record_decision
 from tests.support.waiting import wait_until_async
 
-MODEL = SimpleNamespace(progress=SimpleNamespace(job_id="first", signed_job=None))
 UPLOAD = Upload(1, Manifest(bytes(32), 0, (), (), b""), bytes(3 * CHUNK_BYTES))
 SHARE = Response(1, bytes(8))
 
@@ -81,7 +75,6 @@ async def peer(config, monkeypatch):
         return poll(hospital) + effects
 
     monkeypatch.setattr(Hospital, "poll", poll_with_effects)
-    (config.bundle_directory / "site.toml").write_text("metrics_port = 0")
     keys = mock.Mock(run=wait_forever, close=mock.AsyncMock(), void_round=mock.AsyncMock(), list_problems=list)
     environment = HospitalEnvironment(create_key_client=lambda *_: keys, create_site=Site)
     peer.daemon = asyncio.create_task(
@@ -92,15 +85,6 @@ async def peer(config, monkeypatch):
     peer.daemon.cancel()
     with contextlib.suppress(asyncio.CancelledError):
         await peer.daemon
-
-
-def record_decision(config, decision):
-    if decision != "refused":
-        set_state(config, decision)
-        return
-    refusal = JobDecision(MODEL.progress.job_id, "", False, 0.0, build_job())
-    with open_transaction(config.bundle_directory) as transaction:
-        write_consent(transaction, config.bundle_directory, lambda old: replace(old, decisions=(refusal,)))
 
 
 def run_at_phase(phase, peer, monkeypatch, action):

@@ -9,11 +9,12 @@ from padsum.hospital.consent import find_abstention
 from padsum.hospital.sent_log import SENT_LOG_FILE_NAME, iterate_records, read_totals
 from padsum.hospital.site import Site
 from padsum.hospital.state import write_state
-from padsum.operations.limits import accept_limits, check_limits, pin_limits
+from padsum.operations.limits import ACCEPTED_FILE_PATTERN, accept_limits, check_limits, pin_limits
 from padsum.protocol.hospital.effects import DurableState
 from padsum.protocol.round_messages import Upload
 from padsum.transport.proxy import find_proxy, select_proxy, use_proxy
 from padsum.transport.tls import Address
+from tests.support.sites import iterate_bit_flips
 
 
 def edit_config(config, old, new):
@@ -41,6 +42,16 @@ def test_upgraded_site_finishes_its_job_but_starts_no_other_with_weak_limits(con
     assert not read_consent(config.bundle_directory).has_unaccepted_limits
 
 
+def test_limits_of_an_earlier_release_cannot_be_overwritten_after_the_first_start(config):
+    accept_limits(config)
+    next(config.bundle_directory.glob(ACCEPTED_FILE_PATTERN)).unlink()
+    pin_limits(config)
+    path = config.bundle_directory / "limits.toml"
+    path.write_text(path.read_text().replace("enabled = true", "enabled = false"))
+    with pytest.raises(ConfigError, match="enabled = false"):
+        check_limits(edit_config(config, "enabled = true", "enabled = false"))
+
+
 @pytest.mark.parametrize("content", ["{", ""])
 @pytest.mark.parametrize("name", ["consent.json", "site.toml"])
 def test_damaged_file_pauses_a_running_site_and_prevents_a_start(config, name, content):
@@ -61,6 +72,13 @@ def test_record_continues_after_an_interrupted_write(config, tail):
     assert [record and record.round_id for record in iterate_records(config.data_directory)] == [1, None, 2]
     totals = read_totals(config.data_directory)
     assert (totals.update_count, totals.sent_bytes) == (2, 15)
+
+
+def test_flipped_bit_changes_no_record(config):
+    Site(config).record_message(0, Upload(1, None, b""), bytes(10))
+    [record] = iterate_records(config.data_directory)
+    for _ in iterate_bit_flips(config.data_directory / SENT_LOG_FILE_NAME):
+        assert all(item in (record, None) for item in iterate_records(config.data_directory))
 
 
 def test_record_of_another_version_is_refused(config):

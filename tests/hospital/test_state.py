@@ -5,6 +5,7 @@ from padsum.errors import PadsumError
 from padsum.hospital.state import STATE_FILE_NAME, read_state, write_state
 from padsum.protocol.hospital.effects import DurableState
 from padsum.protocol.log import ModelVersion
+from tests.support.sites import iterate_bit_flips
 
 STATE = DurableState(ModelVersion(7, 21, bytes(32)))
 
@@ -28,3 +29,8 @@ def test_unknown_format_version_is_refused(tmp_path):
     (tmp_path / STATE_FILE_NAME).write_bytes(msgspec.msgpack.encode({"format_version": 2, "state": []}))
     with pytest.raises(PadsumError, match="format_version=2"):
         read_state(tmp_path)
+
+
+def test_flipped_bit_changes_no_version(tmp_path):
+    write_state(tmp_path, STATE)
+    assert {read_state(tmp_path) for _ in iterate_bit_flips(tmp_path / STATE_FILE_NAME)} == {STATE, DurableState()}

@@ -10,15 +10,18 @@ import pytest
 from padsum.config.federation import Federation, HospitalSpec, OperatorSpec
 from padsum.config.nodes import NodeConfig, load_hospital_config, load_node_config
 from padsum.errors import ConfigError
+from padsum.hospital.state import write_state
+from padsum.learning.settings import LearningSettings
 from padsum.operations import renewal, service
 from padsum.operations.authority import load_authority
 from padsum.operations.doctor import check_bundle
 from padsum.operations.enrolment import create_request, read_request
 from padsum.operations.joining import join_federation
-from padsum.operations.limits import accept_limits
+from padsum.operations.limits import ACCEPTED_FILE_PATTERN, accept_limits
 from padsum.operations.membership import add_hospital, add_operator, remove_member, replace_key
 from padsum.operations.provision import provision_federation
 from padsum.operations.systemd import build_unit
+from padsum.protocol.hospital.effects import DurableState
 from tests.support.cluster import run_padsum, write_dataset
 from tests.support.interruptions import read_tree
 
@@ -84,6 +87,31 @@ def test_received_settings_cannot_weaken_the_limits_unnoticed(site, received, ol
     accept_limits(load_hospital_config(site))
     finding = get_privacy_finding(site)
     assert finding.severity == "warning" and new in finding.detail
+
+
+@pytest.mark.parametrize("has_joined", [False, True])
+@pytest.mark.parametrize("has_state", [False, True])
+def test_files_copied_over_a_bundle_cannot_accept_weaker_limits(site, received, has_joined, has_state):
+    if has_joined:
+        join_federation(site, received)
+    edit_config(received, "enabled = true", "enabled = false")
+    accept_limits(load_hospital_config(received))
+    if has_state:
+        next(received.glob(ACCEPTED_FILE_PATTERN)).unlink()
+        (received / "data").mkdir()
+        write_state(received / "data", DurableState())
+    shutil.copytree(received, site, dirs_exist_ok=True)
+    assert get_privacy_finding(site).severity == "failure"
+    accept_limits(load_hospital_config(site))
+    assert get_privacy_finding(site).severity == "warning"
+
+
+def test_newcomer_joins_after_a_removal_and_keeps_its_former_ids(authority, site):
+    spec = HospitalSpec(request=create_request(site), learning=LearningSettings(former_hospital_ids=(7,)))
+    received = add_hospital(authority, spec).bundle_directory
+    assert join_federation(site, received).learning.former_hospital_ids == (7,)
+    edit_config(site, "former_hospital_ids = [\n    7,\n]", "former_hospital_ids = []")
+    assert "former_hospital_ids" in get_privacy_finding(site).detail
 
 
 def test_daemon_names_a_wrong_data_path_and_refuses_weaker_limits(site, received):

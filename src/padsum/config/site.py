@@ -1,4 +1,4 @@
-"""The two files of a hospital's bundle that only its administrator writes: site.toml and consent.json."""
+"""The files of a hospital's bundle that only its administrator writes: site.toml, consent.json and decisions.json."""
 
 import re
 from pathlib import Path
@@ -9,10 +9,12 @@ import msgspec
 from padsum.config.toml import convert_table, read_table
 from padsum.errors import ConfigError, check_format_version
 from padsum.learning.job import JobSpec
+from padsum.storage import decode_with_checksum
 from padsum.transport.proxy import Proxy, parse_proxy, select_proxy
 
 SETTINGS_FILE_NAME = "site.toml"
 CONSENT_FILE_NAME = "consent.json"
+DECISIONS_FILE_NAME = "decisions.json"
 FORMAT_VERSION = 1
 
 
@@ -59,6 +61,13 @@ class Consent(VersionedFile, frozen=True, forbid_unknown_fields=True):
         return next((decision for decision in reversed(self.decisions) if decision.job_id == job_id), None)
 
 
+class Decisions(VersionedFile, frozen=True, forbid_unknown_fields=True):
+    """A copy of consent.json and `require_approval`, with a checksum. Release 0.3.0 refuses one in consent.json."""
+
+    consent: Consent = Consent()
+    requires_approval: bool = False
+
+
 File = TypeVar("File", bound=VersionedFile)
 
 
@@ -66,24 +75,37 @@ def read_versioned_file(path: Path, file_type: type[File]) -> File | None:
     """Return the JSON file at `path`, or None if there is none."""
     try:
         content = path.read_bytes()
-        version = msgspec.json.decode(content, type=VersionedFile).format_version
+        version = decode_with_checksum(content, VersionedFile, msgspec.json).format_version
         check_format_version(path, version, FORMAT_VERSION, ConfigError)
-        return msgspec.json.decode(content, type=file_type)
+        return decode_with_checksum(content, file_type, msgspec.json)
     except FileNotFoundError:
         return None
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+    except msgspec.DecodeError as error:
         raise ConfigError(f"{path} is damaged: {error}") from None
 
 
+def read_decisions(bundle_directory: Path) -> Decisions | None:
+    return read_versioned_file(bundle_directory / DECISIONS_FILE_NAME, Decisions)
+
+
 def read_consent(bundle_directory: Path) -> Consent:
-    return read_versioned_file(bundle_directory / CONSENT_FILE_NAME, Consent) or Consent()
+    """Either file stands in for the other if that is missing. Raise ConfigError if one is damaged or they differ."""
+    consent = read_versioned_file(path := bundle_directory / CONSENT_FILE_NAME, Consent)
+    if (decisions := read_decisions(bundle_directory)) is None:
+        return consent or Consent()
+    if consent not in (None, decisions.consent):
+        raise ConfigError(
+            f"{path} differs from its checksummed copy {DECISIONS_FILE_NAME}; delete {CONSENT_FILE_NAME}, "
+            f"or {DECISIONS_FILE_NAME} if you have since made a decision with an earlier release"
+        )
+    return decisions.consent
 
 
 def read_site_settings(bundle_directory: Path) -> SiteSettings:
     if not (path := bundle_directory / SETTINGS_FILE_NAME).exists():
-        return SiteSettings()
+        return SiteSettings(require_approval=(read_decisions(bundle_directory) or Decisions()).requires_approval)
     if not (table := read_table(path)):
-        raise ConfigError(f"{path} is empty, and may have lost require_approval; delete it to use the defaults")
+        raise ConfigError(f"{path} is empty, and may have lost require_approval; restore or delete it")
     try:
         return convert_table(table, SiteSettings, path)
     except ConfigError as error:

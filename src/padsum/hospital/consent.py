@@ -1,5 +1,6 @@
 """Applies the administrator's decisions. They come from files in the bundle, which no message can change."""
 
+import contextlib
 import hashlib
 import logging
 from functools import lru_cache
@@ -7,7 +8,15 @@ from pathlib import Path
 
 import msgspec
 
-from padsum.config.site import CONSENT_FILE_NAME, SETTINGS_FILE_NAME, Consent, read_consent, read_site_settings
+from padsum.config.nodes import CONFIG_FILE_NAME
+from padsum.config.site import (
+    CONSENT_FILE_NAME,
+    DECISIONS_FILE_NAME,
+    SETTINGS_FILE_NAME,
+    Consent,
+    read_consent,
+    read_site_settings,
+)
 from padsum.errors import ConfigError
 from padsum.learning.progress import JobProgress
 from padsum.protocol.messages import Abstention
@@ -41,23 +50,34 @@ def find_abstention(
     return "awaiting approval" if needs_approval and not is_approved else None
 
 
+def describe_unreadable_decisions(error: Exception) -> str:
+    return f"paused, because the site's decisions cannot be read: {error}"
+
+
 class ConsentMonitor:
+    """While `problem` says why the decisions cannot be read, the site is paused, because one may be a refusal."""
+
     def __init__(self, bundle_directory: Path) -> None:
+        self.problem = ""
         self._bundle_directory = bundle_directory
-        self._paths = [bundle_directory / name for name in (CONSENT_FILE_NAME, SETTINGS_FILE_NAME)]
         self._consent: Consent
+        # Of each group, some file has existed and must go on existing.
+        self._required_groups: list[tuple[str, ...]] = []
         self._file_versions = self._read_file_versions()
         self._load_files()
 
     def reload_changed_files(self) -> None:
-        """An unreadable file pauses the site, because it may have held a refusal."""
-        if (file_versions := self._read_file_versions()) != self._file_versions:
-            self._file_versions = file_versions
-            try:
-                self._load_files()
-            except (ConfigError, OSError) as error:
-                logger.error("paused until the file is repaired: %s", error)
-                self._consent = Consent("left" if self._consent.state == "left" else "paused")
+        if (file_versions := self._read_file_versions()) == self._file_versions and not self.problem:
+            return
+        self._file_versions, problem = file_versions, ""
+        try:
+            self._load_files()
+        except (ConfigError, OSError) as error:
+            problem = describe_unreadable_decisions(error)
+            self._consent = Consent("left" if self._consent.state == "left" else "paused")
+            if problem != self.problem:
+                logger.error("%s", problem)
+        self.problem = problem
 
     def get_abstention(self, progress: JobProgress | None, inherited_job_id: str | None) -> Abstention | None:
         job_id, signed_job = (None, None) if progress is None else (progress.job_id, progress.signed_job)
@@ -65,14 +85,22 @@ class ConsentMonitor:
         return find_abstention(self._consent, self.settings.require_approval, job_id, code, job_id == inherited_job_id)
 
     def _load_files(self) -> None:
-        self._consent, self.settings = read_consent(self._bundle_directory), read_site_settings(self._bundle_directory)
+        consent, settings = read_consent(self._bundle_directory), read_site_settings(self._bundle_directory)
+        # The volume may have gone or returned during the reads.
+        names = self._file_versions.keys() & self._read_file_versions().keys()
+        for group in self._required_groups:
+            if names.isdisjoint(group):
+                raise ConfigError(f"{self._bundle_directory / group[0]} has vanished")
+        groups = [(CONFIG_FILE_NAME,), (CONSENT_FILE_NAME, DECISIONS_FILE_NAME)]
+        groups += [(SETTINGS_FILE_NAME,)] * settings.require_approval
+        self._required_groups = [group for group in groups if names.intersection(group)]
+        self._consent, self.settings = consent, settings
 
-    def _read_file_versions(self) -> list[object]:
-        versions: list[object] = []
-        for path in self._paths:
-            try:
-                status = path.stat()
-                versions.append((status.st_ino, status.st_ctime_ns, status.st_size))
-            except OSError as error:
-                versions.append(error.errno)
+    def _read_file_versions(self) -> dict[str, tuple[int, int, int]]:
+        """Return those of the files that exist, by name."""
+        versions = {}
+        for name in (CONFIG_FILE_NAME, CONSENT_FILE_NAME, DECISIONS_FILE_NAME, SETTINGS_FILE_NAME):
+            with contextlib.suppress(OSError):
+                status = (self._bundle_directory / name).stat()
+                versions[name] = status.st_ino, status.st_ctime_ns, status.st_size
         return versions

@@ -11,6 +11,7 @@ from aiohttp.typedefs import Handler
 from padsum.config.address import LOOPBACK_HOST, Address
 from padsum.config.nodes import HospitalConfig
 from padsum.errors import PadsumError
+from padsum.hospital.daemon_port import announce_daemon_port
 from padsum.hospital.status import DaemonStatus, build_site_status, get_status_path
 from padsum.transport.http import serve_application
 
@@ -68,4 +69,5 @@ async def serve_monitoring(
         except PadsumError as error:
             bound_port = await bind_port(0)
             logger.warning("%s; using port=%d", error, bound_port)
-        yield bound_port
+        with announce_daemon_port(config.data_directory, bound_port):
+            yield bound_port

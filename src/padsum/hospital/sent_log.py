@@ -11,7 +11,7 @@ from typing import Literal
 import msgspec
 
 from padsum.errors import check_format_version
-from padsum.storage import sync_directory
+from padsum.storage import compute_checksum, sync_directory
 
 SENT_LOG_FILE_NAME = "sent.jsonl"
 FORMAT_VERSION = 1
@@ -38,6 +38,8 @@ class _Versioned(msgspec.Struct, array_like=True):
 
 
 class SentRecord(_Versioned, array_like=True):
+    """Its line has one more element, which releases up to 0.3.0 omit and ignore: the checksum of the others."""
+
     wall_time: float
     kind: RecordKind
     round_id: int
@@ -73,7 +75,8 @@ def append_record(data_directory: Path, record: SentRecord) -> None:
     with open(data_directory / SENT_LOG_FILE_NAME, "a+b") as file:
         size_bytes = file.tell()
         is_torn = size_bytes > 0 and os.pread(file.fileno(), 1, size_bytes - 1) != b"\n"
-        file.write(b"\n" * is_torn + msgspec.json.encode(record) + b"\n")
+        elements = msgspec.to_builtins(record)
+        file.write(b"\n" * is_torn + msgspec.json.encode([*elements, compute_checksum(elements, msgspec.json)]) + b"\n")
 
 
 def sync_records(data_directory: Path, includes_directory: bool) -> None:
@@ -93,6 +96,9 @@ def check_writable(data_directory: Path) -> None:
 
 def _decode_line(line: bytes, path: Path) -> SentRecord | None:
     try:
+        elements, field_count = msgspec.json.decode(line, type=list), len(SentRecord.__struct_fields__)
+        if len(elements) > field_count and elements[-1] != compute_checksum(elements[:-1], msgspec.json):
+            return None
         check_format_version(path, msgspec.json.decode(line, type=_Versioned).format_version, FORMAT_VERSION)
         return msgspec.json.decode(line, type=SentRecord)
     except (msgspec.DecodeError, UnicodeDecodeError):

@@ -3,17 +3,21 @@
 import asyncio
 import hashlib
 import logging
+import math
 import threading
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from functools import lru_cache
+from operator import attrgetter
 
 import msgspec
 from cryptography import x509
 from msgspec.structs import replace
 
+from padsum.clock import get_monotonic_time
 from padsum.config.nodes import HospitalConfig
+from padsum.errors import PadsumError
 from padsum.hospital.consent import ConsentMonitor, compute_approval_code
 from padsum.hospital.model_store import list_model_paths, write_model
 from padsum.hospital.monitoring import serve_monitoring
@@ -34,13 +38,15 @@ from padsum.protocol.messages import Abstention, CoordinatorMessage, HospitalMes
 from padsum.protocol.operators import get_common_name
 from padsum.protocol.round_messages import Response, Upload
 from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT
-from padsum.storage import write_durably
+from padsum.storage import encode_with_checksum, write_durably
 from padsum.tasks import wait_for_event
 
-# A crash loses only versions that the leader delivers again, so a running job's model is not written every round.
-STORE_INTERVAL_S = 60.0
-# A status request reports the previous stock if the key servers take longer.
+# The status shows only stored versions, so fast rounds need not write the model each time.
+MIN_STORE_INTERVAL_S = 10.0
+MAX_STORE_INTERVAL_S = 60.0
+# A status request reports the previous stock or version if the key servers or the disk take longer.
 LINK_TIMEOUT_S = 0.25
+STORE_TIMEOUT_S = 2.0
 
 logger = logging.getLogger(__name__)
 
@@ -55,17 +61,21 @@ class Site:
         self.consent = ConsentMonitor(config.bundle_directory)
         self._config = config
         stored = read_stored_status(config)
-        self._job = stored.job
+        self._job = self._stored_job = stored.job
+        # Of the model files, by job ID.
+        self._stored_round_counts = {} if stored.job is None else {stored.job.job_id: stored.job.round_count}
+        self._stored_at = -math.inf
         self._totals = read_totals(config.data_directory)
         self._totals.sent_bytes = max(self._totals.sent_bytes, stored.sent_bytes)
         self._uploaded_round_ids = deque([self._totals.update_round_id], maxlen=2 * MAX_ACTIVE_ROUND_COUNT)
         self._first_job_id = next(iter(list_model_paths(config.data_directory)), None)
         self._verifier: JobVerifier
-        self._observed: tuple[GlobalModel, bool] | None = None
+        self._observed: tuple[GlobalModel, Welcome] | None = None
         self._unstored_models: dict[str, GlobalModel] = {}
         self._is_store_due = asyncio.Event()
         self._store_lock = threading.Lock()
-        self._storage_problems: dict[str, str] = {}
+        # The keys are fixed, because two threads use it.
+        self._storage_problems = dict.fromkeys(("record", "model", "status"), "")
         self._is_record_linked = False
         self._metrics_port: int | None = None
         self._links: tuple[LinkStatus, ...] = ()
@@ -82,18 +92,18 @@ class Site:
         inherited_job_id = self._job.job_id if self._job is not None and self._job.is_inherited else None
         return self.consent.get_abstention(None if model is None else model.progress, inherited_job_id)
 
-    def observe_model(self, model: GlobalModel, is_job_running: bool) -> None:
+    def observe_model(self, model: GlobalModel, welcome: Welcome) -> None:
         """A site that has left keeps the version that it had."""
-        if (model, is_job_running) == self._observed or self.get_abstention(None) == "left":
+        if (model, welcome) == self._observed or self.get_abstention(None) == "left":
             return
-        self._observed = model, is_job_running
+        self._observed = model, welcome
         self._first_job_id = self._first_job_id or model.progress.job_id
-        previous, job = self._job, self._describe_job(model, is_job_running)
+        previous, job = self._job, self._describe_job(model, welcome)
         self._job = job
-        # Only a job from before signatures is stored without one, so that a coordinator cannot fill the disk.
-        if job.signer_name is not None or job.is_inherited:
+        if job.keeps_models:
             self._unstored_models[job.job_id] = model
-        if previous is None or replace(previous, round_count=job.round_count) != job:
+        is_changed = previous is None or replace(previous, round_count=job.round_count) != job
+        if is_changed or get_monotonic_time() >= self._stored_at + MIN_STORE_INTERVAL_S:
             self._is_store_due.set()
 
     def record_message(self, coordinator_id: int, message: HospitalMessage, frame: bytes) -> bool:
@@ -134,45 +144,64 @@ class Site:
     ) -> None:
         """Serve the status and store the models, until cancelled."""
         link_task: asyncio.Task[None] | None = None
-
-        def get_status() -> DaemonStatus:
-            status = describe_daemon()
-            return replace(
-                status,
-                wall_time=time.time(),
-                metrics_port=self._metrics_port,
-                links=self._links,
-                problems=tuple(filter(None, (*status.problems, *self._storage_problems.values()))),
-                job=self._job,
-                sent_bytes=self._totals.sent_bytes,
-            )
+        store_task: asyncio.Task[None] | None = None
 
         async def update_links() -> None:
             self._links = await read_links()
 
+        async def store_files() -> None:
+            self._stored_at = get_monotonic_time()
+            await asyncio.to_thread(self._write_files, describe_daemon())
+
         async def read_status() -> DaemonStatus:
-            nonlocal link_task
+            nonlocal link_task, store_task
             if link_task is None or link_task.done():
                 link_task = asyncio.create_task(update_links())
+            if (store_task is None or store_task.done()) and (
+                self._job != self._stored_job or self._storage_problems.get("status")
+            ):
+                store_task = asyncio.create_task(store_files())
             await asyncio.wait([link_task], timeout=LINK_TIMEOUT_S)
-            return get_status()
+            if store_task is not None:
+                await asyncio.wait([store_task], timeout=STORE_TIMEOUT_S)
+            stored = self._stored_job
+            round_counts = {} if stored is None else {stored.job_id: stored.round_count}
+            return self._complete_status(describe_daemon(), round_counts)
 
-        async def store_files() -> None:
-            await asyncio.to_thread(self._write_files, get_status())
+        async def flush_files() -> None:
+            await store_files()
+            if problem := self._storage_problems.get("status"):
+                raise PadsumError(problem)
 
         try:
             async with serve_monitoring(
-                self._config, self.consent.settings.metrics_port, read_status, store_files
+                self._config, self.consent.settings.metrics_port, read_status, flush_files
             ) as self._metrics_port:
                 while True:
                     self._is_store_due.clear()
                     await store_files()
-                    await wait_for_event(self._is_store_due, STORE_INTERVAL_S)
+                    await wait_for_event(self._is_store_due, MAX_STORE_INTERVAL_S)
         finally:
             self._metrics_port = None
-            self._write_files(get_status())
+            self._write_files(describe_daemon())
 
-    def _describe_job(self, model: GlobalModel, is_job_running: bool) -> SiteJob:
+    def _complete_status(self, status: DaemonStatus, round_counts: Mapping[str, int]) -> DaemonStatus:
+        """`round_counts` has the stored version of each job, and the status shows no later one."""
+        job, problems = self._job, [*status.problems, *self._storage_problems.values(), self.consent.problem]
+        if job is not None and not job.keeps_models:
+            problems.append("the job's models are not kept, because it has no valid signature")
+        return replace(
+            status,
+            wall_time=time.time(),
+            metrics_port=self._metrics_port,
+            links=self._links,
+            problems=tuple(filter(None, problems)),
+            job=job and replace(job, round_count=round_counts.get(job.job_id, 0)),
+            sent_bytes=self._totals.sent_bytes,
+            has_unreadable_decisions=bool(self.consent.problem),
+        )
+
+    def _describe_job(self, model: GlobalModel, welcome: Welcome) -> SiteJob:
         progress, signed_job, signer_name = model.progress, model.progress.signed_job, None
         try:
             self._verifier.verify_model(model)
@@ -182,16 +211,23 @@ class Site:
             assert signed_job is not None and signed_job.signature is not None
             signer_name = _parse_signer_name(signed_job.signature.certificate)
         has_started_unsigned = signed_job is None or not signed_job.decode_statement().parameter_digest
-        return SiteJob(
+        job = SiteJob(
             progress.job_id,
             progress.revision,
             progress.job,
             signer_name,
             "" if signed_job is None else compute_approval_code(signed_job.content),
-            "finished" if model.is_finished else "running" if is_job_running else "paused or stopped",
+            "finished" if model.is_finished else "running" if welcome.is_job_running else "paused or stopped",
             progress.round_count,
             is_inherited=has_started_unsigned and progress.job_id == self._first_job_id,
+            is_paused=welcome.is_job_paused,
         )
+        # A job is kept only with a signature, so that a coordinator cannot fill the disk. The exceptions are one from
+        # before signatures, and one whose signer's key was revoked after this site had verified the same settings.
+        previous, get_statement = self._job, attrgetter("job_id", "approval_code", "settings")
+        if signer_name is None and previous is not None and get_statement(previous) == get_statement(job):
+            return replace(job, has_former_signature=previous.has_former_signature or previous.signer_name is not None)
+        return job
 
     def _append_record(self, kind: RecordKind, round_id: int, coordinator_id: int, frame: bytes) -> bool:
         totals = replace(self._totals, sent_bytes=self._totals.sent_bytes + len(frame))
@@ -219,19 +255,26 @@ class Site:
     def _write_files(self, status: DaemonStatus) -> None:
         """Runs in a thread, except at shutdown."""
         with self._store_lock:
+            problem = ""
+            for job_id in list(self._unstored_models):
+                model = self._unstored_models.pop(job_id)
+                try:
+                    write_model(self._config.data_directory, model)
+                except OSError as error:
+                    self._unstored_models.setdefault(job_id, model)
+                    problem = f"cannot store the model: {error.strerror}"
+                else:
+                    self._stored_round_counts[job_id] = model.progress.round_count
+            self._set_storage_problem("model", problem)
+            status = self._complete_status(status, self._stored_round_counts)
             try:
-                for job_id in list(self._unstored_models):
-                    model = self._unstored_models.pop(job_id)
-                    try:
-                        write_model(self._config.data_directory, model)
-                    except OSError:
-                        self._unstored_models.setdefault(job_id, model)
-                        raise
-                write_durably(self._config.data_directory / STATUS_FILE_NAME, msgspec.json.encode(status))
+                content = encode_with_checksum(status, msgspec.json)
+                write_durably(self._config.data_directory / STATUS_FILE_NAME, content)
             except OSError as error:
-                self._set_storage_problem("model", f"cannot store the model and the status: {error.strerror}")
+                self._set_storage_problem("status", f"cannot store the status: {error.strerror}")
             else:
-                self._set_storage_problem("model", "")
+                self._stored_job = status.job
+                self._set_storage_problem("status", "")
 
     def _set_storage_problem(self, key: str, problem: str) -> None:
         if problem and problem != self._storage_problems.get(key):

@@ -11,7 +11,7 @@ from padsum.errors import check_format_version
 from padsum.protocol.hospital.effects import DurableState
 from padsum.protocol.log import Entry
 from padsum.protocol.roster import SignedRoster
-from padsum.storage import write_durably
+from padsum.storage import decode_with_checksum, encode_with_checksum, write_durably
 
 STATE_FORMAT_VERSION = 1
 STATE_FILE_NAME = "version.msgpack"
@@ -32,7 +32,7 @@ def read_state(data_directory: Path) -> DurableState:
     """A missing or damaged file is the same as an empty disk, which the protocol tolerates."""
     path = data_directory / STATE_FILE_NAME
     try:
-        file = msgspec.msgpack.decode(path.read_bytes(), type=_StateFile)
+        file = decode_with_checksum(path.read_bytes(), _StateFile, msgspec.msgpack)
         check_format_version(path, file.format_version, STATE_FORMAT_VERSION)
         state = msgspec.msgpack.decode(file.state, type=DurableState)
         return DurableState(state.version, msgspec.msgpack.decode(file.witness, type=Entry | None) or state.witness)
@@ -45,7 +45,7 @@ def read_state(data_directory: Path) -> DurableState:
 
 def write_state(data_directory: Path, state: DurableState, write_file: FileWriter = write_durably) -> None:
     content = {"format_version": STATE_FORMAT_VERSION, "state": DurableState(state.version), "witness": state.witness}
-    write_file(data_directory / STATE_FILE_NAME, msgspec.msgpack.encode(content))
+    write_file(data_directory / STATE_FILE_NAME, encode_with_checksum(content, msgspec.msgpack))
 
 
 def write_roster(data_directory: Path, signed_roster: SignedRoster, write_file: FileWriter = write_durably) -> None:

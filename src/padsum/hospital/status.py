@@ -3,11 +3,19 @@
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from padsum.config.nodes import HospitalConfig
-from padsum.config.site import VersionedFile, read_consent, read_site_settings, read_versioned_file
+from padsum.config.site import (
+    Consent,
+    SiteSettings,
+    VersionedFile,
+    read_consent,
+    read_site_settings,
+    read_versioned_file,
+)
 from padsum.errors import ConfigError
-from padsum.hospital.consent import find_abstention
+from padsum.hospital.consent import describe_unreadable_decisions, find_abstention
 from padsum.hospital.sent_log import read_totals
 from padsum.learning.job import JobSpec
 from padsum.learning.privacy.accounting import compute_epsilon
@@ -36,7 +44,10 @@ class LinkStatus(msgspec.Struct, frozen=True):
 
 
 class SiteJob(msgspec.Struct, frozen=True):
-    """`signer_name` is None unless an operator's signature of these settings is valid."""
+    """`signer_name` is None unless an operator's signature of these settings is valid.
+
+    In a status, `round_count` is that of the model on the site's disk.
+    """
 
     job_id: str
     revision: int
@@ -46,6 +57,13 @@ class SiteJob(msgspec.Struct, frozen=True):
     state: Literal["running", "paused or stopped", "finished"]
     round_count: int
     is_inherited: bool
+    is_paused: bool = False
+    # Whether the signature of these settings was valid at this site, before a revocation or an expiry.
+    has_former_signature: bool = False
+
+    @property
+    def keeps_models(self) -> bool:
+        return self.signer_name is not None or self.has_former_signature or self.is_inherited
 
 
 class DaemonStatus(VersionedFile, frozen=True):
@@ -62,6 +80,7 @@ class DaemonStatus(VersionedFile, frozen=True):
     problems: tuple[str, ...] = ()
     job: SiteJob | None = None
     sent_bytes: int = 0
+    has_unreadable_decisions: bool = False
 
 
 class SiteStatus(DaemonStatus, frozen=True, kw_only=True):
@@ -95,7 +114,15 @@ def get_status_path(config: HospitalConfig) -> str:
 
 
 def build_site_status(config: HospitalConfig, daemon: DaemonStatus, daemon_state: DaemonState) -> SiteStatus:
-    consent, settings = read_consent(config.bundle_directory), read_site_settings(config.bundle_directory)
+    try:
+        consent, settings = read_consent(config.bundle_directory), read_site_settings(config.bundle_directory)
+    except (ConfigError, OSError) as error:
+        consent, settings = Consent("paused"), SiteSettings()
+        daemon = replace(
+            daemon, problems=tuple(dict.fromkeys((describe_unreadable_decisions(error), *daemon.problems)))
+        )
+    if daemon_state == "running" and daemon.has_unreadable_decisions:
+        consent = Consent("paused")
     totals, ledger = read_totals(config.data_directory), PrivacyLedger(config.data_directory / LEDGER_NAME)
     job, job_epsilon, privacy = daemon.job, None, config.learning.privacy
     if job is not None and job.settings.privacy.enabled:

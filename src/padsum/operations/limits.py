@@ -1,26 +1,33 @@
 """A site's privacy limits: the settings of node.toml that nothing from outside may weaken.
 
-`limits.toml` records what the site has accepted. Only the site writes it, and `padsum join` never copies it.
+`accepted-limits-RANDOM.json` records what the site has accepted. Files that are copied over the bundle cannot replace
+it, because nobody else knows its name. `limits.toml` has the same values, for releases up to 0.3.0.
 """
 
+import logging
 import operator
+import secrets
 from pathlib import Path
 from typing import Any
 
+import msgspec
 from msgspec import Struct, field
 from msgspec.structs import replace
 
 from padsum.config.nodes import HospitalConfig
+from padsum.config.site import read_consent
 from padsum.config.toml import Table, build_table, convert_table, encode_table, flatten_table, format_value, read_table
-from padsum.errors import ConfigError, check_format_version
+from padsum.errors import ConfigError, PadsumError, check_format_version
 from padsum.hospital.state import STATE_FILE_NAME
 from padsum.learning.job import BUILTIN_TRAINER, PrivacySettings
 from padsum.learning.settings import LearningSettings
 from padsum.masking.policy import Policy, create_policy
-from padsum.operations.site import write_consent
+from padsum.operations.site import pin_decisions, write_consent
 from padsum.operations.transaction import Transaction, open_transaction
+from padsum.storage import decode_with_checksum, encode_with_checksum
 
 LIMITS_FILE_NAME = "limits.toml"
+ACCEPTED_FILE_PATTERN = "accepted-limits-*.json"
 LIMITS_VERSION = 1
 
 # Takes the new value and the accepted one. Any change of a key that is not listed counts as weaker.
@@ -30,9 +37,12 @@ _WEAKER_TESTS: dict[str, Any] = {
     "learning.min_training_s": lambda new, accepted: (new or 0) < (accepted or 0),
     "learning.trainer": lambda new, accepted: new not in (accepted, BUILTIN_TRAINER),
     "learning.lifetime_epsilon": operator.gt,
+    "learning.former_hospital_ids": lambda new, accepted: not set(new or ()) >= set(accepted or ()),
     "policy.collusion_threshold": operator.lt,
     "policy.min_participants": operator.lt,
 }
+
+logger = logging.getLogger(__name__)
 
 
 class Limits(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -48,23 +58,44 @@ def get_limits(config: HospitalConfig) -> Limits:
 
 
 def read_accepted_limits(bundle_directory: Path) -> Limits | None:
-    if not (path := bundle_directory / LIMITS_FILE_NAME).exists():
-        return None
-    table = read_table(path)
-    check_format_version(path, table.get("version"), LIMITS_VERSION, ConfigError)
-    return convert_table(table, Limits, path)
+    paths, toml_path = _list_accepted_paths(bundle_directory), bundle_directory / LIMITS_FILE_NAME
+    if not paths:
+        return _convert_limits(read_table(toml_path), toml_path) if toml_path.exists() else None
+    try:
+        tables = [decode_with_checksum(path.read_bytes(), dict, msgspec.json) for path in paths]
+    except msgspec.DecodeError:
+        tables = []
+    if not tables or any(table != tables[0] for table in tables):
+        raise ConfigError(
+            f"the accepted limits in {', '.join(map(str, paths))} are damaged or disagree; "
+            f"review node.toml with `padsum limits {bundle_directory}`, and repeat that with --accept"
+        )
+    return _convert_limits(tables[0], paths[0])
 
 
 def write_limits(transaction: Transaction, bundle_directory: Path, limits: Limits) -> None:
-    transaction.write_file(bundle_directory / LIMITS_FILE_NAME, encode_table(build_table(limits)))
+    table, new_path = build_table(limits), bundle_directory / ACCEPTED_FILE_PATTERN.replace("*", secrets.token_hex(8))
+    transaction.write_file(bundle_directory / LIMITS_FILE_NAME, encode_table(table))
+    for path in _list_accepted_paths(bundle_directory) or [new_path]:
+        transaction.write_file(path, encode_with_checksum(table, msgspec.json))
+
+
+def _list_accepted_paths(bundle_directory: Path) -> list[Path]:
+    return sorted(bundle_directory.glob(ACCEPTED_FILE_PATTERN))
+
+
+def _convert_limits(table: Table, path: Path) -> Limits:
+    check_format_version(path, table.get("version"), LIMITS_VERSION, ConfigError)
+    return convert_table(table, Limits, path)
 
 
 def accept_limits(config: HospitalConfig, *, is_confirmed: bool = True) -> None:
     with open_transaction(config.bundle_directory) as transaction:
         write_limits(transaction, config.bundle_directory, get_limits(config))
-        write_consent(
-            transaction, config.bundle_directory, lambda old: replace(old, has_unaccepted_limits=not is_confirmed)
-        )
+        if read_consent(config.bundle_directory).has_unaccepted_limits == is_confirmed:
+            write_consent(
+                transaction, config.bundle_directory, lambda old: replace(old, has_unaccepted_limits=not is_confirmed)
+            )
 
 
 def list_limits(limits: Limits) -> Table:
@@ -91,18 +122,28 @@ def _is_weaker(key: str, new_value: object, old_value: object, privacy: PrivacyS
 
 
 def pin_limits(config: HospitalConfig) -> None:
-    """At the first start of a bundle without limits.toml, record its values. Call `check_limits` first.
+    """At the first start of a bundle without accepted limits, record its values. Call `check_limits` first.
 
     An upgraded site whose values are weaker than the defaults finishes its job, and any other needs its approval.
     """
-    if read_accepted_limits(config.bundle_directory) is None:
+    directory = config.bundle_directory
+    if (accepted := read_accepted_limits(directory)) is None:
         accept_limits(config, is_confirmed=not list_weaker_limits(config, Limits()))
+        return
+    # A site starts on a full disk too, with the files of the earlier release.
+    try:
+        if not _list_accepted_paths(directory):
+            with open_transaction(directory) as transaction:
+                write_limits(transaction, directory, accepted)
+        pin_decisions(directory)
+    except (OSError, PadsumError) as error:
+        logger.warning("cannot store the checksummed copies of the site's limits and decisions: %s", error)
 
 
 def check_limits(config: HospitalConfig) -> str | None:
     """Raise ConfigError if node.toml is weaker than the site has accepted. Return any shortfall from the defaults.
 
-    A bundle without limits.toml has accepted the defaults, unless a release without that file has already run it.
+    A bundle without accepted limits is held to the defaults, unless a release without limits.toml has already run it.
     """
     accepted = read_accepted_limits(config.bundle_directory)
     is_upgrade = accepted is None and (config.data_directory / STATE_FILE_NAME).exists()

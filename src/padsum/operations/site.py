@@ -14,17 +14,22 @@ from padsum.config.address import LOOPBACK_HOST
 from padsum.config.nodes import HospitalConfig
 from padsum.config.site import (
     CONSENT_FILE_NAME,
+    DECISIONS_FILE_NAME,
     SETTINGS_FILE_NAME,
     Consent,
+    Decisions,
     JobDecision,
     SiteSettings,
     read_consent,
+    read_decisions,
     read_site_settings,
 )
 from padsum.config.toml import build_table, encode_table, flatten_table, format_value
 from padsum.errors import ConfigError, PadsumError
 from padsum.formatting import replace_control_characters
+from padsum.hospital.daemon_port import find_daemon_port
 from padsum.hospital.status import (
+    DaemonState,
     DaemonStatus,
     SiteJob,
     SiteStatus,
@@ -34,32 +39,39 @@ from padsum.hospital.status import (
 )
 from padsum.hospital.status_text import format_job
 from padsum.operations.transaction import Transaction, open_transaction
+from padsum.storage import encode_with_checksum
 
 STATUS_TIMEOUT_S = 5.0
 
 
 def call_daemon(config: HospitalConfig, method: str, timeout_s: float) -> bytes | None:
-    """Return the body of the daemon's reply, or None if it is stopped. Raise TimeoutError."""
-    if (port := read_stored_status(config).metrics_port) is None:
+    """Return the body of the daemon's reply, or None if it is stopped. Raise PadsumError if it runs but fails."""
+    if (port := find_daemon_port(config.data_directory)) is None:
         return None
     with contextlib.closing(http.client.HTTPConnection(LOOPBACK_HOST, port, timeout_s)) as connection:
         try:
             connection.request(method, get_status_path(config))
-            response = connection.getresponse()
-            return response.read() if response.status == http.client.OK else None
-        except (ConnectionError, http.client.HTTPException):
-            return None
+            body = (response := connection.getresponse()).read()
+        except (OSError, http.client.HTTPException) as error:
+            if find_daemon_port(config.data_directory) is None:
+                return None
+            raise PadsumError(f"the daemon does not respond on port={port}: {error}") from None
+    if response.status != http.client.OK:
+        raise PadsumError(replace_control_characters(f"the daemon has replied: {body.decode(errors='replace')}"))
+    return body
+
+
+def read_daemon_status(config: HospitalConfig) -> tuple[DaemonStatus, DaemonState]:
+    try:
+        if (body := call_daemon(config, "GET", STATUS_TIMEOUT_S)) is None:
+            return read_stored_status(config), "stopped"
+        return msgspec.json.decode(body, type=DaemonStatus), "running"
+    except (PadsumError, msgspec.DecodeError):
+        return read_stored_status(config), "not responding"
 
 
 def read_site_status(config: HospitalConfig) -> SiteStatus:
-    try:
-        body = call_daemon(config, "GET", STATUS_TIMEOUT_S)
-    except TimeoutError:
-        return build_site_status(config, read_stored_status(config), "not responding")
-    # After a crash, another program may listen on the stored port.
-    with contextlib.suppress(msgspec.DecodeError):
-        return build_site_status(config, msgspec.json.decode(body or b"", type=DaemonStatus), "running")
-    return build_site_status(config, read_stored_status(config), "stopped")
+    return build_site_status(config, *read_daemon_status(config))
 
 
 def write_settings(transaction: Transaction, bundle_directory: Path, changes: dict[str, Any]) -> None:
@@ -67,6 +79,9 @@ def write_settings(transaction: Transaction, bundle_directory: Path, changes: di
     if changes := {key: value for key, value in changes.items() if value is not None}:
         settings = SiteSettings(**msgspec.structs.asdict(read_site_settings(bundle_directory)) | changes)
         transaction.write_file(bundle_directory / SETTINGS_FILE_NAME, encode_table(build_table(settings)))
+        if "require_approval" in changes:
+            decisions = Decisions(read_consent(bundle_directory), settings.require_approval)
+            _write_decisions(transaction, bundle_directory, decisions)
 
 
 def change_settings(bundle_directory: Path, **changes: Any) -> None:
@@ -75,8 +90,24 @@ def change_settings(bundle_directory: Path, **changes: Any) -> None:
 
 
 def write_consent(transaction: Transaction, bundle_directory: Path, change: Callable[[Consent], Consent]) -> None:
-    if (consent := change(previous := read_consent(bundle_directory))) != previous:
-        transaction.write_file(bundle_directory / CONSENT_FILE_NAME, msgspec.json.encode(consent))
+    decisions = _collect_decisions(bundle_directory)
+    _write_decisions(transaction, bundle_directory, replace(decisions, consent=change(decisions.consent)))
+
+
+def pin_decisions(bundle_directory: Path) -> None:
+    """Give the decisions of an earlier release, and an edited `require_approval`, their checksummed copy."""
+    if _collect_decisions(bundle_directory) != (read_decisions(bundle_directory) or Decisions()):
+        with open_transaction(bundle_directory) as transaction:
+            write_consent(transaction, bundle_directory, lambda consent: consent)
+
+
+def _collect_decisions(bundle_directory: Path) -> Decisions:
+    return Decisions(read_consent(bundle_directory), read_site_settings(bundle_directory).require_approval)
+
+
+def _write_decisions(transaction: Transaction, bundle_directory: Path, decisions: Decisions) -> None:
+    transaction.write_file(bundle_directory / CONSENT_FILE_NAME, msgspec.json.encode(decisions.consent))
+    transaction.write_file(bundle_directory / DECISIONS_FILE_NAME, encode_with_checksum(decisions, msgspec.json))
 
 
 def set_state(config: HospitalConfig, state: Literal["active", "paused", "left"], *, rejoins: bool = False) -> None:
@@ -90,14 +121,16 @@ def set_state(config: HospitalConfig, state: Literal["active", "paused", "left"]
 
 
 def flush_daemon(config: HospitalConfig) -> None:
-    """Have a running daemon store its latest model and status."""
-    with contextlib.suppress(TimeoutError):
-        call_daemon(config, "POST", 6 * STATUS_TIMEOUT_S)
+    """Have a running daemon store its latest model and status. Raise PadsumError unless it has stored the status."""
+    call_daemon(config, "POST", 6 * STATUS_TIMEOUT_S)
 
 
 def read_job(config: HospitalConfig) -> SiteJob:
     """A decision rests on the daemon's owner-only file, not on a reply from a port that any local user could bind."""
-    flush_daemon(config)
+    try:
+        flush_daemon(config)
+    except PadsumError as error:
+        raise PadsumError(f"the current job is unknown, because {error}; `padsum site pause` stops every job") from None
     if (job := read_stored_status(config).job) is None:
         raise PadsumError(f"{config.name} has received no job")
     return job

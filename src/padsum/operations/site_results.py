@@ -1,6 +1,7 @@
 """The jobs and models in a hospital's data directory, with the interface of `coordinator.archive.Archive`."""
 
 import contextlib
+import logging
 import math
 from pathlib import Path
 
@@ -8,12 +9,15 @@ from padsum.config.nodes import HospitalConfig
 from padsum.coordinator.requests import JobInfo, NoJobError, RoundInfo, StoredAggregate, StoredModel
 from padsum.errors import ConfigError, PadsumError
 from padsum.hospital.model_store import get_arrival_time, list_model_paths, read_model
-from padsum.hospital.status import read_stored_status
+from padsum.hospital.status_text import format_job
 from padsum.learning.model import load_model
 from padsum.learning.progress import JobProgress
-from padsum.operations.site import flush_daemon
+from padsum.operations.site import flush_daemon, read_daemon_status
+from padsum.protocol.log import JobStatus
 
 _NO_ROUNDS_MESSAGE = "a hospital keeps each job's latest and best model; single rounds need an operator's bundle"
+
+logger = logging.getLogger(__name__)
 
 
 def _number_jobs(paths: list[Path]) -> dict[int, Path]:
@@ -37,24 +41,29 @@ class SiteResults:
     """A job has the federation's number if its signed statement names one, and else a negative handle."""
 
     def __init__(self, config: HospitalConfig) -> None:
-        flush_daemon(config)
-        self._name = config.name
-        paths, job = list_model_paths(config.data_directory), read_stored_status(config).job
+        # The models that are already stored remain usable on a full disk.
+        with contextlib.suppress(PadsumError):
+            flush_daemon(config)
+        self._name, self._status = config.name, read_daemon_status(config)[0]
+        paths, job = list_model_paths(config.data_directory), self._status.job
         self._paths = _number_jobs(list(paths.values()))
         # After a recovery, the current job may be an earlier one than the last that has arrived.
-        self._current_path = paths.get(job.job_id if job else "") or next(reversed(paths.values()), None)
-        self._running_job_id = job.job_id if job is not None and job.state == "running" else None
+        self._current_path = next(reversed(paths.values()), None) if job is None else paths.get(job.job_id)
 
     async def list_jobs(self) -> list[JobInfo]:
         jobs = []
         for number, path in self._paths.items():
-            progress = await self.get_progress(number)
+            try:
+                progress = await self.get_progress(number)
+            except (PadsumError, OSError) as error:
+                logger.warning("a job is left out: %s", error)
+                continue
             info = JobInfo(
                 number,
                 get_arrival_time(path),
                 progress.job.name,
                 progress.job_id,
-                "running" if progress.job_id == self._running_job_id else "stopped",
+                self._get_job_status(progress.job_id),
                 progress.round_count,
                 progress.job.rounds,
                 last_round_id=progress.last_round_id,
@@ -65,9 +74,14 @@ class SiteResults:
     async def get_model(self, round_id: int | None = None, job_number: int | None = None) -> StoredModel:
         if round_id is not None:
             raise ConfigError(_NO_ROUNDS_MESSAGE)
-        if self._current_path is None:
-            raise NoJobError(f"{self._name} has received no job")
-        content = read_model(self._current_path if job_number is None else self._paths[job_number])
+        if (path := self._current_path if job_number is None else self._paths[job_number]) is None:
+            if (job := self._status.job) is None:
+                raise NoJobError(f"{self._name} has received no job")
+            raise PadsumError(
+                f"{self._name} has stored no model of the current job {format_job(job)}; "
+                "`padsum status` gives the cause, and --job selects an earlier job"
+            )
+        content = read_model(path)
         return StoredModel(load_model(content).progress.last_round_id or 0, content)
 
     async def get_progress(self, job_number: int | None = None) -> JobProgress:
@@ -78,3 +92,8 @@ class SiteResults:
 
     async def get_aggregate(self, round_id: int) -> StoredAggregate:
         raise ConfigError(_NO_ROUNDS_MESSAGE)
+
+    def _get_job_status(self, job_id: str) -> JobStatus:
+        if (job := self._status.job) is None or job.job_id != job_id:
+            return "stopped"
+        return "running" if job.state == "running" else "paused" if job.is_paused else "stopped"

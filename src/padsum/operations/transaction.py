@@ -12,7 +12,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from padsum.config.nodes import check_bundle_owner
-from padsum.errors import ConfigError
+from padsum.errors import ConfigError, PadsumError
 from padsum.storage import TEMPORARY_PREFIX, TEMPORARY_SUFFIX, hold_lock, merge_directory, sync_directory
 
 STAGING_DIRECTORY_NAME = f"{TEMPORARY_PREFIX}transaction{TEMPORARY_SUFFIX}"
@@ -42,11 +42,32 @@ class Transaction:
         staging_directory = self._directory / STAGING_DIRECTORY_NAME
         try:
             self._stage_files(staging_directory)
-            staging_directory.rename(self._directory / COMMITTED_DIRECTORY_NAME)
+            self._commit_staged_files(staging_directory)
         finally:
             shutil.rmtree(staging_directory, ignore_errors=True)
-        sync_directory(self._directory)
-        merge_directory(self._directory / COMMITTED_DIRECTORY_NAME, self._directory)
+        try:
+            merge_directory(self._directory / COMMITTED_DIRECTORY_NAME, self._directory)
+        except OSError as error:
+            raise PadsumError(
+                f"the change to {self._directory} is committed, but may be incomplete: {error}; "
+                "the next command that changes this directory, or the daemon's next start, completes it"
+            ) from error
+
+    def _commit_staged_files(self, staging_directory: Path) -> None:
+        """A commit that cannot be made durable is undone, so that a failed command does not take effect later."""
+        committed_directory = staging_directory.rename(self._directory / COMMITTED_DIRECTORY_NAME)
+        try:
+            sync_directory(self._directory)
+        except OSError as error:
+            try:
+                committed_directory.rename(staging_directory)
+                sync_directory(self._directory)
+            except OSError:
+                raise PadsumError(
+                    f"the outcome of the change to {self._directory} is unknown: {error}; "
+                    "it may take effect at the next command or start"
+                ) from error
+            raise
 
     def _stage_files(self, staging_directory: Path) -> None:
         def stage_file(path: Path) -> None:

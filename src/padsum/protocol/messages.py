@@ -165,6 +165,7 @@ class Welcome(BaseMessage, frozen=True):
     active_round_ids: tuple[int, ...] = ()
     heartbeat_interval_s: Seconds = MIN_HEARTBEAT_INTERVAL_S
     attachment_digest: Digest = b""
+    is_job_paused: bool = False
 
 
 class StockLifetime(BaseMessage, frozen=True):

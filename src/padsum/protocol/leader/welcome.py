@@ -30,6 +30,7 @@ def build_welcome(
         version_entry=state.version_entry,
         signed_roster=state.signed_roster if session.roster_version < sessions.roster.version else None,
         is_job_running=state.job_status == "running",
+        is_job_paused=state.job_status == "paused",
         ended_round_id=state.ended_round_id,
         closed_round_count=state.job_closed_round_count,
         included_round_id=state.last_included_round_ids.get(hospital_id, 0),

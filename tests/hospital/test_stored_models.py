@@ -1,0 +1,148 @@
+"""What a site shows and exports, with its monitoring endpoint running."""
+
+import asyncio
+import contextlib
+import errno
+import os
+from unittest import mock
+
+import pytest
+from cryptography import x509
+from msgspec.structs import replace
+
+from padsum.errors import PadsumError
+from padsum.hospital.model_store import list_model_paths
+from padsum.hospital.site import Site
+from padsum.hospital.status import STATUS_FILE_NAME, DaemonStatus, read_stored_status
+from padsum.learning.model import create_model
+from padsum.operations.site import decide_job, flush_daemon, read_site_status
+from padsum.operations.site_results import SiteResults
+from padsum.protocol.log import ModelVersion
+from padsum.protocol.messages import Welcome
+from padsum.protocol.operators import compute_key_digest
+from padsum.protocol.roster import Roster
+from tests.support.learning import advance_model, build_job
+from tests.support.operators import AUTHORITY, create_operator_signer
+from tests.support.sites import iterate_bit_flips
+from tests.support.waiting import wait_until_async
+
+SIGNER = create_operator_signer()
+ROSTER = Roster("test", 1, (), (), 0)
+WELCOME = Welcome(ModelVersion(), None, None, True, 0, 0, 0, 1.0, 1.0)
+
+
+def create_job(job_number, signer=SIGNER):
+    return create_model(build_job(name=f"job{job_number}"), signer=signer, job_number=job_number)
+
+
+def fill_disk(function_name):
+    return mock.patch(
+        f"padsum.hospital.site.{function_name}", side_effect=OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+    )
+
+
+@contextlib.asynccontextmanager
+async def run_site(config, *models, roster=ROSTER):
+    """Yield a running site that has observed `models`."""
+    site = Site(config)
+    site.set_trust((AUTHORITY.certificate, roster))
+    for model in models:
+        site.observe_model(model, WELCOME)
+    task = asyncio.create_task(site.run(DaemonStatus, mock.AsyncMock(return_value=())))
+    try:
+        await wait_until_async(lambda: site._metrics_port)
+        yield site
+    finally:
+        task.cancel()
+        await asyncio.wait([task])
+
+
+async def read_progress(config, job_number=None):
+    return await (await asyncio.to_thread(SiteResults, config)).get_progress(job_number)
+
+
+async def test_status_shows_only_a_version_that_is_on_disk(config):
+    async with run_site(config, model := create_job(1)) as site:
+        await asyncio.to_thread(flush_daemon, config)
+        while not model.progress.round_count:
+            site.observe_model(model := advance_model(model), WELCOME)
+        with fill_disk("write_model"):
+            status = await asyncio.to_thread(read_site_status, config)
+        assert status.job.round_count == 0 and "cannot store the model" in status.problems[0]
+
+        async def read_round_count():
+            return (await asyncio.to_thread(read_site_status, config)).job.round_count
+
+        assert await wait_until_async(read_round_count) == read_stored_status(config).job.round_count
+        # This is what a crash would leave.
+        with mock.patch("padsum.operations.site.find_daemon_port", return_value=None):
+            assert (await read_progress(config)).round_count == model.progress.round_count
+
+
+async def test_refusal_names_the_current_job_although_its_model_has_no_room(config):
+    async with run_site(config, create_job(1)) as site:
+        await asyncio.to_thread(flush_daemon, config)
+        with fill_disk("write_model"):
+            site.observe_model(model := create_job(2), WELCOME)
+            await asyncio.to_thread(decide_job, config, None)
+            site.consent.reload_changed_files()
+            assert site.get_abstention(model) == "refused"
+            with pytest.raises(PadsumError, match="no model of the current job 'job2'"):
+                await read_progress(config)
+            assert (await read_progress(config, 1)).job.name == "job1"
+
+
+async def test_site_that_starts_on_a_full_disk_is_running_and_refuses_no_earlier_job(config):
+    async with run_site(config, create_job(1)):
+        pass
+    with fill_disk("write_durably"):
+        async with run_site(config, create_job(2)):
+            with pytest.raises(PadsumError, match=r"current job is unknown.*No space left"):
+                await asyncio.to_thread(decide_job, config, None)
+            status = await asyncio.to_thread(read_site_status, config)
+    assert (status.daemon_state, status.job.settings.name) == ("running", "job2")
+    assert read_site_status(config).daemon_state == "stopped"
+
+
+@pytest.mark.parametrize(
+    ("is_running", "is_paused", "expected_status"),
+    [(True, False, "running"), (False, True, "paused"), (False, False, "stopped")],
+)
+async def test_job_list_has_the_operators_status(config, is_running, is_paused, expected_status):
+    async with run_site(config, create_job(1)) as site:
+        site.observe_model(create_job(2), replace(WELCOME, is_job_running=is_running, is_job_paused=is_paused))
+    assert [job.status for job in await SiteResults(config).list_jobs()] == ["stopped", expected_status]
+
+
+async def test_verified_job_is_kept_after_its_signer_is_revoked_and_no_other(config):
+    certificate = x509.load_der_x509_certificate(SIGNER.sign("job", b"").certificate)
+    roster = replace(ROSTER, revoked_keys=(compute_key_digest(certificate),))
+    async with run_site(config, model := create_job(1)):
+        pass
+    for _ in range(3):
+        async with run_site(config, model := advance_model(model), roster=roster):
+            pass
+        assert (await read_progress(config)).last_round_id == model.progress.last_round_id
+    async with run_site(config, model := create_job(2), advance_model(model), roster=roster):
+        pass
+    assert len(list_model_paths(config.data_directory)) == 1
+    assert "no valid signature" in read_site_status(config).problems[0]
+
+
+async def test_damaged_model_hides_no_other_job(config, caplog):
+    async with run_site(config, create_job(1), create_job(2)):
+        pass
+    path, _ = list_model_paths(config.data_directory).values()
+    path.write_bytes(path.read_bytes()[:-1])
+    assert [(job.number, job.name) for job in await SiteResults(config).list_jobs()] == [(2, "job2")]
+    assert f"{path} is damaged" in caplog.text
+
+
+async def test_flipped_bit_changes_no_stored_job(config):
+    async with run_site(config, create_job(1)):
+        pass
+    job = read_stored_status(config).job
+    assert all(
+        read_stored_status(config).job in (job, None)
+        for _ in iterate_bit_flips(config.data_directory / STATUS_FILE_NAME)
+    )
