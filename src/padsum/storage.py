@@ -34,12 +34,21 @@ def sync_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
-def create_directory(directory: Path) -> None:
-    """Durably create `directory` and its missing parents, with owner-only permissions."""
+def create_directory(directory: Path, mode: int = 0o700, parent_mode: int = 0o700) -> None:
+    """Durably create `directory` and its missing parents, by default with owner-only permissions."""
     if not directory.is_dir():
-        create_directory(directory.parent)
-        directory.mkdir(mode=0o700, exist_ok=True)
-        sync_directory(directory.parent)
+        create_directory(directory.parent, parent_mode, parent_mode)
+        directory.mkdir(mode=mode, exist_ok=True)
+        try:
+            sync_directory(directory.parent)
+        except PermissionError:
+            # A parent that can be written but not read cannot be opened.
+            os.sync()
+        except BaseException:
+            # A repetition would find the directory, and never sync its entry.
+            with suppress(OSError):
+                directory.rmdir()
+            raise
 
 
 def write_durably(path: Path, data: bytes) -> None:

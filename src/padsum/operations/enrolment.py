@@ -19,6 +19,7 @@ from padsum.operations.certificates import encode_pem, encode_private_key, gener
 from padsum.operations.limits import Limits, read_accepted_limits, write_limits
 from padsum.operations.transaction import Transaction, open_transaction
 from padsum.protocol.signing import Signer, generate_signing_key
+from padsum.storage import create_directory
 from padsum.transport.pem import read_certificate
 
 REQUEST_FILE_NAME = "request.pem"
@@ -43,7 +44,7 @@ def create_request(bundle_directory: Path) -> Path:
 
     An unanswered request is returned again. In a bundle that is in use, the keys wait in a subdirectory.
     """
-    bundle_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    create_directory(bundle_directory, parent_mode=0o777)
     with open_transaction(bundle_directory) as transaction:
         is_replacement = (bundle_directory / CONFIG_FILE_NAME).exists()
         directory = bundle_directory / PENDING_DIRECTORY_NAME if is_replacement else bundle_directory

@@ -19,7 +19,7 @@ from padsum.operations.ports import PortAllocator
 from padsum.operations.transaction import Transaction, complete_transaction, open_transaction
 from padsum.protocol.operators import OperatorSigner
 from padsum.protocol.roster import Member, Roster
-from padsum.storage import is_unused_directory, sync_directory
+from padsum.storage import create_directory, is_unused_directory
 from padsum.transport.tls import parse_identity
 
 
@@ -39,7 +39,7 @@ def provision_federation(
     with PortAllocator() if port_allocator is None else nullcontext(port_allocator) as allocator:
         federation = resolve_federation(federation, allocator)
     is_new = not output_directory.exists()
-    output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    create_directory(output_directory, parent_mode=0o777)
     try:
         with open_transaction(output_directory) as transaction:
             _require_unused(output_directory)
@@ -49,7 +49,6 @@ def provision_federation(
             with suppress(OSError):
                 output_directory.rmdir()
         raise
-    sync_directory(output_directory.parent)
     return federation
 
 
