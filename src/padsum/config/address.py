@@ -2,10 +2,19 @@
 
 import ipaddress
 import re
+import socket
 
 from padsum.transport.tls import Address
 
-__all__ = ["LOOPBACK_HOST", "Address", "get_listen_address", "is_loopback", "parse_address", "parse_ip_address"]
+__all__ = [
+    "LOOPBACK_HOST",
+    "Address",
+    "can_listen",
+    "get_listen_address",
+    "is_loopback",
+    "parse_address",
+    "parse_ip_address",
+]
 
 LOOPBACK_HOST = "127.0.0.1"
 _HOST_NAME_PATTERN = re.compile(r"[a-z0-9]([a-z0-9-]*[a-z0-9])?(\.[a-z0-9]([a-z0-9-]*[a-z0-9])?)*")
@@ -36,6 +45,17 @@ def parse_address(text: str) -> Address:
 def is_loopback(address: Address) -> bool:
     ip_address = parse_ip_address(address.host)
     return address.host == "localhost" if ip_address is None else ip_address.is_loopback
+
+
+def can_listen(address: Address) -> bool:
+    """Return whether a TCP server could bind `address` now."""
+    try:
+        socket.create_server(
+            (address.host, address.port), family=socket.AF_INET6 if ":" in address.host else socket.AF_INET
+        ).close()
+    except OSError:
+        return False
+    return True
 
 
 def get_listen_address(address: Address) -> Address:

@@ -5,7 +5,8 @@ import contextlib
 import subprocess
 import sys
 
-from padsum.config.nodes import CoordinatorConfig, load_coordinator_config
+from padsum.config.address import Address, can_listen, get_listen_address
+from padsum.config.nodes import CoordinatorConfig, list_listen_addresses, load_coordinator_config
 from padsum.errors import ConfigError, PadsumError
 
 CHECK_TIMEOUT_S = 90.0
@@ -27,6 +28,17 @@ def _find_moved_port(running: CoordinatorConfig) -> str | None:
         ):
             if old.port != new.port and edited.peers == running.peers:
                 return f'{key} has changed from "{old}" to "{new}", but the addresses in peers have not'
+        return _find_busy_port(list_listen_addresses(running), list_listen_addresses(edited))
+    return None
+
+
+def _find_busy_port(running: dict[str, Address], edited: dict[str, Address]) -> str | None:
+    """The check in a new process cannot tell the ports of this process from those of another program."""
+    own_ports, edited_ports = ([address.port for address in item.values()] for item in (running, edited))
+    for key, address in edited.items():
+        is_free = address.port in own_ports or can_listen(get_listen_address(address))
+        if address.port != running[key].port and (not is_free or edited_ports.count(address.port) > 1):
+            return f'the port of {key} = "{address}" is in use'
     return None
 
 

@@ -12,7 +12,7 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
-from padsum.config.address import Address
+from padsum.config.address import Address, can_listen, is_loopback
 from padsum.config.nodes import (
     AggregatorConfig,
     CoordinatorConfig,
@@ -29,11 +29,11 @@ from padsum.datasets.dataset import check_patients, load_dataset
 from padsum.errors import ConfigError, PadsumError
 from padsum.keys.diagnosis import check_key_links
 from padsum.learning.job import BUILTIN_TRAINER
+from padsum.operations.authority import AUTHORITY_DIRECTORY_NAME
 from padsum.operations.client import OperatorClient
 from padsum.operations.limits import check_limits
-from padsum.operations.ports import can_listen
 from padsum.operations.probes import DialingConfig, probe_aggregators, probe_coordinators
-from padsum.operations.renewal import check_credentials
+from padsum.operations.renewal import RENEWED_DIRECTORY_NAME, check_credentials
 from padsum.replication.etcd.installation import find_etcd
 from padsum.replication.etcd.versions import describe_version_problems, parse_version, read_etcd_version
 from padsum.storage import write_durably
@@ -84,6 +84,11 @@ def check_bundle(
         return severity != "failure"
 
     can_connect = run_check("certificates", lambda: _check_certificates(config)) and not is_offline
+    if can_connect and _is_renewed_copy(config):
+        # A handshake would make the coordinators believe that the site has installed the renewal.
+        detail = "not checked, because this is the authority's renewed copy; run `padsum doctor` at the site"
+        findings.append(Finding(config.name, "connections", "warning", detail))
+        can_connect = False
     run_check("secrets", lambda: _check_secrets(config))
     if not isinstance(config, OperatorConfig | AggregatorConfig):
         run_check("disk", lambda: _check_disk(config))
@@ -115,6 +120,23 @@ def require_startable(bundle_directory: Path) -> None:
             raise ConfigError(f"{finding.check}: {finding.detail}")
 
 
+def _is_renewed_copy(config: NodeConfig) -> bool:
+    """Return whether `padsum certificate renew` has updated this bundle, and no daemon has ever run from it."""
+    directory = config.bundle_directory.parent
+    return (
+        isinstance(config, HospitalConfig | CoordinatorConfig | AggregatorConfig)
+        and (directory / AUTHORITY_DIRECTORY_NAME).is_dir()
+        and (directory / RENEWED_DIRECTORY_NAME / f"{config.name}.pem").exists()
+        and not (config.data_directory.exists() or is_loopback(_get_first_coordinator(config)))
+    )
+
+
+def _get_first_coordinator(config: HospitalConfig | CoordinatorConfig | AggregatorConfig) -> Address:
+    if isinstance(config, CoordinatorConfig):
+        return config.peers[0].address
+    return next(iter(config.coordinator_addresses.values()))
+
+
 def _check_certificates(config: NodeConfig) -> Outcome:
     expires_at = check_credentials(config)
     warning = describe_expiry(expires_at)
@@ -125,6 +147,8 @@ def _check_secrets(config: NodeConfig) -> Outcome:
     check_secret_permissions(config)
     if isinstance(config, HospitalConfig | CoordinatorConfig):
         config.load_signer()
+    if isinstance(config, CoordinatorConfig):
+        config.load_dashboard_token()
     return "ok", "present and owner-only"
 
 

@@ -10,23 +10,12 @@ import socket
 from pathlib import Path
 from typing import Self
 
-from padsum.config.address import LOOPBACK_HOST, Address
+from padsum.config.address import LOOPBACK_HOST, Address, can_listen
 from padsum.errors import PadsumError
 
 FIRST_PORT = 10_000
 _EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 _DEFAULT_EPHEMERAL_RANGE = (32768, 65535)
-
-
-def can_listen(address: Address) -> bool:
-    """Return whether a TCP server could bind `address` now."""
-    try:
-        socket.create_server(
-            (address.host, address.port), family=socket.AF_INET6 if ":" in address.host else socket.AF_INET
-        ).close()
-    except OSError:
-        return False
-    return True
 
 
 def _list_candidate_ports() -> list[int]:

@@ -1,0 +1,60 @@
+"""The checks before a start or restart."""
+
+import shutil
+import socket
+
+import pytest
+
+from padsum.config.federation import Federation, parse_federation
+from padsum.config.nodes import load_coordinator_config
+from padsum.coordinator import preflight
+from padsum.errors import PadsumError
+from padsum.operations import doctor, renewal
+from padsum.operations.authority import load_authority
+from padsum.operations.provision import provision_federation
+
+
+@pytest.fixture
+def config(tmp_path):
+    provision_federation(Federation(hospital_count=11), tmp_path)
+    return load_coordinator_config(tmp_path / "coordinator-0")
+
+
+@pytest.mark.parametrize("token", [None, b"too short", b"\xff" * 32])
+def test_unusable_dashboard_token_is_a_failure(config, token):
+    path = config.bundle_directory / "dashboard.token"
+    path.unlink() if token is None else path.write_bytes(token)
+    findings = doctor.check_bundle(config.bundle_directory, is_offline=True)
+    assert [item.check for item in findings if item.severity == "failure" and str(path) in item.detail] == ["secrets"]
+
+
+async def test_restart_is_refused_while_another_program_has_a_new_port(config, monkeypatch):
+    monkeypatch.setattr(preflight, "_run_installed_check", lambda _: None)
+    path = config.bundle_directory / "node.toml"
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        path.write_text(path.read_text().replace(str(config.dashboard_address), f"127.0.0.1:{server.getsockname()[1]}"))
+        with pytest.raises(PadsumError, match=r"dashboard_address .* is in use"):
+            await preflight.check_restart(config)
+    await preflight.check_restart(config)
+
+
+def test_renewed_copy_at_the_authority_is_not_shown_to_the_coordinators(tmp_path, monkeypatch):
+    async def probe_coordinators(config):
+        probed_directories.append(config.bundle_directory)
+        return [None, None]
+
+    table = {
+        "hospital_count": 11,
+        "coordinator": [{"address": f"coordinator-{index}.example.org:7400"} for index in range(3)],
+        "key_server": [{"address": "keys.example.org:7443"}],
+    }
+    provision_federation(parse_federation(table, "test"), directory := tmp_path / "federation")
+    authority, probed_directories = load_authority(directory), []
+    renewal.install_local_renewals(authority, renewal.renew_certificates(authority))
+    site_directory = shutil.copytree(directory / "coordinator-0", tmp_path / "site")
+    monkeypatch.setattr(doctor, "probe_coordinators", probe_coordinators)
+
+    for bundle_directory in (directory / "coordinator-0", site_directory):
+        doctor.check_bundle(bundle_directory)
+
+    assert probed_directories == [site_directory]
