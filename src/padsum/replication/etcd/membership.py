@@ -210,6 +210,7 @@ class EtcdMembership:
         """Return True instead while another learner joins. It would exit if the members changed during its start."""
         view, client = self._machine.view, self._etcd.client
         running_urls = {self._urls[report.replica_id] for report in view.reports if report.local.is_etcd_running}
+        live_urls = {self._urls[report.replica_id] for report in view.reports}
         members = await client.list_members()
         for member in members:
             timeout_s = LEARNER_TIMEOUT_S if member.peer_url in running_urls else view.failure_timeout_s
@@ -217,6 +218,7 @@ class EtcdMembership:
             if is_joining and member.peer_url != replaced_url:
                 return True
         for member in members:
-            if member.is_learner or member.peer_url == replaced_url or member.peer_url not in self._urls.values():
+            # Before it starts, a learner waits 20 s for a member that hangs, and 30 s for a name that does not resolve.
+            if member.is_learner or member.peer_url == replaced_url or member.peer_url not in live_urls:
                 await client.remove_member(member.member_id)
         return False
