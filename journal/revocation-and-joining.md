@@ -25,8 +25,8 @@ roster that it has seen, and commits it when it leads. That also ends the stall 
 because hospitals offer their newer roster.
 
 etcd accepts only a CRL of serial numbers. Its `checkCRL` reads the file at each accepted connection and verifies no
-signature, so each coordinator builds the file from the roster. Two gaps remain: etcd's open and outgoing connections,
-and certificates that the first release superseded. The authority's own keys cannot be rotated.
+signature, so each coordinator builds the file from the roster, and [replaces its member](revoked-coordinator-in-etcd.md). One gap remains:
+certificates that the first release superseded. The authority's own keys cannot be rotated.
 
 ## A site's limits
 

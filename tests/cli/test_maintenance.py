@@ -127,6 +127,21 @@ def test_restore_of_old_backup_needs_explicit_recovery(cluster, tmp_path):
     run_padsum("member", "remove", cluster.directory, 12)
 
 
+def test_operator_reaches_a_moved_leader_until_its_old_machine_stops(cluster):
+    leader_id = wait_until_healthy(cluster).replication.leader_id
+    old_address = cluster.load_operator_config().coordinator_addresses[leader_id]
+    paths = [*cluster.directory.glob("coordinator-*/node.toml"), cluster.directory / "authority/federation.toml"]
+    contents = {path: path.read_bytes() for path in paths}
+
+    run_padsum("move-coordinator", cluster.directory, leader_id, cluster.port_allocator.allocate_address())
+
+    assert cluster.wait_for_rounds().replication.leader_id == leader_id
+    run_padsum("move-coordinator", cluster.directory, leader_id, old_address)
+    # The running coordinators keep their etcd ports, which each move has chosen anew.
+    for path, content in contents.items():
+        path.write_bytes(content)
+
+
 def test_coordinator_is_replaced_at_new_address(cluster):
     with PortAllocator() as port_allocator:
         address = port_allocator.allocate_address()

@@ -5,6 +5,7 @@ import shutil
 import socket
 
 import pytest
+from cryptography import x509
 
 from padsum.config.nodes import load_coordinator_config, load_hospital_config, load_key_server_config
 from padsum.transport.pem import read_certificate
@@ -26,12 +27,12 @@ def run_doctor(bundle_directory, expected_exit_code=0):
     return {finding["check"]: finding for finding in json.loads(output)}
 
 
-def read_served_serial_number(address, credentials):
+def read_served_certificate(address, credentials):
     with (
         socket.create_connection((address.host, address.port)) as connection,
         create_client_context(credentials).wrap_socket(connection) as tls_connection,
     ):
-        return int(tls_connection.getpeercert()["serialNumber"], 16)
+        return x509.load_der_x509_certificate(tls_connection.getpeercert(binary_form=True))
 
 
 def test_doctor_passes_beside_a_running_hospital(cluster):
@@ -85,11 +86,11 @@ def test_servers_present_renewed_certificates(cluster):
         (key_server.listen_address, key_server.credentials, client_credentials),
         (coordinator.etcd.peer_listen_address, coordinator.etcd_credentials, coordinator.etcd_credentials),
     ]
-    previous = [read_served_serial_number(address, client) for address, _, client in servers]
+    previous = [read_served_certificate(address, client) for address, _, client in servers]
     run_padsum("certificate", "renew", cluster.directory)
-    for (address, server, client), previous_number in zip(servers, previous, strict=True):
-        expected_number = read_certificate(server.certificate_path).serial_number
-        assert read_served_serial_number(address, client) == expected_number != previous_number
+    for (address, server, client), previous_certificate in zip(servers, previous, strict=True):
+        expected_certificate = read_certificate(server.certificate_path)
+        assert read_served_certificate(address, client) == expected_certificate != previous_certificate
     cluster.wait_for_rounds(2)
 
 

@@ -1,14 +1,19 @@
 """Read-only operators, and revocation and key replacement for every role, on one running cluster."""
 
+import asyncio
+import contextlib
 import shutil
 import socket
 import ssl
 
+import psutil
 import pytest
 
-from padsum.config.nodes import load_coordinator_config
+from padsum.config.nodes import load_coordinator_config, load_operator_config
+from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient
+from padsum.transport.rpc import AccessDeniedError
 from padsum.transport.tls import create_client_context
-from tests.support.cluster import run_padsum
+from tests.support.cluster import is_process_alive, run_padsum
 from tests.support.waiting import wait_until
 
 
@@ -34,6 +39,46 @@ def test_revoked_operator_is_refused_until_its_key_is_replaced(cluster, tmp_path
     assert "revoked" in run_padsum("job", "stop", old_bundle, expected_exit_code=1).stderr
 
 
+def test_restored_authority_revokes_an_operator_that_was_added_since(cluster, tmp_path):
+    for name in ("authority", "operator-admin"):
+        shutil.copytree(cluster.directory / name, tmp_path / name)
+    run_padsum("member", "add-operator", cluster.directory, "eve")
+    bundle = (cluster.directory / "operator-eve").rename(tmp_path / "eve")
+    run_padsum("job", "list", bundle)
+
+    run_padsum("member", "remove", tmp_path, "operator-eve")
+
+    assert "revoked" in run_padsum("job", "list", bundle, expected_exit_code=1).stderr
+    assert "continues from version" in run_padsum("member", "publish", cluster.directory).stdout
+
+
+def test_coordinator_that_missed_a_revocation_learns_it_from_the_hospitals(cluster, tmp_path):
+    """Its first reply counts, while no other coordinator runs."""
+
+    async def get_summaries():
+        async with OperatorClient(load_operator_config(bundle)) as client:
+            with contextlib.suppress(CoordinatorsUnavailableError):
+                return await client.get_log_summaries()
+
+    run_padsum("member", "add-operator", cluster.directory, "zoe")
+    bundle = (cluster.directory / "operator-zoe").rename(tmp_path / "zoe")
+    names = [f"coordinator-{(cluster.wait_for_rounds().replication.leader_id + 1) % 3}"]
+    cluster.nodes[names[0]].kill()
+    assert f"{names[0]} will get" in run_padsum("member", "remove", cluster.directory, "operator-zoe").stdout
+    cluster.wait_for_rounds(2)
+    for key in range(3):
+        cluster.nodes[f"coordinator-{key}"].kill()
+    try:
+        cluster.start(names)
+        with pytest.raises(AccessDeniedError, match="revoked"):
+            wait_until(lambda: asyncio.run(get_summaries()), "the coordinator answers")
+    finally:
+        cluster.start()
+    cluster.wait_for_status(
+        lambda status: all(item.state in ("leader", "follower") for item in status.replication.replicas), "all vote"
+    )
+
+
 def read_etcd_version(address, credentials):
     with (
         socket.create_connection((address.host, address.port)) as connection,
@@ -50,7 +95,11 @@ def test_revoked_leader_is_disconnected_and_returns_with_a_new_key(cluster, tmp_
     leader_id = cluster.wait_for_rounds().replication.leader_id
     name = f"coordinator-{leader_id}"
     old_bundle = shutil.copytree(cluster.directory / name, tmp_path / name, ignore=shutil.ignore_patterns("data"))
+    others = [node for key, node in cluster.nodes.items() if key.startswith("coordinator") and key != name]
+    etcd_processes = [child for node in others for child in psutil.Process(node.pid).children()]
+    assert etcd_processes
     run_padsum("member", "remove", cluster.directory, name)
+    wait_until(lambda: not any(map(is_process_alive, etcd_processes)), "no etcd member keeps its connections")
     status = cluster.wait_for_rounds(2)
     assert status.replication.replicas[leader_id].state == "unreachable"
 

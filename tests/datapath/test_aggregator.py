@@ -12,4 +12,7 @@ def test_frame_limit_admits_a_witness_with_the_largest_roster():
     roster = Roster("federation", 2, members, members[:5], MAX_HOSPITAL_COUNT)
     entry = create_entry(LogState(), RosterChanged(sign_roster(roster, signer)), 1, 0, 0.0, signer)
 
-    assert len(encode_message(Witness(entry))) <= Aggregator(lambda: roster, None, None).get_frame_limit()
+    assert (
+        len(encode_message(Witness(entry)))
+        <= Aggregator(lambda: entry.body.signed_roster, None, None).get_frame_limit()
+    )

@@ -17,10 +17,11 @@ from padsum.protocol.errors import ProtocolError
 from padsum.protocol.log import RoundSaved
 from padsum.protocol.manifests import get_max_message_bytes
 from padsum.protocol.messages import BlobPart, Hello, Snapshot, decode_coordinator_message, encode_message
+from padsum.protocol.roster import sign_roster
 from padsum.protocol.round_messages import Response, Upload
 from padsum.protocol.signing import compute_digest
 from padsum.transport.framing import CHUNK_BYTES, Framing
-from tests.protocol.scripting import HOSPITAL_COUNT, Script
+from tests.protocol.scripting import AUTHORITY, HOSPITAL_COUNT, Script
 from tests.support.fuzzing import Fuzzer
 from tests.transport.test_framing import pop_bytes
 
@@ -33,7 +34,8 @@ class Relay:
 
     def __init__(self, leader):
         self.leader, self.link_frames = leader, []
-        self.aggregator = Aggregator(lambda: leader.sessions.roster, None, Mock())
+        signed_roster = leader.state.signed_roster
+        self.aggregator = Aggregator(lambda: signed_roster, None, Mock())
         downlink = SimpleNamespace(send=self._send_command, send_blob=self._send_blob, send_separately=Mock())
         link = self.link = AggregatorLink("aggregator-0", downlink)
         self.dispatcher = Dispatcher(leader, "coordinator-0", None, [link], Mock(), 0.0)
@@ -46,11 +48,11 @@ class Relay:
         self.aggregator.handle_command(self._uplink, messages.LinkState(leader.term, False, 0.0))
         self.dispatcher.attach_aggregator(link, 0.0)
 
-    def start_session(self, hospital_id, session_number=1, **fields):
+    def start_session(self, hospital_id, session_number=1, key_digest=b"", **fields):
         """Return the list that gets the hospital's frames."""
         frames = []
         channel = Mock(send=lambda frame, *_: frames.append(frame), send_part=lambda frame, *_: frames.append(frame))
-        connection = self.aggregator.add_connection(hospital_id, channel, None)
+        connection = self.aggregator.add_connection(hospital_id, channel, None, key_digest)
         hello = Hello(self.leader.term, bytes([hospital_id]) * 16, True, 1, b"", session_number, **fields)
         self.aggregator.handle_frame(connection, encode_message(hello))
         frames.clear()
@@ -79,6 +81,22 @@ def receive_frames(receiver, frames):
 @pytest.fixture
 def relay():
     return Relay(Script().leader)
+
+
+def test_leader_refuses_a_revoked_key_that_an_aggregator_with_an_older_roster_relays(relay):
+    leader, key_digest = relay.leader, compute_digest(b"the stolen key")
+    relay.start_session(0, key_digest=key_digest)
+    assert leader.sessions.get_session(0)
+    roster = replace(leader.sessions.roster, version=2, revoked_keys=(key_digest,))
+
+    leader.handle_change(replace(leader.state, signed_roster=sign_roster(roster, AUTHORITY)), None)
+
+    relay.dispatcher.poll(0.0)
+    assert not leader.sessions.get_session(0)
+    relay.start_session(0, session_number=2, key_digest=key_digest)
+    assert not leader.sessions.get_session(0)
+    relay.start_session(0, session_number=3, key_digest=compute_digest(b"the new key"))
+    assert leader.sessions.get_session(0)
 
 
 def test_snapshot_crosses_the_link_once_and_all_hospitals_share_its_parts(relay):

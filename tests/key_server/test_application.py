@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from padsum.events import KeyTotals
 from padsum.key_server.daemon import create_link_table
 from padsum.keys.wire import HEALTH_PATH, MAX_KEY_BYTES, MAX_REQUEST_BYTES, ROSTER_PATH
+from padsum.protocol.roster import IssuedKey
 
 DRAW = {"peer_ids": [1, 2], "round_id": 1, "size_bytes": 64, "min_lifetime_s": 30.0, "void_after_s": 9.0}
 VALID_BODIES = {
@@ -45,6 +46,17 @@ async def test_removal_holds_on_open_connections_against_replay_and_after_a_rest
     await network.stop_server(0)
     await network.start_server(0)
     assert await post(network.create_session("hospital-0"), path, VALID_BODIES[path]) == 401
+
+
+async def test_neither_a_fork_nor_another_certified_key_restores_access(network):
+    operator, path = network.create_session("operator-admin"), "/padsum/v1/draw"
+    committed = network.sign_roster(range(1, 12), issued_keys=[IssuedKey("hospital-3", bytes(32))])
+    assert await post(operator, ROSTER_PATH, msgspec.json.encode(committed)) == 200
+    assert await post(operator, ROSTER_PATH, msgspec.json.encode(network.sign_roster(range(12), version=3))) == 400
+    for hospital_id, expected_status in ((0, 401), (3, 401), (4, 200)):
+        assert (
+            await post(network.create_session(f"hospital-{hospital_id}"), path, VALID_BODIES[path]) == expected_status
+        )
 
 
 async def test_roster_without_the_authoritys_signature_is_refused(network):

@@ -143,7 +143,7 @@ def test_renewal_replaces_both_certificates_of_a_coordinator(directory):
     previous = [read_certificate(path) for path in paths]
     renewal.install_certificates(config, renew_certificate(directory, config.name))
     for old, new in zip(previous, map(read_certificate, paths), strict=True):
-        assert new.serial_number != old.serial_number
+        assert new != old
         assert (new.subject, new.issuer, list(new.extensions)) == (old.subject, old.issuer, list(old.extensions))
 
 

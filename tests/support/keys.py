@@ -108,11 +108,14 @@ class KeyNetwork:
         self._stack.push_async_callback(session.close)
         return session
 
-    def sign_roster(self, hospital_ids, version=2):
+    def sign_roster(self, hospital_ids, version=2, issued_keys=()):
         authority = load_authority(self.directory)
         roster = authority.read_roster().roster
-        hospitals = tuple(replace(roster.hospitals[0], member_id=each, name=f"site {each}") for each in hospital_ids)
-        return sign_roster(replace(roster, version=version, hospitals=hospitals), authority.signer)
+        hospitals = tuple(
+            roster.hospitals_by_id.get(each) or replace(roster.hospitals[0], member_id=each, name=f"site {each}")
+            for each in hospital_ids
+        )
+        return sign_roster(replace(roster, version=version, hospitals=hospitals), authority.signer, issued_keys)
 
 
 @asynccontextmanager

@@ -9,7 +9,7 @@ from padsum.aggregator.service import AggregatorService
 from padsum.config.endpoints import get_coordinator_addresses
 from padsum.config.nodes import AggregatorConfig
 from padsum.datapath.aggregator import Aggregator
-from padsum.protocol.roster import SignedRoster, verify_roster
+from padsum.protocol.roster import SignedRoster, check_successor
 from padsum.tasks import run_until_cancelled, unwrap_task_errors
 from padsum.transport.connection import Connection
 from padsum.transport.server import serve_connections
@@ -24,9 +24,11 @@ logger = logging.getLogger(__name__)
 class AggregatorNode:
     def __init__(self, config: AggregatorConfig) -> None:
         self._config = config
-        self._roster = config.roster
-        aggregator = Aggregator(lambda: self._roster, self._adopt_roster, _log_refusal)
-        self.service = AggregatorService(aggregator, lambda: get_coordinator_addresses(config, self._roster))
+        self._signed_roster = config.signed_roster
+        aggregator = Aggregator(lambda: self._signed_roster, self._adopt_roster, _log_refusal)
+        self.service = AggregatorService(
+            aggregator, lambda: get_coordinator_addresses(config, self._signed_roster.roster)
+        )
 
     async def run(self, server_context: ssl.SSLContext | None, client_context: ssl.SSLContext) -> None:
         """Serve until cancelled, and then drain."""
@@ -46,9 +48,9 @@ class AggregatorNode:
             await self.service.serve_hospital(connection)
 
     def _adopt_roster(self, signed_roster: SignedRoster) -> None:
-        if signed_roster.roster.version > self._roster.version:
-            self._roster = verify_roster(signed_roster, self._config.authority_public_key)
-            revoke_keys(self._roster.revoked_keys or ())
+        if check_successor(self._signed_roster, signed_roster, self._config.authority_public_key):
+            self._signed_roster = signed_roster
+            revoke_keys(signed_roster.roster.revoked_keys or ())
 
 
 def _log_refusal(peer_name: str, reason: str) -> None:

@@ -5,10 +5,13 @@ import logging
 import ssl
 from collections.abc import Callable, Mapping
 
+from cryptography import x509
+
 from padsum.aggregator.links import AggregatorEnd, open_aggregator_end
 from padsum.clock import get_monotonic_time
 from padsum.datapath.aggregator import Aggregator
 from padsum.errors import PadsumError
+from padsum.protocol.operators import compute_key_digest
 from padsum.transport.connection import Connection, ConnectionClosedError, connect
 from padsum.transport.dialer import Dialer
 from padsum.transport.sessions import get_peer_expiry_times
@@ -60,7 +63,9 @@ class AggregatorService:
 
     async def serve_hospital(self, connection: Connection) -> None:
         expires_at = get_peer_expiry_times().get(str(connection.peer))
-        hospital = self.aggregator.add_connection(connection.peer.node_id, connection, expires_at)
+        certificate = connection.get_peer_certificate()
+        key_digest = compute_key_digest(x509.load_der_x509_certificate(certificate)) if certificate else b""
+        hospital = self.aggregator.add_connection(connection.peer.node_id, connection, expires_at, key_digest)
         try:
             while True:
                 frame = await connection.receive()

@@ -45,26 +45,26 @@ def add_member(
     from padsum.config.toml import build_table, convert_table, merge_tables, parse_overrides
     from padsum.operations.membership import add_aggregator, add_hospital
     from padsum.operations.rosters import open_authority
+    from padsum.operations.unfinished import find_addition, finish_addition
 
     if is_aggregator and (name or data_path):
         raise ConfigError("--name and --data apply to a hospital, not to --aggregator")
     if address and not is_aggregator:
         raise ConfigError(f"--address={address} needs --aggregator, because a hospital only dials out")
-    authority, overrides = open_authority(directory, is_offline=offline), parse_overrides(assignments or ())
+    overrides, authority = parse_overrides(assignments or ()), open_authority(directory, is_offline=offline)
     spec: AggregatorSpec | HospitalSpec
     if is_aggregator:
         table = build_table({"address": address, "request": request_path})
         spec = convert_table(table | overrides, AggregatorSpec, "member add")
-        config = add_aggregator(authority, spec)
+        config = find_addition(authority, spec) or add_aggregator(authority, spec)
     else:
         # `convert_table` makes only strings absolute. A relative path in node.toml would start at the bundle.
         learning = build_table(authority.federation.learning) | ({"data": str(data_path)} if data_path else {})
-        roster = authority.read_roster().roster
         # Any removed hospital may be this site, whose patients would otherwise get a new lifetime budget.
-        learning["former_hospital_ids"] = sorted(set(range(roster.next_hospital_id)).difference(roster.hospital_ids))
+        learning["former_hospital_ids"] = sorted(authority.read_roster().roster.removed_ids)
         table = {"name": name, "request": request_path, "learning": learning}
         spec = convert_table(merge_tables(table, overrides), HospitalSpec, "member add")
-        config = add_hospital(authority, spec)
+        config = find_addition(authority, spec) or add_hospital(authority, spec)
     print(f"Added {config.name} in roster version {config.roster.version}. Its bundle is {directory / config.name}.")
     if isinstance(spec, HospitalSpec) and spec.learning and spec.learning.former_hospital_ids:
         print(
@@ -74,6 +74,7 @@ def add_member(
     _print_fingerprints(config, spec.request)
     if not offline:
         publish_members(directory)
+    finish_addition(authority)
 
 
 @app.command("add-operator")
@@ -82,40 +83,50 @@ def add_operator(
     name: Annotated[str, typer.Argument(help="The operator's name.")],
     read_only: Annotated[bool, typer.Option("--read-only", help="Permit only status, results and backups.")] = False,
     request_path: RequestOption = None,
+    offline: OfflineOption = False,
 ) -> None:
-    """Write the bundle of a new operator."""
+    """Write the bundle of a new operator, and send a roster that records its key to the cluster, if that is up."""
     from padsum.config.federation import OperatorSpec
     from padsum.config.toml import convert_table
     from padsum.operations import membership
-    from padsum.operations.authority import load_authority
+    from padsum.operations.rosters import UnpublishedRosterError, open_authority
+    from padsum.operations.unfinished import find_addition, finish_addition
 
     spec = convert_table({"name": name, "read_only": read_only, "request": request_path}, OperatorSpec, "the operator")
-    config = membership.add_operator(load_authority(directory), spec)
+    authority = open_authority(directory, is_offline=offline, needs_majority=False)
+    config = find_addition(authority, spec) or membership.add_operator(authority, spec)
     print(f"Added {config.name}. Its bundle is {directory / config.name}.")
     _print_fingerprints(config, request_path)
+    try:
+        if not offline:
+            publish_members(directory)
+    except UnpublishedRosterError as error:
+        # The new operator may be the only one that can publish.
+        typer.echo(f"The bundle is valid, but {error}.", err=True)
+    finish_addition(authority)
 
 
 @app.command("remove")
 def remove_member(directory: FederationArgument, member: MemberArgument, offline: OfflineOption = False) -> None:
     """Remove a hospital, or revoke a server or operator, and send the roster to the cluster."""
     from padsum.operations import membership
-    from padsum.operations.rosters import fetch_cluster_status, open_authority
+    from padsum.operations.rosters import fetch_rosters, open_latest_authority, publish_roster
 
-    authority = open_authority(directory, is_offline=offline)
+    authority = open_latest_authority(directory, print, is_offline=offline)
     try:
         removed_name = str(membership.remove_member(authority, member))
     except membership.UnknownMemberError:
         # The cluster may not have received an earlier removal, or may have lost it in a restore.
-        status, removed_name = None if offline else fetch_cluster_status(directory), member
-        hospitals = status.hospitals if status else ()
-        if not any(membership.names_hospital(member, item.hospital_id, item.name) for item in hospitals):
+        held_rosters, removed_name = [] if offline else fetch_rosters(directory), member
+        hospitals = (item for held in held_rosters for item in held.roster.hospitals)
+        if not any(membership.names_hospital(member, item.member_id, item.name) for item in hospitals):
             raise
     roster, min_participants = authority.read_roster().roster, authority.federation.get_policy().min_participants
     print(f"Removed {removed_name} in roster version {roster.version}.")
     if len(roster.hospitals) < min_participants:
         print(f"No round can run: {len(roster.hospitals)} hospitals are below min_participants={min_participants}.")
     if not offline:
-        publish_members(directory)
+        publish_roster(directory, print)
 
 
 @app.command("replace-key")
@@ -127,22 +138,30 @@ def replace_key(
 ) -> None:
     """Revoke a member's keys, write its bundle with new ones, and send the roster to the cluster."""
     from padsum.operations import membership
-    from padsum.operations.rosters import open_authority
+    from padsum.operations.rosters import open_latest_authority
+    from padsum.operations.unfinished import finish_addition
 
-    config = membership.replace_key(open_authority(directory, is_offline=offline), member, request_path)
+    authority = open_latest_authority(directory, print, is_offline=offline)
+    config = membership.replace_key(authority, member, request_path)
     print(f"Replaced the key of {config.name} in roster version {config.roster.version}.")
     print(f"Its bundle is {directory / config.name}. A daemon must restart with it.")
     _print_fingerprints(config, request_path)
     if not offline:
         publish_members(directory)
+    if request_path is not None:
+        finish_addition(authority)
 
 
 @app.command("publish")
 def publish_members(directory: FederationArgument) -> None:
     """Send the latest signed roster to the key servers and the leader. It is safe to repeat."""
+    from padsum.operations.authority import AUTHORITY_DIRECTORY_NAME, load_authority
     from padsum.operations.rosters import publish_roster
+    from padsum.operations.unfinished import finish_addition
 
     publish_roster(directory, print)
+    if (directory / AUTHORITY_DIRECTORY_NAME).is_dir():
+        finish_addition(load_authority(directory))
 
 
 @app.command("list")

@@ -19,7 +19,7 @@ from padsum.learning.signed_job import SignedJob
 from padsum.masking.policy import Policy
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.operators import OperatorSigner, compute_key_digest, is_read_only
-from padsum.protocol.roster import Member, Roster, SignedRoster, verify_roster
+from padsum.protocol.roster import Member, Roster, SignedRoster, find_conflict, verify_roster
 from padsum.protocol.signing import Signer
 from padsum.scheduling.settings import RoundSettings
 from padsum.transport.pem import read_certificate, read_private_key
@@ -293,12 +293,20 @@ def read_latest_roster(config: NodeConfig) -> SignedRoster:
     except ConfigError as error:
         logger.error("the stored roster is unusable, so another node must deliver it again: %s", error)
         return config.signed_roster
+    if conflict := find_conflict(config.signed_roster, stored):
+        logger.error("keeping %s, which conflicts with the bundle's %s: %s", path, ROSTER_FILE_NAME, conflict)
+        return stored
     return max(config.signed_roster, stored, key=lambda signed: signed.roster.version)
 
 
 def _read_dashboard_token(bundle_directory: Path) -> str:
     path = bundle_directory / DASHBOARD_TOKEN_FILE_NAME
-    token = path.read_text().strip()
+    try:
+        token = path.read_text().strip()
+    except OSError as error:
+        raise ConfigError(f"{path}: {error.strerror}") from None
+    except UnicodeDecodeError:
+        raise ConfigError(f"{path} is not UTF-8 text") from None
     if len(token) < 16:
         raise ConfigError(f"{path} holds {len(token)} characters; a dashboard token needs at least 16")
     return token

@@ -58,6 +58,7 @@ class Coordinator:
             lambda: self.hospitals.term,
             lambda: self.hospitals.list_aggregators(),
             environment.disk.write_durably,
+            lambda: self.hospitals.count_hospitals(),
         )
         self.hospitals: HospitalConnections = HospitalConnections(
             config.coordinator_id,
@@ -100,7 +101,7 @@ class Coordinator:
                 await self._lead_term(leadership)
 
     def _get_roster(self) -> SignedRoster:
-        return self.replica.state.signed_roster or self._config.signed_roster
+        return self.operators.rosters.signed_roster
 
     def _get_frame_limit(self, peer: Identity) -> int:
         if peer.role == "hospital":

@@ -33,7 +33,7 @@ DUPLICATE_REPORT_S = 15.0
 
 
 class HospitalConnections:
-    """`get_roster` returns the roster in force here, and `offer_roster` takes a later one from a hospital."""
+    """`get_roster` returns the roster in force here, and `offer_roster` takes a later one from another node."""
 
     def __init__(
         self,
@@ -46,9 +46,7 @@ class HospitalConnections:
     ) -> None:
         self.term: LeaderTerm | None = None
         aggregator = Aggregator(
-            lambda: get_roster().roster,
-            lambda _: None,  # The log delivers it too.
-            lambda peer_name, reason: observer.record(MessageRefused(peer_name, None, reason)),
+            get_roster, offer_roster, lambda peer_name, reason: observer.record(MessageRefused(peer_name, None, reason))
         )
         self.service = AggregatorService(aggregator, get_peer_addresses)
         self._coordinator_id = coordinator_id
@@ -175,10 +173,11 @@ class HospitalConnections:
 
     def _send_link_state(self, aggregator: AggregatorLink) -> None:
         signed_roster = self._get_roster()
-        if aggregator.name.startswith("aggregator") and (aggregator.roster_version or 0) < signed_roster.roster.version:
+        if (aggregator.roster_version or 0) < signed_roster.roster.version:
             aggregator.roster_version = signed_roster.roster.version
             aggregator.link.send(messages.UpdateRoster(signed_roster))
         term = None if self.term is None else self.term.leader.term
+        now, version = get_monotonic_time(), signed_roster.roster.version
         aggregator.link.send(
-            messages.LinkState(term, self._needs_witnesses, get_monotonic_time(), self._replica.stall_timeout_s)
+            messages.LinkState(term, self._needs_witnesses, now, self._replica.stall_timeout_s, version)
         )

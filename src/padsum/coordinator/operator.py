@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 from cryptography import x509
 
+from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator import ledgers, maintenance_requests, requests
 from padsum.coordinator.archive import Archive
@@ -24,7 +25,7 @@ from padsum.learning.model import GlobalModel, load_model
 from padsum.masking.layout import choose_round_field
 from padsum.protocol.log import JobChanged, RosterChanged
 from padsum.protocol.operators import compute_key_digest, is_read_only
-from padsum.protocol.roster import SignedRoster, verify_roster
+from padsum.protocol.roster import SignedRoster, check_successor, verify_roster
 from padsum.replication import messages
 from padsum.replication.errors import LeadershipLostError, ReplicationError, StorageUnavailableError
 from padsum.storage import FileWriter, write_durably
@@ -33,6 +34,9 @@ from padsum.transport.rpc import AccessDeniedError, NotLeaderError, serve_reques
 from padsum.transport.sessions import get_peer_expiry_times
 
 ROSTER_INTERVAL_S = 1.0
+# Hospitals dial a coordinator that was down every 2 s. One that has connected offers its roster a round trip later.
+ROSTER_OFFER_TIMEOUT_S = 8.0
+ROSTER_OFFER_DELAY_S = 0.5
 JOB_INDEX_INTERVAL_S = 30.0
 
 logger = logging.getLogger(__name__)
@@ -42,6 +46,7 @@ OperatorRequest = (
     | requests.GetPeerExpiryTimes
     | requests.GetLogSummary
     | requests.QueryRemainingLog
+    | requests.GetLatestRoster
     | requests.OfferRoster
     | requests.LeaderRequest
     | maintenance_requests.MaintenanceRequest
@@ -53,11 +58,20 @@ ReadRequest = (
     | requests.GetPeerExpiryTimes
     | requests.GetLogSummary
     | requests.QueryRemainingLog
+    | requests.GetLatestRoster
     | requests.LeaderQuery
     | maintenance_requests.GetReplicationStatus
     | maintenance_requests.GetLogPosition
     | messages.FetchRecords
     | messages.FetchBlob
+)
+# What a coordinator answers before the hospitals can have offered their rosters. It reads no model and changes no log.
+ImmediateRequest = (
+    requests.GetStatus
+    | requests.GetPeerExpiryTimes
+    | requests.GetLatestRoster
+    | requests.OfferRoster
+    | maintenance_requests.GetReplicationStatus
 )
 
 
@@ -70,6 +84,7 @@ class OperatorService:
         get_term: Callable[[], LeaderTerm | None],
         list_aggregators: Callable[[], list[AggregatorStatus]] = list,
         write_file: FileWriter = write_durably,
+        count_hospitals: Callable[[], int] = int,
     ) -> None:
         self._config = config
         self._replica = replica
@@ -77,7 +92,9 @@ class OperatorService:
         self._remaining_archive = Archive(replica.remaining_log, config.data_directory, models.load_model)
         self._get_term = get_term
         self.status_builder = StatusBuilder(config, replica, list_aggregators)
-        self.rosters = LatestRoster(config, write_file)
+        self.rosters = LatestRoster(config, lambda: replica.state.signed_roster, write_file)
+        self._count_hospitals = count_hospitals
+        self._roster_known_at = get_monotonic_time() + ROSTER_OFFER_TIMEOUT_S
 
     async def run(self) -> None:
         """Maintain the roster and the job index until cancelled."""
@@ -95,23 +112,32 @@ class OperatorService:
             await asyncio.sleep(JOB_INDEX_INTERVAL_S)
 
     async def _synchronize_roster(self) -> None:
-        """Adopt a newer roster from the log, and as the leader commit one that the log lacks."""
+        """Store the latest roster, and as the leader commit one that the log lacks."""
         while True:
+            self.rosters.store_roster()
             committed, latest = self._replica.state.signed_roster, self.rosters.signed_roster
             try:
-                if committed is not None:
-                    self.rosters.offer_roster(committed)
-                    if committed.roster.version < latest.roster.version and (term := self._get_term()) is not None:
-                        await self._change_roster(term, latest)
+                is_uncommitted = committed is not None and committed.roster.version < latest.roster.version
+                if is_uncommitted and (term := self._get_term()) is not None:
+                    await self._change_roster(term, latest)
             except PadsumError as error:
                 logger.warning("cannot commit roster version=%d yet: %s", latest.roster.version, error)
             await asyncio.sleep(ROSTER_INTERVAL_S)
+
+    async def _wait_for_roster_offers(self) -> None:
+        """After a start, only the hospitals may know of a revocation: the disk can be restored, empty or outdated."""
+        while (now := get_monotonic_time()) < self._roster_known_at:
+            if self._count_hospitals() >= self._config.policy.min_participants:
+                self._roster_known_at = min(self._roster_known_at, now + ROSTER_OFFER_DELAY_S)
+            await asyncio.sleep(ROSTER_OFFER_DELAY_S / 5)
 
     async def serve_operator(self, connection: Connection) -> None:
         certificate = x509.load_der_x509_certificate(connection.get_peer_certificate())
         key_digest = compute_key_digest(certificate)
 
         async def handle_authorized(request: OperatorRequest) -> object:
+            if not isinstance(request, ImmediateRequest):
+                await self._wait_for_roster_offers()
             if (roster := self.rosters.signed_roster.roster).is_revoked(key_digest):
                 raise AccessDeniedError(f"the key of {connection.peer} is revoked in roster version={roster.version}")
             if is_read_only(certificate) and not isinstance(request, ReadRequest):
@@ -143,6 +169,8 @@ class OperatorService:
                 if isinstance(query, maintenance_requests.GetLogPosition):
                     return await self._replica.get_log_position(query.index)
                 return await self._query_archive(self._remaining_archive, query)
+            case requests.GetLatestRoster():
+                return self.rosters.signed_roster
             case requests.OfferRoster(signed_roster):
                 self.rosters.offer_roster(signed_roster)
                 return None
@@ -227,7 +255,9 @@ class OperatorService:
     async def _change_roster(self, term: LeaderTerm, signed_roster: SignedRoster) -> None:
         roster = verify_roster(signed_roster, self._config.authority_public_key)
         async with term.hold_rounds():
-            if signed_roster == term.leader.state.signed_roster:
+            committed = term.leader.state.signed_roster or self._config.signed_roster
+            is_newer = check_successor(committed, signed_roster, self._config.authority_public_key)
+            if not is_newer and roster.version == committed.roster.version:
                 return
             if term.leader.history is not None:
                 choose_round_field(term.leader.history.model.task, len(roster.hospitals))

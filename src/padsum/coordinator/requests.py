@@ -67,6 +67,10 @@ class GetRoster(BaseRequest, frozen=True):
     """Replies with the latest Roster."""
 
 
+class GetLatestRoster(BaseRequest, frozen=True):
+    """Any coordinator replies with the latest SignedRoster that it has seen."""
+
+
 class GetRemainingCosts(BaseRequest, frozen=True):
     """Replies with what is left of the lifetime privacy budget of each connected hospital."""
 

@@ -5,36 +5,64 @@ hospitals may hold a roster that the log has lost.
 """
 
 import logging
+from collections.abc import Callable
 
 import msgspec
 
 from padsum.config.nodes import ROSTER_FILE_NAME, CoordinatorConfig, read_latest_roster
-from padsum.protocol.roster import SignedRoster, verify_roster
+from padsum.protocol.roster import SignedRoster, check_successor, find_conflict
 from padsum.storage import FileWriter, write_durably
-from padsum.transport.pem import build_revocation_list
-from padsum.transport.sessions import revoke_keys
+from padsum.transport.sessions import revoke_etcd_serials, revoke_keys
 
 logger = logging.getLogger(__name__)
 
 
 class LatestRoster:
-    def __init__(self, config: CoordinatorConfig, write_file: FileWriter = write_durably) -> None:
+    """`get_committed` returns the roster of the log, if that has one."""
+
+    def __init__(
+        self,
+        config: CoordinatorConfig,
+        get_committed: Callable[[], SignedRoster | None],
+        write_file: FileWriter = write_durably,
+    ) -> None:
         self._write_file = write_file
         self._config = config
-        self.signed_roster = read_latest_roster(config)
-        revoke_keys(self.signed_roster.roster.revoked_keys or ())
+        self._get_committed = get_committed
+        self._committed: SignedRoster | None = None
+        self._stored = self._failed = read_latest_roster(config)
+        self._apply_roster(self._stored)
+
+    @property
+    def signed_roster(self) -> SignedRoster:
+        """Never older than the log's roster, which also prevails over a conflicting one that was only offered."""
+        if (committed := self._get_committed()) is not None and committed is not self._committed:
+            self._committed = committed
+            if conflict := find_conflict(committed, self._latest):
+                logger.error("continuing with the committed roster: %s", conflict)
+            if conflict or committed.roster.version > self._latest.roster.version:
+                self._apply_roster(committed)
+        return self._latest
 
     def offer_roster(self, signed_roster: SignedRoster) -> None:
-        """Adopt `signed_roster` if it is newer. Raise ProtocolError if its signature is then invalid."""
-        if signed_roster.roster.version <= self.signed_roster.roster.version:
+        """Adopt `signed_roster` if it is newer. Raise ProtocolError if it is forged, or undoes a known change."""
+        if check_successor(self.signed_roster, signed_roster, self._config.authority_public_key):
+            self._apply_roster(signed_roster)
+            self.store_roster()
+
+    def store_roster(self) -> None:
+        """Call this repeatedly. A full disk does not delay a revocation, so the file can be outdated."""
+        if (latest := self.signed_roster) is self._stored:
             return
-        roster = verify_roster(signed_roster, self._config.authority_public_key)
-        self.signed_roster = signed_roster
-        revoke_keys(roster.revoked_keys or ())
         try:
-            self._write_file(self._config.data_directory / ROSTER_FILE_NAME, msgspec.json.encode(signed_roster))
-            if roster.revoked_etcd_serials:
-                self._write_file(self._config.etcd_crl_path, build_revocation_list(roster.revoked_etcd_serials))
+            self._write_file(self._config.data_directory / ROSTER_FILE_NAME, msgspec.json.encode(latest))
+            self._stored = latest
         except OSError as error:
-            # A full disk must not delay a revocation.
-            logger.error("cannot store roster version=%d: %s", roster.version, error)
+            if latest is not self._failed:
+                self._failed = latest
+                logger.error("cannot store roster version=%d yet: %s", latest.roster.version, error)
+
+    def _apply_roster(self, signed_roster: SignedRoster) -> None:
+        self._latest = signed_roster
+        revoke_keys(signed_roster.roster.revoked_keys or ())
+        revoke_etcd_serials(signed_roster.roster.revoked_etcd_serials or ())

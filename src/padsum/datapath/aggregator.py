@@ -30,13 +30,14 @@ from padsum.protocol.messages import (
     Hello,
     Probe,
     Refusal,
+    RosterOffer,
     RouteReport,
     Witness,
     decode_hospital_message,
     encode_message,
 )
 from padsum.protocol.plan import RoundPlan
-from padsum.protocol.roster import Roster, SignedRoster
+from padsum.protocol.roster import SignedRoster
 from padsum.protocol.round_messages import Upload, truncate_text
 from padsum.protocol.uploads import RoundUploads
 
@@ -79,6 +80,7 @@ class HospitalConnection:
     hospital_id: int
     channel: HospitalChannel
     certificate_expires_at: datetime | None
+    key_digest: bytes
     meter: SilenceMeter = field(default_factory=SilenceMeter)
     has_session: bool = False
     # The aggregators that the hospital reaches, as it last reported on this connection.
@@ -95,6 +97,7 @@ class Uplink:
     term: int | None = None
     needs_witnesses: bool = False
     stall_timeout_s: int = 0
+    roster_version: int | None = None
     reported_ids: frozenset[int] = frozenset()
 
 
@@ -120,11 +123,11 @@ class _Attachment:
 
 
 class Aggregator:
-    """`adopt_roster` verifies and installs a coordinator's roster. `record_refusal` gets a peer's name and a reason."""
+    """`adopt_roster` verifies and installs a newer roster. `record_refusal` gets a peer's name and a reason."""
 
     def __init__(
         self,
-        get_roster: Callable[[], Roster],
+        get_roster: Callable[[], SignedRoster],
         adopt_roster: Callable[[SignedRoster], None],
         record_refusal: Callable[[str, str], None],
     ) -> None:
@@ -164,7 +167,7 @@ class Aggregator:
 
     def get_frame_limit(self) -> int:
         """The upload's share never falls, because an upload for an earlier round may still be on its way."""
-        roster_bytes = MAX_ROSTER_BYTES_PER_HOSPITAL * len(self._get_roster().hospitals)
+        roster_bytes = MAX_ROSTER_BYTES_PER_HOSPITAL * len(self._get_roster().roster.hospitals)
         return BASE_FRAME_LIMIT_BYTES + roster_bytes + self._upload_limit_bytes
 
     def get_present_ids(self, coordinator_id: int | None = None) -> frozenset[int]:
@@ -177,10 +180,15 @@ class Aggregator:
         )
 
     def add_connection(
-        self, hospital_id: int, channel: HospitalChannel, certificate_expires_at: datetime | None
+        self,
+        hospital_id: int,
+        channel: HospitalChannel,
+        certificate_expires_at: datetime | None,
+        key_digest: bytes = b"",
     ) -> HospitalConnection:
-        connection = HospitalConnection(next(self._connection_ids), hospital_id, channel, certificate_expires_at)
-        self.connections[connection.connection_id] = connection
+        connection_id = next(self._connection_ids)
+        connection = HospitalConnection(connection_id, hospital_id, channel, certificate_expires_at, key_digest)
+        self.connections[connection_id] = connection
         siblings = self._connections_by_hospital.setdefault(hospital_id, [])
         siblings.append(connection)
         for surplus in siblings[:-MAX_CONNECTIONS_PER_HOSPITAL]:
@@ -211,13 +219,17 @@ class Aggregator:
             for uplink in self.uplinks:
                 if uplink.needs_witnesses or (attachment is not None and uplink is attachment.uplink):
                     uplink.link.send(messages.Received(*source, message), len(frame))
+        elif isinstance(message, RosterOffer):
+            self._handle_roster_offer(connection, message, len(frame))
         elif attachment is None:
             return
         elif isinstance(message, Hello):
             # A hospital may guess the term before the first beacon.
             if message.term == attachment.term:
                 connection.has_session = True
-                notice = messages.SessionRequested(*source, message, connection.certificate_expires_at)
+                notice = messages.SessionRequested(
+                    *source, message, connection.certificate_expires_at, connection.key_digest
+                )
                 attachment.uplink.link.send(notice)
         elif not connection.has_session or (isinstance(message, Heartbeat) and not message.is_receiving):
             return
@@ -230,7 +242,7 @@ class Aggregator:
 
     def add_uplink(self, coordinator_id: int, link: Link[messages.Notice]) -> Uplink:
         self.uplinks.append(uplink := Uplink(coordinator_id, link))
-        link.send(messages.LinkOpened(self._get_roster().version))
+        link.send(messages.LinkOpened(self._get_roster().roster.version))
         return uplink
 
     def remove_uplink(self, uplink: Uplink) -> None:
@@ -242,6 +254,7 @@ class Aggregator:
         if isinstance(command, messages.LinkState):
             uplink.term, uplink.needs_witnesses = command.term, command.needs_witnesses
             uplink.stall_timeout_s = command.stall_timeout_s
+            uplink.roster_version = command.roster_version
             present_ids = self.get_present_ids(uplink.coordinator_id)
             changed_ids = None if present_ids == uplink.reported_ids else present_ids
             uplink.reported_ids = present_ids
@@ -285,6 +298,16 @@ class Aggregator:
             link.batch_interval_s = min(session_count * BATCH_INTERVAL_S_PER_SESSION, MAX_BATCH_INTERVAL_S)
             link.send(traffic)
 
+    def _handle_roster_offer(self, connection: HospitalConnection, offer: RosterOffer, size_bytes: int) -> None:
+        try:
+            self._adopt_roster(offer.signed_roster)
+        except ProtocolError as error:
+            self._refuse_message(connection, truncate_text(error))
+            return
+        for uplink in self.uplinks:
+            if (uplink.roster_version or 0) < offer.signed_roster.roster.version:
+                uplink.link.send(messages.Received(connection.connection_id, connection.hospital_id, offer), size_bytes)
+
     def _follow_leader(self) -> None:
         """A leader that is left loses its link, so none of its commands can arrive in a later attachment."""
         previous = self._attachment
@@ -307,12 +330,14 @@ class Aggregator:
     def _update_beacon(self) -> None:
         """Beacons keep their order with the leader's messages, so none of an earlier term follows a new beacon."""
         stall_timeout_s = 0 if self._attachment is None else self._attachment.uplink.stall_timeout_s
+        own_version = self._get_roster().roster.version
         beacon = Beacon(
             self.term,
             any(uplink.needs_witnesses for uplink in self.uplinks),
             None if self._attachment is None else self._attachment.uplink.coordinator_id,
             get_silence_timeout(max(ROUTE_TIMEOUT_S, stall_timeout_s), self._upload_limit_bytes),
             self.is_draining,
+            min([own_version, *(uplink.roster_version or own_version for uplink in self.uplinks)]),
         )
         if beacon != self._beacon:
             self._beacon, frame = beacon, encode_message(beacon)
@@ -385,12 +410,11 @@ class Aggregator:
                 return is_added
         return False
 
-    def _check_membership(self, connection: HospitalConnection, roster: Roster) -> bool:
-        if not (is_member := connection.hospital_id in roster.hospital_ids):
+    def _check_membership(self, connection: HospitalConnection, roster: SignedRoster) -> bool:
+        if reason := roster.find_refusal(connection.hospital_id, connection.key_digest):
             connection.refusal_count = MAX_REFUSAL_COUNT
-            reason = f"hospital_id={connection.hospital_id} is not in roster version={roster.version}"
             self._refuse_message(connection, reason)
-        return is_member
+        return reason is None
 
     def _refuse_message(self, connection: HospitalConnection, reason: str) -> None:
         self._record_refusal(f"hospital-{connection.hospital_id}", reason)

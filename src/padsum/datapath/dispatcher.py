@@ -79,6 +79,7 @@ class _Session(NamedTuple):
     hello: Hello
     # What the hospital has of each blob of its catch-up.
     blob_offsets: dict[bytes, int]
+    key_digest: bytes
 
 
 class Dispatcher:
@@ -107,6 +108,7 @@ class Dispatcher:
         self._attachments: dict[AggregatorLink, _Attachment] = {}
         self._aggregator_ids = itertools.count()
         self._sessions: dict[int, _Session] = {}
+        self._checked_roster = leader.sessions.roster
         self._silences_s: dict[int, float] = {}
         self._distrusted_until: dict[str, float] = {}
         # By the ID of a round that collects uploads: when each one arrived.
@@ -187,6 +189,11 @@ class Dispatcher:
                 aggregator.link.send(messages.Release())
 
     def poll(self, now: float) -> None:
+        if self._checked_roster is not self._leader.sessions.roster:
+            self._checked_roster = self._leader.sessions.roster
+            for hospital_id, session in list(self._sessions.items()):
+                if reason := self._find_refusal(hospital_id, session.key_digest):
+                    self._end_session(hospital_id, now, reason)
         for round_id in [key for key in self._upload_times if not self._leader.needs_uploads(key)]:
             self._end_round(round_id, now)
         if self.holds_rounds:
@@ -232,6 +239,10 @@ class Dispatcher:
                 return aggregator.name
         return None
 
+    def _find_refusal(self, hospital_id: int, key_digest: bytes) -> str | None:
+        signed_roster = self._leader.state.signed_roster
+        return None if signed_roster is None else signed_roster.find_refusal(hospital_id, key_digest)
+
     def _find_problem(self, aggregator: AggregatorLink, now: float) -> str:
         if now < self._distrusted_until.get(aggregator.name, -math.inf):
             return "it has returned a wrong partial sum"
@@ -270,6 +281,9 @@ class Dispatcher:
         previous, aggregator = self._sessions.get(hospital_id), attachment.aggregator
         if attachment.hospital_ids.get(connection_id, hospital_id) != hospital_id:
             return
+        if reason := self._find_refusal(hospital_id, request.key_digest):
+            aggregator.link.send(messages.Refuse(connection_id, reason))
+            return
         if previous is not None and previous.hello.boot_nonce == hello.boot_nonce:
             if hello.session_number <= previous.hello.session_number:
                 return
@@ -292,7 +306,9 @@ class Dispatcher:
             if (previous.attachment, previous.connection_id) != (attachment, connection_id):
                 command = messages.EndConnection(previous.connection_id, "replaced by a newer session")
                 previous.attachment.aggregator.link.send(command)
-        self._sessions[hospital_id] = _Session(attachment, connection_id, hello, dict(hello.blob_offsets))
+        self._sessions[hospital_id] = _Session(
+            attachment, connection_id, hello, dict(hello.blob_offsets), request.key_digest
+        )
         attachment.hospital_ids[connection_id] = hospital_id
         attachment.traffic.silences_s.pop(connection_id, None)
         self._moves.handle_session(hospital_id, aggregator.name)

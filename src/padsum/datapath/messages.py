@@ -25,6 +25,7 @@ class LinkState(_Message, frozen=True):
     sent_at: float
     # The silence, in whole seconds, that the recent stalls of this coordinator can explain.
     stall_timeout_s: int = 0
+    roster_version: int | None = None
 
 
 class UpdateRoster(_Message, frozen=True):
@@ -105,10 +106,13 @@ class Attach(_Message, frozen=True):
 
 
 class SessionRequested(_Message, frozen=True):
+    """`key_digest` is that of the hospital's TLS key. The leader checks it, as the aggregator's roster may be older."""
+
     connection_id: int
     hospital_id: HospitalId
     hello: Hello
     certificate_expires_at: Annotated[datetime, msgspec.Meta(tz=True)] | None
+    key_digest: bytes = b""
 
 
 class Received(_Message, frozen=True):

@@ -22,12 +22,14 @@ from padsum.protocol.messages import (
     Probe,
     Redirect,
     Refusal,
+    RosterOffer,
     RouteReport,
     Welcome,
     Witness,
     decode_coordinator_message,
     encode_message,
 )
+from padsum.protocol.roster import SignedRoster
 from padsum.transport.connection import Channel, Connector
 from padsum.transport.dialer import Dialer
 from padsum.transport.framing import SendCheck
@@ -65,7 +67,10 @@ class Uplink:
         self, hospital_id: int, session: Session, context: ssl.SSLContext, connect: Connector, tasks: asyncio.TaskGroup
     ) -> None:
         self.sent_at = -math.inf
+        self.signed_roster: SignedRoster | None = None
         self._session = session
+        # By route: the server's roster version to which this hospital has replied on the current connection.
+        self._answered_versions: dict[str, int] = {}
         self._routes = Routes(hospital_id)
         self._blobs = BlobReceiver()
         self._dialer = Dialer(context, connect, self._serve_channel, tasks)
@@ -126,6 +131,7 @@ class Uplink:
     async def _serve_channel(self, peer: Identity, channel: Channel) -> None:
         name = str(peer)
         self._channels[name] = channel
+        self._answered_versions.pop(name, None)
         try:
             self._routes.handle_connect(name)
             self._follow_route()
@@ -181,7 +187,16 @@ class Uplink:
             self._sent_report = None
             self._report_routes()
 
+    def _offer_roster(self, name: str, server_version: int) -> None:
+        """Without a leader, a server that was restored or down learns of a revocation only from the hospitals."""
+        own = self.signed_roster
+        if own is not None and own.roster.version > server_version != self._answered_versions.get(name):
+            self._answered_versions[name] = server_version
+            self._channels[name].send(encode_message(RosterOffer(own)), is_urgent=True)
+
     def _handle_beacon(self, name: str, beacon: Beacon) -> None:
+        if beacon.roster_version is not None and not self._session.is_welcomed:
+            self._offer_roster(name, beacon.roster_version)
         if beacon.needs_witnesses:
             self._channels[name].send(encode_message(self._session.build_witness()), is_urgent=True)
         if self._routes.handle_beacon(name, beacon):

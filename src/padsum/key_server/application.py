@@ -25,6 +25,7 @@ from padsum.keys.wire import (
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.roster import SignedRoster
 from padsum.transport.http import create_json_response
+from padsum.transport.sessions import Session
 from padsum.transport.tls import Identity, IdentityError, get_peer_identity
 
 # Open to every certificate of the federation: the first two deliver no key, a roster carries its own signature, and
@@ -37,9 +38,11 @@ def create_application(
 ) -> web.Application:
     batch_calls = BatchApi(service).calls
 
-    def authorize_hospital(identity: Identity) -> int:
+    def authorize_hospital(identity: Identity, session: Session) -> int:
         # The check runs for each call, so a removal also ends access over connections that are already open.
-        if identity.role != "hospital" or identity.node_id not in membership.roster.hospital_ids:
+        if identity.role != "hospital" or membership.signed_roster.find_refusal(
+            identity.node_id, session.peer_key_digest
+        ):
             raise ApiError(401, f"{identity} is not a hospital of roster version={membership.roster.version}")
         return identity.node_id
 
@@ -49,7 +52,7 @@ def create_application(
         except IdentityError as error:
             raise ApiError(401, str(error)) from None
         if request.path not in _UNRESTRICTED_PATHS:
-            request[HOSPITAL_ID] = authorize_hospital(identity)
+            request[HOSPITAL_ID] = authorize_hospital(identity, request.get_extra_info("ssl_object"))
 
     @web.middleware
     async def handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -82,10 +85,10 @@ def create_application(
         call = batch_calls[SOCKET_CALL_PATHS.index(request.path)]
         return web.Response(body=await call(request[HOSPITAL_ID], await request.read(), b""))
 
-    async def handle_socket_call(identity: Identity, data: bytes) -> bytes:
+    async def handle_socket_call(identity: Identity, session: Session, data: bytes) -> bytes:
         roster_version = membership.roster.version
         try:
-            hospital_id = authorize_hospital(identity)
+            hospital_id = authorize_hospital(identity, session)
             if not data or data[0] >= len(batch_calls):
                 raise ApiError(400, f"the first byte must be a call index below {len(batch_calls)}")
             return await batch_calls[data[0]](hospital_id, data[1:], SOCKET_TRAILER.pack(200, roster_version))
@@ -93,7 +96,7 @@ def create_application(
             return msgspec.json.encode({"message": str(error)}) + SOCKET_TRAILER.pack(error.status, roster_version)
 
     async def serve_socket(request: web.Request) -> web.StreamResponse:
-        identity = get_peer_identity(request.get_extra_info("peercert"))
+        identity, session = get_peer_identity(request.get_extra_info("peercert")), request.get_extra_info("ssl_object")
         socket = web.WebSocketResponse(compress=False, max_msg_size=MAX_REQUEST_BYTES)
         await socket.prepare(request)
         tracking = (
@@ -101,7 +104,7 @@ def create_application(
         )
         with tracking, contextlib.suppress(ConnectionError):
             while (message := await socket.receive()).type is WSMsgType.BINARY:
-                await socket.send_bytes(await handle_socket_call(identity, message.data))
+                await socket.send_bytes(await handle_socket_call(identity, session, message.data))
         return socket
 
     application = web.Application(middlewares=[handle_request], client_max_size=MAX_REQUEST_BYTES)

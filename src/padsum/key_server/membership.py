@@ -6,8 +6,7 @@ import msgspec
 
 from padsum.config.nodes import ROSTER_FILE_NAME, KeyServerConfig, read_latest_roster
 from padsum.key_server.service import KeyService
-from padsum.protocol.errors import ProtocolError
-from padsum.protocol.roster import SignedRoster, verify_roster
+from padsum.protocol.roster import SignedRoster, check_successor
 from padsum.storage import write_durably
 from padsum.transport.sessions import revoke_keys
 
@@ -21,18 +20,13 @@ class Membership:
         self._apply_roster(read_latest_roster(config))
 
     def update_roster(self, signed: SignedRoster) -> None:
-        """Apply `signed` if it is newer. Raise ProtocolError unless the federation's authority has signed it."""
-        roster = verify_roster(signed, self._config.authority_public_key)
-        if roster.federation_name != self.roster.federation_name:
-            raise ProtocolError(
-                f"the roster has federation_name={roster.federation_name!r}; expected {self.roster.federation_name!r}"
-            )
-        if roster.version > self.roster.version:
+        """Apply `signed` if it is newer. Raise ProtocolError if it is forged, or undoes a known change."""
+        if check_successor(self.signed_roster, signed, self._config.authority_public_key):
             self._apply_roster(signed)
-            logger.info("roster version=%d has hospital_count=%d", roster.version, len(roster.hospitals))
+            logger.info("roster version=%d has hospital_count=%d", self.roster.version, len(self.roster.hospitals))
 
     def _apply_roster(self, signed: SignedRoster) -> None:
-        self.roster = signed.roster
+        self.signed_roster, self.roster = signed, signed.roster
         revoke_keys(self.roster.revoked_keys or ())
         self._service.links.set_hospitals(self.roster.hospital_ids)
         self._service.copies.void_nonmembers(self.roster.hospital_ids)

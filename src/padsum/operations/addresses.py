@@ -52,7 +52,8 @@ def resolve_federation(
         ),
         hospitals=tuple(hospitals[: federation.get_hospital_count()]),
     )
-    check_resolved_federation(resolved, range(len(resolved.aggregators)) if aggregator_ids is None else aggregator_ids)
+    member_ids = [key for key in range(len(resolved.aggregators)) if aggregator_ids is None or key in aggregator_ids]
+    check_resolved_federation(resolved, member_ids)
     return resolved
 
 
@@ -103,17 +104,26 @@ def _resolve_key_server(spec: KeyServerSpec, port_allocator: PortAllocator) -> K
     return replace(spec, address=address, listen_address=spec.listen_address or get_listen_address(address))
 
 
-def update_endpoints(roster: Roster, federation: Federation, added_aggregator_ids: Iterable[int] = ()) -> Roster:
-    """Return `roster` with the addresses of `federation` for its coordinators and aggregators."""
-    previous = {(endpoint.role, endpoint.node_id): endpoint for endpoint in roster.endpoints or ()}
-    endpoints = [
-        Endpoint("coordinator", node_id, str(spec.address)) for node_id, spec in enumerate(federation.coordinators)
-    ] + [
-        Endpoint("aggregator", node_id, str(federation.aggregators[node_id].address))
-        for node_id in sorted(roster.aggregator_ids.union(added_aggregator_ids))
-    ]
-    for index, endpoint in enumerate(endpoints):
-        earlier = previous.get((endpoint.role, endpoint.node_id), endpoint)
-        former_addresses = {*earlier.former_addresses, earlier.address} - {endpoint.address}
-        endpoints[index] = replace(endpoint, former_addresses=tuple(sorted(former_addresses)))
-    return replace(roster, endpoints=tuple(endpoints), format_version=ROSTER_FORMAT_VERSION)
+def update_endpoints(
+    roster: Roster, federation: Federation, aggregator_ids: Iterable[int] = (), moved_ids: Collection[int] = ()
+) -> Roster:
+    """Return `roster` with the addresses of `federation` for `aggregator_ids` and for the coordinators `moved_ids`.
+
+    Other endpoints stay, because another copy of the authority may have changed them. Missing coordinators are added.
+    """
+    endpoints = {(endpoint.role, endpoint.node_id): endpoint for endpoint in roster.endpoints or ()}
+    changed = [
+        Endpoint("coordinator", node_id, str(spec.address))
+        for node_id, spec in enumerate(federation.coordinators)
+        if node_id in moved_ids or ("coordinator", node_id) not in endpoints
+    ] + [Endpoint("aggregator", node_id, str(federation.aggregators[node_id].address)) for node_id in aggregator_ids]
+    for endpoint in changed:
+        key = endpoint.role, endpoint.node_id
+        endpoints[key] = add_former_addresses(endpoint, endpoints.get(key, endpoint))
+    ordered = sorted(endpoints.values(), key=lambda endpoint: (endpoint.role != "coordinator", endpoint.node_id))
+    return replace(roster, endpoints=tuple(ordered), format_version=ROSTER_FORMAT_VERSION)
+
+
+def add_former_addresses(endpoint: Endpoint, earlier: Endpoint) -> Endpoint:
+    former_addresses = (endpoint.all_addresses | earlier.all_addresses) - {endpoint.address}
+    return replace(endpoint, former_addresses=tuple(sorted(former_addresses)))

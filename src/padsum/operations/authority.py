@@ -3,19 +3,22 @@
 import secrets
 from collections.abc import Iterable
 from contextlib import AbstractContextManager
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from datetime import timedelta
 from pathlib import Path
 
 import msgspec
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from padsum.config.federation import Federation, HospitalSpec, load_federation
 from padsum.config.nodes import (
     DASHBOARD_TOKEN_FILE_NAME,
+    ETCD_TLS_DIRECTORY_NAME,
     ROSTER_FILE_NAME,
     SIGNING_KEY_FILE_NAME,
+    TLS_DIRECTORY_NAME,
     TLS_DIRECTORY_NAMES,
     get_credentials,
     read_roster,
@@ -30,8 +33,8 @@ from padsum.operations.certificates import (
     list_certified_hosts,
 )
 from padsum.operations.transaction import Transaction, complete_transaction, open_transaction
-from padsum.protocol.operators import is_read_only
-from padsum.protocol.roster import Roster, SignedRoster, sign_roster
+from padsum.protocol.operators import compute_key_digest, is_read_only
+from padsum.protocol.roster import IssuedKey, Roster, SignedRoster, sign_roster
 from padsum.protocol.signing import Signer, generate_signing_key
 from padsum.transport.pem import read_certificate, read_certificates, read_private_key
 
@@ -66,9 +69,19 @@ class Authority:
     ) -> bytes:
         """Return a new PEM certificate, and record it for renewal and revocation."""
         lifetime = timedelta(days=self.federation.certificate_lifetime_days)
-        issuer = self.certificate_authorities[tls_directory_name]
-        certificate = issuer.issue_certificate(node_name, public_key, lifetime, hosts, is_read_only=is_read_only)
-        issued = map(encode_pem, (certificate, *self.read_issued(tls_directory_name, node_name)))
+        issuer, previous = (
+            self.certificate_authorities[tls_directory_name],
+            self.read_issued(tls_directory_name, node_name),
+        )
+        # etcd refuses certificates only by serial number, and any copy of the authority must know the one to revoke.
+        is_etcd = tls_directory_name == ETCD_TLS_DIRECTORY_NAME
+        serial_number = next(
+            (item.serial_number for item in previous if is_etcd and item.public_key() == public_key), None
+        )
+        certificate = issuer.issue_certificate(
+            node_name, public_key, lifetime, hosts, is_read_only=is_read_only, serial_number=serial_number
+        )
+        issued = map(encode_pem, (certificate, *previous))
         transaction.write_file(self._get_issued_path(tls_directory_name, node_name), b"".join(issued))
         return encode_pem(certificate)
 
@@ -85,27 +98,63 @@ class Authority:
         )
 
     def read_issued(self, tls_directory_name: str, node_name: str) -> list[x509.Certificate]:
-        """Return the certificates issued to `node_name`, the latest first."""
+        """Return the certificates issued to `node_name`, the latest first. Raise ConfigError if one is damaged."""
         path = self._get_issued_path(tls_directory_name, node_name)
-        return read_certificates(path) if path.exists() else []
+        if not path.exists():
+            return []
+        try:
+            certificates = read_certificates(path)
+            for certificate in certificates:
+                certificate.verify_directly_issued_by(self.certificate_authorities[tls_directory_name].certificate)
+            # The parser skips a section whose label is damaged.
+            if max(map(path.read_bytes().count, (b"-----BEGIN", b"-----END"))) != len(certificates):
+                raise ValueError("a section is no certificate")
+        except (ConfigError, ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm, x509.InvalidVersion):
+            raise ConfigError(
+                f"{path} is damaged: restore it from a backup, or replace it with "
+                f"{tls_directory_name}/certificate.pem from the bundle of {node_name}"
+            ) from None
+        return certificates
+
+    def read_issued_key(self, signed_roster: SignedRoster, node_name: str) -> IssuedKey:
+        """Return the latest key of `node_name`, which another copy of the authority may have certified."""
+        if key := signed_roster.keys_by_name.get(node_name):
+            return key
+        if not (issued := self.read_issued(TLS_DIRECTORY_NAME, node_name)):
+            raise ConfigError(f"{self.directory} has no record of the key of {node_name}: use its latest copy")
+        return IssuedKey(node_name, compute_key_digest(issued[0]), is_read_only(issued[0]))
+
+    def require_current_key(self, signed_roster: SignedRoster, node_name: str) -> None:
+        """Raise ConfigError unless the latest certificate that is recorded here is for the key in use."""
+        key, issued = self.read_issued_key(signed_roster, node_name), self.read_issued(TLS_DIRECTORY_NAME, node_name)
+        if not issued or compute_key_digest(issued[0]) != key.key_digest:
+            raise ConfigError(
+                f"another copy of {self.directory} has certified the key of {node_name}: use that copy, "
+                f"or run `padsum member replace-key` for {node_name}"
+            )
 
     def list_issued_names(self) -> list[str]:
         """Return the name of every node and operator that has ever been certified, in natural order."""
         names = [path.stem for path in (self.directory / TLS_DIRECTORY_NAMES[0] / "issued").glob("*.pem")]
-        return sorted(names, key=lambda name: (name.rstrip("0123456789"), len(name), name))
+        return sorted(
+            {*names, *self.read_roster().keys_by_name}, key=lambda name: (name.rstrip("0123456789"), len(name), name)
+        )
 
     def read_roster(self) -> SignedRoster:
         return read_roster(self.directory / ROSTER_FILE_NAME, self.signer.public_key)
 
-    def sign_roster(self, transaction: Transaction, roster: Roster) -> SignedRoster:
-        """Store the signed roster here and in the local operators' bundles. Do not publish it before the commit."""
-        signed_roster = sign_roster(roster, self.signer)
+    def write_roster(self, transaction: Transaction, signed_roster: SignedRoster) -> SignedRoster:
+        """Store the roster here and in the local operators' bundles. Do not publish it before the commit."""
         for path in (self.directory / ROSTER_FILE_NAME, *self.directory.parent.glob(f"operator-*/{ROSTER_FILE_NAME}")):
             transaction.write_file(path, msgspec.json.encode(signed_roster))
         return signed_roster
 
-    def sign_next_roster(self, transaction: Transaction, roster: Roster) -> SignedRoster:
-        return self.sign_roster(transaction, msgspec.structs.replace(roster, version=roster.version + 1))
+    def sign_roster(self, transaction: Transaction, roster: Roster, keys: Iterable[IssuedKey] = ()) -> SignedRoster:
+        return self.write_roster(transaction, sign_roster(roster, self.signer, keys))
+
+    def sign_next_roster(self, transaction: Transaction, roster: Roster, *new_keys: IssuedKey) -> SignedRoster:
+        keys = self.read_roster().keys_by_name | {key.name: key for key in new_keys}
+        return self.sign_roster(transaction, msgspec.structs.replace(roster, version=roster.version + 1), keys.values())
 
     def read_hospital_spec(self, hospital_id: int) -> HospitalSpec:
         """Return a hospital's table: from the federation file, or as `padsum member add` has recorded it."""
@@ -120,9 +169,9 @@ class Authority:
             self.directory / ADDED_DIRECTORY_NAME / f"{hospital_id}.toml", encode_table(build_table(spec))
         )
 
-    def read_federation(self) -> Federation:
-        """Call inside a transaction that changes the file, because another command may have changed it meanwhile."""
-        return load_federation(self.directory / FEDERATION_FILE_NAME)
+    def reload_federation(self) -> "Authority":
+        """Call at the start of a transaction, because another command may have changed the file since it was read."""
+        return replace(self, federation=load_federation(self.directory / FEDERATION_FILE_NAME))
 
     def write_federation(self, transaction: Transaction, federation: Federation) -> None:
         transaction.write_file(self.directory / FEDERATION_FILE_NAME, encode_table(build_table(federation)))

@@ -55,7 +55,8 @@ class CertificateAuthority:
         private_key = generate_private_key()
         subject = _build_name(common_name)
         builder = _start_certificate(subject, private_key.public_key(), AUTHORITY_LIFETIME, is_authority=True)
-        return cls(builder.issuer_name(subject).sign(private_key, hashes.SHA256()), private_key)
+        builder = builder.issuer_name(subject).serial_number(x509.random_serial_number())
+        return cls(builder.sign(private_key, hashes.SHA256()), private_key)
 
     def issue_certificate(
         self,
@@ -65,6 +66,7 @@ class CertificateAuthority:
         hosts: Iterable[str] = (),
         *,
         is_read_only: bool = False,
+        serial_number: int | None = None,
     ) -> x509.Certificate:
         """Certify `public_key` as a TLS client and, only if `hosts` is not empty, as a server at those hosts."""
         builder = _start_certificate(
@@ -77,6 +79,7 @@ class CertificateAuthority:
         key_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.private_key.public_key())
         return (
             builder.issuer_name(self.certificate.subject)
+            .serial_number(serial_number or x509.random_serial_number())
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
             .add_extension(key_identifier, critical=False)
             .sign(self.private_key, hashes.SHA256())
@@ -107,7 +110,6 @@ def _start_certificate(
         x509.CertificateBuilder()
         .subject_name(subject)
         .public_key(public_key)
-        .serial_number(x509.random_serial_number())
         .not_valid_before(now - BACKDATING)
         .not_valid_after(now + lifetime)
         .add_extension(x509.BasicConstraints(ca=is_authority, path_length=0 if is_authority else None), critical=True)

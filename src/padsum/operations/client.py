@@ -9,6 +9,7 @@ from typing import Self, TypeVar
 from msgspec.structs import replace
 
 from padsum.clock import get_monotonic_time
+from padsum.config.address import parse_address
 from padsum.config.endpoints import get_coordinator_addresses
 from padsum.config.nodes import OperatorConfig
 from padsum.config.site import read_site_settings
@@ -92,9 +93,14 @@ class OperatorClient:
         self._exit_stack = contextlib.ExitStack()
         revoke_keys(config.roster.revoked_keys or ())
         context = create_client_context(config.credentials)
+        # After `padsum move-coordinator`, the old machine runs on for a while, and may lead.
+        former_addresses = {
+            endpoint.node_id: list(map(parse_address, endpoint.former_addresses))
+            for endpoint in config.roster.list_endpoints("coordinator")
+        }
         self.coordinators = {
-            coordinator_id: RpcClient(address, context, Identity("coordinator", str(coordinator_id)))
-            for coordinator_id, address in get_coordinator_addresses(config, config.roster).items()
+            key: RpcClient(address, context, Identity("coordinator", str(key)), former_addresses.get(key, ()))
+            for key, address in get_coordinator_addresses(config, config.roster).items()
         }
 
     async def __aenter__(self) -> Self:

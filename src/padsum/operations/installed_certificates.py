@@ -48,6 +48,8 @@ async def fetch_expiry_times(config: OperatorConfig) -> dict[str, set[datetime]]
 def describe_certificate(authority: Authority, node_name: str, seen_expiry_times: set[datetime]) -> str:
     """Describe the newest certificate that `node_name` is known to have installed, and a renewal after that."""
     issued = [item.not_valid_after_utc for item in authority.read_issued(TLS_DIRECTORY_NAME, node_name)]
+    if not issued:
+        return "certified by another copy of the authority directory; only that copy can renew it"
     expires_at = next(
         (time for time in issued if time in seen_expiry_times), max(seen_expiry_times, default=issued[-1])
     )

@@ -38,9 +38,10 @@ from padsum.operations.bundles import (
 )
 from padsum.operations.enrolment import PENDING_DIRECTORY_NAME, REQUEST_FILE_NAME
 from padsum.operations.ports import PortAllocator
-from padsum.operations.renewal import list_member_names
-from padsum.protocol.operators import compute_key_digest, compute_public_key_digest, is_read_only
-from padsum.protocol.roster import Member, Roster
+from padsum.operations.transaction import Transaction
+from padsum.operations.unfinished import MemberSpec, ReplacementSpec, find_addition, record_addition
+from padsum.protocol.operators import compute_key_digest, compute_public_key_digest
+from padsum.protocol.roster import IssuedKey, Member, Roster
 from padsum.transport.tls import Identity, parse_identity
 
 
@@ -51,7 +52,7 @@ class UnknownMemberError(ConfigError):
 def add_hospital(authority: Authority, spec: HospitalSpec) -> HospitalConfig:
     """Sign a roster with one more hospital, and write its bundle beside the authority's directory."""
     with authority.open_transaction() as transaction:
-        roster = authority.read_roster().roster
+        authority, roster = authority.reload_federation(), authority.read_roster().roster
         hospital_id = roster.next_hospital_id
         if hospital_id >= MAX_HOSPITAL_COUNT:
             raise ConfigError(f"hospital_id={hospital_id} is above the limit of {MAX_HOSPITAL_COUNT - 1}")
@@ -60,41 +61,45 @@ def add_hospital(authority: Authority, spec: HospitalSpec) -> HospitalConfig:
         _check_links(authority, roster, hospital_id, spec)
         authority.write_hospital_spec(transaction, hospital_id, spec)
         roster = replace(roster, hospitals=(*roster.hospitals, member), next_hospital_id=hospital_id + 1)
-        config = build_hospital_config(authority, authority.sign_next_roster(transaction, roster), hospital_id, spec)
-        _require_no_bundle(config)
-        write_bundle(transaction, authority, config, keys)
+        signed_roster = authority.sign_next_roster(transaction, roster, _describe_key(f"hospital-{hospital_id}", keys))
+        config = build_hospital_config(authority, signed_roster, hospital_id, spec)
+        _write_new_bundle(transaction, authority, config, keys, spec)
     return config
 
 
 def add_aggregator(authority: Authority, spec: AggregatorSpec) -> NodeConfig:
     """Sign a roster with one more aggregator node, and write its bundle. A removed one keeps its ID and its table."""
     with authority.open_transaction() as transaction, PortAllocator() as port_allocator:
-        roster, federation = authority.read_roster().roster, authority.read_federation()
+        roster, federation = authority.read_roster().roster, authority.reload_federation().federation
         if (aggregator_id := len(federation.aggregators)) >= MAX_AGGREGATOR_COUNT:
             raise ConfigError(f"aggregator_id={aggregator_id} is above the limit of {MAX_AGGREGATOR_COUNT - 1}")
+        identity = Identity("aggregator", str(aggregator_id))
+        if aggregator_id in roster.aggregator_ids:
+            raise ConfigError(
+                f"another copy of {authority.directory} has added {identity}: use that copy, or remove it"
+            )
         keys = _create_unrevoked_keys(roster, spec.request)
         federation = replace(federation, aggregator_count=None, aggregators=(*federation.aggregators, spec))
         federation = resolve_federation(federation, port_allocator, roster.aggregator_ids | {aggregator_id})
         authority = dataclasses.replace(authority, federation=federation)
         authority.write_federation(transaction, federation)
-        signed_roster = authority.sign_next_roster(transaction, update_endpoints(roster, federation, [aggregator_id]))
-        config = build_node_config(authority, signed_roster, Identity("aggregator", str(aggregator_id)))
-        _require_no_bundle(config)
-        write_bundle(transaction, authority, config, keys)
+        roster = update_endpoints(roster, federation, [aggregator_id])
+        signed_roster = authority.sign_next_roster(transaction, roster, _describe_key(str(identity), keys))
+        config = build_node_config(authority, signed_roster, identity)
+        _write_new_bundle(transaction, authority, config, keys, spec)
     return config
 
 
 def add_operator(authority: Authority, spec: OperatorSpec) -> OperatorConfig:
-    """Write the bundle of a new operator. Its certificate alone admits it, so the roster does not change."""
+    """Write the bundle of a new operator. Its certificate admits it; the roster records its key for a revocation."""
     with authority.open_transaction() as transaction:
-        config = build_operator_config(authority, authority.read_roster(), spec.name)
-        if config.name in authority.list_issued_names():
-            raise ConfigError(
-                f"{config.name} has been certified before; `padsum member replace-key` gives it a new key"
-            )
-        _require_no_bundle(config)
-        keys = _create_unrevoked_keys(config.roster, spec.request)
-        write_bundle(transaction, authority, config, keys, is_read_only=spec.read_only)
+        authority, roster, name = authority.reload_federation(), authority.read_roster().roster, f"operator-{spec.name}"
+        if name in authority.list_issued_names():
+            raise ConfigError(f"{name} has been certified before; `padsum member replace-key` gives it a new key")
+        keys = _create_unrevoked_keys(roster, spec.request)
+        signed_roster = authority.sign_next_roster(transaction, roster, _describe_key(name, keys, spec.read_only))
+        config = build_operator_config(authority, signed_roster, spec.name)
+        _write_new_bundle(transaction, authority, config, keys, spec)
     return config
 
 
@@ -127,8 +132,17 @@ def remove_member(authority: Authority, reference: str) -> Identity:
 def replace_key(authority: Authority, reference: str, request_path: Path | None = None) -> NodeConfig:
     """Revoke a member's keys and write its bundle with new ones. Its ID, settings and data stay."""
     with authority.open_transaction() as transaction:
-        previous = authority.read_roster().roster
-        identity = find_member(authority, previous, reference)
+        authority, signed_roster = authority.reload_federation(), authority.read_roster()
+        identity = find_member(authority, previous := signed_roster.roster, reference)
+        if identity.role == "aggregator" and identity.node_id >= len(authority.federation.aggregators):
+            raise ConfigError(
+                f"another copy of {authority.directory} has added {identity}: use that copy, or remove it"
+            )
+        # Without a request, a repetition replaces the key once more.
+        replacement = None if request_path is None else ReplacementSpec(str(identity), request_path)
+        if replacement is not None and (unfinished := find_addition(authority, replacement)):
+            return unfinished
+        is_read_only = authority.read_issued_key(signed_roster, str(identity)).is_read_only
         roster = _revoke_member(authority, previous, identity)
         keys = _create_unrevoked_keys(roster, request_path)
         if identity.role == "hospital":
@@ -140,11 +154,15 @@ def replace_key(authority: Authority, reference: str, request_path: Path | None 
             roster = replace(roster, coordinators=_insert_member(roster.coordinators, member))
         elif identity.role == "aggregator":
             roster = update_endpoints(roster, authority.federation, [identity.node_id])
-        config = build_node_config(authority, authority.sign_next_roster(transaction, roster), identity)
+        signed_roster = authority.sign_next_roster(
+            transaction, roster, _describe_key(str(identity), keys, is_read_only)
+        )
+        config = build_node_config(authority, signed_roster, identity)
         if (config.bundle_directory / CONFIG_FILE_NAME).exists():
             config = replace(load_node_config(config.bundle_directory, NodeConfig), signed_roster=config.signed_roster)
-        certificate = authority.read_issued(TLS_DIRECTORY_NAME, config.name)[0]
-        write_bundle(transaction, authority, config, keys, is_read_only=is_read_only(certificate))
+        write_bundle(transaction, authority, config, keys, is_read_only=is_read_only)
+        if replacement is not None:
+            record_addition(transaction, authority, replacement, config)
     return config
 
 
@@ -183,8 +201,10 @@ def _check_links(authority: Authority, roster: Roster, hospital_id: int, spec: H
 
 
 def _require_other_operator(authority: Authority, identity: Identity) -> None:
-    names = [name for name in list_member_names(authority) if name.startswith("operator-") and name != str(identity)]
-    if all(is_read_only(authority.read_issued(TLS_DIRECTORY_NAME, name)[0]) for name in names):
+    signed_roster = authority.read_roster()
+    names = [name for name in authority.list_issued_names() if name.startswith("operator-") and name != str(identity)]
+    keys = (authority.read_issued_key(signed_roster, name) for name in names)
+    if all(key.is_read_only or signed_roster.roster.excludes_key(key) for key in keys):
         raise ConfigError(
             f"{identity} is the last operator that can publish a roster; "
             "run `padsum member add-operator` first, or use `padsum member replace-key`"
@@ -195,7 +215,9 @@ def _revoke_member(authority: Authority, roster: Roster, identity: Identity) -> 
     def drop_member(role: str, members: tuple[Member, ...]) -> tuple[Member, ...]:
         return tuple(member for member in members if (role, str(member.member_id)) != (identity.role, identity.name))
 
-    digests = map(compute_key_digest, authority.read_issued(TLS_DIRECTORY_NAME, str(identity)))
+    digests = set(map(compute_key_digest, authority.read_issued(TLS_DIRECTORY_NAME, str(identity))))
+    if key := authority.read_roster().keys_by_name.get(str(identity)):
+        digests.add(key.key_digest)
     serials = (f"{item.serial_number:x}" for item in authority.read_issued(ETCD_TLS_DIRECTORY_NAME, str(identity)))
     return replace(
         roster,
@@ -220,6 +242,14 @@ def _create_unrevoked_keys(roster: Roster, request_path: Path | None) -> NodeKey
     return keys
 
 
-def _require_no_bundle(config: NodeConfig) -> None:
+def _describe_key(name: str, keys: NodeKeys, is_read_only: bool = False) -> IssuedKey:
+    return IssuedKey(name, compute_public_key_digest(keys.public.tls_key), is_read_only)
+
+
+def _write_new_bundle(
+    transaction: Transaction, authority: Authority, config: NodeConfig, keys: NodeKeys, spec: MemberSpec
+) -> None:
     if config.bundle_directory.exists():
         raise ConfigError(f"{config.bundle_directory} exists although {config.name} is no member; move it away")
+    write_bundle(transaction, authority, config, keys, is_read_only=isinstance(spec, OperatorSpec) and spec.read_only)
+    record_addition(transaction, authority, spec, config)

@@ -9,7 +9,6 @@ from cryptography.exceptions import InvalidSignature
 
 from padsum.config.nodes import (
     CONFIG_FILE_NAME,
-    TLS_DIRECTORY_NAME,
     TLS_DIRECTORY_NAMES,
     CoordinatorConfig,
     NodeConfig,
@@ -20,9 +19,9 @@ from padsum.errors import ConfigError
 from padsum.operations.authority import Authority
 from padsum.operations.certificates import encode_pem
 from padsum.operations.transaction import open_transaction
-from padsum.protocol.operators import compute_key_digest, get_common_name
+from padsum.protocol.operators import get_common_name
 from padsum.transport.pem import format_time, read_certificate, read_certificates, read_private_key
-from padsum.transport.tls import Credentials, parse_identity
+from padsum.transport.tls import Credentials
 
 RENEWED_DIRECTORY_NAME = "renewed"
 
@@ -37,13 +36,9 @@ def list_credentials(config: NodeConfig) -> list[Credentials]:
 
 def list_member_names(authority: Authority) -> list[str]:
     """Return the nodes and operators that hold a certificate, without those that are removed or revoked."""
-    roster = authority.read_roster().roster
-    return [
-        str(identity)
-        for identity in map(parse_identity, authority.list_issued_names())
-        if (identity.role != "hospital" or identity.node_id in roster.hospital_ids)
-        and not roster.is_revoked(compute_key_digest(authority.read_issued(TLS_DIRECTORY_NAME, str(identity))[0]))
-    ]
+    signed_roster = authority.read_roster()
+    keys = (authority.read_issued_key(signed_roster, name) for name in authority.list_issued_names())
+    return [key.name for key in keys if not signed_roster.roster.excludes_key(key)]
 
 
 def get_renewed_path(authority: Authority, node_name: str) -> Path:
@@ -53,10 +48,11 @@ def get_renewed_path(authority: Authority, node_name: str) -> Path:
 def renew_certificates(authority: Authority, node_names: Sequence[str] = ()) -> list[str]:
     """Reissue the certificates of `node_names`, by default of all members, each into one file. Return the names."""
     with authority.open_transaction() as transaction:
-        member_names = list_member_names(authority)
+        signed_roster, member_names = authority.read_roster(), list_member_names(authority)
         for node_name in (renewed_names := list(dict.fromkeys(node_names or member_names))):
             if node_name not in member_names:
                 raise ConfigError(f"node={node_name!r} is not a member of {authority.federation.name}")
+            authority.require_current_key(signed_roster, node_name)
             tls_names = [name for name in TLS_DIRECTORY_NAMES if authority.read_issued(name, node_name)]
             content = b"".join(authority.reissue_certificate(transaction, name, node_name) for name in tls_names)
             transaction.write_file(get_renewed_path(authority, node_name), content, is_public=True)

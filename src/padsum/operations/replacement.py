@@ -26,16 +26,17 @@ from padsum.operations.ports import PortAllocator
 
 def move_coordinator(authority: Authority, coordinator_id: int, address: Address) -> CoordinatorSpec:
     """Sign a roster with the new address, and update the coordinators' and operators' bundles beside the authority."""
-    directory, specs = authority.directory.parent, list(authority.federation.coordinators)
-    if not 0 <= coordinator_id < len(specs):
-        raise ConfigError(f"coordinator_id={coordinator_id} is outside 0..{len(specs) - 1}")
-    specs[coordinator_id] = CoordinatorSpec(address=address, etcd_binary=specs[coordinator_id].etcd_binary)
-    with PortAllocator() as port_allocator:
+    with authority.open_transaction() as transaction, PortAllocator() as port_allocator:
+        authority, previous = authority.reload_federation(), authority.read_roster()
+        directory, specs = authority.directory.parent, list(authority.federation.coordinators)
+        if not 0 <= coordinator_id < len(specs):
+            raise ConfigError(f"coordinator_id={coordinator_id} is outside 0..{len(specs) - 1}")
+        specs[coordinator_id] = CoordinatorSpec(address=address, etcd_binary=specs[coordinator_id].etcd_binary)
         federation = replace(authority.federation, coordinators=tuple(specs))
-        federation = resolve_federation(federation, port_allocator, authority.read_roster().roster.aggregator_ids)
-    spec = federation.coordinators[coordinator_id]
-    with authority.open_transaction() as transaction:
+        federation = resolve_federation(federation, port_allocator, previous.roster.aggregator_ids)
+        spec = federation.coordinators[coordinator_id]
         moved = load_coordinator_config(directory / f"coordinator-{coordinator_id}")
+        authority.require_current_key(previous, moved.name)
         for tls_name, hosts in list_hosts(federation, moved.identity).items():
             certificate = authority.reissue_certificate(transaction, tls_name, moved.name, hosts)
             transaction.write_file(get_credentials(moved.bundle_directory / tls_name).certificate_path, certificate)
@@ -44,8 +45,9 @@ def move_coordinator(authority: Authority, coordinator_id: int, address: Address
                 transaction.write_file(path, encode_node_config(updated))
         authority.write_federation(transaction, federation)
         # A roster of format 1 lacks the address that the coordinator leaves.
-        roster = update_endpoints(authority.read_roster().roster, authority.federation)
-        signed_roster = authority.sign_next_roster(transaction, update_endpoints(roster, federation))
+        roster = update_endpoints(previous.roster, authority.federation)
+        roster = update_endpoints(roster, federation, moved_ids=[coordinator_id])
+        signed_roster = authority.sign_next_roster(transaction, roster)
         for path in directory.glob(f"coordinator-*/{ROSTER_FILE_NAME}"):
             transaction.write_file(path, msgspec.json.encode(signed_roster))
     return spec

@@ -10,13 +10,16 @@ import msgspec
 
 from padsum.config.keys import KeyShard
 from padsum.config.nodes import OperatorConfig, load_operator_config
-from padsum.coordinator.status import FederationStatus
+from padsum.coordinator.requests import GetLatestRoster, OfferRoster
 from padsum.errors import ConfigError, PadsumError
 from padsum.keys.wire import ROSTER_PATH
 from padsum.operations.authority import Authority, load_authority
 from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient, use_operator_proxy
+from padsum.operations.reconciliation import reconcile_rosters
 from padsum.operations.transaction import complete_transaction
-from padsum.protocol.roster import SignedRoster
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.roster import SignedRoster, find_conflict, verify_roster
+from padsum.replication.machine.recovery import get_majority
 from padsum.transport.proxy import find_proxy
 from padsum.transport.rpc import AccessDeniedError
 from padsum.transport.tls import create_client_context
@@ -24,44 +27,101 @@ from padsum.transport.tls import create_client_context
 KEY_SERVER_TIMEOUT_S = 5.0
 
 
-def open_authority(directory: Path, *, is_offline: bool) -> Authority:
-    """Load the authority. Refuse a copy that is older than the cluster's roster, which would reuse an ID or version."""
+class UnpublishedRosterError(PadsumError):
+    """The cluster may lack the authority's latest roster."""
+
+
+def open_authority(directory: Path, *, is_offline: bool, needs_majority: bool = True) -> Authority:
+    """Load the authority for an addition or a move. Refuse an outdated copy, which would reuse an ID or a version.
+
+    Without `needs_majority`, a copy that too few coordinators can vouch for is accepted unless one contradicts it.
+    """
     authority = load_authority(directory)
-    status = None if is_offline else fetch_cluster_status(directory)
-    if status is not None and status.roster_version > (own_version := authority.read_roster().roster.version):
+    if is_offline:
+        return authority
+    own, held_rosters = authority.read_roster(), fetch_rosters(directory)
+    others = [held for held in held_rosters if not _leads_to(held, own)]
+    agreeing_count, majority = len(held_rosters) - len(others), get_majority(len(authority.federation.coordinators))
+    if others and (agreeing_count < majority or any(_leads_to(own, held) for held in others)):
         raise PadsumError(
-            f"{authority.directory} has roster version={own_version}, but the cluster has version="
-            f"{status.roster_version}: use the latest copy of the authority directory"
+            f"{authority.directory} has roster version={own.roster.version}, which lacks changes of the cluster's "
+            f"version={max(held.roster.version for held in others)}: use the latest copy of the authority directory. "
+            "If that is lost, `padsum member publish` continues from the cluster's roster"
         )
+    if needs_majority and agreeing_count < majority:
+        raise PadsumError(
+            f"only {agreeing_count} coordinators confirm that {authority.directory} is the latest copy, so nothing was "
+            "changed: repeat the command when the cluster is up, or pass --offline"
+        )
+    return authority
+
+
+def open_latest_authority(directory: Path, report: Callable[[str], object], *, is_offline: bool) -> Authority:
+    """Load the authority for a revocation, which must wait neither for the latest copy nor for the coordinators."""
+    authority = load_authority(directory)
+    if not is_offline and (problem := _reconcile_authority(authority, directory, report)):
+        report(f"Warning: {problem}.")
     return authority
 
 
 def publish_roster(directory: Path, report: Callable[[str], object]) -> None:
     """Send the authority's roster, or that of the operator's bundle `directory`."""
     complete_transaction(directory)
-    config = load_operator_config(directory)
-    is_bundle = config.bundle_directory == directory.absolute()
-    signed_roster = config.signed_roster if is_bundle else load_authority(directory).read_roster()
+    config, authority, problem = load_operator_config(directory), None, None
+    if config.bundle_directory != directory.absolute():
+        problem = _reconcile_authority(authority := load_authority(directory), directory, report)
+        config = load_operator_config(directory)
+    signed_roster = config.signed_roster if authority is None else authority.read_roster()
     try:
         asyncio.run(_send_roster(config, signed_roster, report))
     except PadsumError as error:
-        raise PadsumError(
-            f"roster version={signed_roster.roster.version} is signed but not known to be committed: {error}. "
-            "Run `padsum member publish` with a valid operator's bundle when the cluster is up"
+        raise UnpublishedRosterError(
+            f"{f'{problem}; ' if problem else ''}roster version={signed_roster.roster.version} is signed but not known "
+            f"to be committed: {error}. Run `padsum member publish` with a valid operator's bundle when the cluster "
+            "is up"
         ) from error
     report(f"The cluster has committed roster version {signed_roster.roster.version}.")
+    if problem:
+        raise PadsumError(problem)
 
 
-def fetch_cluster_status(directory: Path) -> FederationStatus | None:
-    """Return None without a usable operator or coordinator, because a removal must not wait for them."""
+def fetch_rosters(directory: Path) -> list[SignedRoster]:
+    """Return the verified roster of each coordinator that answers. Without a usable operator there is none."""
 
-    async def get_status() -> FederationStatus:
-        async with OperatorClient(load_operator_config(directory)) as client:
-            return await client.get_status()
+    async def call_coordinators(config: OperatorConfig) -> list[SignedRoster]:
+        async with OperatorClient(config) as client:
+            return list((await client.call_all(GetLatestRoster(), SignedRoster)).values())
 
+    rosters = []
     with contextlib.suppress(CoordinatorsUnavailableError, AccessDeniedError, ConfigError):
-        return asyncio.run(get_status())
-    return None
+        for signed_roster in asyncio.run(call_coordinators(config := load_operator_config(directory))):
+            with contextlib.suppress(ProtocolError):
+                verify_roster(signed_roster, config.authority_public_key)
+                rosters.append(signed_roster)
+    return rosters
+
+
+def _leads_to(earlier: SignedRoster, later: SignedRoster) -> bool:
+    return earlier.roster.version <= later.roster.version and find_conflict(earlier, later) is None
+
+
+def _reconcile_authority(authority: Authority, directory: Path, report: Callable[[str], object]) -> str | None:
+    """Return a description of the bundles that a merge has made invalid, or None."""
+    held_rosters, previous = fetch_rosters(directory), authority.read_roster()
+    if all(_leads_to(held, previous) for held in held_rosters):
+        return None
+    void_names = reconcile_rosters(authority, held_rosters)
+    if (current := authority.read_roster()) != previous:
+        report(
+            f"{authority.directory} lacked changes of the cluster's roster, and continues from version "
+            f"{current.roster.version}. Stop using any other copy of it."
+        )
+    if not void_names:
+        return None
+    return (
+        f"the cluster had a roster from another copy of the authority, so the keys that this copy has issued to "
+        f"{', '.join(void_names)} are revoked: move those bundles away, and repeat the additions and replacements"
+    )
 
 
 async def _send_roster(config: OperatorConfig, signed_roster: SignedRoster, report: Callable[[str], object]) -> None:
@@ -91,5 +151,8 @@ async def _send_roster(config: OperatorConfig, signed_roster: SignedRoster, repo
         await asyncio.gather(*map(send_to_key_server, config.key_shards))
     async with OperatorClient(config) as client:
         # The others then disconnect from a revoked leader, which might never commit its own revocation.
-        await client.offer_roster(signed_roster)
+        reached_ids = await client.call_all(OfferRoster(signed_roster), type(None))
+        for member in signed_roster.roster.coordinators:
+            if member.member_id not in reached_ids:
+                report(f"{member.name} will get the roster from the other nodes later.")
         await client.change_roster(signed_roster)

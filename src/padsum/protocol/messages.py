@@ -42,7 +42,8 @@ Abstention = Literal["awaiting approval", "refused", "paused", "left"]
 class Beacon(BaseMessage, frozen=True):
     """An aggregator's heartbeat. `term` is set while it reaches a leader, which is its own coordinator by default.
 
-    After `timeout_s` without a byte, the hospital prefers another aggregator.
+    After `timeout_s` without a byte, the hospital prefers another aggregator. `roster_version` is the lowest one of the
+    aggregator and its coordinators.
     """
 
     term: int | None
@@ -50,6 +51,7 @@ class Beacon(BaseMessage, frozen=True):
     leader_id: int | None = None
     timeout_s: Seconds = ROUTE_TIMEOUT_S
     is_draining: bool = False
+    roster_version: int | None = None
 
 
 class Probe(BaseMessage, frozen=True):
@@ -120,7 +122,7 @@ class Hello(BaseMessage, frozen=True):
 
 
 class RosterOffer(BaseMessage, frozen=True):
-    """A hospital's reply to a Welcome with an older roster than its own, as follows the restore of a backup."""
+    """A hospital's reply to a Beacon or Welcome with an older roster than its own, as after a restore or an outage."""
 
     signed_roster: SignedRoster
 

@@ -1,5 +1,6 @@
 """The signed, versioned list of a federation's members."""
 
+from collections.abc import Iterable, Iterator
 from functools import cached_property
 from typing import Literal
 
@@ -25,6 +26,10 @@ class Endpoint(msgspec.Struct, frozen=True):
     node_id: int
     address: str
     former_addresses: tuple[str, ...] = ()
+
+    @property
+    def all_addresses(self) -> set[str]:
+        return {self.address, *self.former_addresses}
 
 
 class Roster(msgspec.Struct, frozen=True, dict=True):
@@ -63,20 +68,111 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
     def hospital_ids(self) -> frozenset[int]:
         return frozenset(self.hospitals_by_id)
 
+    @cached_property
+    def removed_ids(self) -> frozenset[int]:
+        return frozenset(range(self.next_hospital_id)) - self.hospital_ids
 
-class SignedRoster(msgspec.Struct, frozen=True):
+    def excludes_key(self, key: "IssuedKey") -> bool:
+        """Return whether `key` is revoked, or belongs to a removed hospital."""
+        role, _, number = key.name.partition("-")
+        return self.is_revoked(key.key_digest) or (role == "hospital" and int(number) in self.removed_ids)
+
+
+class IssuedKey(msgspec.Struct, frozen=True):
+    """The digest of the TLS key that the authority has certified for the common name `name`."""
+
+    name: str
+    key_digest: bytes
+    is_read_only: bool = False
+
+
+class KeyRecord(msgspec.Struct, frozen=True):
+    """The keys in use that were certified after provisioning, which an older copy of the authority does not know.
+
+    It has its own signature, over the roster and `keys`, so that releases up to 0.3.0 can still verify the roster.
+    """
+
+    keys: tuple[IssuedKey, ...]
+    signature: bytes
+
+
+class SignedRoster(msgspec.Struct, frozen=True, dict=True):
     """Signed by the federation's authority, whose key no coordinator holds."""
 
     roster: Roster
     signature: bytes
+    key_record: KeyRecord | msgspec.UnsetType = msgspec.UNSET
+
+    @cached_property
+    def keys_by_name(self) -> dict[str, IssuedKey]:
+        return {key.name: key for key in self.key_record.keys} if self.key_record else {}
+
+    def find_refusal(self, hospital_id: int, key_digest: bytes) -> str | None:
+        """Return why the holder of the TLS key `key_digest` may not act as that hospital, or None."""
+        roster, issued = self.roster, self.keys_by_name.get(f"hospital-{hospital_id}")
+        if hospital_id not in roster.hospital_ids:
+            return f"hospital_id={hospital_id} is not in roster version={roster.version}"
+        if roster.is_revoked(key_digest) or (issued is not None and issued.key_digest != key_digest):
+            return f"hospital_id={hospital_id} has another key in roster version={roster.version}"
+        return None
 
 
-def sign_roster(roster: Roster, authority: Signer) -> SignedRoster:
-    return SignedRoster(roster, authority.sign("roster", roster))
+def sign_roster(roster: Roster, authority: Signer, issued_keys: Iterable[IssuedKey] = ()) -> SignedRoster:
+    keys = tuple(key for key in issued_keys if not roster.excludes_key(key))
+    key_record = KeyRecord(keys, authority.sign("roster", (roster, keys))) if keys else msgspec.UNSET
+    return SignedRoster(roster, authority.sign("roster", roster), key_record)
 
 
 def verify_roster(signed: SignedRoster, authority_public_key: bytes) -> Roster:
     if signed.roster.format_version != 1:
         check_format_version("roster", signed.roster.format_version, ROSTER_FORMAT_VERSION, ProtocolError)
     verify_signature(authority_public_key, "roster", signed.roster, signed.signature, "the roster authority")
+    if record := signed.key_record:
+        statement = signed.roster, record.keys
+        verify_signature(authority_public_key, "roster", statement, record.signature, "the roster authority")
     return signed.roster
+
+
+def check_successor(current: SignedRoster, offered: SignedRoster, authority_public_key: bytes) -> bool:
+    """Return whether `offered` replaces `current`. Raise ProtocolError if it is not older, and forged or forked."""
+    if offered.roster.version < current.roster.version or offered == current:
+        return False
+    verify_roster(offered, authority_public_key)
+    if conflict := find_conflict(current, offered):
+        raise ProtocolError(f"{conflict}; two copies of the authority directory have signed rosters")
+    return offered.roster.version > current.roster.version
+
+
+def find_conflict(first: SignedRoster, second: SignedRoster) -> str | None:
+    """Return why neither roster can descend from the other, or None. The versions between them need not be known."""
+    earlier, later = sorted((first, second), key=lambda signed: signed.roster.version)
+    if earlier.roster.version == later.roster.version:
+        # A release up to 0.3.0 stores a roster without its key record.
+        has_equal_keys = not (earlier.key_record and later.key_record) or earlier.key_record == later.key_record
+        is_equal = has_equal_keys and earlier.roster == later.roster
+        return None if is_equal else f"two different rosters have version={later.roster.version}"
+    if (change := next(_iterate_undone_changes(earlier, later), None)) is None:
+        return None
+    return f"roster version={later.roster.version} lacks {change} in version={earlier.roster.version}"
+
+
+def _iterate_undone_changes(earlier: SignedRoster, later: SignedRoster) -> Iterator[str]:
+    """Each change of the authority adds to a set that never shrinks: of IDs, keys, revocations or addresses."""
+    old, new = earlier.roster, later.roster
+    yield from (f"the removal of hospital-{key}" for key in sorted(old.removed_ids & new.hospital_ids))
+    if new.next_hospital_id < old.next_hospital_id:
+        yield f"the addition of hospital-{new.next_hospital_id}"
+    old_revoked, new_revoked = ({*(item.revoked_keys or ()), *(item.revoked_etcd_serials or ())} for item in (old, new))
+    if not old_revoked <= new_revoked:
+        yield "a revocation"
+    for name, key in earlier.keys_by_name.items():
+        if later.keys_by_name.get(name) != key and not new.excludes_key(key):
+            yield f"the key of {name}"
+    if old_revoked == new_revoked:
+        for member in old.hospitals:
+            if new.hospitals_by_id.get(member.member_id, member).public_key != member.public_key:
+                yield f"the key of hospital-{member.member_id}"
+    addresses = {endpoint.node_id: endpoint.all_addresses for endpoint in new.list_endpoints("coordinator")}
+    for endpoint in old.list_endpoints("coordinator"):
+        if not endpoint.all_addresses <= addresses.get(endpoint.node_id, endpoint.all_addresses):
+            yield f"the move of coordinator-{endpoint.node_id}"

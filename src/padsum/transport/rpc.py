@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import ssl
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, TypeVar
 
 import msgspec
@@ -16,6 +16,7 @@ from padsum.transport.tls import Address, Identity
 MAX_CONCURRENT_REQUESTS = 64
 # While a request arrives or runs, the server sends a frame this often, which shows the caller its progress.
 KEEPALIVE_INTERVAL_S = 15.0
+FORMER_ADDRESS_DELAY_S = 1.0
 _KEEPALIVE_CALL_ID = 0
 
 Reply = TypeVar("Reply")
@@ -59,10 +60,13 @@ _DECODE_ERRORS = (msgspec.DecodeError, ValueError, RecursionError)
 
 
 class RpcClient:
-    """Connects on demand, and again after a failure."""
+    """Connects on demand, and again after a failure. `former_addresses` are dialed while `address` does not answer."""
 
-    def __init__(self, address: Address, context: ssl.SSLContext, peer: Identity) -> None:
+    def __init__(
+        self, address: Address, context: ssl.SSLContext, peer: Identity, former_addresses: Sequence[Address] = ()
+    ) -> None:
         self.address = address
+        self._former_addresses = former_addresses
         self.peer = peer
         self._context = context
         self._connection: Connection | None = None
@@ -118,12 +122,37 @@ class RpcClient:
     async def _get_connection(self) -> Connection:
         async with self._connect_lock:
             if self._connection is None or self._connection.close_reason is not None:
-                self._connection = await connect(self.address, self._context, self.peer)
+                self._connection = await self._connect()
                 self._pending = {}
                 reader = asyncio.create_task(self._read_replies(self._connection, self._pending))
                 self._readers.add(reader)
                 reader.add_done_callback(self._readers.discard)
             return self._connection
+
+    async def _connect(self) -> Connection:
+        if not self._former_addresses:
+            return await connect(self.address, self._context, self.peer)
+        attempts = [asyncio.create_task(connect(self.address, self._context, self.peer))]
+        connection = None
+        try:
+            await asyncio.wait(attempts, timeout=FORMER_ADDRESS_DELAY_S)
+            if not attempts[0].done() or attempts[0].exception():
+                attempts += (
+                    asyncio.create_task(connect(item, self._context, self.peer)) for item in self._former_addresses
+                )
+            for attempt in asyncio.as_completed(attempts):
+                with contextlib.suppress(ConnectionClosedError):
+                    return (connection := await attempt)
+            return await attempts[0]
+        finally:
+            for task in attempts:
+                if (
+                    not task.cancel()
+                    and not task.cancelled()
+                    and not task.exception()
+                    and task.result() is not connection
+                ):
+                    task.result().abort()
 
     async def _read_replies(self, connection: Connection, pending: dict[int, asyncio.Future[_Envelope]]) -> None:
         with contextlib.suppress(ConnectionClosedError, *_DECODE_ERRORS):

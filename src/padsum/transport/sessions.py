@@ -14,6 +14,7 @@ from cryptography.exceptions import UnsupportedAlgorithm
 from padsum.protocol.operators import OPERATOR_NAME_PREFIX, compute_key_digest, get_common_name
 
 _revoked_keys: set[bytes] = set()
+_revoked_etcd_serials: set[str] = set()
 _open_sessions: WeakSet["Session"] = WeakSet()
 _expiry_times: dict[str, datetime] = {}
 _protocol_versions: dict[str, int] = {}
@@ -48,6 +49,15 @@ def revoke_keys(key_digests: Iterable[bytes]) -> None:
     for session in list(_open_sessions):
         if session.peer_key_digest in _revoked_keys:
             session.incoming.write_eof()
+
+
+def revoke_etcd_serials(serial_numbers: Iterable[str]) -> None:
+    """The etcd member of this process must refuse these certificates, whether or not the roster has been stored."""
+    _revoked_etcd_serials.update(serial_numbers)
+
+
+def get_revoked_etcd_serials() -> frozenset[str]:
+    return frozenset(_revoked_etcd_serials)
 
 
 def record_relayed_peer(peer_name: str, protocol_version: int, expires_at: datetime | None) -> None:

@@ -52,7 +52,7 @@ from padsum.protocol.messages import (
 )
 from padsum.protocol.model import Model
 from padsum.protocol.plan import RoundPlan
-from padsum.protocol.roster import SignedRoster, verify_roster
+from padsum.protocol.roster import SignedRoster, check_successor
 from padsum.protocol.round_messages import (
     Abandon,
     Acknowledge,
@@ -261,10 +261,10 @@ class Hospital:
                 self._report_stock_at = -math.inf
 
     def _handle_welcome(self, welcome: Welcome) -> None:
-        if welcome.signed_roster is not None and welcome.signed_roster.roster.version > self.roster.version:
-            self.roster = verify_roster(welcome.signed_roster, self._identity.authority_public_key)
-            self._signed_roster = welcome.signed_roster
-            self._effects.append(InstallRoster(welcome.signed_roster))
+        offered = welcome.signed_roster
+        if offered is not None and check_successor(self._signed_roster, offered, self._identity.authority_public_key):
+            self.roster, self._signed_roster = offered.roster, offered
+            self._effects.append(InstallRoster(offered))
         elif welcome.roster_version is not None and welcome.roster_version < self.roster.version:
             self._effects.append(Send(RosterOffer(self._signed_roster), self.following.leader_id))
         previous_model, has_snapshot = self._versions.model, self._versions.has_snapshot

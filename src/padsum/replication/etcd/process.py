@@ -14,13 +14,14 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 
 from padsum.clock import get_monotonic_time
-from padsum.config.nodes import CoordinatorConfig, read_latest_roster
+from padsum.config.nodes import CoordinatorConfig
 from padsum.replication.errors import EtcdError
 from padsum.replication.etcd.client import EtcdClient, EtcdStatus
 from padsum.replication.etcd.installation import find_etcd
 from padsum.replication.etcd.versions import get_version_flags, read_etcd_version
 from padsum.storage import write_durably
 from padsum.transport.pem import build_revocation_list
+from padsum.transport.sessions import get_revoked_etcd_serials
 from padsum.transport.tls import Address, create_client_context
 
 # The election timeout is 6 round trips of 80 ms. An etcd election alone does not end the coordinator's term.
@@ -89,6 +90,7 @@ class EtcdProcess:
         self._unanswered_s = 0.0
         self.status: EtcdStatus | None = None
         self._voter_id: str | None = None
+        self._revoked_serials: frozenset[str] = frozenset()
         self._is_bootstrap = False
         # When the member last answered and knew of a leader, or None until it has.
         self._connected_at: float | None = None
@@ -130,8 +132,8 @@ class EtcdProcess:
         election_timeout_ms = await choose_election_timeout_ms(peer.etcd_peer_address for peer in self._config.peers)
         await self.stop()
         async with self._lock:
-            revoked_serials = read_latest_roster(self._config).roster.revoked_etcd_serials or ()
-            write_durably(self._config.etcd_crl_path, build_revocation_list(revoked_serials))
+            self._revoked_serials = get_revoked_etcd_serials()
+            write_durably(self._config.etcd_crl_path, build_revocation_list(self._revoked_serials))
             context = create_client_context(self._config.etcd_credentials)
             self._client = EtcdClient(f"https://{self._config.etcd.client_listen_address}", context)
             prctl, parent_id = ctypes.CDLL(None).prctl, os.getpid()
@@ -174,7 +176,7 @@ class EtcdProcess:
             await asyncio.to_thread(shutil.rmtree, self._directory, ignore_errors=True)
 
     async def watch_member(self, is_urgent: Callable[[], bool], on_status: Callable[[], None]) -> None:
-        """Keep `status` and `is_running` current, and end a member that has stopped answering."""
+        """Keep `status` and `is_running` current, and end a member that hangs or predates a revocation."""
         while True:
             process = self._process
             if process is not None and self.is_running:
@@ -189,6 +191,10 @@ class EtcdProcess:
                     logger.error("%s", self.failure)
                 elif exit_code is None and self._unanswered_s > UNRESPONSIVE_TIMEOUT_S:
                     logger.warning("etcd has not answered for %g s and is replaced", UNRESPONSIVE_TIMEOUT_S)
+                    self.kill()
+                elif exit_code is None and self._revoked_serials != get_revoked_etcd_serials():
+                    # etcd checks its revocation list only for new incoming connections.
+                    logger.warning("replacing the etcd member, which may be connected to a revoked coordinator")
                     self.kill()
             for _ in range(round(STATUS_INTERVAL_S / URGENT_STATUS_INTERVAL_S)):
                 await asyncio.sleep(URGENT_STATUS_INTERVAL_S)

@@ -1,0 +1,55 @@
+"""Brings a copy of the authority directory into line with the rosters that the coordinators hold."""
+
+from collections.abc import Collection
+
+import msgspec
+from msgspec.structs import replace
+
+from padsum.operations.addresses import add_former_addresses
+from padsum.operations.authority import Authority
+from padsum.protocol.roster import SignedRoster, find_conflict, sign_roster
+from padsum.protocol.signing import Signer
+from padsum.replication.machine.recovery import get_majority
+
+
+def reconcile_rosters(authority: Authority, held_rosters: Collection[SignedRoster]) -> list[str]:
+    """Adopt the latest of `held_rosters`, or sign a merge if a majority conflicts with the authority's roster.
+
+    Return the names of the members whose keys, certified by this copy alone, the merge has revoked.
+    """
+    with authority.open_transaction() as transaction:
+        own = authority.read_roster()
+        ordered = sorted(held_rosters, key=lambda held: held.roster.version, reverse=True)
+        forks = [held for held in ordered if find_conflict(own, held)]
+        if len(forks) >= (majority := get_majority(len(authority.federation.coordinators))):
+            # One coordinator must not decide the base, since it may replay a roster that the others have refused.
+            merged = authority.write_roster(transaction, merge_rosters(forks[majority - 1], own, authority.signer))
+            return [name for name, key in own.keys_by_name.items() if merged.keys_by_name.get(name) != key]
+        if successors := [held for held in ordered if held not in forks and held.roster.version > own.roster.version]:
+            authority.write_roster(transaction, successors[0])
+    return []
+
+
+def merge_rosters(base: SignedRoster, fork: SignedRoster, signer: Signer) -> SignedRoster:
+    """Return a successor of both: `base` with the removals and revocations of `fork`, and without its other changes."""
+    kept, other = base.roster, fork.roster
+    void_keys = [key.key_digest for name, key in fork.keys_by_name.items() if base.keys_by_name.get(name) != key]
+    other_coordinator_ids = {member.member_id for member in other.coordinators}
+    other_endpoints = {(item.role, item.node_id): item for item in other.endpoints or ()}
+    endpoints = [
+        add_former_addresses(item, other_endpoints.get((item.role, item.node_id), item))
+        for item in kept.endpoints or ()
+    ]
+    merged = replace(
+        kept,
+        version=max(kept.version, other.version) + 1,
+        hospitals=tuple(member for member in kept.hospitals if member.member_id not in other.removed_ids),
+        coordinators=tuple(member for member in kept.coordinators if member.member_id in other_coordinator_ids),
+        next_hospital_id=max(kept.next_hospital_id, other.next_hospital_id),
+        revoked_keys=tuple(sorted({*(kept.revoked_keys or ()), *(other.revoked_keys or ()), *void_keys}))
+        or msgspec.UNSET,
+        revoked_etcd_serials=tuple(sorted({*(kept.revoked_etcd_serials or ()), *(other.revoked_etcd_serials or ())}))
+        or msgspec.UNSET,
+        endpoints=tuple(endpoints) or msgspec.UNSET,
+    )
+    return sign_roster(merged, signer, base.keys_by_name.values())

@@ -1,0 +1,68 @@
+"""A `member` command that is repeated after it was interrupted between its signature and the cluster's commit."""
+
+import pytest
+from typer.testing import CliRunner
+
+from padsum.cli.member import app
+from padsum.config.federation import Federation
+from padsum.errors import ConfigError
+from padsum.operations import rosters
+from padsum.operations.authority import load_authority
+from padsum.operations.enrolment import create_request
+from padsum.operations.provision import provision_federation
+
+
+class Publisher:
+    """Stands in for the cluster."""
+
+    def __init__(self, directory):
+        self.directory, self.is_interrupted, self.committed = directory, False, load_authority(directory).read_roster()
+
+    async def send_roster(self, config, signed_roster, report):
+        if self.is_interrupted:
+            raise KeyboardInterrupt
+        self.committed = signed_roster
+
+    def run_command(self, name, *arguments, is_interrupted=False):
+        self.is_interrupted = is_interrupted
+        result = CliRunner().invoke(app, [name, str(self.directory), *map(str, arguments)], catch_exceptions=False)
+        assert (result.exit_code != 0) == is_interrupted
+
+
+@pytest.fixture
+def publisher(tmp_path, monkeypatch):
+    provision_federation(Federation(hospital_count=12), tmp_path / "federation")
+    publisher = Publisher(tmp_path / "federation")
+    monkeypatch.setattr(rosters, "_send_roster", publisher.send_roster)
+    monkeypatch.setattr(rosters, "fetch_rosters", lambda _: [publisher.committed] * 3)
+    return publisher
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "add",
+        "add --name East --request REQUEST",
+        "add --aggregator",
+        "add-operator ada",
+        "replace-key hospital-0 --request REQUEST",
+    ],
+)
+def test_repeated_command_publishes_its_first_roster(publisher, tmp_path, command):
+    arguments = command.replace("REQUEST", str(create_request(tmp_path / "site"))).split()
+    publisher.run_command(*arguments, is_interrupted=True)
+    signed_roster = load_authority(publisher.directory).read_roster()
+
+    publisher.run_command(*arguments)
+
+    assert (publisher.committed, signed_roster.roster.version) == (signed_roster, 2)
+
+
+def test_finished_command_is_not_taken_for_an_interrupted_one(publisher, tmp_path):
+    for arguments in (["add"], ["add", "--offline"], ["add"]):
+        publisher.run_command(*arguments)
+    assert len(publisher.committed.roster.hospitals) == 15
+    arguments = ["replace-key", "hospital-0", "--request", create_request(tmp_path / "site")]
+    publisher.run_command(*arguments)
+    with pytest.raises(ConfigError, match="the key that is being replaced"):
+        publisher.run_command(*arguments)

@@ -1,0 +1,90 @@
+import errno
+import shutil
+from unittest import mock
+
+import pytest
+from cryptography.hazmat.primitives.serialization import Encoding
+
+from padsum.config.federation import Federation, HospitalSpec, OperatorSpec
+from padsum.config.nodes import load_coordinator_config, read_latest_roster
+from padsum.coordinator import operator, requests
+from padsum.coordinator.rosters import LatestRoster
+from padsum.operations import membership
+from padsum.operations.authority import load_authority
+from padsum.operations.provision import provision_federation
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.log import LogState
+from padsum.storage import write_durably
+from padsum.transport import sessions
+from padsum.transport.pem import read_certificate
+from padsum.transport.rpc import AccessDeniedError
+from tests.support.waiting import WAIT_TIMEOUT_S
+
+
+@pytest.fixture
+def config(tmp_path, monkeypatch):
+    monkeypatch.setattr(sessions, "_revoked_etcd_serials", set())
+    provision_federation(Federation(hospital_count=12), tmp_path / "federation")
+    config = load_coordinator_config(tmp_path / "federation/coordinator-0")
+    config.data_directory.mkdir()
+    return config
+
+
+def test_revocation_holds_on_a_full_disk_and_is_stored_later(config):
+    def write_file(path, content):
+        if is_full:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write_durably(path, content)
+
+    authority, is_full = load_authority(config.bundle_directory.parent), True
+    rosters = LatestRoster(config, lambda: None, write_file)
+    membership.remove_member(authority, "coordinator-2")
+
+    rosters.offer_roster(signed_roster := authority.read_roster())
+
+    assert sessions.get_revoked_etcd_serials() == set(signed_roster.roster.revoked_etcd_serials)
+    assert read_latest_roster(config) == config.signed_roster
+    is_full = False
+    rosters.store_roster()
+    assert read_latest_roster(config) == signed_roster
+
+
+def test_committed_roster_prevails_over_an_offered_fork(config, tmp_path):
+    authority, committed = load_authority(config.bundle_directory.parent), None
+    restored = load_authority(shutil.copytree(authority.directory, tmp_path / "restored/authority").parent)
+    membership.remove_member(authority, "7")
+    for _ in range(2):
+        membership.add_hospital(restored, HospitalSpec())
+    rosters = LatestRoster(config, lambda: committed)
+    rosters.offer_roster(restored.read_roster())
+
+    committed = authority.read_roster()
+
+    rosters.store_roster()
+    assert rosters.signed_roster == read_latest_roster(config) == committed
+    with pytest.raises(ProtocolError, match="lacks the removal of hospital-7"):
+        rosters.offer_roster(restored.read_roster())
+
+
+async def test_request_after_a_start_waits_for_the_rosters_of_the_hospitals(config, monkeypatch):
+    def count_hospitals():
+        """The hospitals connect, and offer their roster, only after the request has arrived."""
+        service.rosters.offer_roster(authority.read_roster())
+        return 12
+
+    async def serve_requests(connection, request_type, handle_request):
+        await handle_request(requests.GetLogSummary())
+
+    authority = load_authority(config.bundle_directory.parent)
+    certificate = read_certificate(
+        membership.add_operator(authority, OperatorSpec(name="zoe")).credentials.certificate_path
+    )
+    membership.remove_member(authority, "operator-zoe")
+    monkeypatch.setattr(operator, "serve_requests", serve_requests)
+    monkeypatch.setattr(operator, "ROSTER_OFFER_TIMEOUT_S", WAIT_TIMEOUT_S)
+    replica = mock.Mock(state=LogState())
+    service = operator.OperatorService(config, replica, mock.Mock(), lambda: None, count_hospitals=count_hospitals)
+    monkeypatch.setattr(service, "handle_request", mock.AsyncMock())
+
+    with pytest.raises(AccessDeniedError, match="revoked"):
+        await service.serve_operator(mock.Mock(get_peer_certificate=lambda: certificate.public_bytes(Encoding.DER)))

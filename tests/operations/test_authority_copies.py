@@ -1,0 +1,204 @@
+"""Rosters of two copies of the authority directory, and the authority's own records."""
+
+import base64
+import itertools
+import shutil
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from padsum.config.address import Address
+from padsum.config.federation import AggregatorSpec, Federation, HospitalSpec, OperatorSpec
+from padsum.config.nodes import load_coordinator_config, load_hospital_config, load_operator_config, read_latest_roster
+from padsum.errors import ConfigError, PadsumError
+from padsum.operations import membership, renewal, rosters
+from padsum.operations.authority import load_authority
+from padsum.operations.provision import provision_federation
+from padsum.operations.reconciliation import reconcile_rosters
+from padsum.operations.replacement import move_coordinator
+from padsum.protocol.errors import ProtocolError
+from padsum.protocol.operators import compute_key_digest, is_read_only
+from padsum.protocol.roster import Roster, check_successor, find_conflict, verify_roster
+from padsum.transport.pem import read_certificate
+
+CHANGES = {
+    "add": lambda authority: membership.add_hospital(authority, HospitalSpec()),
+    "add-aggregator": lambda authority: membership.add_aggregator(authority, AggregatorSpec()),
+    "add-operator": lambda authority: membership.add_operator(authority, OperatorSpec(name="eve")),
+    "remove": lambda authority: membership.remove_member(authority, "7"),
+    "revoke": lambda authority: membership.remove_member(authority, "key-server-0"),
+    "replace-key": lambda authority: membership.replace_key(authority, "hospital-3"),
+    "move": lambda authority: move_coordinator(authority, 0, Address("127.0.0.1", 9000)),
+}
+# Repeated by another copy, these certify another key for the same name.
+KEY_CHANGE_NAMES = ("add", "add-aggregator", "add-operator", "replace-key")
+
+
+@pytest.fixture(scope="module")
+def template(tmp_path_factory):
+    provision_federation(Federation(hospital_count=12), directory := tmp_path_factory.mktemp("template"))
+    for path in directory.glob("hospital-[1-9]*"):
+        shutil.rmtree(path)
+    return directory
+
+
+@pytest.fixture
+def latest(template, tmp_path):
+    return load_authority(shutil.copytree(template, tmp_path / "latest"))
+
+
+@pytest.fixture
+def restored(template, tmp_path):
+    return load_authority(shutil.copytree(template, tmp_path / "restored"))
+
+
+def get_key_digest(authority, name):
+    return compute_key_digest(read_certificate(authority.directory.parent / name / "tls/certificate.pem"))
+
+
+def test_each_roster_succeeds_all_earlier_ones(latest):
+    chain = [latest.read_roster()]
+    for change in (
+        *CHANGES.values(),
+        CHANGES["replace-key"],
+        lambda authority: membership.remove_member(authority, "12"),
+    ):
+        change(latest)
+        chain.append(latest.read_roster())
+    for earlier, later in itertools.combinations(chain, 2):
+        assert check_successor(earlier, later, latest.signer.public_key)
+        assert not check_successor(later, earlier, latest.signer.public_key)
+
+
+@pytest.mark.parametrize(
+    ("name", "is_repeated"), [*((key, False) for key in CHANGES), *((key, True) for key in KEY_CHANGE_NAMES)]
+)
+def test_fork_is_refused_at_any_version_and_its_merge_succeeds_both(latest, restored, name, is_repeated):
+    CHANGES[name](latest)
+    committed = latest.read_roster()
+    if is_repeated:
+        CHANGES[name](restored)
+    for reference in ("hospital-1", "coordinator-2"):
+        membership.remove_member(restored, reference)
+        with pytest.raises(ProtocolError, match="two copies of the authority"):
+            check_successor(committed, fork := restored.read_roster(), latest.signer.public_key)
+
+    assert len(reconcile_rosters(restored, [committed, committed])) == is_repeated
+
+    merged = restored.read_roster()
+    assert all(check_successor(earlier, merged, latest.signer.public_key) for earlier in (committed, fork))
+    assert merged.roster.hospital_ids == committed.roster.hospital_ids - {1}
+    assert merged.keys_by_name == committed.keys_by_name
+    assert [member.member_id for member in merged.roster.coordinators] == [0, 1]
+
+
+def test_one_coordinator_cannot_cause_a_merge(latest, restored):
+    CHANGES["add"](latest), CHANGES["remove"](restored)
+    own = latest.read_roster()
+    assert reconcile_rosters(latest, [restored.read_roster(), own, own]) == []
+    assert latest.read_roster() == own
+
+
+def test_only_the_recorded_key_acts_as_an_added_hospital(latest, restored):
+    CHANGES["add"](latest), CHANGES["add"](restored)
+    signed_roster = latest.read_roster()
+    assert signed_roster.find_refusal(12, get_key_digest(latest, "hospital-12")) is None
+    assert "another key" in signed_roster.find_refusal(12, get_key_digest(restored, "hospital-12"))
+
+
+def test_key_record_is_signed_and_earlier_releases_can_ignore_it(latest):
+    class ReleasedRoster(msgspec.Struct):
+        roster: Roster
+        signature: bytes
+
+    CHANGES["add-operator"](latest)
+    signed_roster, public_key = latest.read_roster(), latest.signer.public_key
+    with pytest.raises(ProtocolError, match="signature"):
+        verify_roster(replace(signed_roster, key_record=replace(signed_roster.key_record, keys=())), public_key)
+    released = msgspec.json.decode((latest.directory / "roster.json").read_bytes(), type=ReleasedRoster)
+    stored = type(signed_roster)(released.roster, released.signature)
+    assert verify_roster(stored, public_key) == signed_roster.roster
+    assert find_conflict(stored, signed_roster) is None
+
+
+def test_node_keeps_its_roster_if_its_bundle_gets_a_fork(latest, restored):
+    CHANGES["remove"](latest), CHANGES["add"](restored), CHANGES["add"](restored)
+    (data_directory := latest.directory.parent / "hospital-0/data").mkdir()
+    shutil.copy(latest.directory / "roster.json", data_directory)
+    shutil.copy(restored.directory / "roster.json", data_directory.parent)
+    assert read_latest_roster(load_hospital_config(data_directory.parent)) == latest.read_roster()
+
+
+def test_restored_copy_revokes_keys_and_serial_numbers_that_it_has_not_issued(latest, restored):
+    CHANGES["add-operator"](latest), CHANGES["move"](latest), CHANGES["add"](latest)
+    renewal.install_local_renewals(latest, renewal.renew_certificates(latest, ["coordinator-2"]))
+    reconcile_rosters(restored, [latest.read_roster()])
+    with pytest.raises(ConfigError, match=r"another copy .* hospital-12"):
+        renewal.renew_certificates(restored)
+
+    for name in ("operator-eve", "coordinator-2"):
+        membership.remove_member(restored, name)
+    membership.replace_key(restored, "hospital-12")
+    CHANGES["add-aggregator"](restored)
+
+    roster = restored.read_roster().roster
+    assert all(roster.is_revoked(get_key_digest(latest, name)) for name in ("operator-eve", "hospital-12"))
+    credentials = load_coordinator_config(latest.directory.parent / "coordinator-2").etcd_credentials
+    assert f"{read_certificate(credentials.certificate_path).serial_number:x}" in roster.revoked_etcd_serials
+    assert roster.list_endpoints("coordinator")[0].address == "127.0.0.1:9000"
+    assert "hospital-12" in renewal.renew_certificates(restored)
+
+
+def test_addition_needs_a_majority_that_confirms_the_copy(latest, restored, monkeypatch):
+    def open_restored(*held_rosters):
+        monkeypatch.setattr(rosters, "fetch_rosters", lambda _: held_rosters)
+        return rosters.open_authority(restored.directory.parent, is_offline=False)
+
+    first = latest.read_roster()
+    CHANGES["remove"](latest)
+    assert open_restored(first, first).read_roster() == first
+    with pytest.raises(PadsumError, match=r"only 1 coordinators confirm.*--offline"):
+        open_restored(first)
+    with pytest.raises(PadsumError, match="use the latest copy"):
+        open_restored(first, first, latest.read_roster())
+    CHANGES["add"](restored)
+    with pytest.raises(PadsumError, match="use the latest copy"):
+        open_restored(latest.read_roster(), latest.read_roster())
+
+
+@pytest.mark.parametrize("is_aggregator", [False, True])
+def test_move_keeps_a_change_made_after_the_authority_was_loaded(latest, is_aggregator):
+    other, address = load_authority(latest.directory.parent), Address("127.0.0.1", 9100)
+    if is_aggregator:
+        membership.add_aggregator(other, AggregatorSpec(address=address))
+    else:
+        move_coordinator(other, 1, address)
+
+    CHANGES["move"](latest)
+
+    federation = load_authority(latest.directory.parent).federation
+    assert address in [spec.address for spec in (*federation.coordinators, *federation.aggregators)]
+    assert {str(address), "127.0.0.1:9000"} <= {endpoint.address for endpoint in latest.read_roster().roster.endpoints}
+
+
+@pytest.mark.parametrize("name", ["renew", "replace-key"])
+def test_damaged_record_of_a_read_only_operator_grants_no_access(tmp_path, name):
+    provision_federation(Federation(hospital_count=11, read_only_operators=("ada",)), tmp_path)
+    authority, path = load_authority(tmp_path), tmp_path / "authority/tls/issued/operator-ada.pem"
+    header, *lines, footer = path.read_bytes().splitlines()
+    damaged = base64.b64decode(b"".join(lines)).replace(b"read-only", b"read,only")
+    path.write_bytes(b"\n".join([header, base64.encodebytes(damaged).strip(), footer, b""]))
+
+    def run_command():
+        if name == "renew":
+            renewal.install_local_renewals(authority, renewal.renew_certificates(authority, ["operator-ada"]))
+        else:
+            membership.replace_key(authority, "operator-ada")
+
+    with pytest.raises(ConfigError, match=r"operator-ada\.pem is damaged"):
+        run_command()
+    certificate_path = load_operator_config(tmp_path / "operator-ada").credentials.certificate_path
+    shutil.copy(certificate_path, path)
+    run_command()
+    assert is_read_only(read_certificate(certificate_path))
