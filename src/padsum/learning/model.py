@@ -32,6 +32,7 @@ FIXED_FIELDS: Final = (
     "labels",
     "label_policy",
     "trainer",
+    "trainer_options",
     "parameter_count",
     "control_variates",
     "tensors",
@@ -256,6 +257,11 @@ def sign_update(progress: JobProgress, job: JobSpec, signer: OperatorSigner | No
     return sign_statement(replace(_get_statement(progress), revision=revision, job=job), signer)
 
 
+def get_min_rounds(progress: JobProgress, job: JobSpec) -> int:
+    """Return `JobProgress.min_rounds` after an update to `job`."""
+    return replace(progress, job=job, format_version=FORMAT_VERSION).min_rounds
+
+
 def compute_parameter_digest(parameters: FloatArray) -> bytes:
     return hashlib.sha256(parameters.astype("<f4", copy=False).data).digest()
 
@@ -291,7 +297,9 @@ def load_model(data: bytes) -> GlobalModel:
 
 def _check_update(progress: JobProgress, job: JobSpec) -> None:
     for name in FIXED_FIELDS:
-        if getattr(job, name) != getattr(progress.job, name):
+        values = getattr(job, name), getattr(progress.job, name)
+        # A trainer option may be NaN, which equals itself only in its encoding.
+        if values[0] != values[1] and len({msgspec.msgpack.encode(item, order="sorted") for item in values}) > 1:
             raise ConfigError(
                 f"job.{name}={getattr(job, name)!r} differs from {getattr(progress.job, name)!r}; start a new job"
             )
@@ -300,6 +308,8 @@ def _check_update(progress: JobProgress, job: JobSpec) -> None:
             raise ConfigError(f"job.privacy.{name}={getattr(job.privacy, name)!r} cannot change; start a new job")
     if job.rounds <= progress.round_count:
         raise ConfigError(f"job.rounds={job.rounds} does not exceed the {progress.round_count} rounds already saved")
+    if job.rounds < (min_rounds := get_min_rounds(progress, job)):
+        raise ConfigError(f"job.rounds={job.rounds} leaves no room for the final rounds, which need {min_rounds}")
     if job.privacy.enabled and calibrate_budget(job.privacy) <= max(progress.spent_costs.values(), default=0):
         raise ConfigError(f"job.privacy.epsilon={job.privacy.epsilon} is already spent")
 

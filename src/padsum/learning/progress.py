@@ -150,11 +150,22 @@ class JobProgress(msgspec.Struct, frozen=True):
 
     @property
     def earlier_best_evaluation(self) -> Evaluation | None:
-        """The best evaluation, if the round before has found the latest parameters worse."""
+        """The best evaluation, unless the round before has found the latest parameters to be the best."""
         latest = self.evaluations[-1] if self.evaluations else None
-        if latest is None or latest.round_count != self.round_count or latest.mean_auc is None:
+        if self.format_version < 4 and (not self._is_evaluated or latest is None or latest.mean_auc is None):
             return None
         return None if latest == self.best_evaluation else self.best_evaluation
+
+    @property
+    def min_rounds(self) -> int:
+        """The lowest `job.rounds` that leaves room for an evaluation of the latest parameters and the final rounds."""
+        if not self.final_round_count or self.kind == "test":
+            return self.round_count + 1
+        return self.round_count + self.final_round_count + (not self._is_evaluated)
+
+    @property
+    def _is_evaluated(self) -> bool:
+        return bool(self.evaluations) and self.evaluations[-1].round_count == self.round_count
 
     @property
     def kind(self) -> RoundKind:

@@ -46,7 +46,7 @@ def get_weights(model: GlobalModel, best: bool = False) -> Weights:
     progress, final = model.progress, model.progress.final_evaluation
     parameters, round_count = model.parameters, model.round_count
     is_calibrated = final is not None and final.training_count == progress.training_count
-    # If noise leaves the last evaluation undefined, the final rounds take the latest parameters as the best.
+    # If noise leaves all evaluations undefined, the final rounds take the latest parameters as the best.
     if best and final is not None and is_calibrated:
         round_count = final.round_count
     elif best:

@@ -14,7 +14,7 @@ from padsum.datasets.dataset import get_job_fields, read_manifest
 from padsum.errors import ConfigError
 from padsum.formatting import format_ids
 from padsum.learning.job import JobSpec, set_default_label_policy
-from padsum.learning.model import GlobalModel, create_model, sign_update
+from padsum.learning.model import GlobalModel, create_model, get_min_rounds, sign_update
 from padsum.learning.plugins.prediction import open_plugin
 from padsum.learning.plugins.preparation import prepare_job, set_partition_count
 from padsum.learning.privacy.accounting import calibrate_budget, describe_lifetime_shortage
@@ -63,6 +63,9 @@ async def update_job(
     """
     signer, progress = client.config.load_signer(), await client.get_progress()
     job = build_job(job_path, assignments, base_job=progress.job)
+    if progress.round_count < job.rounds < (min_rounds := get_min_rounds(progress, job)):
+        report_warning(f"The job gets rounds={min_rounds}, so that it ends with an evaluation, calibration and test.")
+        job = replace(job, rounds=min_rounds)
     if not _has_operator_signature(client, progress):
         review_unsigned(job)
     revisions = (item.revision for item in await client.get_ledger_summaries() if item.job_id == progress.job_id)

@@ -56,7 +56,9 @@ def test_extended_job_loses_its_calibration_until_it_ends_again():
     model = model.update_job(replace(model.job, rounds=30))
     assert get_weights(model).calibration
     assert not get_weights(advance_model(model)).calibration
-    assert advance_to(model, "test").progress.final_evaluation.round_count == 28
+    # The zero sums leave the last evaluation undefined, so the best version stays.
+    final = advance_to(model, "test").progress.final_evaluation
+    assert (final.round_count, final.validation.round_id, final.test) == (20, 29, None)
 
 
 def test_names_stay_text_in_the_page():
