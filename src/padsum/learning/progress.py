@@ -218,7 +218,9 @@ class JobProgress(msgspec.Struct, frozen=True):
             spent_cost = max(spent_cost, self.max_round_cost)
             share = (_MAX_REPEATED_COST_RATIO * self.max_round_cost - spent_cost) * _REPEAT_SHARE
         elif self.kind == "centering":
-            share = (_CENTERING_ATTEMPT_COUNT * self.max_round_cost - spent_cost) / 2
+            share = max(_CENTERING_ATTEMPT_COUNT * self.max_round_cost - spent_cost, 0.0) / 2
+            # The weight of attempt n is about 2 / n. With halving costs, the count would soon be lost in the noise.
+            share *= share / self.max_round_cost if self.format_version > 3 and self.budget else 1
         else:
             share = self._share_budget(self.budget - spent_cost, self.remaining_round_count)
         return min(max(share, 0.0), self.max_round_cost)

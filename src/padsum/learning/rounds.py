@@ -18,7 +18,7 @@ from padsum.learning.quantizer import Quantizer, iterate_chunks
 from padsum.learning.trainer import FloatArray
 from padsum.masking.task import IntegerVector
 from padsum.protocol.model import RoundSummary
-from padsum.protocol.weights import PROBE_LIMIT
+from padsum.protocol.weights import PROBE_LIMIT, estimate_weight
 
 Arrays: TypeAlias = Mapping[str, FloatArray]
 RoundResult: TypeAlias = tuple[JobProgress, Arrays]  # The next progress, and the arrays that have changed.
@@ -79,6 +79,9 @@ def apply_centering(
     center = parameters[: len(feature_sum)]
     center_sum = center.astype(np.float64) * progress.centering_weight + feature_sum / head.FEATURE_WEIGHT
     center[:] = np.clip(center_sum / total_weight, -1, 1)
+    if base.format_version > 3 and base.job.hospital_level == "off":
+        # The count divides every later step, and a repeated round has scaled it down.
+        total_weight /= estimate_weight(encoding.get_weight_limit(summary.encoding))
     update_count = progress.centering_update_count + summary.participant_count
     progress = replace(progress, centering_weight=total_weight, centering_update_count=update_count)
     if base.format_version > 2:

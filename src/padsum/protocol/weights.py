@@ -25,6 +25,11 @@ def is_weight_low(weight: float) -> bool:
     return weight < _MIN_REPORTED_SHARE
 
 
+def estimate_weight(weight_limit: float) -> float:
+    """Return the weight of the hospitals for which `choose_weight_limit` has chosen `weight_limit`."""
+    return weight_limit * _MIN_REPORTED_SHARE if weight_limit < 1 else 1.0
+
+
 def choose_weight_limit(
     low_weights: Mapping[int, float], hospital_count: int, min_count: int
 ) -> tuple[float, set[int]]:
