@@ -18,11 +18,12 @@ from padsum.learning import encoding
 from padsum.learning.admission import JobRefusedError, JobVerifier, check_compatibility
 from padsum.learning.balancing import jitter_label_weights
 from padsum.learning.feedback import Feedback
-from padsum.learning.job import JobSpec
+from padsum.learning.job import BUILTIN_TRAINER, JobSpec
 from padsum.learning.local_work import compute_values
 from padsum.learning.model import GlobalModel
 from padsum.learning.optimizers import compute_staleness_weight
 from padsum.learning.patient_scores import PatientPredictor
+from padsum.learning.plugins.messages import pin_files
 from padsum.learning.privacy.budget import HospitalBudget
 from padsum.learning.privacy.hospital_bound import compute_list_weight
 from padsum.learning.privacy.noise import NoiseSource
@@ -81,7 +82,7 @@ class Contributor:
         self._hospital_id = hospital_id
         self._dataset = dataset
         self._given_trainer = trainer
-        self._plugin: tuple[TrainerContext, bool, Plugin] | None = None
+        self._plugin: tuple[tuple[str, TrainerContext, bool], Plugin] | None = None
         self._plugin_stack = ExitStack()
         self._verifier = JobVerifier(None)
         self._budget = HospitalBudget(settings, data_directory, hospital_id)
@@ -130,7 +131,7 @@ class Contributor:
         # Whatever can raise comes first, since the time of an error is not hidden.
         if progress.job.privacy.enabled and progress.job.has_data and self._dataset is not None:
             self._budget.bind_patients(progress.job_id, self._dataset)
-        trainer = self._open_trainer(progress.job)
+        trainer = self._open_trainer(progress.job_id, progress.job)
         if progress.kind == "training" and progress.job.has_feedback:
             self._synchronize_feedback(model)
         self._budget.reserve_round(progress, 1 + self._is_upload_pending(model))
@@ -215,11 +216,13 @@ class Contributor:
             and not last.is_charged
         )
 
-    def _open_trainer(self, job: JobSpec) -> Plugin | None:
+    def _open_trainer(self, job_id: str, job: JobSpec) -> Plugin | None:
+        """Each job loads the plug-in anew, since its code may have changed."""
         if self._given_trainer or job.has_builtin_head:
             return self._given_trainer
         context = create_context(job, self._hospital_id)
-        if self._plugin is None or self._plugin[:2] != (context, job.privacy.enabled):
+        key = job_id, context, job.privacy.enabled
+        if self._plugin is None or self._plugin[0] != key:
             from padsum.learning.plugins.isolation import IsolatedTrainer
             from padsum.learning.plugins.separation import PrivateModuleTrainer, SeparatedTrainer
 
@@ -233,8 +236,8 @@ class Contributor:
             trainer.load_plugin()
             if job.has_module and describe_plugin(trainer).tensors != job.tensors:
                 raise JobRefusedError(f"job.tensors differs from the tensors of this hospital's {job.trainer!r}")
-            self._plugin = context, job.privacy.enabled, trainer
-        return self._plugin[2]
+            self._plugin = key, trainer
+        return self._plugin[1]
 
     def _synchronize_feedback(self, model: GlobalModel) -> None:
         """Store the feedback of the model's task, or load it if this process has none yet."""
@@ -290,4 +293,6 @@ def create_contributor(
     """Return the contributor of a hospital whose data set is `settings.data`."""
     create_directory(data_directory)
     dataset = None if settings.data is None else load_dataset(settings.data)
+    if dataset is not None and settings.trainer != BUILTIN_TRAINER:
+        pin_files(dataset)
     return Contributor(settings, policy, data_directory, hospital_id, dataset, trainer)

@@ -27,11 +27,13 @@ from padsum.learning.plugins.messages import (
     PatientTimeoutRequest,
     PredictRequest,
     Progress,
+    RandomArray,
     Reply,
     Request,
     TrainingTimeRequest,
     TrainRequest,
     copy_array,
+    pinned_descriptors,
     receive_payload,
     reference_array,
     send_message,
@@ -68,7 +70,7 @@ class _TrainerProcess:
                 stdin=subprocess.DEVNULL,
                 stdout=2,  # What a trainer prints must not mix with the results on standard output.
                 env=_MALLOC_ENVIRONMENT | os.environ,
-                pass_fds=descriptors,
+                pass_fds=(*descriptors, *pinned_descriptors.values()),
                 start_new_session=True,
             )
         finally:
@@ -118,11 +120,13 @@ class IsolatedTrainer:
     def train(self, parameters: FloatArray, examples: Examples, seed: int) -> FloatArray:
         return self._call_method("train", _build_train_request(parameters, examples, seed), parameters.shape)
 
-    def time_training(
-        self, parameters: FloatArray, examples: Examples, random_examples: Examples, random_timeout_s: float
-    ) -> list[float]:
+    def train_on_random(self, parameters: FloatArray, examples: Examples) -> None:
+        """Call `train` with random records in the shape of `examples`."""
+        self._call_method("train", _build_random_request(parameters, examples), parameters.shape)
+
+    def time_training(self, parameters: FloatArray, examples: Examples, random_timeout_s: float) -> list[float]:
         """Return the result of `forking.time_training`. The process itself sees no record."""
-        real, random = (_build_train_request(parameters, item, 0) for item in (examples, random_examples))
+        real, random = _build_train_request(parameters, examples, 0), _build_random_request(parameters, examples)
         request = TrainingTimeRequest(real, random, _copy_patients(examples), random_timeout_s, self._timeout_s)
         return list(map(float, self._call_method("train", request, (2,), random_timeout_s + 3 * self._timeout_s)))
 
@@ -217,6 +221,11 @@ class IsolatedTrainer:
 def _build_train_request(parameters: FloatArray, examples: Examples, seed: int) -> TrainRequest:
     features, labels = reference_array(examples.features), reference_array(examples.labels, "int8")
     return TrainRequest(copy_array(parameters), features, labels, seed)
+
+
+def _build_random_request(parameters: FloatArray, examples: Examples) -> TrainRequest:
+    features, labels = RandomArray("float32", examples.features.shape), RandomArray("int8", examples.labels.shape)
+    return TrainRequest(copy_array(parameters), features, labels, 0)
 
 
 def _copy_patients(examples: Examples) -> InlineArray:

@@ -1,6 +1,7 @@
 """The msgpack messages between a hospital and its trainer process. Nothing is pickled."""
 
 import mmap
+import os
 import socket
 import struct
 from functools import lru_cache
@@ -11,10 +12,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from padsum.clock import get_monotonic_time
+from padsum.datasets.dataset import Dataset
 from padsum.learning.trainer import ClipSettings, TrainerContext
 
 _LENGTH: Final = struct.Struct("<I")
 MAX_MESSAGE_BYTES: Final = 2**30
+# By path. Each trainer process inherits them, and they stay open as long as this process.
+pinned_descriptors: Final[dict[str, int]] = {}
 
 DataType: TypeAlias = Literal["float32", "float64", "int8", "int32", "uint8"]
 
@@ -43,11 +47,32 @@ def _map_file(path: str) -> NDArray[Any]:
     return np.lib.format.open_memmap(path, mode="r")
 
 
-def clear_mapped_files() -> None:
+class RandomArray(msgspec.Struct, frozen=True, tag=True):
+    """Normal features or binary labels, which the trainer process draws itself."""
+
+    dtype: Literal["float32", "int8"]
+    shape: tuple[int, ...]
+
+    def decode(self) -> NDArray[Any]:
+        return _draw_array(self)
+
+
+@lru_cache(maxsize=2)
+def _draw_array(array: RandomArray) -> NDArray[Any]:
+    generator, values = np.random.default_rng(0), np.empty(array.shape, array.dtype)
+    if array.dtype == "float32":
+        generator.standard_normal(dtype=np.float32, out=values)
+    else:
+        values[:] = generator.integers(0, 2, array.shape, np.int8)
+    return values
+
+
+def clear_cached_arrays() -> None:
     _map_file.cache_clear()
+    _draw_array.cache_clear()
 
 
-Array: TypeAlias = InlineArray | MappedArray
+Array: TypeAlias = InlineArray | MappedArray | RandomArray
 
 
 class LoadRequest(msgspec.Struct, frozen=True, tag=True):
@@ -147,10 +172,22 @@ def copy_array(array: Any, dtype: DataType = "float32") -> InlineArray:
 
 
 def reference_array(array: NDArray[Any], dtype: DataType = "float32") -> Array:
+    if (path := _get_mapped_path(array)) is None:
+        return copy_array(array, "uint8" if np.ndim(array) == 3 else dtype)
+    return MappedArray(f"/proc/self/fd/{pinned_descriptors[path]}" if path in pinned_descriptors else path)
+
+
+def pin_files(dataset: Dataset) -> None:
+    """Keep the files of `dataset` open for later trainer processes, since a new import deletes them."""
+    for examples in dataset.splits.values():
+        for array in (examples.features, examples.labels, examples.images):
+            if (path := _get_mapped_path(array)) is not None and path not in pinned_descriptors:
+                pinned_descriptors[path] = os.open(path, os.O_RDONLY)
+
+
+def _get_mapped_path(array: object) -> str | None:
     # The base of a slice of a memory map is the parent array, so only the whole file passes this test.
-    if isinstance(array, np.memmap) and isinstance(array.base, mmap.mmap):
-        return MappedArray(str(array.filename))
-    return copy_array(array, "uint8" if np.ndim(array) == 3 else dtype)
+    return str(array.filename) if isinstance(array, np.memmap) and isinstance(array.base, mmap.mmap) else None
 
 
 def send_message(connection: socket.socket, message: Request | Reply, deadline: float | None = None) -> None:

@@ -3,10 +3,8 @@
 import hashlib
 import logging
 import statistics
-import tempfile
 from collections import deque
 from concurrent.futures import Future, ThreadPoolExecutor, wait
-from pathlib import Path
 from typing import Any, Final
 
 import numpy as np
@@ -30,7 +28,6 @@ _MIN_SLOWDOWN: Final = 2.0
 _FORK_TIMEOUT_FACTOR: Final = 20  # Over the duration on random records. A thread pool can hang in a fork.
 _MIN_FORK_TIMEOUT_S: Final = 5.0
 _CACHED_SCORE_COUNT: Final = 3  # The latest version, and the two that the best one may be.
-_RANDOM_ROW_COUNT: Final = 1024
 
 logger = logging.getLogger(__name__)
 
@@ -136,24 +133,23 @@ class SeparatedTrainer:
     def _measure_duration(self, examples: Examples) -> float:
         """Time `train` on random records, then replace the trainer object. Return 0 if it refuses them."""
         process = self._training_process
-        with tempfile.TemporaryDirectory() as directory:
-            try:
-                parameters, random_examples = process.get_initial_parameters(), _draw_examples(examples, directory)
-                durations_s: list[float] = []
-                while len(durations_s) < _TIMED_CALL_COUNT and sum(durations_s) < _MAX_TIMING_S:
-                    started_at = get_monotonic_time()
-                    process.train(parameters, random_examples, 0)
-                    durations_s.append(get_monotonic_time() - started_at)
-                duration_s = statistics.median_low(durations_s)  # The first call often imports libraries.
-                if compute_row_weights(examples)[1] > 1:
-                    timeout_s = max(_FORK_TIMEOUT_FACTOR * duration_s, _MIN_FORK_TIMEOUT_S)
-                    random_s, real_s = process.time_training(parameters, examples, random_examples, timeout_s)
-                    if real_s > _MIN_SLOWDOWN * random_s:
-                        self._recent_durations_s.append(real_s)
-                process.reload_plugin()
-            except TrainerError:
-                logger.warning("train fails on random records, so its first successes set the time limit")
-                return 0.0
+        try:
+            parameters = process.get_initial_parameters()
+            durations_s: list[float] = []
+            while len(durations_s) < _TIMED_CALL_COUNT and sum(durations_s) < _MAX_TIMING_S:
+                started_at = get_monotonic_time()
+                process.train_on_random(parameters, examples)
+                durations_s.append(get_monotonic_time() - started_at)
+            duration_s = statistics.median_low(durations_s)  # The first call often imports libraries.
+            if compute_row_weights(examples)[1] > 1:
+                timeout_s = max(_FORK_TIMEOUT_FACTOR * duration_s, _MIN_FORK_TIMEOUT_S)
+                random_s, real_s = process.time_training(parameters, examples, timeout_s)
+                if real_s > _MIN_SLOWDOWN * random_s:
+                    self._recent_durations_s.append(real_s)
+            process.reload_plugin()
+        except TrainerError:
+            logger.warning("train fails on random records, so its first successes set the time limit")
+            return 0.0
         return duration_s
 
     def _choose_time_limit(self, duration_s: float) -> float:
@@ -161,14 +157,3 @@ class SeparatedTrainer:
         return duration_s and _TIME_LIMIT_FRACTION * round_duration(
             max(_DURATION_FACTOR * duration_s, self._min_duration_s)
         )
-
-
-def _draw_examples(examples: Examples, directory: str) -> Examples:
-    """Return random records in the shape of `examples`."""
-    if not len(examples):
-        return examples
-    generator, shape = np.random.default_rng(0), examples.features.shape
-    features = np.lib.format.open_memmap(Path(directory, "features.npy"), "w+", np.float32, shape)
-    for start in range(0, len(features), _RANDOM_ROW_COUNT):
-        generator.standard_normal(dtype=np.float32, out=features[start : start + _RANDOM_ROW_COUNT])
-    return Examples(features, generator.integers(0, 2, examples.labels.shape, np.int8))

@@ -34,7 +34,7 @@ from padsum.learning.plugins.messages import (
     Request,
     TrainingTimeRequest,
     TrainRequest,
-    clear_mapped_files,
+    clear_cached_arrays,
     copy_array,
     receive_payload,
     send_message,
@@ -90,7 +90,7 @@ class RequestHandler:
         match request:
             case LoadRequest(import_path, context, has_cache):
                 vars(self).pop("_trainer", None)  # An earlier trainer may hold a GPU's memory.
-                clear_mapped_files()
+                clear_cached_arrays()
                 self._trainer, self._context = load_trainer(import_path, context), context
                 if hasattr(self._trainer, "configure_batches"):
                     self._trainer.configure_batches(self._report_progress, has_cache)

@@ -1,0 +1,58 @@
+"""A running hospital's plug-in after its files have changed."""
+
+import tempfile
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from padsum.datasets.writer import save_dataset
+from padsum.learning.contributor import create_contributor
+from padsum.learning.model import create_model
+from padsum.learning.settings import LearningSettings
+from padsum.masking.policy import create_policy
+from tests.support.learning import build_dataset, build_job
+
+PLUGIN_SOURCE = """
+import numpy as np
+
+class Trainer:
+    def __init__(self, context):
+        pass
+
+    def get_initial_parameters(self):
+        return np.zeros(1)
+
+    def train(self, parameters, examples, seed):
+        return parameters + len(examples.features)
+
+    def predict(self, parameters, features):
+        raise NotImplementedError
+"""
+
+
+@pytest.fixture
+def compute_update(tmp_path):
+    """Return a function that starts a job at one running hospital, and returns its clipped update."""
+    (tmp_path / "changing.py").write_text(PLUGIN_SOURCE)
+    save_dataset(tmp_path / "dataset", build_dataset(20))
+    settings = LearningSettings(tmp_path / "dataset", f"{tmp_path}/changing.py:Trainer", min_training_s=60)
+    job = build_job(trainer=settings.trainer)
+    with closing(create_contributor(settings, create_policy(40), tmp_path / "data", 0)) as contributor:
+        yield lambda: contributor.compute(create_model(job, np.zeros(1, np.float32))).values.tolist()
+
+
+def test_plugin_reads_the_data_set_that_a_new_import_has_replaced(tmp_path, compute_update):
+    save_dataset(tmp_path / "dataset", build_dataset(20))
+    assert compute_update() == [1]
+
+
+def test_new_job_runs_the_edited_plugin(tmp_path, compute_update):
+    assert compute_update() == [1]
+    (tmp_path / "changing.py").write_text(PLUGIN_SOURCE.replace("parameters +", "parameters - 2 *"))
+    assert compute_update() == [-1]
+
+
+def test_plugin_needs_no_temporary_directory(tmp_path, compute_update, monkeypatch):
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "missing"))
+    assert compute_update() == [1]
