@@ -1,6 +1,7 @@
 """Runs a small federation with a released commit until a job is half done, and records what that release reports.
 
-`python -m tests.released.recording COMMIT` rewrites that commit's archive, which holds no private key.
+`python -m tests.released.recording COMMIT` rewrites that commit's archive, which holds no private key. With
+`--maintenance`, it rewrites the archive of a federation after a prune and a forced recovery.
 """
 
 import contextlib
@@ -38,6 +39,14 @@ ARCHIVED_PATTERNS = (
     "federation/authority/roster.json",
     "federation/hospital-0/tls/authority.pem",
     "federation/hospital-0/tls/certificate.pem",
+)
+MAINTENANCE_PATTERNS = (
+    "backup",
+    "expected",
+    "federation/coordinator-2/data/replica",
+    "federation/coordinator-2/data/*.json",
+    "federation/hospital-0/data/seen-key-ids",
+    "federation/hospital-0/data/expired-key.json",
 )
 FEDERATION = """
 hospital_count = 12
@@ -108,8 +117,8 @@ class Release:
         return wait_until(get_idle_status, "the last round has ended")
 
     @contextlib.contextmanager
-    def start_federation(self):
-        command = [sys.executable, "-m", "padsum", "up", "federation"]
+    def start_federation(self, arguments="up federation"):
+        command = [sys.executable, "-m", "padsum", *arguments.split()]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL, **self.process_options) as process:
             try:
                 yield
@@ -150,7 +159,9 @@ def record_unfinished_job(release):
 
 
 @contextlib.contextmanager
-def record_federation(release, image_count=40, finished_round_count=20, job_options="", *, records_results=False):
+def record_federation(
+    release, image_count=40, finished_round_count=20, job_options="", *, records_results=False, settings=""
+):
     """Run a job until the block ends. With `records_results`, create all paths of ARCHIVED_PATTERNS.
 
     After FIRST_COMMIT it follows a job of `finished_round_count` rounds, and is started with `job_options`.
@@ -165,7 +176,7 @@ def record_federation(release, image_count=40, finished_round_count=20, job_opti
     round_count = UNFINISHED_ROUND_COUNT if is_first else finished_round_count
     evaluation_interval = 5 if is_first else round_count // 3
     federation_text = FEDERATION.format(round_count=round_count, evaluation_interval=evaluation_interval)
-    (directory / "federation.toml").write_text(federation_text)
+    (directory / "federation.toml").write_text(federation_text + settings)
     run_command("init federation.toml --output federation")
     with release.start_federation():
         release.wait_for_rounds(12)
@@ -181,19 +192,54 @@ def record_federation(release, image_count=40, finished_round_count=20, job_opti
         yield
 
 
-def write_archive(commit):
-    with tempfile.TemporaryDirectory() as name, tarfile.open(get_archive_path(commit), "w:xz") as archive:
+def record_jobs(release):
+    # The 100th round has a checkpoint, and these options make a hospital store its accumulated updates.
+    job_options = "--set coordinate_fraction=0.5 --set optimizer=adam"
+    with record_federation(
+        release, 40 if release.commit == FIRST_COMMIT else 400, 105, job_options, records_results=True
+    ):
+        pass
+
+
+def record_maintenance(release):
+    """Prune the first job, and recover two coordinators from a backup. The third sets its last rounds aside."""
+    run_command, directory = release.run_command, release.directory / "federation"
+    with record_federation(release, settings="key.standard_only = true"):
+        run_command(f"prune federation --yes --before-round {release.pause_job()['version_round_id']}")
+        run_command("backup federation old-backup")
+        run_command("job resume federation")
+        release.wait_for_rounds(3)
+        release.pause_job()
+    with contextlib.ExitStack() as stack:
+        for name in ("coordinator-0", "coordinator-1"):
+            shutil.rmtree(directory / name / "data")
+            run_command(f"restore federation/{name} old-backup")
+            stack.enter_context(release.start_federation(f"coordinator federation/{name}"))
+        wait_until(lambda: "`padsum recover`" in json.dumps(release.get_status()), "the coordinators wait")
+        run_command("recover federation --yes")
+    with release.start_federation():
+        wait_until(lambda: release.get_status().get("is_leader"), "a leader is elected")
+        run_command("job resume federation")
+        release.wait_for_rounds(3)
+        release.pause_job()
+        wait_until(lambda: list(directory.glob("coordinator-2/data/replica/replaced/*")), "entries are set aside")
+        run_command("backup federation backup")
+    run_command("job list backup --json", "jobs.json")
+    for number in (1, 2):
+        run_command(f"export backup --job {number} -o expected/model-{number}.safetensors")
+
+
+def write_archive(commit, is_maintenance):
+    path = get_archive_path(f"{commit}-maintenance" if is_maintenance else commit)
+    with tempfile.TemporaryDirectory() as name, tarfile.open(path, "w:xz") as archive:
         release = Release(commit, Path(name))
         if not release.extract_source():
             raise SystemExit(f"this checkout lacks commit {commit}")
-        # The 100th round has a checkpoint, and these options make a hospital store its accumulated updates.
-        job_options = "--set coordinate_fraction=0.5 --set optimizer=adam"
-        with record_federation(release, 40 if commit == FIRST_COMMIT else 400, 105, job_options, records_results=True):
-            pass
-        for pattern in ARCHIVED_PATTERNS:
+        (record_maintenance if is_maintenance else record_jobs)(release)
+        for pattern in MAINTENANCE_PATTERNS if is_maintenance else ARCHIVED_PATTERNS:
             for path in sorted(release.directory.glob(pattern)):
                 archive.add(path, path.relative_to(release.directory))
 
 
 if __name__ == "__main__":
-    write_archive(sys.argv[1])
+    write_archive(sys.argv[1], "--maintenance" in sys.argv)

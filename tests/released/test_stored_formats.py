@@ -12,18 +12,27 @@ from padsum.audit.checker import verify_history
 from padsum.config.federation import load_federation
 from padsum.config.nodes import NodeConfig, load_node_config, read_latest_roster, read_roster
 from padsum.config.site import read_consent, read_site_settings
+from padsum.coordinator.round_log import RoundStore
 from padsum.datasets.dataset import assume_one_image_per_patient, load_dataset
 from padsum.datasets.policy import LabelPolicy, describe_policy_difference
 from padsum.datasets.writer import save_dataset
 from padsum.hospital.model_store import list_model_paths, read_model
 from padsum.hospital.sent_log import iterate_records, read_totals
 from padsum.hospital.state import read_state
+from padsum.keys.seen_ids import SeenKeyIds
 from padsum.learning.model import load_model
 from padsum.learning.privacy.budget import LEDGER_NAME
 from padsum.learning.privacy.ledger import PrivacyLedger
 from padsum.learning.weights import load_weights
 from padsum.operations.limits import check_limits, read_accepted_limits
-from tests.released.recording import FIRST_COMMIT, RELEASED_COMMITS, SECOND_COMMIT, extract_archive, get_archive_path
+from tests.released.recording import (
+    FIRST_COMMIT,
+    RELEASED_COMMITS,
+    SECOND_COMMIT,
+    THIRD_COMMIT,
+    extract_archive,
+    get_archive_path,
+)
 from tests.support.cluster import run_padsum
 
 
@@ -227,3 +236,24 @@ def test_dataset_matches_no_job_until_its_label_policy_is_stated(release_directo
     assert "--uncertain positive" in describe_policy_difference(policy, LabelPolicy())
     assert describe_policy_difference(policy, LabelPolicy(uncertain="positive")) is None
     run_padsum(*command, "--uncertain", "missing", expected_exit_code=2)
+
+
+@pytest.mark.parametrize("commit", [f"{THIRD_COMMIT}-maintenance"])
+async def test_files_after_a_prune_and_a_recovery_open_whole(release_directory):
+    backup_directory, output_path = release_directory / "backup", release_directory / "output.safetensors"
+    jobs = json.loads(run_padsum("job", "list", backup_directory, "--json").stdout)
+    assert_contains(jobs, read_expected(release_directory, "jobs.json"))
+    for number in (1, 2):
+        run_padsum("export", backup_directory, "--job", number, "-o", output_path, "--overwrite")
+        expected_weights = load_weights(release_directory / f"expected/model-{number}.safetensors")
+        np.testing.assert_array_equal(load_weights(output_path).parameters, expected_weights.parameters)
+
+    replica_directory = release_directory / "federation/coordinator-2/data/replica"
+    kept_paths = [*replica_directory.glob("replaced/*.log"), *replica_directory.glob("blobs/*/*")]
+    async with RoundStore(replica_directory) as store, RoundStore(backup_directory) as backup:
+        assert store.head_state.head_hash == backup.head_state.head_hash
+        assert store.head_state.version.round_id > 100_000
+    assert all(path.exists() for path in kept_paths)
+
+    seen_ids = SeenKeyIds(release_directory / "federation/hospital-0/data/seen-key-ids", 900)
+    assert sum(len(segment.fingerprints) for segment in seen_ids._segments) > 10_000
