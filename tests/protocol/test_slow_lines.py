@@ -8,6 +8,8 @@ from padsum.protocol.log import RoundAbandoned, RoundSaved
 from padsum.protocol.round_messages import Acknowledge, Close, Confirm, Manifests, Response, Unmask, Upload
 from padsum.scheduling.availability import AvailabilityTable, HospitalState
 from padsum.scheduling.settings import RoundSettings
+from padsum.scheduling.stock import LinkStock
+from tests.protocol import scripting
 from tests.protocol.scripting import HOSPITAL_COUNT, Script
 
 ALL_IDS = tuple(range(HOSPITAL_COUNT))
@@ -95,3 +97,26 @@ def test_plan_timeout_follows_most_uploads_the_interval_and_key_lifetime(
     timeout_s = timing.choose_timeout(1_500_000, 10, key_lifetime_s)
     assert timeout_s == expected_timeout_s
     assert timing.split_timeout(timeout_s)[0] > 1.5 * (upload_s or 0)
+
+
+def test_uploads_that_were_slow_once_do_not_keep_the_key_from_sufficing(monkeypatch):
+    monkeypatch.setattr(scripting, "TICK_S", 0.5)
+    script = Script(max_active_rounds=1)
+    script.run_until(lambda: script.state.saved_round_count >= 2)
+    # A round then needs about 55% of the key's lifetime of 900 s.
+    rate = 2 * script.leader.scheduler.required_pad_bytes / 500
+    emptied_at = script.now
+
+    def read_stock(hospital_id, peer_ids):
+        age_s = min(script.now - emptied_at, 900 - script.leader.sessions.stock_lifetime_s)
+        return LinkStock([rate * age_s] * len(peer_ids), [rate] * len(peer_ids))
+
+    script.read_stock = read_stock
+    script.delay_messages(RoundSaved)
+    script.run_for(20)
+    for hospital_id in ALL_IDS:
+        script.leader.timing.record_upload(hospital_id, script.model_type.task.length, 120.0)
+    script.delay_messages()
+    script.run_for(20)
+    saved_count = script.state.saved_round_count
+    script.run_until(lambda: script.state.saved_round_count > saved_count, timeout_s=900)

@@ -8,7 +8,8 @@ from padsum.events import HospitalSuspended
 from padsum.protocol import log
 from padsum.protocol.messages import Status
 from padsum.protocol.weights import PROBE_LIMIT
-from tests.protocol.scripting import HOSPITAL_COUNT, Encoder, Script, TrainingModel
+from padsum.scheduling.stock import LinkStock
+from tests.protocol.scripting import HOSPITAL_COUNT, POLICY, Encoder, Script, TrainingModel
 
 
 class CheckingModel(TrainingModel):
@@ -127,3 +128,16 @@ def test_sum_of_a_probe_does_not_predict_the_next_field():
 
     assert script.save_rounds(1)[0] == PROBE_LIMIT and not totals
     assert script.save_rounds(1)[0] == 1.0 and len(totals) == 1
+
+
+def test_hospital_with_a_low_weight_is_invited_if_the_others_lack_key():
+    script, keyless_ids = CheckingScript(), set(range(POLICY.min_participants, HOSPITAL_COUNT))
+    script.save_rounds(1)
+
+    def read_stock(hospital_id, peer_ids):
+        has_key = np.array([keyless_ids.isdisjoint((hospital_id, peer_id)) for peer_id in peer_ids])
+        return LinkStock(1e8 * has_key, 1e7 * has_key)
+
+    script.read_stock, script.encoders[3].weight = read_stock, 0.35
+    weight_limit, participant_ids = script.save_rounds(6)
+    assert participant_ids == set(range(POLICY.min_participants)) and 0.35 < weight_limit <= 0.7

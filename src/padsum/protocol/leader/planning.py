@@ -93,7 +93,8 @@ class RoundPlanner:
             if decision.cause in (WaitCause.HOSPITALS, WaitCause.KEY_SHORTAGE):
                 self._blocked_since = min(self._blocked_since, now)
             self.next_decision_at = now + scheduler.decision_interval_s
-            timing.is_key_expiring |= decision.is_key_expiring
+            if decision.is_key_expiring:
+                timing.record_key_expiry(timeout_s, sessions.get_key_lifetime())
             if decision.cause == WaitCause.KEY_SHORTAGE:
                 self.widths.record_key_shortage(model.task)
             return decision
@@ -122,10 +123,10 @@ class RoundPlanner:
         states = self._scheduler.availability.rows["state"]
         candidate_ids = set(np.flatnonzero(states >= HospitalState.TRAINING).tolist()) - suspended_ids
         weights = {key: weight for key, weight in self._low_weights.items() if key in candidate_ids}
-        self.weight_limit, uninvited_ids = choose_weight_limit(weights, len(candidate_ids), self._min_participants)
         # Exclusions that have long left no feasible round are given up for the next one.
         is_blocked = now > self._blocked_since + self._sessions.max_silence_s + self._scheduler.quorum.grace_s
         min_count = len(candidate_ids) if is_blocked else self._min_participants
+        self.weight_limit, uninvited_ids = choose_weight_limit(weights, len(candidate_ids), min_count)
         self.draw = suspects.draw_exclusions(
             round_id, candidate_ids - uninvited_ids, min_count, model.is_statistic_round
         )
