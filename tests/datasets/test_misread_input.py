@@ -12,6 +12,7 @@ from PIL import Image
 from pydicom.encaps import encapsulate
 from pydicom.uid import JPEG2000Lossless, JPEGBaseline8Bit
 
+from padsum.api.prediction import find_files
 from padsum.datasets.dataset import DataError
 from padsum.datasets.images import decode_image
 from padsum.datasets.importer import CACHE_NAME, check_source, import_dataset
@@ -229,3 +230,11 @@ def test_animated_png_is_refused():
     Image.fromarray(PIXELS).save(file, "PNG", save_all=True, append_images=[Image.fromarray(255 - PIXELS)])
     with pytest.raises(ImageError, match="2 frames"):
         decode_image(file.getvalue(), 96)
+
+
+def test_prediction_names_images_of_other_formats(tmp_path):
+    write_images(tmp_path, ["a.png"])
+    (tmp_path / "b.TIF").write_bytes(encode_image(PIXELS, "TIFF"))
+    (tmp_path / "IM3").write_bytes(encode_dicom(PIXELS)[132:])
+    (tmp_path / "README").write_text("Chest radiographs")
+    assert find_files([tmp_path]) == [str(tmp_path / name) for name in ("IM3", "a.png", "b.TIF")]

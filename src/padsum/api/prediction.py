@@ -70,7 +70,7 @@ def find_files(paths: Iterable[Path]) -> list[str]:
     for path in paths:
         if not path.is_dir():
             file_paths.append(str(path))
-        elif relative_paths := find_images(path):
+        elif relative_paths := find_images(path, includes_unsupported=True):
             file_paths += [os.path.join(path, relative_path) for relative_path in relative_paths]
         else:
             raise PadsumError(f"{path} contains no DICOM, PNG or JPEG files")

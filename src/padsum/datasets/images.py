@@ -15,6 +15,9 @@ from padsum.datasets.pixels import REDUCING_GAP, ImageError, ImageMetadata, chec
 # Part of every cache key: increment it when decoding or resizing changes.
 PREPROCESSING_VERSION: Final = 3
 IMAGE_SUFFIXES: Final = (".png", ".jpg", ".jpeg", ".dcm", ".dicom")
+_UNSUPPORTED_SUFFIXES: Final = (".tif", ".tiff", ".bmp", ".gif", ".webp", ".jp2", ".pgm", ".heic", ".ima")
+# The first element of a DICOM file without the Part 10 header is of group 2 or 8.
+_HEADERLESS_DICOM_PREFIXES: Final = (b"\x02\x00", b"\x08\x00")
 MAX_FILE_BYTES: Final = 256 * 2**20
 _PNG_BIT_DEPTH_OFFSET: Final = 24  # In the IHDR chunk, which comes first.
 _MIN_HIGH_BYTE_RANGE: Final = 127
@@ -27,8 +30,11 @@ class DecodedImage(NamedTuple):
     metadata: ImageMetadata = ImageMetadata()
 
 
-def find_images(directory: Path) -> list[str]:
-    """Return the sorted relative paths of the images below `directory`, without hidden files."""
+def find_images(directory: Path, includes_unsupported: bool = False) -> list[str]:
+    """Return the sorted relative paths of the images below `directory`, without hidden files.
+
+    `includes_unsupported` adds images that `decode_image` refuses, for a caller that has no table to miss them in.
+    """
     relative_paths = []
 
     def scan_directory(path: str, prefix: str, ancestors: frozenset[str]) -> None:
@@ -41,7 +47,11 @@ def find_images(directory: Path) -> list[str]:
                     continue
                 if entry.is_dir():
                     scan_directory(entry.path, f"{prefix}{entry.name}/", ancestors | {real_path})
-                elif entry.name.lower().endswith(IMAGE_SUFFIXES) or is_dicom_file(Path(entry.path)):
+                elif (
+                    entry.name.lower().endswith(IMAGE_SUFFIXES)
+                    or is_dicom_file(Path(entry.path))
+                    or (includes_unsupported and _is_unsupported_image(Path(entry.path)))
+                ):
                     relative_paths.append(prefix + entry.name)
 
     scan_directory(str(directory), "", frozenset())
@@ -77,11 +87,18 @@ def decode_image(content: bytes, image_size: int) -> DecodedImage:
 
 
 def is_dicom_file(path: Path) -> bool:
+    return _read_prefix(path).startswith(_DICOM_MAGIC, _DICOM_MAGIC_OFFSET)
+
+
+def _is_unsupported_image(path: Path) -> bool:
+    return path.suffix.lower() in _UNSUPPORTED_SUFFIXES or _read_prefix(path).startswith(_HEADERLESS_DICOM_PREFIXES)
+
+
+def _read_prefix(path: Path) -> bytes:
     if not path.is_file():
-        return False
+        return b""
     with path.open("rb") as file:
-        file.seek(_DICOM_MAGIC_OFFSET)
-        return file.read(len(_DICOM_MAGIC)) == _DICOM_MAGIC
+        return file.read(_DICOM_MAGIC_OFFSET + len(_DICOM_MAGIC))
 
 
 def _decode_png_or_jpeg(content: bytes, image_size: int) -> NDArray[Any]:

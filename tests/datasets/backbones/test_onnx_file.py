@@ -47,3 +47,17 @@ def test_wrong_files_are_refused_by_name(tmp_path):
     for name in ("channels.onnx", "text.onnx", "absent.onnx"):
         with pytest.raises(BackboneError, match=name):
             load_backbone(f"onnx:{tmp_path / name}")
+
+
+@pytest.mark.parametrize("batch_size", ["batch", 2])
+def test_features_depend_on_no_other_image_although_the_graph_mixes_its_batch(tmp_path, batch_size):
+    onnx = pytest.importorskip("onnx")
+    write_onnx_backbone(path := tmp_path / "model.onnx", (batch_size, 1, 48, 48))
+    model = onnx.load(path)
+    model.graph.node[0].input[0] = "scaled"
+    model.graph.node.insert(0, onnx.helper.make_node("Div", ["images", "maximum"], ["scaled"]))
+    model.graph.node.insert(0, onnx.helper.make_node("ReduceMax", ["images"], ["maximum"]))
+    onnx.save(model, path)
+    backbone, image = load_backbone(f"onnx:{path}"), np.random.default_rng(0).random((48, 48), np.float32) / 2
+    first, second = (backbone.compute_features(np.stack([image, image * factor]))[0] for factor in (1, 2))
+    np.testing.assert_array_equal(first, second)

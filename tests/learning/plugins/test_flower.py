@@ -106,3 +106,12 @@ def test_client_without_get_parameters_starts_from_its_module_and_gets_no_negati
         "arrays.5": 3,
         "parameters": 3,
     }
+
+
+@pytest.mark.parametrize("first_variance", [1, 0])
+def test_adjacent_keras_normalizations_get_no_negative_variance(context, first_variance):
+    client, layer = FitOnlyClient(), np.float32([[1, 1], [0, 0], [0, 0], [first_variance, 1]])
+    client.get_parameters = lambda config: [np.ones((2, 2), np.float32), np.zeros(2, np.float32), *layer, *layer]
+    trainer = create_flower_trainer(client, context)
+    trainer.train(-np.ones_like(trainer.get_initial_parameters()), EXAMPLES, 0)
+    assert [index for index, array in enumerate(client.received_arrays) if (array > 0).any()] == [5, 9]

@@ -31,7 +31,7 @@ class OnnxBackbone:
             raise BackboneError(f"{path} takes {actual}; expected one float32 input (batch, 1 or 3, size, size)")
         self._input_name: str = inputs[0].name
         self._output_name: str = self._session.get_outputs()[0].name
-        self._batch_size: int | None = shape[0] if isinstance(shape[0], int) else None
+        self._batch_size: int = shape[0] if isinstance(shape[0], int) else 1
         self.channel_count: int = shape[1]
         self.image_size: int = image_size or (shape[2] if isinstance(shape[2], int) else DEFAULT_IMAGE_SIZE)
         self.identity = f"onnx:{hashlib.sha256(content).hexdigest()[:16]}@{self.image_size}"
@@ -39,10 +39,9 @@ class OnnxBackbone:
         self.feature_count: int = self.compute_features(probe).shape[1]
 
     def compute_features(self, images: NDArray[np.float32]) -> NDArray[np.float32]:
-        batch_size = self._batch_size or len(images)
-        padded = np.pad(images, ((0, -len(images) % batch_size), (0, 0), (0, 0)))
-        batches = padded.reshape(-1, batch_size, 1, self.image_size, self.image_size)
-        return np.concatenate([self._run_batch(batch) for batch in batches])[: len(images)]
+        """Each image has a batch of its own, since dynamic quantization and batch normalization mix a batch's rows."""
+        batches = (np.tile(image, (self._batch_size, 1, 1, 1)) for image in images)
+        return np.stack([self._run_batch(batch)[0] for batch in batches])
 
     def serialize_onnx(self) -> bytes:
         # Loading inlines external weight files, which torch.onnx.export writes by default, so the identity covers them.

@@ -1,6 +1,7 @@
 """An unmodified Flower `NumPyClient` as a Trainer."""
 
 import inspect
+from itertools import groupby
 from typing import Any, Final
 
 import numpy as np
@@ -148,17 +149,17 @@ def _get_model_arrays(model: Any) -> list[NDArray[Any]]:
 def _find_variance_indices(arrays: list[NDArray[Any]]) -> list[int]:
     """Find the running variances of batch normalization, which Flower passes without names.
 
-    Each is a positive vector that follows its mean, and either precedes a batch counter or ends three equal shapes.
+    Each is a vector without negative values that follows its mean. It either precedes a batch counter, or ends a run of
+    at least three equal shapes. Keras may put several layers of four vectors each into one run.
     """
-    shapes = [*(array.shape for array in arrays), None, None]  # Indices -2 and -1 give None too.
-    return [
-        index
-        for index, array in enumerate(arrays)
-        if array.ndim == 1
-        and shapes[index - 1] == array.shape != shapes[index + 1]
-        and (shapes[index + 1] == () or shapes[index - 2] == array.shape)
-        and (array > 0).all()
-    ]
+    shapes = [*(array.shape for array in arrays), None]
+    indices: list[int] = []
+    end = 0
+    for shape, group in groupby(shapes[:-1]):
+        start, end = end, end + len(list(group))
+        if len(shape or ()) == 1 and end - start >= 3 - (shapes[end] == ()):
+            indices += [end - 1] if shapes[end] == () else [end - 1, *range(end - 5, start + 2, -4)]
+    return sorted(index for index in indices if (arrays[index] >= 0).all() and arrays[index].any())
 
 
 def _is_trained(array: NDArray[Any]) -> bool:
