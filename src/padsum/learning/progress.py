@@ -101,6 +101,8 @@ class JobProgress(msgspec.Struct, frozen=True):
     counted_round_id: int | None = None
     # The lists of the first probes that have passed since the last round that counted.
     probed_lists: tuple[tuple[int, ...], ...] = ()
+    # That of the last charged round's summary.
+    abandoned_round_count: Count | None = None
 
     @property
     def is_finished(self) -> bool:
@@ -307,9 +309,21 @@ class JobProgress(msgspec.Struct, frozen=True):
             attempt_count = max(attempt_count, summary.round_id - self.last_round_id)
         unlisted_count = min(attempt_count - bool(summary.participant_ids), _MAX_CHARGED_ATTEMPT_COUNT)
         costs = self.participation.get(self.split) or ParticipationCosts(self.get_spent_cost(self.split))
-        costs = costs.add_rounds(self.max_round_cost, unlisted_count, summary.participant_ids)
+        skipped_count = max(unlisted_count - self._count_lost_rounds(summary), 0)
+        costs = costs.add_rounds(self.max_round_cost, unlisted_count - skipped_count, summary.participant_ids)
+        if skipped_count:
+            # A failed leader may have opened such an ID, but closed none: a site that no round lists revealed nothing.
+            listed_ids = {key for item in (costs, *self.participation.values()) for key in item.listed_costs}
+            costs = costs.add_rounds(self.max_round_cost * skipped_count, 0, tuple(listed_ids))
         progress = self.count_round(summary, self.get_spent_cost(self.split, self.closed_round_count + attempt_count))
         return replace(progress, participation=self.participation | {self.split: costs}) if self.budget else progress
+
+    def _count_lost_rounds(self, summary: RoundSummary) -> int:
+        """Return a bound on the rounds that were abandoned before `summary`. Leaders have skipped the other IDs."""
+        if self.format_version < 4 or self.abandoned_round_count is None or summary.abandoned_round_count is None:
+            return _MAX_CHARGED_ATTEMPT_COUNT
+        closed_count = summary.closed_round_count - self.closed_round_count - 1
+        return max(summary.abandoned_round_count - self.abandoned_round_count, closed_count, 0)
 
     def count_round(self, summary: RoundSummary, spent_cost: float) -> "JobProgress":
         return replace(
@@ -320,6 +334,7 @@ class JobProgress(msgspec.Struct, frozen=True):
             last_round_id=summary.round_id,
             counted_round_id=None,
             probed_lists=(),
+            abandoned_round_count=summary.abandoned_round_count if self.format_version > 3 else None,
             closed_round_count=summary.closed_round_count,
             spent_costs=self.spent_costs | {self.split: spent_cost},
         )

@@ -60,6 +60,7 @@ class RoundSaved(BaseBody, frozen=True):
     drawn_key_bytes: int = 0
     encoding: bytes | msgspec.UnsetType = msgspec.UNSET
     job_round_count: int | msgspec.UnsetType = msgspec.UNSET
+    abandoned_round_count: int | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def summary(self) -> RoundSummary:
@@ -69,6 +70,7 @@ class RoundSaved(BaseBody, frozen=True):
             self.closed_round_count,
             self.encoding or b"",
             tuple(self.participant_ids),
+            None if self.abandoned_round_count is msgspec.UNSET else self.abandoned_round_count,
         )
 
 

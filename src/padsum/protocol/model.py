@@ -19,6 +19,7 @@ class RoundSummary(msgspec.Struct, frozen=True):
     closed_round_count: int
     encoding: bytes = b""
     participant_ids: tuple[int, ...] = ()
+    abandoned_round_count: int | None = None  # Of the whole log. Releases up to 0.3.0 did not record it.
 
 
 class Model(Protocol):

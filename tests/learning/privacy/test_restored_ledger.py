@@ -91,6 +91,14 @@ def test_only_process_is_not_charged_for_skipped_round_ids():
     assert process.count_charged_rounds(run_own_rounds(process, model, [1, 2, 6, 7, 12])) == 5
 
 
+@pytest.mark.parametrize("abandoned_count", [0, 1])
+def test_site_that_no_round_lists_is_charged_for_abandoned_rounds_but_not_for_skipped_ids(abandoned_count):
+    progress = create_model(JOB).progress.record_round(RoundSummary(1, 14, 1, b"", (1, 2), 7))
+    progress = progress.record_round(RoundSummary(5 + abandoned_count, 14, 2, b"", (2, 3), 7 + abandoned_count))
+    counts = [progress.participation["train"].get_hospital_cost([key]) / progress.max_round_cost for key in range(4)]
+    assert np.subtract(counts, abandoned_count) == pytest.approx([0, 4, 5, 4])
+
+
 def test_lifetime_cost_adds_up_each_jobs_most_expensive_split():
     ledger = PrivacyLedger(None)
     for split, job_id, cost in [("train", "a", 2), ("test", "a", 1), ("train", "b", 1), ("test", "b", 3)]:
