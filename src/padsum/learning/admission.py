@@ -34,11 +34,6 @@ def verify_progress(progress: JobProgress, trust: Trust | None) -> JobStatement:
     unsigned_error = JobRefusedError("no operator has signed the job; sign it with `padsum job update`")
     if signed_job is None:
         raise unsigned_error
-    if progress.format_version != FORMAT_VERSION:
-        raise JobRefusedError(
-            f"the job's model has format_version={progress.format_version} of an earlier release; "
-            "convert it with `padsum job update`"
-        )
     if trust is not None:
         if signed_job.signature is None:
             raise unsigned_error
@@ -73,6 +68,14 @@ class JobVerifier:
         if signed_digest and not progress.round_count and compute_parameter_digest(model.parameters) != signed_digest:
             raise JobRefusedError("the model's initial parameters differ from those that the operator has signed")
         self._verified_progress = progress
+
+
+def check_model_format(progress: JobProgress) -> None:
+    if progress.format_version != FORMAT_VERSION:
+        raise JobRefusedError(
+            f"the job's model has format_version={progress.format_version} of an earlier release; "
+            "convert it with `padsum job update`"
+        )
 
 
 def get_data_fields(job: JobSpec, dataset: Dataset) -> dict[str, object]:

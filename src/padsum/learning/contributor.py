@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from padsum.datasets.dataset import Dataset, load_dataset
 from padsum.errors import PadsumError
 from padsum.learning import encoding
-from padsum.learning.admission import JobRefusedError, JobVerifier, check_compatibility
+from padsum.learning.admission import JobRefusedError, JobVerifier, check_compatibility, check_model_format
 from padsum.learning.balancing import jitter_label_weights
 from padsum.learning.feedback import Feedback
 from padsum.learning.job import BUILTIN_TRAINER, JobSpec
@@ -120,6 +120,7 @@ class Contributor:
         assert model.progress.signed_job is not None
         self._budget.synchronize_ledger(model.progress, closed_round_count)
         self._budget.accept_revision(model.progress.signed_job)
+        check_model_format(model.progress)
         check_compatibility(model.job, self._settings, self._dataset, self._given_trainer)
         if not model.is_finished and (reason := self._budget.find_shortage(model.progress)):
             raise JobRefusedError(reason)
