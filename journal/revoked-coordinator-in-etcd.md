@@ -12,6 +12,9 @@ started with other ones, so all members are replaced in a new generation that ne
 member starts only after its list is written. A failed write of the roster is repeated every second. Removing only the
 revoked member through etcd's API was rejected: its open connections could still carry another member's ID.
 
+The first version of this fix made `member remove` fail now and then: the new generation ended the term that was
+committing the roster. The command now repeats its request at the next leader, for up to 60 s.
+
 **Cost.** Revoking a coordinator, or replacing its key, pauses rounds like a failover.
 
 **Tests.** `test_revoked_leader_is_disconnected_and_returns_with_a_new_key`,

@@ -1,3 +1,4 @@
+import contextlib
 import errno
 import shutil
 from unittest import mock
@@ -14,10 +15,11 @@ from padsum.operations.authority import load_authority
 from padsum.operations.provision import provision_federation
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.log import LogState
+from padsum.replication.errors import ReplicationError
 from padsum.storage import write_durably
 from padsum.transport import sessions
 from padsum.transport.pem import read_certificate
-from padsum.transport.rpc import AccessDeniedError
+from padsum.transport.rpc import AccessDeniedError, NotLeaderError
 from tests.support.waiting import WAIT_TIMEOUT_S
 
 
@@ -64,6 +66,18 @@ def test_committed_roster_prevails_over_an_offered_fork(config, tmp_path):
     assert rosters.signed_roster == read_latest_roster(config) == committed
     with pytest.raises(ProtocolError, match="lacks the removal of hospital-7"):
         rosters.offer_roster(restored.read_roster())
+
+
+async def test_roster_change_that_loses_its_term_goes_to_the_next_leader(config, monkeypatch):
+    membership.remove_member(authority := load_authority(config.bundle_directory.parent), "coordinator-2")
+    term = mock.MagicMock(leader=mock.Mock(state=LogState(signed_roster=config.signed_roster), history=None))
+    term.commit_change = mock.AsyncMock(side_effect=ReplicationError("the outcome is unknown"))
+    term.hold_rounds = contextlib.nullcontext
+    service = operator.OperatorService(config, mock.Mock(state=LogState()), mock.Mock(), lambda: term)
+    monkeypatch.setattr(service, "_confirm_term", mock.AsyncMock(return_value=term))
+
+    with pytest.raises(NotLeaderError, match="the outcome is unknown"):
+        await service.handle_request(requests.ChangeRoster(authority.read_roster()))
 
 
 async def test_request_after_a_start_waits_for_the_rosters_of_the_hospitals(config, monkeypatch):

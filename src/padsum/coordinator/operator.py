@@ -244,7 +244,11 @@ class OperatorService:
             case requests.GetProgress(None):
                 return ledgers.add_lost_costs(term.leader, _require_model(term).progress)
             case requests.ChangeRoster(signed_roster):
-                await self._change_roster(term, signed_roster)
+                try:
+                    await self._change_roster(term, signed_roster)
+                except ReplicationError as error:
+                    # The request is idempotent, and the revocation of a coordinator ends the term that receives it.
+                    raise NotLeaderError(str(error)) from None
             case requests.StartJob() | requests.UpdateJob() | requests.SetJobStatus():
                 async with term.hold_rounds():
                     await self._change_job(term, request)

@@ -34,6 +34,7 @@ from padsum.transport.tls import Identity, create_client_context
 
 STATUS_TIMEOUT_S = 3.0
 LEADER_TIMEOUT_S = 15.0
+GENERATION_TIMEOUT_S = 60.0
 LEADER_RETRY_S = 0.25
 # A change waits for the active round to end.
 REQUEST_TIMEOUT_S = 120.0
@@ -160,9 +161,9 @@ class OperatorClient:
             raise next((error for error in errors if isinstance(error, AccessDeniedError)), unavailable)
         return replies
 
-    async def call_leader(self, request: object, reply_type: type[Reply]) -> Reply:
+    async def call_leader(self, request: object, reply_type: type[Reply], timeout_s: float | None = None) -> Reply:
         """Wait for a leader and call it. A request that may have been executed is repeated only if it is idempotent."""
-        deadline = get_monotonic_time() + LEADER_TIMEOUT_S
+        deadline = get_monotonic_time() + (timeout_s or LEADER_TIMEOUT_S)
         while True:
             statuses = await self.call_all(
                 GetReplicationStatus(),
@@ -260,7 +261,9 @@ class OperatorClient:
         await self.call_leader(requests.SetJobStatus(status), type(None))
 
     async def change_roster(self, signed_roster: SignedRoster) -> None:
-        await self.call_leader(requests.ChangeRoster(signed_roster), type(None))
+        # The revocation of a coordinator starts a new generation.
+        timeout_s = GENERATION_TIMEOUT_S if signed_roster.roster.revoked_etcd_serials else None
+        await self.call_leader(requests.ChangeRoster(signed_roster), type(None), timeout_s)
 
     async def offer_roster(self, signed_roster: SignedRoster) -> None:
         await self.call_all(requests.OfferRoster(signed_roster), type(None))
