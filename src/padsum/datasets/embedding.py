@@ -1,17 +1,11 @@
 """Parallel reading and embedding of items, with a bounded number in memory. See journal/data-import.md."""
 
 import hashlib
-import multiprocessing
-import os
-import signal
-import threading
 from collections import deque
 from collections.abc import Generator, Iterable, Iterator
-from concurrent.futures import Future, ProcessPoolExecutor
-from concurrent.futures.process import BrokenProcessPool
 from contextlib import closing
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, partial
 from itertools import islice
 from pathlib import Path
 from typing import Final, NamedTuple, TypeAlias
@@ -23,11 +17,11 @@ from numpy.typing import NDArray
 from padsum.datasets.backbones.backbone import Backbone, BackboneError, embed_images, standardize_rows
 from padsum.datasets.backbones.loading import load_backbone
 from padsum.datasets.cache import EmbeddingCache, ItemAttributes
-from padsum.datasets.dataset import DataError
 from padsum.datasets.images import DecodedImage, decode_image, read_image_file
 from padsum.datasets.pixels import ImageError, prepare_pixels, quantize_pixels
 from padsum.datasets.source import SourceItem
 from padsum.datasets.splits import DIGEST_SIZE, hash_patient_id
+from padsum.datasets.workers import map_until_crash
 from padsum.resources import get_available_memory, get_whole_core_count
 
 _BATCH_SIZE: Final = 32
@@ -138,57 +132,20 @@ def read_items(
         with closing(_BatchReader(target, backbone)) as reader:
             yield from map(reader.read_batch, batches)
         return
-    while unfinished_batches := (yield from _read_until_crash(batches, target, worker_count)):
+    read_batch = partial(_read_batch_in_worker, target)
+    while unfinished_batches := (yield from map_until_crash(read_batch, batches, worker_count, __name__)):
         # A native decoder can crash on a damaged file. One item at a time shows which one it was.
         retry_batches = deque([item] for batch in unfinished_batches for item in batch)
         while retry_batches:
             remaining = (retry_batches.popleft() for _ in range(len(retry_batches)))
-            if (yield from _read_until_crash(remaining, target, worker_count=1)):
+            if (yield from map_until_crash(read_batch, remaining, 1, __name__)):
                 yield ["the process that read it crashed or ran out of memory"]
-
-
-def _read_until_crash(
-    batches: Iterator[list[SourceItem]], target: EmbeddingTarget | None, worker_count: int
-) -> Generator[list[ReadResult], None, list[list[SourceItem]]]:
-    """Return the batches that were in progress when a worker died: at most one if `worker_count` is 1."""
-    context = multiprocessing.get_context("forkserver")
-    context.set_forkserver_preload([__name__])
-    executor = ProcessPoolExecutor(worker_count, context, _initialize_worker)
-    try:
-        executor.submit(int).result()
-    except BrokenProcessPool as error:
-        raise DataError("worker processes cannot start; a calling script needs a `__main__` guard") from error
-    unfinished_batches: deque[list[SourceItem]] = deque()
-    futures: deque[Future[list[ReadResult]]] = deque()
-    try:
-        while True:
-            for batch in islice(batches, 2 * worker_count - 1 - len(futures)):
-                unfinished_batches.append(batch)
-                futures.append(executor.submit(_read_batch_in_worker, target, batch))
-            if not futures:
-                return []
-            yield futures.popleft().result()
-            unfinished_batches.popleft()
-    except BrokenProcessPool:
-        return list(unfinished_batches)
-    finally:
-        executor.shutdown(cancel_futures=True)
 
 
 def _iterate_batches(items: Iterable[SourceItem]) -> Iterator[list[SourceItem]]:
     iterator = iter(items)
     while batch := list(islice(iterator, _BATCH_SIZE)):
         yield batch
-
-
-def _initialize_worker() -> None:
-    def exit_with_parent() -> None:
-        if parent := multiprocessing.parent_process():
-            parent.join()
-            os._exit(1)
-
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    threading.Thread(target=exit_with_parent, daemon=True).start()
 
 
 _get_worker_reader = cache(_BatchReader)
