@@ -55,12 +55,16 @@ class PrivacySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class TensorLayout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """A plug-in's tensor, which equals `scale` times its flat parameters, or their magnitude if `is_variance`."""
+    """A plug-in's tensor, which equals `scale` times its flat parameters, or their magnitude if `is_variance`.
+
+    The first layout of a module with frozen tensors has their `frozen_fingerprint`, except in releases up to 0.3.0.
+    """
 
     name: str
     shape: tuple[Annotated[int, msgspec.Meta(ge=0)], ...]
     scale: float = 1.0
     is_variance: bool = False
+    frozen_fingerprint: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def size(self) -> int:

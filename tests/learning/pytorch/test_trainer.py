@@ -1,8 +1,11 @@
+import msgspec
 import numpy as np
 import pytest
 
-from padsum.learning.trainer import ClipSettings, TrainerContext, TrainerError
-from tests.support.learning import FEATURE_COUNT, build_examples
+from padsum.learning.job import JobSpec
+from padsum.learning.plugins.preparation import prepare_job
+from padsum.learning.trainer import ClipSettings, TrainerContext, TrainerError, create_context
+from tests.support.learning import FEATURE_COUNT, build_examples, build_job
 
 torch = pytest.importorskip("torch")
 
@@ -181,3 +184,28 @@ def test_failure_of_the_padding_costs_all_rows_even_in_full_batches():
     for batches in ([[0, 1]], [[0, 1], [2, PADDING]]):
         with pytest.raises(IndexError):
             list(compute_batches(compute_batch, np.array(batches)))
+
+
+def create_frozen_model(kind, values):
+    layer = nn.Linear(FEATURE_COUNT, FEATURE_COUNT, bias=False)
+    del layer.weight
+    if kind == "buffer":
+        layer.register_buffer("weight", values, persistent=False)
+    else:
+        layer.weight = nn.Parameter(values, requires_grad=False) if kind == "parameter" else values
+    return nn.Sequential(layer, build_perceptron())
+
+
+@pytest.mark.parametrize("kind", ["parameter", "buffer", "attribute"])
+def test_frozen_tensors_must_be_the_jobs_apart_from_rounding(kind):
+    values = torch.randn(FEATURE_COUNT, FEATURE_COUNT, generator=torch.Generator().manual_seed(1))
+    job, _ = prepare_job(build_job(3), ModuleTrainer(lambda _: create_frozen_model(kind, values), CONTEXT))
+    context = create_context(msgspec.json.decode(msgspec.json.encode(job), type=JobSpec))
+    rounded_values = torch.nextafter(values, values + 1)
+    assert (
+        ModuleTrainer(lambda _: create_frozen_model(kind, rounded_values), context).describe_model().tensors
+        == job.tensors
+    )
+    for other_values in (values.T, values * 1.01, values + 0.01 * torch.eye(FEATURE_COUNT)):
+        with pytest.raises(TrainerError, match="frozen tensors differ"):
+            ModuleTrainer(lambda _, values=other_values: create_frozen_model(kind, values), context)

@@ -14,6 +14,8 @@ from typing import Any, Final, TypeVar
 
 import numpy as np
 import torch
+from msgspec import UNSET
+from msgspec.structs import replace
 from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.func import vmap
@@ -21,6 +23,7 @@ from torch.func import vmap
 from padsum.learning.head import COUNT_WEIGHT, FEATURE_WEIGHT
 from padsum.learning.pytorch.batches import PADDING, RowIndices, assign_batches, compute_batches
 from padsum.learning.pytorch.checks import check_normalization_layers, check_row_independence
+from padsum.learning.pytorch.fingerprint import check_fingerprint, compute_fingerprint
 from padsum.learning.pytorch.gradients import GradientClipper, Tensors
 from padsum.learning.pytorch.network import Network, TorchModel
 from padsum.learning.pytorch.tracing import trace_function
@@ -59,6 +62,9 @@ class ModuleTrainer:
         model = create_model(context)
         torch.manual_seed(secrets.randbits(63))
         model = model if isinstance(model, TorchModel) else TorchModel(model)
+        fingerprint = compute_fingerprint(model.head, model.encoder)
+        if context.tensors and context.tensors[0].frozen_fingerprint is not UNSET:
+            check_fingerprint(fingerprint, context.tensors[0].frozen_fingerprint)
         self._network = network = Network(model, context.feature_count)
         self._label_count = len(context.label_names)
         check_normalization_layers(network)
@@ -75,6 +81,7 @@ class ModuleTrainer:
                     )
             check_row_independence(network, lambda rows: network(network.run_stem(rows)), self._probe)
             layouts = network.build_layouts(self._label_count)
+            layouts = (replace(layouts[0], frozen_fingerprint=fingerprint or UNSET), *layouts[1:])
             if [(item.name, item.shape) for item in context.tensors] == [(item.name, item.shape) for item in layouts]:
                 layouts = context.tensors  # A measured scale can differ between machines.
             scales = {layout.name: layout.scale for layout in layouts[1:]}

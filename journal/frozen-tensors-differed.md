@@ -1,0 +1,12 @@
+# Sites with different frozen tensors trained different networks
+
+An independent test of the researcher's tools, by a model, created a frozen random layer at the top level of a module's file, before padsum seeds
+PyTorch. Twelve hospitals trained twelve networks without a message, and one exported file gave AUCs from 0.29 to 0.57. A job recorded only the
+trained tensors.
+
+A new job now records a fingerprint of the module's frozen parameters, buffers and tensor attributes, and every load of the module compares it: at a
+hospital, in `predict`, in a report and in an ONNX export. It is four projections on seeded random signs, compared with a tolerance of 1e-4. A digest
+was rejected, because a tensor that is computed from a seed may differ in its last bits between processors.
+
+A tensor that the module's code reads from a global variable is not covered, and a job or model file of an earlier release has no fingerprint.
+Release 0.3.0 cannot read a model file that has one. Test: `test_frozen_tensors_must_be_the_jobs_apart_from_rounding`.
