@@ -1,9 +1,11 @@
 """When a hospital starts its next computation, on a clock in milliseconds."""
 
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
+from padsum.errors import PadsumError
 from padsum.protocol.hospital.updates import LEAD_TIME, Updates
 from tests.protocol.scripting import POLICY, TrainingModel
 
@@ -53,3 +55,10 @@ def test_training_limits_the_period_only_by_its_own_duration_and_no_update_is_wa
 def test_computation_follows_the_masking_unless_rounds_wait_for_it(min_period, trains_ahead):
     plan_times, ages, _ = run_hospital(min_period, trains_ahead)
     assert ages[-1] == plan_times[-1] - plan_times[-2] - MASK_DELAY
+
+
+@pytest.mark.parametrize(("is_finished", "expected_problem"), [(False, "sign it again"), (True, "")])
+def test_refusal_of_a_finished_job_is_no_problem(is_finished, expected_problem):
+    updates = Updates(mock.Mock(**{"check_job.side_effect": PadsumError("sign it again")}), 900.0)
+    updates.handle_model(SimpleNamespace(is_finished=is_finished), True, 0)
+    assert updates.problem == expected_problem

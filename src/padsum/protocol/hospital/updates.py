@@ -133,7 +133,8 @@ class Updates:
         try:
             self._encoder.check_job(model, self._foreign_uploads.count_rounds(closed_round_count))
         except PadsumError as error:
-            self._is_job_refused, self.problem = True, str(error)
+            # A finished job needs no update, and can no longer be signed again or converted.
+            self._is_job_refused, self.problem = True, "" if model.is_finished else str(error)
         else:
             if self._is_job_refused:
                 self._is_job_refused, self.problem = False, ""
