@@ -1,18 +1,35 @@
+import asyncio
+import errno
 import json
+import os
 import shutil
 
 import pytest
 from msgspec.structs import replace
 
+from padsum.config.federation import Federation
 from padsum.config.nodes import load_operator_config
-from padsum.operations.backup import apply_retention, create_backup
+from padsum.coordinator.archive import Archive
+from padsum.coordinator.maintenance_requests import GetLogPosition
+from padsum.coordinator.models import ModelStore
+from padsum.coordinator.operator import OperatorService
+from padsum.coordinator.requests import GetRounds, QueryRemainingLog
+from padsum.coordinator.retention import complete_prunes
+from padsum.coordinator.round_log import RoundStore
+from padsum.operations.backup import apply_retention, create_backup, get_default_retention
 from padsum.operations.backup_files import BackupError, BackupLog
 from padsum.operations.client import OperatorClient
 from padsum.operations.maintenance import prune_aggregates, restart_coordinators
-from padsum.operations.restore import restore_backup
-from padsum.replication.errors import FormatVersionError, ReplicationError
+from padsum.operations.ports import PortAllocator
+from padsum.operations.provision import provision_federation
+from padsum.operations.restore import STAGING_DIRECTORY_NAME, restore_backup
+from padsum.protocol.log import TermStarted
+from padsum.replication.errors import DiskWriteError, FormatVersionError, ReplicationError
+from padsum.replication.records import Ballot, Record
+from padsum.replication.transfer import copy_log
 from tests.support.interruptions import iterate_interruptions, read_tree
 from tests.support.replicas import close_round
+from tests.support.waiting import wait_until_async
 
 
 async def test_backup_is_extended_repaired_and_restores_all_disks(cluster, tmp_path):
@@ -178,3 +195,108 @@ async def test_retention_prunes_only_old_rounds_that_the_backup_holds(cluster, t
     assert (await create_backup(operator, backup_directory)).missing_round_count == 1
     with pytest.raises(BackupError, match="corrupt"):
         await BackupLog(backup_directory).read_blob(digest)
+
+
+async def test_queries_without_a_leader_show_exactly_the_confirmed_rounds(cluster):
+    await cluster.save_rounds(2)
+    await cluster.wait_until_healthy()
+    await wait_until_async(lambda: cluster.replicas[0]._store.is_commit_saved, "the commit was saved")
+    await cluster.stop()
+    last_entry = cluster.saved_entries[-1]
+
+    for is_confirmed in (True, False):
+        if not is_confirmed:
+            # This leaves the round as a leader does whose followers have crashed during the commit.
+            (cluster.get_directory(0) / "commit").unlink()
+            async with RoundStore(cluster.get_directory(0)) as store:
+                await store.truncate_log(last_entry.index - 1)
+                await store.append_records([Record(last_entry, Ballot(1, 99), last_entry.index - 1)], {})
+        cluster.start(0)
+        replica = cluster.replicas[0]
+        service = OperatorService(cluster.configs[0], replica, ModelStore(replica), lambda: None)
+        rounds = await service.handle_request(QueryRemainingLog(GetRounds(9)))
+        position = await service.handle_request(QueryRemainingLog(GetLogPosition()))
+        assert (rounds[0].entry_index == last_entry.index) == (position.index >= last_entry.index) == is_confirmed
+        # A backup that holds the round is not refused.
+        position = await service.handle_request(QueryRemainingLog(GetLogPosition(last_entry.index)))
+        assert position.entry_hash == last_entry.entry_hash
+        await cluster.stop()
+
+
+async def test_backup_is_not_confirmed_before_the_entries_of_a_failed_run_are_synced(cluster, tmp_path, monkeypatch):
+    def fail_sync(descriptor, sync=os.fsync):
+        if os.readlink(f"/proc/self/fd/{descriptor}") == str(last_segment_path):
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        sync(descriptor)
+
+    operator, backup_directory = load_operator_config(cluster.directory), tmp_path / "backup"
+    _, leadership = await cluster.find_leader()
+    await cluster.wait_until_healthy()
+    while (manifest := await create_backup(operator, backup_directory)).index % 8 not in (1, 2, 3):
+        await leadership.commit(TermStarted())
+    await leadership.commit(TermStarted())
+    last_segment_path = max(backup_directory.glob("log/*"))
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "fsync", fail_sync)
+        for _ in range(2):
+            with pytest.raises(DiskWriteError, match="Input/output error"):
+                await create_backup(operator, backup_directory)
+
+    assert BackupLog(backup_directory).state == manifest
+    assert (await create_backup(operator, backup_directory)).index > manifest.index
+
+
+async def test_backup_during_a_prune_succeeds(cluster, tmp_path, monkeypatch):
+    async def copy_after_prune(*arguments):
+        await prune_rounds(operator, cluster.saved_entries[-1].body.round_id)
+        paths = [cluster.get_blob_path(key, cluster.saved_entries[0].body.aggregate_digest) for key in range(3)]
+        await wait_until_async(lambda: not any(path.exists() for path in paths), "the blobs were deleted")
+        await copy_log(*arguments)
+
+    operator = load_operator_config(cluster.directory)
+    await cluster.save_rounds(2, has_checkpoint=True)
+    monkeypatch.setattr("padsum.operations.backup.copy_log", copy_after_prune)
+
+    manifest = await create_backup(operator, tmp_path / "backup")
+
+    assert manifest.saved_round_count - manifest.missing_round_count == 1
+    await restore_backup(replace(cluster.configs[0], data_directory=tmp_path / "restored"), tmp_path / "backup")
+
+
+async def test_restore_never_deletes_its_backup_and_checks_the_manifest(cluster, tmp_path):
+    config = replace(cluster.configs[0], data_directory=tmp_path / "data")
+    await cluster.save_rounds(1)
+    await create_backup(load_operator_config(cluster.directory), directory := tmp_path / "data" / "restore")
+    files = read_tree(directory)
+
+    manifest = await restore_backup(config, directory)
+
+    async with RoundStore(tmp_path / "data" / "replica") as store:
+        assert store.state.index == manifest.index
+    with pytest.raises(BackupError, match="which a restore overwrites"):
+        await restore_backup(config, directory := directory.rename(tmp_path / "data" / STAGING_DIRECTORY_NAME))
+    assert read_tree(directory) == files
+    path = directory / "backup.json"
+    path.write_text(path.read_text().replace('"missing_round_count": 0', '"missing_round_count": 1'))
+    with pytest.raises(BackupError, match=r"backup\.json is damaged"):
+        BackupLog(directory)
+
+
+async def test_leader_commits_a_prune_for_which_its_disk_was_freed(cluster):
+    await cluster.wait_until_healthy()
+    leader_id, *_ = await cluster.save_rounds(2, has_checkpoint=True)
+    replica, checkpoint = cluster.replicas[leader_id], cluster.saved_entries[-1]
+    replica._store.release_blobs(checkpoint.index)
+
+    task = asyncio.create_task(complete_prunes(replica, Archive(replica, cluster.configs[leader_id].data_directory)))
+    await wait_until_async(lambda: replica.state.pruned_round_id == checkpoint.body.round_id, "the prune was committed")
+    task.cancel()
+
+
+def test_retention_setting_applies_only_to_operators_who_can_prune(tmp_path):
+    with PortAllocator() as port_allocator:
+        federation = Federation(hospital_count=11, retention_days=30, read_only_operators=("auditor",))
+        provision_federation(federation, tmp_path / "federation", port_allocator)
+    configs = [load_operator_config(tmp_path / "federation" / f"operator-{name}") for name in ("admin", "auditor")]
+    assert list(map(get_default_retention, configs)) == [30, None]

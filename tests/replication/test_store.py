@@ -60,7 +60,7 @@ async def test_open_reads_only_last_segments(tmp_path, monkeypatch):
         await append_entries(store, 81)
         expected_state = store.head_state
     names, read_frames = set(), segments.read_frames
-    monkeypatch.setattr(segments, "read_frames", lambda path: names.add(path.name) or read_frames(path))
+    monkeypatch.setattr(segments, "read_frames", lambda path, *rest: names.add(path.name) or read_frames(path, *rest))
 
     async with RoundStore(tmp_path) as store:
         assert (store.head_state, store.state.index) == (expected_state, 80)
@@ -94,8 +94,8 @@ async def test_blob_with_wrong_content_is_refused(tmp_path):
 @pytest.mark.parametrize("name", ["progress", "log/000000000001.log"])
 async def test_unknown_format_version_is_refused(tmp_path, name):
     os.mkdir(tmp_path / "log")
-    (tmp_path / name).write_bytes(encode_frame(Versioned(3)))
-    with pytest.raises(FormatVersionError, match="format_version=3"):
+    (tmp_path / name).write_bytes(encode_frame(Versioned(4)))
+    with pytest.raises(FormatVersionError, match="format_version=4"):
         await RoundStore(tmp_path).open()
 
 

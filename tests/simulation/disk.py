@@ -114,6 +114,7 @@ REPLICA_DISK = ReplicaDisk(
     create_directory=STORAGE_FUNCTIONS["create_directory"],
     sync_directory=STORAGE_FUNCTIONS["sync_directory"],
     write_verifiable_files=lambda files: [write_durably(*item) for item in files.items()],
+    sync_file=lambda path: None,
     read_uncached=DiskPath.read_bytes,
     get_free_bytes=lambda path: path.disk.free_bytes,
     segment_entry_count=8,

@@ -22,7 +22,7 @@ def back_up_log(
 
     from padsum.config.nodes import MAX_RETENTION_DAYS, load_operator_config
     from padsum.errors import check_range
-    from padsum.operations.backup import apply_retention, create_backup
+    from padsum.operations.backup import apply_retention, create_backup, get_default_retention
 
     check_range("--retention-days", retention_days or 0, 0, MAX_RETENTION_DAYS)
     config = load_operator_config(directory)
@@ -30,7 +30,7 @@ def back_up_log(
     print(f"{output_directory} holds {manifest.saved_round_count} saved rounds, up to round {manifest.round_id}.")
     if manifest.missing_round_count:
         print(f"It lacks the aggregates of {manifest.missing_round_count} of them, which the coordinators have pruned.")
-    if (retention_days := config.retention_days if retention_days is None else retention_days) is not None:
+    if (retention_days := get_default_retention(config) if retention_days is None else retention_days) is not None:
         oldest_round_id = asyncio.run(apply_retention(config, output_directory, retention_days))
         print(f"The coordinators keep the aggregates from round {oldest_round_id or 1} on.")
 

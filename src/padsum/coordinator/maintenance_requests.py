@@ -8,7 +8,7 @@ class GetReplicationStatus(Request, frozen=True):
 
 
 class GetLogPosition(Request, frozen=True):
-    """For the leader: the LogPosition of a committed entry, by default of the last one that closes no round."""
+    """For the leader: the result of `RoundReplica.get_log_position`."""
 
     index: Index | None = None
 

@@ -15,7 +15,7 @@ from padsum.coordinator.models import ModelStore
 from padsum.coordinator.monitoring.builder import StatusBuilder
 from padsum.coordinator.preflight import check_restart
 from padsum.coordinator.replica import RoundReplica
-from padsum.coordinator.retention import plan_prune, prune_aggregates
+from padsum.coordinator.retention import complete_prunes, plan_prune, prune_aggregates
 from padsum.coordinator.rosters import LatestRoster
 from padsum.coordinator.status import FederationStatus
 from padsum.coordinator.term import LeaderTerm
@@ -97,10 +97,11 @@ class OperatorService:
         self._roster_known_at = get_monotonic_time() + ROSTER_OFFER_TIMEOUT_S
 
     async def run(self) -> None:
-        """Maintain the roster and the job index until cancelled."""
+        """Maintain the roster, the job index and the prunes until cancelled."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._synchronize_roster())
             tasks.create_task(self._maintain_job_index())
+            tasks.create_task(complete_prunes(self._replica, self.archive))
 
     async def _maintain_job_index(self) -> None:
         while True:
@@ -168,7 +169,7 @@ class OperatorService:
                 await self._replica.wait_until_running()
                 if isinstance(query, maintenance_requests.GetLogPosition):
                     return await self._replica.get_log_position(query.index)
-                return await self._query_archive(self._remaining_archive, query)
+                return await self._query_archive(self.archive, query)
             case requests.GetLatestRoster():
                 return self.rosters.signed_roster
             case requests.OfferRoster(signed_roster):
@@ -180,8 +181,8 @@ class OperatorService:
                 await check_restart(self._config)
             case maintenance_requests.FreeDiskSpace(before_round_id):
                 await self._replica.wait_until_running()
-                if (prune := await plan_prune(self._replica, self.archive, before_round_id)) is not None:
-                    self._replica.release_blobs_if_full(prune.checkpoint_index)
+                if (prune := await plan_prune(self._replica, before_round_id)) is not None:
+                    await self._replica.release_blobs_if_full(prune.checkpoint_index)
                 return None
         try:
             if isinstance(request, maintenance_requests.PruneAggregates):

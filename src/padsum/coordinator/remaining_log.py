@@ -1,4 +1,4 @@
-"""What a coordinator can tell operators without a leader: the log from which `padsum recover` would continue."""
+"""The log from which `padsum recover` would continue."""
 
 from typing import TYPE_CHECKING
 
@@ -10,22 +10,17 @@ if TYPE_CHECKING:
 
 
 class RemainingLog:
-    """A LogReader of one replica, which may lack the latest commits.
-
-    A log does not record the commit of its own last entries. So until the replica has caught up, as after a restore,
-    this reader includes them, as a recovery would.
-    """
+    """A LogReader of one replica that includes its unconfirmed entries. They may be on no other disk."""
 
     def __init__(self, replica: "RoundReplica", store: ReplicaStore[Entry, LogState]) -> None:
         self._replica, self._store = replica, store
 
     @property
     def state(self) -> LogState:
-        return self._store.state if self._replica.is_caught_up else self._store.head_state
+        return self._store.head_state
 
     async def read_entries(self, first_index: int, count: int) -> list[Entry]:
-        records = await self._store.read_records(first_index, min(count, self.state.index + 1 - first_index))
-        return [record.entry for record in records]
+        return [record.entry for record in await self._store.read_records(first_index, count)]
 
     async def read_blob(self, digest: bytes) -> bytes:
         return await self._replica.read_blob(digest)

@@ -25,6 +25,7 @@ from padsum.replication.leadership import Leadership
 from padsum.replication.machine.effects import ControlEntry, ProposeVoters
 from padsum.replication.machine.recovery import Evidence
 from padsum.replication.messages import FetchBlob, FetchRecords, Lineage
+from padsum.replication.pruning import release_shared_blobs
 from padsum.replication.records import LogPosition
 from padsum.replication.replica import Replica
 from padsum.replication.transfer import serve_fetch
@@ -259,21 +260,30 @@ class RoundReplica(Replica[Entry, LogState]):
         return self._term
 
     async def get_log_position(self, index: int | None) -> LogPosition:
-        """By default, return the last committed entry that neither opens nor closes a round."""
+        """By default, return the last committed entry that neither opens nor closes a round.
+
+        A given `index` may be unconfirmed here, although a backup holds it. If it is past the end, return the end.
+        """
         if not self.state.index:
             raise ReplicationError(f"{self._config.name} knows of no committed entry")
         if index is None:
             index = self.state.index
             while isinstance((await self.read_entries(index, 1))[0].body, log.RoundOpened | log.RoundClosed):
                 index -= 1
-        if not (entries := await self.read_entries(index, 1)):
-            raise ReplicationError(f"index={index} is past the end of the log, {self.state.index}")
-        return LogPosition(index, entries[0].entry_hash)
+        if index > self.state.index:
+            return self._store.get_snapshot(min(index, self._store.head_state.index)).position
+        return LogPosition(index, (await self.read_entries(index, 1))[0].entry_hash)
 
-    def release_blobs_if_full(self, checkpoint_index: int) -> None:
-        """Replicas with space keep their copies, and return them if the prune is never committed."""
+    async def release_blobs_if_full(self, checkpoint_index: int) -> None:
+        """Replicas with space keep their copies until the prune is committed."""
         if not self._store.has_space:
-            self._store.release_blobs(checkpoint_index)
+            checkpoint = await self.get_log_position(checkpoint_index)
+            await release_shared_blobs(self._store, self._peers, checkpoint, self._machine.view.majority)
+
+    @property
+    def released_index(self) -> int:
+        """This replica has released the blobs before that entry, possibly ahead of the commit."""
+        return self._store.pruned_index
 
     async def _compare_witnesses(self) -> None:
         """Without a leader, no commit does that."""

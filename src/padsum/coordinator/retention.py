@@ -1,65 +1,71 @@
 """Prunes old aggregates and checkpoints, but keeps the last model of every job, from which its report follows."""
 
+import asyncio
 import contextlib
 import logging
 
 from padsum.coordinator.archive import Archive
-from padsum.coordinator.log_reader import iterate_entries_backwards
-from padsum.coordinator.replica import RoundLeadership, RoundReplica
-from padsum.coordinator.requests import JobInfo
+from padsum.coordinator.log_reader import iterate_entries, iterate_entries_backwards
+from padsum.coordinator.replica import RoundReplica
 from padsum.errors import PadsumError
 from padsum.protocol.log import AggregatesPruned, JobArchived, RoundSaved
 from padsum.protocol.signing import compute_digest
-from padsum.replication.errors import StorageUnavailableError
+
+COMPLETION_INTERVAL_S = 5.0
 
 logger = logging.getLogger(__name__)
 
 
 async def prune_aggregates(replica: RoundReplica, archive: Archive, before_round_id: int) -> int:
-    """Prune up to the latest checkpoint that is not after `before_round_id`. Return the oldest kept round's ID.
-
-    While the disks are too full to archive a job's model, the prune ends before the checkpoint that it follows from.
-    """
-    leadership = replica.get_round_leadership()
-    # The names of earlier jobs are in models that the prune deletes.
-    with contextlib.suppress(OSError, PadsumError):
-        await archive.job_index.save_file(min_entry_count=1)
-    for job in await _list_unarchived_jobs(replica, archive, before_round_id):
-        try:
-            await _archive_job(leadership, archive, job)
-        except StorageUnavailableError as error:
-            logger.warning("cannot archive job %d yet: %s", job.number, error)
-            break
-    # A concurrent request may have pruned further.
-    if (
-        body := await plan_prune(replica, archive, before_round_id)
-    ) and body.checkpoint_index > replica.state.pruned_index:
-        await leadership.commit(body)
+    """Prune up to the latest checkpoint that is not after `before_round_id`. Return the oldest kept round's ID."""
+    await replica.get_round_leadership().confirm_term()
+    if (prune := await plan_prune(replica, before_round_id)) is not None:
+        await _commit_prune(replica, archive, prune)
     return replica.state.pruned_round_id
 
 
-async def plan_prune(replica: RoundReplica, archive: Archive, before_round_id: int) -> AggregatesPruned | None:
-    """Return the furthest prune that keeps `before_round_id` and the last model of every job, if there is one."""
-    state, jobs = replica.state, await _list_unarchived_jobs(replica, archive, before_round_id)
-    last_index = min([state.checkpoint.entry_index, *(job.version_index for job in jobs)])
-    async for entry in iterate_entries_backwards(replica, state.pruned_index + 1, last_index):
+async def plan_prune(replica: RoundReplica, before_round_id: int) -> AggregatesPruned | None:
+    """Return the furthest prune that keeps `before_round_id`, if there is one."""
+    state = replica.state
+    async for entry in iterate_entries_backwards(replica, state.pruned_index + 1, state.checkpoint.entry_index):
         body = entry.body
         if isinstance(body, RoundSaved) and body.has_checkpoint and body.round_id <= before_round_id:
             return AggregatesPruned(entry.index, body.round_id)
     return None
 
 
-async def _list_unarchived_jobs(replica: RoundReplica, archive: Archive, before_round_id: int) -> list[JobInfo]:
-    """The latest job's model follows from the latest checkpoint, which no prune deletes."""
-    return [
-        job
-        for job in (await archive.list_jobs())[:-1]
-        if not job.archived_digest
-        and job.version_index >= replica.state.pruned_index
-        and (job.last_round_id or 0) < before_round_id
-    ]
+async def complete_prunes(replica: RoundReplica, archive: Archive) -> None:
+    """As the leader, commit a prune for which this replica's full disk has already been freed."""
+    while True:
+        await replica.wait_for_leadership()
+        if replica.state.pruned_index < (index := replica.released_index) <= replica.state.index:
+            try:
+                await _commit_prune(
+                    replica, archive, AggregatesPruned(index, await _find_next_round_id(replica, index))
+                )
+            except PadsumError as error:
+                logger.warning("cannot commit the prune before index=%d yet: %s", index, error)
+        await asyncio.sleep(COMPLETION_INTERVAL_S)
 
 
-async def _archive_job(leadership: RoundLeadership, archive: Archive, job: JobInfo) -> None:
-    model = (await archive.get_model(job_number=job.number)).model
-    await leadership.commit(JobArchived(job.number, compute_digest(model)), [model])
+async def _find_next_round_id(replica: RoundReplica, first_index: int) -> int:
+    state = replica.state
+    async for entry in iterate_entries(replica, first_index, state.index):
+        if isinstance(entry.body, RoundSaved):
+            return entry.body.round_id
+    return state.version.round_id + 1
+
+
+async def _commit_prune(replica: RoundReplica, archive: Archive, prune: AggregatesPruned) -> None:
+    """First archive the last model of each job that ends before the checkpoint."""
+    leadership = replica.get_round_leadership()
+    # The costs of the latest job's rounds may be in models that the prune deletes.
+    with contextlib.suppress(OSError, PadsumError):
+        await archive.job_index.save_file(min_entry_count=1)
+    for job in await archive.list_jobs():
+        if not job.archived_digest and replica.state.pruned_index <= job.version_index < prune.checkpoint_index:
+            model = (await archive.get_model(job_number=job.number)).model
+            await leadership.commit(JobArchived(job.number, compute_digest(model)), [model])
+    # A concurrent request may have pruned further.
+    if prune.checkpoint_index > replica.state.pruned_index:
+        await leadership.commit(prune)

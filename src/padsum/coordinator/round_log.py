@@ -34,6 +34,15 @@ class RoundLogFormat:
     def is_permanent(self, entry: Entry) -> bool:
         return isinstance(entry.body, log.JobArchived)
 
+    def get_result_digest(self, entry: Entry) -> bytes | None:
+        return entry.body.model_digest if isinstance(entry.body, log.RoundSaved | log.JobChanged) else None
+
+    def is_checkpoint(self, entry: Entry) -> bool:
+        return self.get_result_digest(entry) in log.get_blob_digests(entry.body)
+
+    def is_new_series(self, entry: Entry) -> bool:
+        return isinstance(entry.body, log.JobChanged) and entry.body.is_new_job
+
     def get_active_entries(self, state: LogState) -> Sequence[Entry]:
         return state.closed_entries
 

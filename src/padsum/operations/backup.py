@@ -24,11 +24,13 @@ from padsum.operations.backup_files import (
 from padsum.operations.client import REQUEST_TIMEOUT_S, OperatorClient
 from padsum.operations.maintenance import prune_aggregates
 from padsum.protocol.log import RoundSaved, get_blob_digests
-from padsum.replication.errors import DamagedLogError
+from padsum.protocol.operators import is_read_only
+from padsum.replication.errors import DamagedLogError, DiskWriteError
 from padsum.replication.records import LogPosition
 from padsum.replication.scrubber import list_segments
 from padsum.replication.transfer import Source, copy_log, fetch_blob, fetch_records
 from padsum.storage import is_unused_directory, lock_directory
+from padsum.transport.pem import read_certificate
 from padsum.transport.rpc import RpcClient
 
 SECONDS_PER_DAY = 86_400
@@ -60,7 +62,18 @@ async def create_backup(config: OperatorConfig, output_directory: Path) -> Backu
                 )
             manifest = read_manifest(output_directory, config)
             async with RoundStore(output_directory) as store:
-                await _extend_backup(client, store, manifest, position)
+                if store.write_error is not None:
+                    raise DiskWriteError(store.write_error)
+                await _require_same_log(client, output_directory, manifest)
+                await _extend_backup(client, store, position)
+                # A prune may have deleted blobs during the copy. The backup is consistent once it holds that prune.
+                while store.damaged_blobs and (position := await client.get_log_position()).index > store.state.index:
+                    pruned_index = store.pruned_index
+                    await _extend_backup(client, store, position)
+                    if store.pruned_index == pruned_index:
+                        break
+                require_no_damage(store, output_directory)
+                await store.run_write(store.blobs.sync_directories)
                 manifest = replace(
                     manifest,
                     index=store.head_state.index,
@@ -72,6 +85,11 @@ async def create_backup(config: OperatorConfig, output_directory: Path) -> Backu
             write_manifest(output_directory, manifest)
             await JobIndex(BackupLog(output_directory), output_directory).save_file(min_entry_count=1)
     return manifest
+
+
+def get_default_retention(config: OperatorConfig) -> float | None:
+    """Return `retention_days` of the bundle. It does not apply to a read-only operator, who cannot prune."""
+    return None if is_read_only(read_certificate(config.credentials.certificate_path)) else config.retention_days
 
 
 async def apply_retention(config: OperatorConfig, backup_directory: Path, retention_days: float) -> int:
@@ -87,10 +105,8 @@ async def apply_retention(config: OperatorConfig, backup_directory: Path, retent
 
 
 async def _require_same_log(client: OperatorClient, directory: Path, manifest: BackupManifest) -> None:
-    if manifest.index and (
-        manifest.index > (await client.get_log_position()).index
-        or await client.get_log_position(manifest.index) != LogPosition(manifest.index, manifest.entry_hash)
-    ):
+    position = LogPosition(manifest.index, manifest.entry_hash)
+    if manifest.index and await client.get_log_position(manifest.index) != position:
         raise BackupError(
             f"{directory} holds entries that the coordinators lack, up to round {manifest.round_id}: "
             "keep it, and choose another directory"
@@ -108,9 +124,8 @@ async def _count_missing_rounds(store: RoundStore) -> int:
     return missing_count
 
 
-async def _extend_backup(
-    client: OperatorClient, store: RoundStore, manifest: BackupManifest, position: LogPosition
-) -> None:
+async def _extend_backup(client: OperatorClient, store: RoundStore, position: LogPosition) -> None:
+    """Copy the log up to `position`, and repair what is damaged. The rest of the damage stays recorded in `store`."""
     statuses = await client.get_replica_statuses()
     # An up-to-date follower comes first, to keep the load off the leader's event loop.
     source_ids = sorted(
@@ -122,7 +137,7 @@ async def _extend_backup(
     )
     sources = [RemoteReplica(client.coordinators[replica_id]) for replica_id in source_ids]
     find_blob = partial(fetch_blob, sources)
-    await _require_same_log(client, store.directory, manifest)
+    store.damaged_blobs.clear()
     await store.probe_disk()
     await copy_log(store, sources[0], position.index, position.entry_hash, find_blob)
     await find_damage(store)
@@ -132,7 +147,6 @@ async def _extend_backup(
     for digest, entry in list(store.damaged_blobs.items()):
         if (data := await find_blob(digest)) is not None:
             await store.write_blob(entry, digest, data)
-    require_no_damage(store, store.directory)
 
 
 async def _repair_segments(store: RoundStore, source: Source) -> None:

@@ -15,7 +15,7 @@ from padsum.protocol.log import Entry
 from padsum.replication.errors import DamagedLogError, FormatVersionError
 from padsum.replication.scrubber import list_segments, verify_segment
 from padsum.replication.segments import Versioned
-from padsum.storage import write_durably
+from padsum.storage import decode_with_checksum, encode_with_checksum, write_durably
 
 FORMAT_VERSION = 1
 MANIFEST_FILE_NAME = "backup.json"
@@ -91,7 +91,9 @@ def require_no_damage(store: RoundStore, backup_directory: Path) -> None:
 
 
 def write_manifest(directory: Path, manifest: BackupManifest) -> None:
-    write_durably(directory / MANIFEST_FILE_NAME, msgspec.json.format(msgspec.json.encode(manifest)) + b"\n")
+    write_durably(
+        directory / MANIFEST_FILE_NAME, msgspec.json.format(encode_with_checksum(manifest, msgspec.json)) + b"\n"
+    )
 
 
 def read_manifest(directory: Path, config: NodeConfig | None) -> BackupManifest:
@@ -101,11 +103,11 @@ def read_manifest(directory: Path, config: NodeConfig | None) -> BackupManifest:
         content = path.read_bytes()
         version = msgspec.json.decode(content, type=Versioned).format_version
         check_format_version(path, version, FORMAT_VERSION, FormatVersionError)
-        manifest = msgspec.json.decode(content, type=BackupManifest)
+        manifest = decode_with_checksum(content, BackupManifest, msgspec.json)
     except (FileNotFoundError, NotADirectoryError):
         raise BackupError(f"{directory} is not a backup: it has no {MANIFEST_FILE_NAME}") from None
-    except msgspec.DecodeError as error:
-        raise BackupError(f"{path}: {error}") from None
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise BackupError(f"{path} is damaged: {error}") from None
     if config is not None and manifest.authority_public_key != config.authority_public_key:
         raise BackupError(f"{directory} is a backup of another federation, named {manifest.federation_name!r}")
     return manifest

@@ -34,6 +34,10 @@ async def prune_aggregates(client: OperatorClient, before_round_id: int) -> int:
     """Return the ID of the oldest round whose aggregate stays, or 0 if nothing has ever been pruned."""
     statuses = await client.get_replica_statuses()
     if describe_problem(statuses) and any(status.own_replica.state == "disk full" for status in statuses.values()):
+        # The reserve usually suffices for the commit, and then nothing is deleted ahead of it.
+        if find_leader_status(statuses) is not None:
+            with contextlib.suppress(RemoteError, NoLeaderError):
+                return await client.call_leader(PruneAggregates(before_round_id), int)
         await client.call_all(FreeDiskSpace(before_round_id), type(None), timeout_s=REQUEST_TIMEOUT_S)
         # The deletion runs in the background, and nothing can be committed until it has freed enough.
         deadline = get_monotonic_time() + REJOIN_TIMEOUT_S

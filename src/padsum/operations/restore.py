@@ -8,7 +8,9 @@ from padsum.config.nodes import CoordinatorConfig, check_bundle_owner
 from padsum.coordinator.round_log import RoundStore
 from padsum.operations.backup_files import BackupError, BackupLog, BackupManifest, find_damage, require_no_damage
 from padsum.replication.store import COMMIT_FILE_NAME, REPLICA_DIRECTORY_NAME
-from padsum.storage import create_directory, lock_directory, merge_directory, write_durably
+from padsum.storage import lock_directory, merge_directory, write_durably
+
+STAGING_DIRECTORY_NAME = ".padsum-restore"
 
 
 async def restore_backup(config: CoordinatorConfig, backup_directory: Path) -> BackupManifest:
@@ -17,7 +19,9 @@ async def restore_backup(config: CoordinatorConfig, backup_directory: Path) -> B
     backup = BackupLog(backup_directory, config)
     await backup.check_last_entry()
     replica_directory = config.data_directory / REPLICA_DIRECTORY_NAME
-    staging_directory = config.data_directory / "restore"
+    staging_directory = config.data_directory / STAGING_DIRECTORY_NAME
+    if backup_directory.resolve().is_relative_to(staging_directory.resolve()):
+        raise BackupError(f"{backup_directory} is in {staging_directory}, which a restore overwrites: move it away")
     with lock_directory(config.data_directory):
         if any(replica_directory.glob("log/*")):
             raise BackupError(
@@ -26,7 +30,8 @@ async def restore_backup(config: CoordinatorConfig, backup_directory: Path) -> B
         shutil.rmtree(staging_directory, ignore_errors=True)
         try:
             await _copy_verified(backup, staging_directory)
-            create_directory(replica_directory)
+            async with RoundStore(replica_directory) as store:
+                await store.reset_pruning()
             write_durably(replica_directory / COMMIT_FILE_NAME, (staging_directory / COMMIT_FILE_NAME).read_bytes())
             # The log comes last and in one rename, so that no replica ever starts from a part of the backup.
             with contextlib.suppress(FileNotFoundError):

@@ -63,6 +63,12 @@ class BlobFiles:
     def list_directories(self) -> list[Path]:
         return list(self._kept_directory.glob("??"))
 
+    def sync_directories(self) -> None:
+        """Make the files durable whose writer has failed after their creation."""
+        directories = self.list_directories()
+        for directory in (*directories, self._kept_directory, self._kept_directory.parent) if directories else ():
+            self._disk.sync_directory(directory)
+
     def _read_verified(self, path: Path, digest: bytes, *, is_cached: bool = True) -> bytes | None:
         try:
             data = path.read_bytes() if is_cached else self._disk.read_uncached(path)

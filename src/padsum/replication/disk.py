@@ -15,6 +15,11 @@ def _read_uncached(path: Path) -> bytes:
         return file.read()
 
 
+def _sync_file(path: Path) -> None:
+    with path.open("rb") as file:
+        os.fsync(file.fileno())
+
+
 @dataclass(frozen=True, kw_only=True)
 class Disk:
     write_durably: Callable[[Path, bytes], None] = storage.write_durably
@@ -22,6 +27,7 @@ class Disk:
     append_durably: Callable[[Path, int, bytes], None] = storage.append_durably
     create_directory: Callable[[Path], None] = storage.create_directory
     sync_directory: Callable[[Path], None] = storage.sync_directory
+    sync_file: Callable[[Path], None] = _sync_file
     read_uncached: Callable[[Path], bytes] = _read_uncached
     get_free_bytes: Callable[[Path], int] = lambda directory: shutil.disk_usage(directory).free
     # None stands for the count of the stored format, `segments.SEGMENT_ENTRY_COUNT`.

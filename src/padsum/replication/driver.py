@@ -152,8 +152,6 @@ class Driver(ABC, Generic[EntryT, StateT]):
         if store.state.index != local.committed.index:
             self._poll_machine()
             return
-        if (leader := machine.find_leader(observation.peers)) is not None:
-            store.set_leader_pruned_index(peers.heartbeats[leader.replica_id].pruned_index)
         self._broadcast_changes()
 
     def _execute_effect(self, effect: effects.Effect) -> None:

@@ -249,11 +249,13 @@ class FetchRecords(Request, frozen=True):
 
 
 class RecordBatch(Struct, Generic[EntryT], frozen=True):
-    """`missing_digests` are needed, but damaged at the sender. Other omitted blobs have been released."""
+    """`missing_digests` are needed, but damaged at the sender or not requested. Other omitted blobs are released."""
 
     records: list[Record[EntryT]]
     blobs: dict[bytes, bytes]
     missing_digests: list[bytes]
+    # In a batch without blobs: that of the sender's committed state.
+    pruned_index: int = 0
 
 
 class FetchBlob(Request, frozen=True):

@@ -53,6 +53,15 @@ class LogFormat(Protocol[EntryT, StateT]):
     def is_permanent(self, entry: EntryT) -> bool:
         """Return whether the blobs of `entry` stay needed before `pruned_index` too."""
 
+    def get_result_digest(self, entry: EntryT) -> bytes | None:
+        """Return the digest of the result that follows from `entry` and the last checkpoint, if it changes that."""
+
+    def is_checkpoint(self, entry: EntryT) -> bool:
+        """Return whether the result of `entry` needs no blob of an earlier entry."""
+
+    def is_new_series(self, entry: EntryT) -> bool:
+        """Return whether the result before this checkpoint is final. It stays until a permanent blob holds it."""
+
     def get_active_entries(self, state: StateT) -> Sequence[EntryT]: ...
 
     def get_excluded_ids(self, entry: EntryT) -> tuple[int, ...] | None:

@@ -26,7 +26,7 @@ from padsum.replication.messages import (
 )
 from padsum.replication.peers import MAX_STALL_TIMEOUT_S, STALL_FACTOR
 from padsum.replication.probing import ProbeTrigger
-from padsum.replication.pruning import delete_pruned_blobs
+from padsum.replication.pruning import run_pruning
 from padsum.replication.records import EntryT, StateT, bind_entry_type
 from padsum.replication.transfer import serve_fetch
 from padsum.tasks import unwrap_task_errors
@@ -91,7 +91,7 @@ class Replica(Driver[EntryT, StateT]):
                     tasks.create_task(self._link_probe.run())
                     tasks.create_task(self._comparer.run())
                     tasks.create_task(self._watch_health())
-                    tasks.create_task(delete_pruned_blobs(store))
+                    tasks.create_task(run_pruning(store, self._peers))
                     tasks.create_task(scrubber.repair_files(store, self._peers))
                     interval_s = self._environment.report_interval_s
                     tasks.create_task(scrubber.watch_disk(store, lambda: self.is_caught_up, interval_s))

@@ -39,11 +39,8 @@ async def verify_segment(store: AnyStore, first_index: int) -> AsyncIterator[int
         await store.run_in_thread(lambda: store.segments.verify_segment(first_index, last_index, last_hash))
         async for entry in store.iterate_entries(first_index, last_index + 1):
             for digest in store.get_needed_digests(entry):
-                size_bytes = await store.run_in_thread(partial(store.blobs.verify_blob, entry, digest))
-                if size_bytes is not None:
+                if (size_bytes := await store.verify_blob(entry, digest)) is not None:
                     yield size_bytes
-                elif store.get_needed_digests(entry) and await store.has_entry(entry.index, entry.entry_hash):
-                    store.damaged_blobs[digest] = entry
 
 
 def list_segments(store: AnyStore) -> range:
@@ -76,7 +73,9 @@ async def repair_files(store: AnyStore, peers: PeerSet) -> None:
             for first_index in sorted(store.damaged_segments, reverse=True):
                 await _repair_segment(store, peers, first_index)
             for digest, entry in list(store.damaged_blobs.items()):
-                if (data := await peers.fetch_blob(digest)) is not None:
+                if not store.get_needed_digests(entry):
+                    store.damaged_blobs.pop(digest, None)
+                elif (data := await peers.fetch_blob(digest)) is not None:
                     async with store.lock:
                         await store.write_blob(entry, digest, data)
                     logger.warning("repaired blob %s from a peer", digest.hex())

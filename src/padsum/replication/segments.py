@@ -4,10 +4,11 @@ A file is a sequence of frames: payload length and CRC-32 as big-endian 32-bit i
 The first payload is a SegmentHeader and the others are Records. All functions block.
 """
 
+import contextlib
 import itertools
 import struct
 import zlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, Generic
 
@@ -19,7 +20,8 @@ from padsum.replication.errors import DamagedLogError, FormatVersionError
 from padsum.replication.records import EntryT, LogFormat, Record, Snapshot, StateT, bind_entry_type
 from padsum.storage import remove_temporary_files
 
-FORMAT_VERSION = 2  # Version 1 has no bitmaps of IDs.
+# Version 1 has no bitmaps of IDs. Version 2 has no key record in a roster, and no job figures in a saved round.
+FORMAT_VERSION = 3
 SEGMENT_ENTRY_COUNT = 512
 FRAME_HEADER = struct.Struct(">II")
 
@@ -57,17 +59,17 @@ def split_frames(data: bytes) -> list[memoryview]:
     return payloads
 
 
-def read_frames(path: Path) -> list[memoryview]:
+def read_frames(path: Path, read_file: Callable[[Path], bytes] | None = None) -> list[memoryview]:
     """Return the intact payloads of a file that starts with a Versioned one. An unreadable file has none."""
     try:
-        payloads = split_frames(path.read_bytes())
+        payloads = split_frames(path.read_bytes() if read_file is None else read_file(path))
     except PermissionError:
         raise
     except OSError:
         return []
     if payloads:
         version = msgspec.msgpack.decode(payloads[0], type=Versioned).format_version
-        if version != 1:
+        if version not in (1, 2):
             check_format_version(path, version, FORMAT_VERSION, FormatVersionError)
     return payloads
 
@@ -83,7 +85,7 @@ class SegmentFiles(Generic[EntryT, StateT]):
         self.directory = directory
         self.entry_count = disk.segment_entry_count or SEGMENT_ENTRY_COUNT
         self._log_format, self._disk = log_format, disk
-        self._decode_record = msgspec.msgpack.Decoder(bind_entry_type(Record, log_format.entry_type)).decode
+        self.decode_record = msgspec.msgpack.Decoder(bind_entry_type(Record, log_format.entry_type)).decode
         # (index of the last entry, size of its file), unless the last write has failed.
         self._end: tuple[int, int] | None = None
 
@@ -94,17 +96,25 @@ class SegmentFiles(Generic[EntryT, StateT]):
         """Return the index of the first entry in the segment of entry `index`."""
         return (index - 1) // self.entry_count * self.entry_count + 1
 
+    def sync_tail(self) -> None:
+        """Make the last segment durable. Earlier ones were synced before it was created."""
+        for first_index in self._list_segments()[-1:]:
+            self._disk.sync_file(self.get_path(first_index))
+            self._disk.sync_directory(self.directory)
+            self._disk.sync_directory(self.directory.parent)
+
     def load_tail(self) -> tuple[Snapshot[StateT], list[Record[EntryT]]]:
         """Return a committed state and the records after it. The time does not depend on the log's length.
 
-        The log ends before a damaged record of its last segments, which the next write removes.
+        The log ends before a damaged record of its last segments, which the next write removes. They are read
+        from the device, because after a failed fsync the page cache holds data that will never be written.
         """
         remove_temporary_files(self.directory)
         for first_index in reversed(self._list_segments()):
-            payloads = read_frames(self.get_path(first_index))
+            payloads = read_frames(self.get_path(first_index), self._disk.read_uncached)
             if len(payloads) < 2:
                 continue
-            last = self._decode_record(payloads[-1])
+            last = self.decode_record(payloads[-1])
             try:
                 count = last.entry.index - last.commit_index
                 return self.read_state(last.commit_index), self.read_records(last.commit_index + 1, count)
@@ -112,13 +122,23 @@ class SegmentFiles(Generic[EntryT, StateT]):
                 continue
         return Snapshot(self._log_format.initial_state), []
 
+    def read_remainder(self, index: int) -> bytes:
+        """Return the bytes that follow the entry `index` in the segments."""
+        start, parts = self.get_start(index + 1), []
+        for first_index in self._list_segments():
+            if first_index >= start:
+                with contextlib.suppress(OSError):
+                    offset = self._get_offset(index) if first_index == start else 0
+                    parts.append(self.get_path(first_index).read_bytes()[offset:])
+        return b"".join(parts)
+
     def read_records(self, first_index: int, count: int) -> list[Record[EntryT]]:
         records: list[Record[EntryT]] = []
         while len(records) < count:
             index = first_index + len(records)
             start = self.get_start(index)
             end = min(first_index + count, start + self.entry_count)
-            records += map(self._decode_record, self._read_segment(start, end - start)[1 + index - start :])
+            records += map(self.decode_record, self._read_segment(start, end - start)[1 + index - start :])
         return records
 
     def read_state(self, index: int) -> Snapshot[StateT]:
@@ -135,7 +155,10 @@ class SegmentFiles(Generic[EntryT, StateT]):
     def write_records(self, snapshots: Sequence[Snapshot[StateT]], records: Sequence[Record[EntryT]]) -> None:
         """Durably replace the entries from `records` on. Each of `snapshots` precedes the record of its index."""
         end, self._end, parent_index = self._end, None, snapshots[0].state.index
-        offset = end[1] if end is not None and end[0] == parent_index else self._remove_segments_after(parent_index)
+        if end is None or end[0] != parent_index:
+            self._remove_segments_after(parent_index)
+            end = parent_index, self._get_offset(parent_index)
+        offset = end[1]
         for start, group in itertools.groupby(records, lambda record: self.get_start(record.entry.index)):
             data = b"".join(map(encode_frame, group))
             if start > parent_index:
@@ -148,8 +171,8 @@ class SegmentFiles(Generic[EntryT, StateT]):
         self._end = records[-1].entry.index, offset
 
     def verify_segment(self, first_index: int, last_index: int, last_hash: bytes) -> None:
-        """Raise DamagedLogError unless the segment's hash chain leads to `last_hash` at `last_index`."""
-        payloads = self._read_segment(first_index, last_index + 1 - first_index)
+        """Raise DamagedLogError unless the hash chain on the device leads to `last_hash` at `last_index`."""
+        payloads = self._read_segment(first_index, last_index + 1 - first_index, self._disk.read_uncached)
         if self._replay_segment(first_index, payloads).state.head_hash != last_hash:
             raise DamagedLogError(first_index)
 
@@ -164,26 +187,30 @@ class SegmentFiles(Generic[EntryT, StateT]):
 
     def rewrite_segment(self, records: Sequence[Record[Any]]) -> None:
         """Replace one segment with `records`, which start at its first index. The previous segment must be intact."""
-        first, last = (self._decode_record(msgspec.msgpack.encode(records[index])).entry for index in (0, -1))
+        first, last = (self.decode_record(msgspec.msgpack.encode(records[index])).entry for index in (0, -1))
         data = _encode_header(self.read_state(first.index - 1)) + b"".join(map(encode_frame, records))
         self.replace_segment(first.index, last.index, last.entry_hash, data)
 
     def _list_segments(self) -> list[int]:
         return sorted(int(path.stem) for path in self.directory.glob("[0-9]" * 12 + ".log"))
 
-    def _read_segment(self, first_index: int, count: int) -> list[memoryview]:
+    def _read_segment(
+        self, first_index: int, count: int, read_file: Callable[[Path], bytes] | None = None
+    ) -> list[memoryview]:
         """Return the header and the first `count` records."""
-        payloads = read_frames(self.get_path(first_index))
+        payloads = read_frames(self.get_path(first_index), read_file)
         if len(payloads) <= count:
             raise DamagedLogError(first_index)
         return payloads[: count + 1]
 
-    def _remove_segments_after(self, index: int) -> int:
-        """Return the offset in its segment at which the entry after `index` belongs."""
+    def _remove_segments_after(self, index: int) -> None:
         for first_index in reversed(self._list_segments()):
             if first_index > index:
                 self.get_path(first_index).unlink()
                 self._disk.sync_directory(self.directory)
+
+    def _get_offset(self, index: int) -> int:
+        """Return the offset in its segment at which the entry after `index` belongs."""
         start = self.get_start(index + 1)
         return 0 if start > index else _get_size(self._read_segment(start, index + 1 - start))
 
@@ -196,7 +223,7 @@ class SegmentFiles(Generic[EntryT, StateT]):
         try:
             snapshot = self._decode_header(payloads[0])
             for payload in payloads[1:]:
-                snapshot = snapshot.apply_entry(self._log_format, self._decode_record(payload).entry)
+                snapshot = snapshot.apply_entry(self._log_format, self.decode_record(payload).entry)
         except (PadsumError, msgspec.DecodeError) as error:
             raise DamagedLogError(first_index) from error
         return snapshot

@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import hashlib
 import logging
 import operator
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any, Generic, Self, TypeVar
 
@@ -24,6 +26,7 @@ from padsum.tasks import Notifier
 
 REPLICA_DIRECTORY_NAME = "replica"
 COMMIT_FILE_NAME = "commit"
+REPLACED_DIRECTORY_NAME = "replaced"
 READ_BATCH_COUNT = 128
 RECENT_BLOB_COUNT = 512
 # Blobs are refused below this much free space. The rest lets etcd allocate a 64 MB log file and a prune be committed.
@@ -31,16 +34,22 @@ RESERVED_BYTES = 96 * 2**20
 # A write counts as failed after this long, plus the time for its blob at the minimum rate.
 WRITE_TIMEOUT_S = 20.0
 MIN_WRITE_BYTES_PER_S = 1e6
+# A failed write of blobs raises the reserve by their size, until no blob has been refused for this long.
+REFUSAL_TIMEOUT_S = 15.0
 
 Result = TypeVar("Result")
 logger = logging.getLogger(__name__)
 
 
 class Progress(Versioned, frozen=True):
-    """The highest generation that this replica has promised, and the index up to which it has deleted blobs."""
+    """The highest generation that this replica has promised, and how far it has pruned the log of `checkpoint`.
+
+    The blobs before `checkpoint` are released, and those before `pruned_index` are deleted.
+    """
 
     promised_generation: int = 0
     pruned_index: int = 0
+    checkpoint: LogPosition = LogPosition()
 
 
 class CommitMarker(Versioned, frozen=True):
@@ -70,7 +79,12 @@ class ReplicaStore(Generic[EntryT, StateT]):
         self.snapshots = [Snapshot(log_format.initial_state)]
         self.progress = Progress(FORMAT_VERSION)
         self._saved_commit = LogPosition()
-        self._leader_pruned_index = self._released_index = 0
+        self._released_index = 0
+        # The blobs up to this checkpoint may use the reserve, because it lets this replica follow a peer's prune.
+        self.awaited_checkpoint_index = 0
+        self._refused_bytes, self._refused_at = 0, 0.0
+        # What `open` has found after the last readable entry, and the next write removes from the segments.
+        self._unreadable_data = b""
         self._write_error: str | None = None
         self._write_deadlines: list[float] = []
         self.free_bytes = RESERVED_BYTES
@@ -114,23 +128,26 @@ class ReplicaStore(Generic[EntryT, StateT]):
 
     @property
     def has_space(self) -> bool:
-        return self.write_error is None and self.free_bytes >= RESERVED_BYTES
+        return self._has_free_bytes(RESERVED_BYTES)
 
     @property
     def pruned_index(self) -> int:
         """The blobs of the entries before this index are released."""
-        return max(self.state.pruned_index, self._released_index, min(self._leader_pruned_index, self.state.index + 1))
+        return max(self.state.pruned_index, self._released_index)
 
     def release_blobs(self, index: int) -> None:
-        """Prune before the committed entry `index` ahead of the log, which cannot grow while most disks are full."""
+        """Prune before the checkpoint `index` ahead of the log, which cannot grow while the disk is full."""
         self._released_index = max(self._released_index, index)
         self.changed.notify()
 
-    def set_leader_pruned_index(self, index: int) -> None:
-        """A replica with a full disk cannot catch up to the entry of a prune before it has deleted blobs."""
-        if index != self._leader_pruned_index:
-            self._leader_pruned_index = index
-            self.changed.notify()
+    def has_space_for(self, index: int) -> bool:
+        """Return whether the blobs of the entry `index` may be stored."""
+        return self._has_free_bytes(0 if index <= self.awaited_checkpoint_index else RESERVED_BYTES)
+
+    def require_space(self, index: int) -> None:
+        if not self.has_space_for(index):
+            self._refused_at = get_monotonic_time()
+            raise DiskWriteError(self.write_error or f"{self.directory} has only free_bytes={self.free_bytes}")
 
     def get_needed_digests(self, entry: EntryT) -> tuple[bytes, ...]:
         """Return the blobs of `entry` that this replica must hold."""
@@ -156,11 +173,14 @@ class ReplicaStore(Generic[EntryT, StateT]):
 
     async def open(self) -> None:
         """Load the end of the log. This needs no free disk space."""
+        # The previous process may have ended between a write and its fsync, or after a failed fsync.
+        with contextlib.suppress(DiskWriteError):
+            await self.run_write(self.segments.sync_tail)
         snapshot, records = await self.run_in_thread(self.segments.load_tail)
         self.snapshots = self._apply_records(snapshot, records)
         self._records = {item.entry.index: item for item in (*await self.read_records(self.state.index, 1), *records)}
-        if payloads := await self.run_in_thread(lambda: read_frames(self.directory / "progress")):
-            self.progress = msgspec.msgpack.decode(payloads[0], type=Progress)
+        self._unreadable_data = await self.run_in_thread(lambda: self.segments.read_remainder(self.head_state.index))
+        await self._load_progress()
         if payloads := await self.run_in_thread(lambda: read_frames(self.directory / COMMIT_FILE_NAME)):
             self._saved_commit = msgspec.msgpack.decode(payloads[0], type=CommitMarker).position
             self.commit_position(self._saved_commit)
@@ -208,11 +228,18 @@ class ReplicaStore(Generic[EntryT, StateT]):
                 await self.run_write((self.directory / "probe").unlink)
                 self._write_error = None
             self.free_bytes = await self.run_in_thread(lambda: self._disk.get_free_bytes(self.directory))
+        if get_monotonic_time() > self._refused_at + REFUSAL_TIMEOUT_S:
+            self._refused_bytes = 0
 
-    async def save_progress(self, **changes: int) -> None:
-        progress = msgspec.structs.replace(self.progress, **changes)
+    async def save_progress(self, **changes: object) -> None:
+        progress = msgspec.structs.replace(self.progress, format_version=FORMAT_VERSION, **changes)
         await self._write_file(self.directory / "progress", encode_frame(progress))
         self.progress = progress
+
+    async def reset_pruning(self) -> None:
+        """Forget the prunes of a log that is being replaced. The new log may need those blobs again."""
+        await self.save_progress(pruned_index=0, checkpoint=LogPosition())
+        self._released_index = self.awaited_checkpoint_index = 0
 
     async def save_commit(self) -> None:
         """Store the position of the last committed entry. One caller at a time; it needs no `lock`."""
@@ -231,8 +258,8 @@ class ReplicaStore(Generic[EntryT, StateT]):
         if parent_index > self.head_state.index:
             raise ReplicationError(f"index={parent_index + 1} does not extend last_index={self.head_state.index}")
         snapshots = self._apply_records(await self._read_snapshot(parent_index), records)
-        if blobs and not self.has_space:
-            raise DiskWriteError(self.write_error or f"{self.directory} has only free_bytes={self.free_bytes}")
+        if blobs:
+            self.require_space(records[-1].entry.index)
         if is_proposal and not blobs.keys() >= set(self.list_blob_digests(records)):
             raise ReplicationError(f"the proposal from index={parent_index + 1} on lacks a blob")
 
@@ -247,6 +274,10 @@ class ReplicaStore(Generic[EntryT, StateT]):
         equal_count = sum(map(operator.eq, await self.read_records(parent_index + 1, len(records)), records))
         if equal_count < len(records):
             await self.truncate_log(parent_index + equal_count)
+            if self._unreadable_data:
+                name = f"{hashlib.sha256(self._unreadable_data).hexdigest()[:16]}.damaged"
+                await self._write_file(self.directory / REPLACED_DIRECTORY_NAME / name, self._unreadable_data)
+                self._unreadable_data = b""
             await self.run_write(lambda: self.segments.write_records(snapshots[equal_count:], records[equal_count:]))
             self.snapshots += snapshots[equal_count + 1 :]
             self._records |= {record.entry.index: record for record in records[equal_count:]}
@@ -258,14 +289,47 @@ class ReplicaStore(Generic[EntryT, StateT]):
             return
         kept = [record for record in removed if not self.log_format.is_transient(record.entry)]
         if index < self.state.index or self.list_blob_digests(kept):
-            # These records may have been committed, so they are archived. Their blobs stay too.
-            path = self.directory / "replaced" / f"{index + 1:012d}-{removed[0].entry.entry_hash.hex()[:16]}.log"
-            await self._write_file(path, b"".join(map(encode_frame, (Versioned(FORMAT_VERSION), *removed))))
+            # These records may have been committed, so they are archived. No prune deletes their blobs.
+            name = f"{index + 1:012d}-{removed[-1].entry.entry_hash.hex()[:16]}.log"
+            data = b"".join(map(encode_frame, (Versioned(FORMAT_VERSION), *removed)))
+            await self._write_file(path := self.directory / REPLACED_DIRECTORY_NAME / name, data)
+            logger.warning(
+                "another log replaces the entries %d..%d, which stay in %s", index + 1, self.head_state.index, path
+            )
+        if index < max(self.state.index, self._released_index):
+            await self.reset_pruning()
+        self.damaged_blobs = {digest: entry for digest, entry in self.damaged_blobs.items() if entry.index <= index}
         if index < self.state.index:
-            logger.error("a recovery has dropped the committed entries %d..%d", index + 1, self.state.index)
             records = {record.entry.index: record for record in await self.read_records(index, 1)}
-            self.snapshots, self._records, self._released_index = [await self._read_snapshot(index)], records, 0
+            self.snapshots, self._records = [await self._read_snapshot(index)], records
         del self.snapshots[index + 1 - self.state.index :]
+
+    async def list_replaced_digests(self) -> set[bytes]:
+        """Return the blobs of the entries that `truncate_log` has archived."""
+
+        def read_digests() -> set[bytes]:
+            paths = (self.directory / REPLACED_DIRECTORY_NAME).glob("*.log")
+            records = [self.segments.decode_record(payload) for path in paths for payload in read_frames(path)[1:]]
+            return set(self.list_blob_digests(records))
+
+        return await self.run_in_thread(read_digests)
+
+    async def verify_blobs(self, entry: EntryT) -> bool:
+        """Return whether all blobs of `entry` are intact on the device. Needed ones that are not count as damaged."""
+        digests = self.log_format.get_blob_digests(entry)
+        sizes = [await self.verify_blob(entry, digest) for digest in digests]
+        return None not in sizes
+
+    async def verify_blob(self, entry: EntryT, digest: bytes) -> int | None:
+        """Return the size of an intact blob."""
+        size_bytes = await self.run_in_thread(partial(self.blobs.verify_blob, entry, digest))
+        if (
+            size_bytes is None
+            and self.get_needed_digests(entry)
+            and await self.has_entry(entry.index, entry.entry_hash)
+        ):
+            self.damaged_blobs[digest] = entry
+        return size_bytes
 
     async def write_blob(self, entry: EntryT, digest: bytes, data: bytes) -> None:
         await self._write_blobs([(entry, digest, data)], lambda: None)
@@ -320,6 +384,20 @@ class ReplicaStore(Generic[EntryT, StateT]):
             digest: entry for digest, entry in self.damaged_blobs.items() if self.get_needed_digests(entry)
         }
 
+    def _has_free_bytes(self, reserved_bytes: int) -> bool:
+        return self.write_error is None and self.free_bytes >= reserved_bytes + self._refused_bytes
+
+    async def _load_progress(self) -> None:
+        """The progress of a prune counts only for the log in which it was made. Up to 0.3.0 it has no `checkpoint`."""
+        if payloads := await self.run_in_thread(lambda: read_frames(self.directory / "progress")):
+            self.progress = msgspec.msgpack.decode(payloads[0], type=Progress)
+        checkpoint = self.progress.checkpoint
+        with contextlib.suppress(DamagedLogError):
+            if await self.has_entry(checkpoint.index, checkpoint.entry_hash):
+                self._released_index = checkpoint.index
+        if not self._released_index:
+            self.progress = msgspec.structs.replace(self.progress, pruned_index=0, checkpoint=LogPosition())
+
     async def _read_snapshot(self, index: int) -> Snapshot[StateT]:
         if index < self.state.index:
             return await self.run_in_thread(lambda: self.segments.read_state(index))
@@ -333,7 +411,12 @@ class ReplicaStore(Generic[EntryT, StateT]):
                     raise ReplicationError(f"the content of blob {digest.hex()} has another digest")
             self.blobs.write_blobs(items)
 
-        await self.run_write(write_verified, sum(len(data) for _, _, data in items))
+        size_bytes = sum(len(data) for _, _, data in items)
+        try:
+            await self.run_write(write_verified, size_bytes)
+        except DiskWriteError:
+            self._refused_bytes, self._refused_at = size_bytes, get_monotonic_time()
+            raise
         for _, digest, data in items:
             self.recent_blob_sizes.append(len(data))
             self.damaged_blobs.pop(digest, None)

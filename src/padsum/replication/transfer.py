@@ -48,9 +48,10 @@ async def serve_fetch(store: AnyStore, request: FetchRequest) -> object:
 async def read_batch(store: AnyStore, request: FetchRecords) -> RecordBatch[Any]:
     if not await store.has_entry(request.target.index, request.target.entry_hash):
         raise ReplicationError(f"the source lacks the requested entry with index={request.target.index}")
-    records = await store.read_records(request.first_index, request.count)
+    pruned_index, records = store.state.pruned_index, await store.read_records(request.first_index, request.count)
     if not request.with_blobs:
-        return RecordBatch(records, {}, [])
+        omitted_digests = [digest for record in records for digest in store.get_needed_digests(record.entry)]
+        return RecordBatch(records, {}, omitted_digests, pruned_index)
     needed_digests = [store.get_needed_digests(record.entry) for record in records]
 
     def read_blobs() -> list[dict[bytes, bytes | None]]:
@@ -95,6 +96,12 @@ async def fetch_records(source: Source, first_index: int, count: int) -> list[Re
     return records
 
 
+async def fetch_pruned_index(source: Source, position: LogPosition) -> int:
+    """Return the index of the last committed prune of `source`. Raise unless its log contains `position`."""
+    request = FetchRecords(max(position.index, 1), 1, with_blobs=False, target=position)
+    return (await _fetch_batch(source, Raw, request)).pruned_index
+
+
 async def copy_log(
     store: AnyStore,
     source: Source,
@@ -124,6 +131,7 @@ async def _append_batch(
     store: AnyStore, batch: RecordBatch[Any], find_blob: Callable[[bytes], Awaitable[bytes | None]]
 ) -> None:
     for digest in batch.missing_digests:
+        store.require_space(batch.records[-1].entry.index)
         if (data := await find_blob(digest)) is not None:
             batch.blobs[digest] = data
     await store.append_records(batch.records, batch.blobs)
@@ -140,7 +148,7 @@ async def _prefetch_batches(
     pending: deque[tuple[range, asyncio.Task[RecordBatch[Any]]]] = deque()
 
     def request_batch(indexes: range) -> tuple[range, asyncio.Task[RecordBatch[Any]]]:
-        request = FetchRecords(indexes.start, len(indexes), target=target)
+        request = FetchRecords(indexes.start, len(indexes), store.has_space_for(indexes[-1]), target)
         return indexes, asyncio.create_task(_fetch_batch(source, store.log_format.entry_type, request))
 
     # The first batch travels alone. It shows the size of the records, and whether the two logs meet there.
