@@ -1,15 +1,20 @@
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from padsum.coordinator.archive import Archive
 from padsum.coordinator.log_reader import bisect_saved_rounds
 from padsum.coordinator.requests import PrunedError
-from padsum.errors import ConfigError
+from padsum.dashboard.history import build_history
+from padsum.errors import ConfigError, PadsumError
 from padsum.learning.job import JobSpec
 from padsum.learning.model import create_model
-from padsum.operations.results import find_job_number
-from padsum.protocol.log import Entry, JobChanged, RoundAbandoned, RoundSaved
+from padsum.learning.privacy.accounting import compute_epsilon
+from padsum.operations.results import fetch_job_results, find_job_number
+from padsum.protocol.log import Entry, JobArchived, JobChanged, RosterChanged, RoundAbandoned, RoundSaved
+from padsum.protocol.roster import Member, Roster, sign_roster
+from padsum.protocol.signing import Signer
 
 
 class MemoryLog:
@@ -22,7 +27,7 @@ class MemoryLog:
             self.blobs[model.digest] = model.serialize()
             self.append_entry(JobChanged("running", model.digest, True))
             for round_id in range(300 * number + 1, 300 * number + 301):
-                saved = RoundSaved(round_id, (1,), 1, b"", b"", False)
+                saved = RoundSaved(round_id, (1,), 1, b"", b"", False, job_round_count=round_id // 3 - 100 * number)
                 self.append_entry(RoundAbandoned(round_id, "") if round_id % 3 else saved)
             self.append_entry(JobChanged("stopped", model.digest, False))
         self.state = SimpleNamespace(index=len(self.entries), pruned_index=0)
@@ -88,3 +93,93 @@ async def test_timeline_covers_the_latest_job_and_survives_a_restart(tmp_path):
         log.state.index = index
         await Archive(log, tmp_path).job_index.save_file(min_entry_count=1)
     assert (await Archive(log, tmp_path).job_index.get_timeline())[1] == expected_timeline
+
+
+def append_checkpoint(log, model, round_id, **progress_fields):
+    model = model.replace_progress(replace(model.progress, **progress_fields))
+    log.blobs[model.digest] = model.serialize()
+    log.append_entry(RoundSaved(round_id, (1,), round_id, b"", model.digest, True))
+    log.state.index = len(log.entries)
+    return model
+
+
+def start_job(log, name, job_number=1):
+    model = create_model(JobSpec(name=name, parameter_count=1000, rounds=3), job_number=job_number)
+    log.blobs[model.digest] = model.serialize()
+    log.append_entry(JobChanged("running", model.digest, True))
+    log.state.index = len(log.entries)
+    return model
+
+
+async def test_no_flipped_bit_in_the_index_file_changes_an_answer(tmp_path):
+    log = MemoryLog()
+    append_checkpoint(log, start_job(log, "a"), 1, round_count=1)
+    await (index := Archive(log, tmp_path).job_index).save_file(min_entry_count=1)
+    expected, data = await index.get_timeline(), (tmp_path / "jobs.json").read_bytes()
+    for offset in range(len(data)):
+        (tmp_path / "jobs.json").write_bytes(data[:offset] + bytes([data[offset] ^ 1]) + data[offset + 1 :])
+        assert await Archive(log, tmp_path).job_index.get_timeline() == expected
+
+
+async def test_archive_of_another_model_is_not_the_result_of_a_job(tmp_path):
+    log = MemoryLog()
+    first_model = start_job(log, "a")
+    last_model = append_checkpoint(log, first_model, 1, round_count=1)
+    log.append_entry(JobArchived(1, first_model.digest))
+    start_job(log, "b")
+    assert (await Archive(log, tmp_path).get_model(job_number=1)).model == last_model.serialize()
+
+
+async def test_job_keeps_its_identity_when_its_first_model_is_pruned(tmp_path):
+    log = MemoryLog()
+    model = start_job(log, "a")
+    append_checkpoint(log, model, 1, round_count=3)
+    log.state.pruned_index = 2
+    del log.blobs[model.digest]
+    (job,) = await Archive(log, tmp_path).list_jobs()
+    assert (job.name, job.job_id, job.is_finished) == ("a", model.progress.job_id, True)
+
+
+async def test_entries_of_earlier_releases_get_their_count_and_cost_from_the_model(tmp_path):
+    log = MemoryLog()
+    model = start_job(log, "a")
+    for round_id in (1, 2, 3):
+        append_checkpoint(log, model, round_id, round_count=1, spent_costs={"train": round_id / 100})
+    (job,), timeline = await Archive(log, tmp_path).job_index.get_timeline()
+    assert (job.round_count, job.is_finished) == (1, False)
+    assert [bucket.spent_cost for bucket in timeline.buckets] == [0.01, 0.02, 0.03]
+
+
+async def test_history_shows_the_cost_that_the_leader_has_recorded(tmp_path):
+    log = MemoryLog()
+    model = start_job(log, "a")
+    log.append_entry(RoundSaved(1, (1,), 1, b"", b"", False, encoding=b"", job_round_count=1, job_spent_cost=0.125))
+    log.state.index += 1
+    (column,) = (await build_history(Archive(log, tmp_path))).columns
+    assert column.epsilon == compute_epsilon(0.125, model.job.privacy.delta)
+
+
+async def test_jobs_have_their_signed_numbers_if_these_rise(tmp_path):
+    log = MemoryLog()
+    for name, number in (("a", 1), ("b", 4), ("c", 2)):
+        start_job(log, name, number)
+    archive = Archive(log, tmp_path)
+    assert [job.number for job in await archive.list_jobs()] == [1, 4, 5]
+    assert (await archive.get_progress(4)).job.name == "b"
+    with pytest.raises(PadsumError, match="job_number=2 is not in"):
+        await archive.get_model(job_number=2)
+
+
+async def test_report_names_the_hospitals_of_the_roster_under_which_the_job_ran(tmp_path):
+    def change_roster(hospital_count):
+        members = tuple(Member(key, f"hospital-{key}", b"") for key in range(hospital_count))
+        roster = Roster("test", hospital_count, members, (), hospital_count)
+        log.append_entry(RosterChanged(sign_roster(roster, Signer(bytes(32)))))
+        log.state.index += 1
+
+    log = MemoryLog()
+    change_roster(3)
+    append_checkpoint(log, start_job(log, "a"), 1, round_count=1, last_round_id=1)
+    change_roster(4)
+    _, participation = await fetch_job_results(Archive(log, tmp_path), None)
+    assert [item.round_count for item in participation.list_hospitals()] == [0, 1, 0]

@@ -1,10 +1,13 @@
+import contextlib
 from unittest import mock
 
 import pytest
 
 from padsum.coordinator import operator
 from padsum.coordinator.maintenance_requests import GetLogPosition
-from padsum.coordinator.requests import GetModel, GetStatus
+from padsum.coordinator.requests import GetModel, GetStatus, JobStateError, SetJobStatus
+from padsum.learning.job import JobSpec
+from padsum.learning.model import create_model
 from padsum.protocol.log import LogState
 from padsum.replication.errors import LeadershipLostError, StorageUnavailableError
 from padsum.transport.rpc import NotLeaderError
@@ -30,3 +33,18 @@ async def test_leader_does_not_answer_from_a_log_that_a_hospital_contradicts(tmp
     service = operator.OperatorService(mock.MagicMock(data_directory=tmp_path), replica, mock.Mock(), lambda: term)
     with pytest.raises(NotLeaderError, match="a hospital holds"):
         await service.handle_request(request_)
+
+
+async def test_stop_of_a_job_that_another_has_replaced_is_refused(tmp_path):
+    model, term = create_model(JobSpec(name="second", parameter_count=1000)), mock.AsyncMock()
+    term.hold_rounds, term.leader.history.model = contextlib.nullcontext, model
+    term.leader.state = LogState(job_status="running")
+    replica = mock.Mock(get_round_leadership=mock.AsyncMock)
+    service = operator.OperatorService(mock.MagicMock(data_directory=tmp_path), replica, mock.Mock(), lambda: term)
+
+    with pytest.raises(JobStateError, match="job 'second' has replaced job_id=first"):
+        await service.handle_request(SetJobStatus("stopped", "first"))
+    term.commit_change.assert_not_called()
+
+    await service.handle_request(SetJobStatus("stopped", model.progress.job_id))
+    assert term.commit_change.call_args.args[0].status == "stopped"

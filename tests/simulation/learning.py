@@ -43,6 +43,7 @@ class TinyModel:
         return msgspec.msgpack.encode(self.steps)
 
     rejected_round_id = None
+    spent_cost = 0.0
 
     def needs_probe(self, sender_ids):
         return False

@@ -40,7 +40,7 @@ def start_job(
 
 
 def wait_for_job(directory: PathLike, timeout_s: float = math.inf) -> JobProgress:
-    """Return the latest job's history once it has finished. Raise if it is stopped, or TimeoutError.
+    """Return the latest job's history once it has finished. Raise if it is stopped or lost, or TimeoutError.
 
     The coordinators must answer at the start; a later outage only delays the result.
     """
@@ -56,9 +56,14 @@ def wait_for_job(directory: PathLike, timeout_s: float = math.inf) -> JobProgres
             raise TimeoutError(f"job {job.name!r} has saved {state} after timeout_s={timeout_s:g}")
         time.sleep(min(_POLL_INTERVAL_S, remaining_s))
         try:
-            job = call_coordinators(directory, lambda client: client.list_jobs())[job.number - 1]
+            known_jobs = call_coordinators(directory, lambda client: client.list_jobs())
         except CoordinatorsUnavailableError as error:
             warnings.warn(str(error), stacklevel=2)
+            continue
+        # The time of a job's first entry identifies it, also while no model with its ID can be read.
+        if not (matches := [item for item in known_jobs if item.start_wall_time == job.start_wall_time]):
+            raise PadsumError(f"a recovery has lost job {job.name!r} with job_id={job.job_id}, after {state}")
+        job = matches[-1]
     return read_history(directory, str(job.number))
 
 

@@ -84,14 +84,16 @@ def stop_job(directory: OperatorArgument, yes: YesOption = False) -> None:
 
     from padsum.api.calls import call_coordinators
 
+    job_id = None
     if not yes and sys.stdin.isatty():
         progress = call_coordinators(directory, lambda client: client.get_progress())
+        job_id = progress.job_id
         typer.confirm(
             f"Job {progress.job.name!r} has saved {progress.round_count} of {progress.job.rounds} rounds. Unlike a "
             "paused job, a stopped one cannot continue, and its privacy budget stays spent. Stop it?",
             abort=True,
         )
-    call_coordinators(directory, lambda client: client.set_job_status("stopped"))
+    call_coordinators(directory, lambda client: client.set_job_status("stopped", job_id))
     typer.echo("The job is stopped.")
 
 

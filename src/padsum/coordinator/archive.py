@@ -10,7 +10,8 @@ from padsum.coordinator.requests import JobInfo, NoJobError, PrunedError, RoundI
 from padsum.errors import PadsumError
 from padsum.learning.model import load_model
 from padsum.learning.progress import JobProgress
-from padsum.protocol.log import Entry, JobChanged, RoundAbandoned, RoundSaved
+from padsum.protocol.log import Entry, JobChanged, RosterChanged, RoundAbandoned, RoundSaved
+from padsum.protocol.roster import Roster
 from padsum.storage import FileWriter, write_durably
 
 _PRUNED_HINT = "has been pruned; give this command a backup directory as DIR"
@@ -52,11 +53,7 @@ class Archive:
         if round_id is not None:
             entry, _ = await self._find_saved_round(round_id)
             return StoredModel(round_id, await self._rebuild_model(entry.index, f"round_id={round_id}"))
-        if not (jobs := await self.list_jobs()):
-            raise NoJobError
-        if job_number is not None and not 1 <= job_number <= len(jobs):
-            raise PadsumError(f"job_number={job_number} is outside 1..{len(jobs)}")
-        job = jobs[-1 if job_number is None else job_number - 1]
+        job = await self._find_job(job_number)
         if job.archived_digest:
             return StoredModel(job.last_round_id or 0, await self._log.read_blob(job.archived_digest))
         return StoredModel(job.last_round_id or 0, await self._rebuild_model(job.version_index, f"job {job.number}"))
@@ -64,11 +61,25 @@ class Archive:
     async def get_progress(self, job_number: int | None = None) -> JobProgress:
         return load_model((await self.get_model(job_number=job_number)).model).progress
 
+    async def get_roster(self, job_number: int) -> Roster:
+        """Return the roster of the job's last round."""
+        for entry in await self._log.read_entries(max((await self._find_job(job_number)).roster_index, 1), 1):
+            if isinstance(entry.body, RosterChanged):
+                return entry.body.signed_roster.roster
+        raise PadsumError(f"the log has no roster for job_number={job_number}")
+
     async def get_aggregate(self, round_id: int) -> StoredAggregate:
         entry, body = await self._find_saved_round(round_id)
         if entry.index < self._log.state.pruned_index:
             raise PrunedError(f"the aggregate of round_id={round_id} {_PRUNED_HINT}")
         return StoredAggregate(body, await self._log.read_blob(body.aggregate_digest))
+
+    async def _find_job(self, number: int | None) -> JobInfo:
+        if not (jobs := await self.list_jobs()):
+            raise NoJobError
+        if (job := next((job for job in reversed(jobs) if number in (None, job.number)), None)) is None:
+            raise PadsumError(f"job_number={number} is not in `padsum job list`")
+        return job
 
     async def _find_saved_round(self, round_id: int) -> tuple[Entry, RoundSaved]:
         found = await bisect_saved_rounds(self._log, lambda _, body: body.round_id >= round_id)

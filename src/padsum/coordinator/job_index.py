@@ -1,6 +1,7 @@
 """Where each job lies in the round log, and the timeline of the latest one.
 
-The file is a cache: a missing or outdated one is rebuilt from the log.
+Every figure is copied from a job's model, or from the entry that the leader wrote with it. The file is a cache: a
+missing, damaged or outdated one is rebuilt from the log.
 """
 
 import asyncio
@@ -15,26 +16,24 @@ from padsum.coordinator.models import replay_entries
 from padsum.coordinator.requests import JobInfo
 from padsum.coordinator.timeline import Timeline
 from padsum.errors import PadsumError
-from padsum.learning.encoding import get_weight_limit
 from padsum.learning.model import GlobalModel, load_model
-from padsum.learning.progress import JobProgress
 from padsum.protocol.history import ModelHistory
-from padsum.protocol.log import Entry, JobArchived, JobChanged, RoundAbandoned, RoundSaved
-from padsum.protocol.weights import PROBE_LIMIT
-from padsum.storage import FileWriter, write_durably
+from padsum.protocol.log import Entry, JobArchived, JobChanged, RosterChanged, RoundAbandoned, RoundSaved
+from padsum.storage import FileWriter, decode_with_checksum, encode_with_checksum, write_durably
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 FILE_NAME = "jobs.json"
 # A restart reads at most this many entries again.
 SAVE_INTERVAL_ENTRY_COUNT = 512
 
 
 class _IndexFile(msgspec.Struct, frozen=True):
-    """`jobs` describes the log up to the entry with `index` and `entry_hash`."""
+    """Describes the log up to the entry with `index` and `entry_hash`. Its last roster is in entry `roster_index`."""
 
-    format_version: int = FORMAT_VERSION
+    format_version: int
     index: int = 0
     entry_hash: bytes = b""
+    roster_index: int = 0
     jobs: tuple[JobInfo, ...] = ()
     timeline: Timeline = msgspec.field(default_factory=Timeline)
 
@@ -53,15 +52,27 @@ class JobIndex:
             content = self._content
             last_entries = await self._log.read_entries(content.index, 1) if content.index else []
             if [entry.entry_hash for entry in last_entries] != [content.entry_hash]:
-                content = _IndexFile()
-            jobs, timeline, entry = list(content.jobs), content.timeline.copy(), None
+                content = _IndexFile(FORMAT_VERSION)
+            jobs, timeline, roster_index, entry = (
+                list(content.jobs),
+                content.timeline.copy(),
+                content.roster_index,
+                None,
+            )
             async for entry in iterate_entries(self._log, content.index + 1, self._log.state.index):
-                _apply_entry(jobs, entry)
+                roster_index = entry.index if isinstance(entry.body, RosterChanged) else roster_index
+                _apply_entry(jobs, entry, roster_index)
                 if jobs:
                     timeline = await self._extend_timeline(timeline, jobs[-1], entry)
             if entry is not None:
-                content = replace(content, index=entry.index, entry_hash=entry.entry_hash, timeline=timeline)
-            self._content = replace(content, jobs=tuple([await self._read_settings(job) for job in jobs]))
+                content = replace(content, index=entry.index, entry_hash=entry.entry_hash, roster_index=roster_index)
+            number = 0
+            for index, job in enumerate(jobs):
+                job = await self._complete_job(job, timeline if job is jobs[-1] else Timeline())
+                # A recovery can have lost jobs, whose numbers the next signed statement skips.
+                number = max(job.number, number + 1)
+                jobs[index] = replace(job, number=number)
+            self._content = replace(content, jobs=tuple(jobs), timeline=timeline)
             return self._content.jobs
 
     async def get_timeline(self) -> tuple[tuple[JobInfo, ...], Timeline]:
@@ -72,81 +83,88 @@ class JobIndex:
         """Update the file if it is at least `min_entry_count` entries behind the log."""
         if abs(self._log.state.index - self._saved_content.index) >= min_entry_count:
             await self.list_jobs()
-            self._saved_content = self._content
-            await asyncio.to_thread(self._write_file, self._path, msgspec.json.encode(self._content))
+            content = self._content
+            await asyncio.to_thread(self._write_file, self._path, encode_with_checksum(content, msgspec.json))
+            self._saved_content = content
 
-    async def _read_settings(self, job: JobInfo) -> JobInfo:
-        source = (
-            (job.archived_digest, self._log.state.index)
-            if job.archived_digest
-            else (job.settings_digest, job.settings_index)
-        )
-        if job.name is None and (progress := await self._load_progress(*source)):
-            return replace(job, name=progress.job.name, job_id=progress.job_id, planned_round_count=progress.job.rounds)
+    async def _complete_job(self, job: JobInfo, timeline: Timeline) -> JobInfo:
+        """Add to `job` and its `timeline` what only a model holds."""
+        if job.name is None and (model := await self._load_model(job, job.checkpoint_index)):
+            progress, privacy = model.progress, model.job.privacy
+            number = progress.signed_job and progress.signed_job.decode_statement().job_number
+            timeline.delta = privacy.delta if privacy.enabled else None
+            job = replace(
+                job,
+                number=number or job.number,
+                name=model.job.name,
+                job_id=progress.job_id,
+                planned_round_count=model.job.rounds,
+            )
+        if job.uncounted_index and (model := await self._load_model(job, job.version_index)):
+            timeline.set_spent_cost(model.spent_cost)
+            job = replace(job, round_count=model.round_count, uncounted_index=0)
         return job
 
     async def _extend_timeline(self, timeline: Timeline, job: JobInfo, entry: Entry) -> Timeline:
-        body, progress = entry.body, timeline.progress
-        if isinstance(body, JobChanged):
-            timeline = Timeline() if body.is_new_job else timeline
-            progress = await self._load_progress(body.model_digest, entry.index)
+        body = entry.body
+        if isinstance(body, JobChanged) and body.is_new_job:
+            return Timeline()
+        if isinstance(body, RoundSaved) and body.job_spent_cost is not msgspec.UNSET:
+            timeline.spent_cost = body.job_spent_cost
         elif isinstance(body, RoundSaved):
-            if body.encoding is msgspec.UNSET:
-                progress = None  # Models of format 1 charge their rounds differently.
-            elif progress is None:
-                progress = await self._load_progress(body.model_digest, entry.index) if body.has_checkpoint else None
-            elif progress.kind == "centering":
-                # The aggregate decides whether centering is repeated. The costs of later rounds follow from the log.
-                progress = await self._load_progress(job.settings_digest, job.settings_index, entry.index)
-            elif body.job_round_count == progress.round_count:
-                progress = progress.skip_round(body.summary, get_weight_limit(body.encoding) == PROBE_LIMIT)
-            else:
-                progress = progress.record_round(body.summary)
-        timeline.progress = progress
+            model = await self._load_model(job, entry.index) if body.has_checkpoint else None
+            timeline.spent_cost = None if model is None else model.spent_cost
         if isinstance(body, RoundSaved | RoundAbandoned):
             timeline.add_round(body, entry.wall_time)
         return timeline
 
-    async def _load_progress(self, digest: bytes, index: int, last_index: int = 0) -> JobProgress | None:
-        """Load the model `digest` of entry `index`, and apply the entries up to `last_index`. None if that fails."""
-        if index >= self._log.state.pruned_index:
+    async def _load_model(self, job: JobInfo, last_index: int) -> GlobalModel | None:
+        """Return the archived model, or else that after entry `last_index`, from the job's last checkpoint on."""
+        if job.archived_digest or job.checkpoint_index >= self._log.state.pruned_index:
             with contextlib.suppress(PadsumError):
-                history = ModelHistory(await asyncio.to_thread(load_model, await self._log.read_blob(digest)))
-                model = (await replay_entries(self._log, history, index + 1, last_index, load_model)).model
-                return model.progress if isinstance(model, GlobalModel) else None
+                data = await self._log.read_blob(job.archived_digest or job.checkpoint_digest)
+                history = ModelHistory(await asyncio.to_thread(load_model, data))
+                if not job.archived_digest:
+                    history = await replay_entries(self._log, history, job.checkpoint_index + 1, last_index, load_model)
+                return history.model if isinstance(history.model, GlobalModel) else None
         return None
 
 
-def _apply_entry(jobs: list[JobInfo], entry: Entry) -> None:
+def _apply_entry(jobs: list[JobInfo], entry: Entry, roster_index: int) -> None:
     body = entry.body
+    if isinstance(body, JobArchived):
+        # Only the job's last model counts. Up to 0.3.0, a damaged index could make a prune archive another one.
+        jobs[:] = [
+            replace(job, archived_digest=body.model_digest) if job.version_digest == body.model_digest else job
+            for job in jobs
+        ]
+        return
     if isinstance(body, JobChanged):
-        job = JobInfo(len(jobs) + 1, entry.wall_time) if body.is_new_job or not jobs else jobs.pop()
-        jobs.append(
-            replace(
-                job,
-                name=None,
-                status=body.status,
-                settings_index=entry.index,
-                settings_digest=body.model_digest,
-                version_index=entry.index,
-            )
-        )
-    elif isinstance(body, JobArchived):
-        jobs[body.job_number - 1] = replace(jobs[body.job_number - 1], archived_digest=body.model_digest)
+        if body.is_new_job or not jobs:
+            jobs.append(JobInfo(1, entry.wall_time))
+        job = replace(jobs[-1], name=None, status=body.status)
     elif isinstance(body, RoundSaved) and jobs:
         job = jobs[-1]
         round_count = job.round_count + 1 if body.job_round_count is msgspec.UNSET else body.job_round_count
-        jobs[-1] = replace(
+        job = replace(
             job,
             round_count=round_count,
+            uncounted_index=entry.index if body.job_round_count is msgspec.UNSET else 0,
             first_round_id=job.first_round_id or (body.round_id if round_count else None),
             last_round_id=body.round_id,
-            version_index=entry.index,
+            roster_index=roster_index,
         )
+    else:
+        return
+    if isinstance(body, JobChanged) or body.has_checkpoint:
+        job = replace(job, checkpoint_index=entry.index, checkpoint_digest=body.model_digest)
+    job = replace(job, version_index=entry.index, version_digest=body.model_digest, archived_digest=b"")
+    jobs[-1] = replace(job, roster_index=job.roster_index or roster_index)
 
 
 def _read_file(path: Path) -> _IndexFile:
-    with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
-        if (content := msgspec.json.decode(path.read_bytes(), type=_IndexFile)).format_version == FORMAT_VERSION:
+    with contextlib.suppress(OSError, msgspec.DecodeError):
+        content = decode_with_checksum(path.read_bytes(), _IndexFile, msgspec.json)
+        if content.format_version == FORMAT_VERSION:
             return content
-    return _IndexFile()
+    return _IndexFile(FORMAT_VERSION)

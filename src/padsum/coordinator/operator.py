@@ -215,8 +215,8 @@ class OperatorService:
         match query:
             case requests.GetRounds(count, before_index):
                 return await archive.get_rounds(count, before_index)
-            case requests.GetRoster():
-                return self.rosters.signed_roster.roster
+            case requests.GetRoster(job_number):
+                return self.rosters.signed_roster.roster if job_number is None else await archive.get_roster(job_number)
             case requests.ListJobs():
                 return await archive.list_jobs()
             case requests.GetModel(round_id, job_number):
@@ -284,6 +284,10 @@ class OperatorService:
             await term.commit_change(JobChanged("running", model.digest, is_new_job=True), model)
             return
         model = _require_model(term)
+        if isinstance(request, requests.SetJobStatus):
+            if request.job_id not in (None, model.progress.job_id):
+                raise requests.JobStateError(f"job {model.job.name!r} has replaced job_id={request.job_id}")
+            request = requests.SetJobStatus(request.status)
         if status is None or (status == "stopped" and request != requests.SetJobStatus("stopped")):
             raise requests.JobStateError(f"job {model.job.name!r} is stopped; start a new one")
         if request == requests.SetJobStatus("running"):

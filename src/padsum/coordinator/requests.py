@@ -64,7 +64,9 @@ class GetProgress(BaseRequest, frozen=True):
 
 
 class GetRoster(BaseRequest, frozen=True):
-    """Replies with the latest Roster."""
+    """Replies with the Roster of the last round of that job, or by default with the latest one."""
+
+    job_number: int | None = None
 
 
 class GetLatestRoster(BaseRequest, frozen=True):
@@ -108,7 +110,10 @@ class UpdateJob(BaseRequest, frozen=True):
 
 
 class SetJobStatus(BaseRequest, frozen=True):
+    """With `job_id`, it is refused unless that is the latest job."""
+
     status: JobStatus
+    job_id: str | None = None
 
 
 class OfferRoster(BaseRequest, frozen=True):
@@ -151,11 +156,12 @@ class RoundInfo(msgspec.Struct, frozen=True):
 
 
 class JobInfo(msgspec.Struct, frozen=True):
-    """`number` counts from 1; a negative one is a hospital's handle for a job whose number it does not know.
+    """`number` rises from 1, with gaps; a negative one is a hospital's handle for a job of unknown number.
 
-    `name`, `job_id` and `planned_round_count` are None if pruned before they were indexed.
-    The entry `settings_index` is the job's last change, with the model `settings_digest`; `version_index` is that of
-    its last model, which is also the blob `archived_digest` once a prune has passed it.
+    `name`, `job_id` and `planned_round_count` are None if no model of the job is available, as after a prune by 0.2.0.
+    The entries `checkpoint_index` and `version_index` have the job's last stored model and its last model, which is
+    also the blob `archived_digest` once a prune has passed it. The entry `roster_index` has its last round's roster.
+    `uncounted_index` is an entry without `job_round_count`, while `round_count` may include sums that were rejected.
     """
 
     number: int
@@ -167,9 +173,12 @@ class JobInfo(msgspec.Struct, frozen=True):
     planned_round_count: int | None = None
     first_round_id: int | None = None
     last_round_id: int | None = None
-    settings_index: int = 0
-    settings_digest: bytes = b""
+    checkpoint_index: int = 0
+    checkpoint_digest: bytes = b""
     version_index: int = 0
+    version_digest: bytes = b""
+    roster_index: int = 0
+    uncounted_index: int = 0
     archived_digest: bytes = b""
 
     @property

@@ -5,7 +5,6 @@ from collections import Counter
 import msgspec
 from msgspec.structs import replace
 
-from padsum.learning.progress import SPLITS, JobProgress
 from padsum.protocol.log import RoundAbandoned, RoundSaved
 
 MAX_BUCKET_COUNT = 128
@@ -26,19 +25,26 @@ class Bucket(msgspec.Struct, kw_only=True):
 
 
 class Timeline(msgspec.Struct):
-    """`progress` follows the job's privacy cost. It is None while no model is available to start from."""
+    """`spent_cost` is that of the last saved round's model, if known. `delta` is None without privacy."""
 
     rounds_per_bucket: int = 1
     buckets: list[Bucket] = []
-    progress: JobProgress | None = None
+    spent_cost: float | None = 0.0
+    delta: float | None = None
 
     def copy(self) -> "Timeline":
         """Only the last bucket ever changes in place, so the others are shared."""
         last = [replace(bucket, inclusion_counts=dict(bucket.inclusion_counts)) for bucket in self.buckets[-1:]]
         return replace(self, buckets=self.buckets[:-1] + last)
 
+    def set_spent_cost(self, spent_cost: float) -> None:
+        """Supply the cost that the last saved round's entry lacks."""
+        self.spent_cost = spent_cost
+        if self.buckets:
+            self.buckets[-1].spent_cost = spent_cost
+
     def add_round(self, body: RoundSaved | RoundAbandoned, wall_time: float) -> None:
-        """`progress` must already include the round."""
+        """`spent_cost` must already include the round."""
         buckets = self.buckets
         if not buckets or buckets[-1].saved_count + buckets[-1].abandoned_count == self.rounds_per_bucket:
             if len(buckets) == MAX_BUCKET_COUNT:
@@ -47,7 +53,7 @@ class Timeline(msgspec.Struct):
             buckets.append(Bucket(first_round_id=body.round_id))
         bucket = buckets[-1]
         bucket.last_round_id, bucket.end_wall_time = body.round_id, wall_time
-        bucket.spent_cost = None if self.progress is None else max(map(self.progress.get_spent_cost, SPLITS))
+        bucket.spent_cost = self.spent_cost
         if isinstance(body, RoundAbandoned):
             bucket.abandoned_count += 1
             bucket.last_abandon_reason = body.reason

@@ -39,8 +39,8 @@ async def build_history(archive: Archive) -> History:
     columns = []
     for bucket in timeline.buckets:
         epsilon = None
-        if timeline.progress and timeline.progress.job.privacy.enabled and bucket.spent_cost is not None:
-            epsilon = _compute_cached_epsilon(bucket.spent_cost, timeline.progress.job.privacy.delta)
+        if timeline.delta is not None and bucket.spent_cost is not None:
+            epsilon = _compute_cached_epsilon(bucket.spent_cost, timeline.delta)
         counts = [bucket.inclusion_counts.get(hospital_id, 0) for hospital_id in hospital_ids]
         columns.append(HistoryColumn(msgspec.structs.replace(bucket, inclusion_counts={}), epsilon, counts))
         await asyncio.sleep(0)

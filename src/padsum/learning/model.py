@@ -73,6 +73,10 @@ class GlobalModel:
         return self.progress.round_count
 
     @property
+    def spent_cost(self) -> float:
+        return max(map(self.progress.get_spent_cost, SPLITS))
+
+    @property
     def is_finished(self) -> bool:
         return self.progress.is_finished
 

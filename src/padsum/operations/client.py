@@ -226,8 +226,8 @@ class OperatorClient:
     async def get_log_position(self, index: int | None = None) -> LogPosition:
         return await self._query_log(GetLogPosition(index), LogPosition)
 
-    async def get_roster(self) -> Roster:
-        return await self._query_log(requests.GetRoster(), Roster)
+    async def get_roster(self, job_number: int | None = None) -> Roster:
+        return await self._query_log(requests.GetRoster(job_number), Roster)
 
     async def get_remaining_costs(self) -> dict[int, float]:
         return await self.call_leader(requests.GetRemainingCosts(), dict[int, float])
@@ -257,8 +257,8 @@ class OperatorClient:
     async def update_job(self, signed_job: SignedJob) -> None:
         await self.call_leader(requests.UpdateJob(signed_job), type(None))
 
-    async def set_job_status(self, status: JobStatus) -> None:
-        await self.call_leader(requests.SetJobStatus(status), type(None))
+    async def set_job_status(self, status: JobStatus, job_id: str | None = None) -> None:
+        await self.call_leader(requests.SetJobStatus(status, job_id), type(None))
 
     async def change_roster(self, signed_roster: SignedRoster) -> None:
         # The revocation of a coordinator starts a new generation.

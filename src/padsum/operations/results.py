@@ -97,8 +97,8 @@ async def fetch_job_results(source: ResultSource, job_reference: str | None) -> 
         before_index = rounds[-1].entry_index
     if later and later.job_round_count != 0:
         participation.add_round(later.round_id, later.participant_ids)
-    if isinstance(source, OperatorClient):
-        participation.names.update({member.member_id: member.name for member in (await source.get_roster()).hospitals})
+    if job.roster_index and not isinstance(source, SiteResults):
+        participation.names.update({item.member_id: item.name for item in (await source.get_roster(number)).hospitals})
     return model, participation
 
 

@@ -47,7 +47,7 @@ class RoundSaved(BaseBody, frozen=True):
     """With `has_checkpoint`, the serialized model is stored too, as the blob `model_digest`.
 
     `used_key_bytes` counts the pads of the listed hospitals, and `drawn_key_bytes` those of all contributors.
-    `job_round_count` is the new model's `round_count`. Up to 0.3.0 it is unset, and every saved round counts.
+    `job_round_count` and `job_spent_cost` are the new model's `round_count` and `spent_cost`, and unset up to 0.3.0.
     """
 
     round_id: int
@@ -61,6 +61,7 @@ class RoundSaved(BaseBody, frozen=True):
     encoding: bytes | msgspec.UnsetType = msgspec.UNSET
     job_round_count: int | msgspec.UnsetType = msgspec.UNSET
     abandoned_round_count: int | msgspec.UnsetType = msgspec.UNSET
+    job_spent_cost: float | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def summary(self) -> RoundSummary:

@@ -37,6 +37,10 @@ class Model(Protocol):
         """The job's applied rounds. A probe or a rejected sum is saved, but not applied."""
 
     @property
+    def spent_cost(self) -> float:
+        """The job's privacy cost so far."""
+
+    @property
     def is_finished(self) -> bool: ...
 
     @property

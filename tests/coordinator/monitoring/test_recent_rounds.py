@@ -59,3 +59,13 @@ async def test_pause_and_resume_do_not_change_the_model():
         log.append_entry(body)
         await recent.read_new_entries()
         assert recent.model_wall_time == expected_time
+
+
+async def test_rejected_sums_do_not_change_the_model():
+    log = MemoryLog()
+    recent = RecentRounds(log)
+    log.append_entry(JobChanged("running", b"", is_new_job=True))
+    for round_id, (job_round_count, expected_time) in enumerate(((0, 1), (1, 3), (1, 3), (2, 5)), 1):
+        log.append_entry(RoundSaved(round_id, (0,), 1, b"", b"", False, job_round_count=job_round_count))
+        await recent.read_new_entries()
+        assert recent.model_wall_time == expected_time

@@ -21,6 +21,7 @@ from padsum.learning.job import PrivacySettings
 from padsum.learning.model import GlobalModel
 from padsum.learning.privacy.accounting import compute_spent_epsilon
 from padsum.protocol.leader.machine import Leader
+from padsum.protocol.log import LogState
 from padsum.scheduling.decisions import Wait, WaitCause
 from padsum.scheduling.scheduler import Scheduler
 from padsum.transport.pem import read_certificate
@@ -60,7 +61,11 @@ class StatusBuilder:
         return self._cached[2]
 
     def _build_status(self, term: LeaderTerm | None, include_links: bool) -> FederationStatus:
-        status, now = self._describe_replica(), get_monotonic_time()
+        # The leader's own disk may lag behind its commits.
+        state = self._replica.state if term is None else term.leader.state
+        if state.version_entry is not None:
+            self.recent_rounds.observe_version(state.version_entry)
+        status, now = self._describe_replica(state), get_monotonic_time()
         if term is None:
             self.links = None
             return add_verdict(status, LeaderFindings())
@@ -71,8 +76,8 @@ class StatusBuilder:
             status = replace(status, waiting_cause=cause, waiting_for=reason)
         return add_verdict(status, self._collect_findings(term, status.job_state == "running", now))
 
-    def _describe_replica(self) -> FederationStatus:
-        config, state, replication = self._config, self._replica.state, self._replica.get_status()
+    def _describe_replica(self, state: LogState) -> FederationStatus:
+        config, replication = self._config, self._replica.get_status()
         roster = (state.signed_roster or config.signed_roster).roster
         now, model_wall_time = time.time(), self.recent_rounds.model_wall_time
         member_names = {

@@ -5,6 +5,7 @@ import statistics
 from collections import deque
 from collections.abc import Collection
 
+import msgspec
 import numpy as np
 
 from padsum.coordinator.log_reader import LogReader
@@ -20,8 +21,10 @@ MIN_JUDGED_ROUND_COUNT = 20
 
 class RecentRounds:
     def __init__(self, log: LogReader) -> None:
-        # The time of the last saved round, or of the job's start if that is later.
+        # The time of the last applied round, or of the job's start if that is later.
         self.model_wall_time: float | None = None
+        self._version_index = 0
+        self._job_round_count: int | None = None
         self._log = log
         self._rounds: deque[RoundSaved] = deque(maxlen=WINDOW_ROUND_COUNT)
         self._last_entry: Entry | None = None
@@ -32,12 +35,25 @@ class RecentRounds:
             entries = await self._read_entries_backwards()
             if entries and (self._last_entry is None or entries[-1].previous_hash != self._last_entry.entry_hash):
                 self._rounds.clear()
+                self._version_index = 0
             for entry in reversed(entries):
                 self._last_entry, body = entry, entry.body
                 if isinstance(body, RoundSaved):
                     self._rounds.append(body)
-                if isinstance(body, RoundSaved) or (isinstance(body, JobChanged) and body.is_new_job):
-                    self.model_wall_time = entry.wall_time
+                self.observe_version(entry)
+
+    def observe_version(self, entry: Entry) -> None:
+        """Update `model_wall_time`. The leader passes its last version, which its own disk may still lack."""
+        body = entry.body
+        if entry.index <= self._version_index:
+            return
+        if isinstance(body, JobChanged) and body.is_new_job:
+            self._job_round_count = 0
+        elif isinstance(body, RoundSaved) and body.job_round_count != self._job_round_count:
+            self._job_round_count = None if body.job_round_count is msgspec.UNSET else body.job_round_count
+        else:
+            return
+        self.model_wall_time, self._version_index = entry.wall_time, entry.index
 
     def find_rarely_included(self, hospital_ids: Collection[int]) -> dict[int, tuple[int, int]]:
         """Return (rounds with it, rounds) for each hospital that is in far fewer rounds than the median one.

@@ -180,6 +180,7 @@ class Decoder:
             used_key_bytes=self._closed_sum.pad_count * get_pad_bytes(self._scheme),
             drawn_key_bytes=self._plan.count_key_bytes(self._scheme),
             job_round_count=next_model.round_count,
+            job_spent_cost=float(next_model.spent_cost),
         )
         return Commit(body, (decoded.aggregate, next_model.serialize()) if has_checkpoint else (decoded.aggregate,))
 

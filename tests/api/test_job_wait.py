@@ -1,0 +1,18 @@
+import pytest
+
+from padsum.api import federation
+from padsum.coordinator.requests import JobInfo
+from padsum.errors import PadsumError
+
+FIRST_JOB = JobInfo(1, 1.0, "first", "01", round_count=5, planned_round_count=5)
+AWAITED_JOB = JobInfo(2, 2.0, "awaited", "02", round_count=1, planned_round_count=5)
+OTHER_JOB = JobInfo(2, 3.0, "other", "03", round_count=5, planned_round_count=5)
+
+
+@pytest.mark.parametrize("recovered_jobs", [[], [FIRST_JOB], [FIRST_JOB, OTHER_JOB]])
+def test_wait_fails_if_a_recovery_has_lost_its_job(monkeypatch, recovered_jobs):
+    replies = iter(([FIRST_JOB, AWAITED_JOB], recovered_jobs))
+    monkeypatch.setattr(federation, "call_coordinators", lambda *_: next(replies))
+    monkeypatch.setattr(federation, "_POLL_INTERVAL_S", 0.0)
+    with pytest.raises(PadsumError, match="a recovery has lost job 'awaited'"):
+        federation.wait_for_job("federation")
