@@ -17,6 +17,9 @@ class Disk:
         self.latency_s = 0.001
         # If set, this is called during the next write, and must kill the writing process.
         self.interrupt_write = None
+        # If set, this gets the disk, a file's name, its completely written content, and its new content or None.
+        self.observe_write = None
+        self._torn_files = {}
         self._generator = generator
 
     def draw_latency(self):
@@ -27,23 +30,37 @@ class Disk:
         if not files:
             self.directories.clear()
 
-    def write(self, path, data, torn_data):
+    def change_file(self, name, data, complete_data=None):
+        """`data` is None for a deletion. `complete_data` is its part before a torn write."""
+        torn_data, old_data = self._torn_files.pop(name, (None, None))
+        if torn_data is None or torn_data != self.files.get(name):
+            old_data = self.files.get(name, b"")
+        if self.observe_write is not None:
+            self.observe_write(self, name, old_data, data)
+        if complete_data is not None:
+            self._torn_files[name] = data, complete_data
+        if data is None:
+            del self.files[name]
+        else:
+            self.files[name] = data
+
+    def write(self, path, data, torn_data, offset=0):
         if not path.process.is_alive:
             raise OSError(errno.EIO, "the process has ended")
         if self.interrupt_write is not None or self.free_bytes == 0:
             if torn_data is not None:
-                self.files[path.text] = torn_data
+                self.change_file(path.text, torn_data, torn_data[:offset])
             if self.interrupt_write is not None:
                 interrupt, self.interrupt_write = self.interrupt_write, None
                 interrupt()
             raise OSError(errno.ENOSPC, "No space left on device")
-        self.files[path.text] = data
+        self.change_file(path.text, data)
 
     def append(self, path, offset, data):
         prefix = path.read_bytes()[:offset]
         if len(prefix) < offset:
             raise OSError(f"{path} has size_bytes={len(prefix)}; expected at least {offset}")
-        self.write(path, prefix + data, prefix + data[: self._generator.randrange(len(data) + 1)])
+        self.write(path, prefix + data, prefix + data[: self._generator.randrange(len(data) + 1)], offset)
 
 
 class DiskPath:
@@ -84,8 +101,8 @@ class DiskPath:
     def unlink(self, missing_ok=False):
         if not missing_ok:
             self.read_bytes()
-        if self.process.is_alive:
-            self.disk.files.pop(self.text, None)
+        if self.process.is_alive and self.text in self.disk.files:
+            self.disk.change_file(self.text, None)
 
     def glob(self, pattern):
         prefix = f"{self.text}/"

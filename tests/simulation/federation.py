@@ -12,7 +12,6 @@ from padsum.masking.policy import Policy
 from padsum.protocol.roster import Endpoint, Member, Roster, sign_roster
 from padsum.protocol.signing import Signer
 from padsum.scheduling.settings import RoundSettings
-from tests.simulation.aggregator_faults import AggregatorFaults
 from tests.simulation.checker import Checker, decode_frame
 from tests.simulation.keys import KeyService
 from tests.simulation.learning import Contributor, TinyModel, load_model
@@ -21,6 +20,7 @@ from tests.simulation.loop import Timeline
 from tests.simulation.machines import AUTHORITY_KEY, AggregatorMachine, CoordinatorMachine, HospitalMachine
 from tests.simulation.network import Network
 from tests.simulation.patches import patch_product
+from tests.simulation.retention import RetentionChecker, RetentionFaults
 
 PROGRESS_TIMEOUT_S = 45.0
 LONG_FAULT_PERIOD_S = 40
@@ -78,7 +78,10 @@ class Simulation:
         self.aggregators = [AggregatorMachine(self, key) for key in range(node_count)]
         disks = [machine.disk for machine in self.coordinators]
         self.checker = Checker(self.timeline, threshold, self.policy.min_participants, self.key_service.keys, disks)
-        self.faults = AggregatorFaults(self, fault_kinds)
+        self.retention = RetentionChecker(self.timeline, self.checker)
+        for disk in disks:
+            disk.observe_write = self.retention.observe_write
+        self.faults = RetentionFaults(self, fault_kinds)
         self.signed_roster = None
         # A round may need a quarantined link, so the progress timeout starts after the last quarantine.
         self.quarantine_end_time = 0.0
@@ -168,6 +171,7 @@ class Simulation:
             opened_rounds=len(checker.rounds),
             saved_rounds=len(checker.saved_rounds),
             forgotten_rounds=checker.forgotten_round_count,
+            deleted_blobs=self.retention.deleted_count,
             narrow_rounds=sum("width" in round_.plan["task"] for round_ in checker.rounds.values()),
             generations=len(self.etcd_clusters),
             forced_recoveries=leader.state.recovery_term > 0,
