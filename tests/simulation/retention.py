@@ -128,30 +128,30 @@ class RetentionFaults(AggregatorFaults):
 
         def stop_follower(follower):
             self._stop_machine(follower, 40.0)
-            self._prune_and_restart([follower], duration_s)
+            self._prune_and_restart([follower], duration_s, (0, LOW_FREE_BYTES, 2**40))
 
         self._run_when(self._find_follower_with_checkpoint, stop_follower, 15.0)
 
     def inject_prune_after_recovery(self, duration_s):
-        """The coordinators that hold the lost rounds return after a prune of the recovered log."""
+        """The coordinators that hold the lost rounds return with full disks, after a prune of the recovered log."""
 
         def prune_without_absent():
             absent = [machine for machine in self._simulation.coordinators if not machine.process.is_alive]
-            self._prune_and_restart(absent, duration_s)
+            self._prune_and_restart(absent, duration_s, (0, LOW_FREE_BYTES))
 
         def recover(_):
             self.inject_forced_recovery(duration_s, prune_without_absent)
 
         self._run_when(self._find_follower_with_checkpoint, recover, 15.0)
 
-    def _prune_and_restart(self, machines, duration_s):
+    def _prune_and_restart(self, machines, duration_s, free_byte_counts):
         def prune(_):
             self.inject_prune(duration_s)
             self._continue_after(0.5, restart, 4)
 
         def restart():
             for machine in machines if self._is_active else ():
-                free_bytes = self._generator.choice((0, LOW_FREE_BYTES, 2**40))
+                free_bytes = self._generator.choice(free_byte_counts)
                 self._set_temporarily(machine.disk, "free_bytes", free_bytes, 2**40, 3.0)
                 machine.start()
 

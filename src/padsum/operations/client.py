@@ -77,6 +77,15 @@ def select_summary(summaries: Collection[requests.LogSummary]) -> requests.LogSu
     return next(summary for summary in summaries if summary.report is source)
 
 
+def _select_confirmed_summary(summaries: Collection[requests.LogSummary]) -> requests.LogSummary:
+    """Among the copies of the newest log, return the one that knows most of it to be committed."""
+    newest = select_summary(summaries)
+    copies = [
+        item for item in summaries if item.report.local.lineage.last_work == newest.report.local.lineage.last_work
+    ]
+    return max((newest, *copies), key=lambda item: item.report.local.lineage.work.position.index)
+
+
 def use_operator_proxy(config: OperatorConfig) -> contextlib.AbstractContextManager[None]:
     return use_proxy(read_site_settings(config.bundle_directory).get_proxy())
 
@@ -213,11 +222,14 @@ class OperatorClient:
             except NoLeaderError as error:
                 if self._needs_leader:
                     raise
-                summaries = await self.get_log_summaries()
-                self._fallback_id = select_summary(summaries.values()).report.replica_id
+                summary = _select_confirmed_summary((await self.get_log_summaries()).values())
+                self._fallback_id, lineage = summary.report.replica_id, summary.report.local.lineage
+                omission = (
+                    "" if lineage.work.position == lineage.last_work else " without its unconfirmed last entries,"
+                )
                 warnings.warn(
-                    f"using the log of coordinator-{self._fallback_id}, which ends with round "
-                    f"{summaries[self._fallback_id].round_id} and may lack later ones, because {error}",
+                    f"using the log of coordinator-{self._fallback_id}, which ends with round {summary.round_id} "
+                    f"and may lack later ones,{omission} because {error}",
                     stacklevel=1,
                 )
         client = self.coordinators[self._fallback_id]
