@@ -142,7 +142,12 @@ class RetentionFaults(AggregatorFaults):
         def recover(_):
             self.inject_forced_recovery(duration_s, prune_without_absent)
 
-        self._run_when(self._find_follower_with_checkpoint, recover, 15.0)
+        def is_checkpoint_second_next():
+            """The two lost rounds then end in a checkpoint, which would permit the deletion of the first."""
+            follower = self._find_follower_with_checkpoint()
+            return follower and follower.coordinator.replica.state.saved_round_count % 3 == 1
+
+        self._run_when(is_checkpoint_second_next, recover, 15.0)
 
     def _prune_and_restart(self, machines, duration_s, free_byte_counts):
         def prune(_):
