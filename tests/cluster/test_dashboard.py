@@ -135,6 +135,56 @@ def test_each_tap_selects_its_cell_and_no_table_is_cut_on_a_phone(cluster):
         )
 
 
+def alter_snapshots(page, alter_status):
+    def answer(route):
+        snapshot = route.fetch().json()
+        alter_status(snapshot["status"])
+        route.fulfill(json=snapshot)
+
+    page.route("**/api/snapshot", answer)
+
+
+def start_next_job(status):
+    status["job"]["job_id"] = "0" * 16
+
+
+def fill_own_disk(status):
+    status["replication"]["replicas"][0] |= {"state": "disk full", "commit_index": 1}
+
+
+def lose_leader(status):
+    status["is_leader"] = False
+
+
+@pytest.mark.parametrize("alter_status", [start_next_job, fill_own_disk, lose_leader])
+def test_history_that_does_not_belong_to_the_snapshot_gives_no_rates(cluster, alter_status):
+    rate = re.compile(r"Updates per hour[1-9]")
+    with open_page(get_dashboard_url(cluster.load_operator_config())) as page:
+        expect(page.locator("#figures")).to_contain_text(rate)
+        expect(page.locator("#figures")).to_contain_text("Key per update, all jobs")
+        alter_snapshots(page, alter_status)
+        expect(page.locator("#figures")).not_to_contain_text(rate)
+        if alter_status is not lose_leader:
+            expect(page.locator("#jobs")).not_to_contain_text(JOB_NAME)
+        page.unroute_all(behavior="ignoreErrors")
+
+
+def test_tab_that_returns_with_old_data_is_out_of_date_at_once(cluster):
+    with open_page(get_dashboard_url(cluster.load_operator_config())) as page:
+        expect(page.locator("#jobs")).to_contain_text(JOB_NAME)
+        expect(page.locator("#level")).not_to_contain_text("Out of date")
+        # One synchronous script, so that no reply arrives in between.
+        level = page.evaluate(
+            """() => {
+                const now = Date.now() + 30000;
+                Date.now = () => now;
+                document.dispatchEvent(new Event("visibilitychange"));
+                return document.getElementById("level").textContent;
+            }"""
+        )
+        assert "Out of date" in level
+
+
 def test_frozen_hospitals_are_critical_everywhere(cluster):
     frozen_nodes = [cluster.nodes[f"hospital-{index}"] for index in (3, 4, 5)]
     with open_page(get_dashboard_url(cluster.load_operator_config())) as page:

@@ -19,14 +19,23 @@ const state = { snapshot: null, jobHistory: null, receivedAt: 0, requestedAt: nu
 let polling = new AbortController();
 
 function renderAge() {
-  const isStale = state.hasFailed || (state.requestedAt !== null && Date.now() - state.requestedAt > MAX_REPLY_DELAY_MS);
+  const isOld = state.snapshot && !document.hidden && Date.now() - state.receivedAt > SNAPSHOT_INTERVAL_MS + MAX_REPLY_DELAY_MS;
+  const isStale = isOld || state.hasFailed || (state.requestedAt !== null && Date.now() - state.requestedAt > MAX_REPLY_DELAY_MS);
   if (state.snapshot) renderHealth(state.snapshot, isStale ? (Date.now() - state.receivedAt) / 1000 : null);
   else if (getToken() === null) renderBanner("unknown", "");
   else renderBanner(isStale ? "stale" : "unknown", isStale ? "This coordinator does not answer." : "Loading…");
 }
 
+/** The snapshot is the leader's, and the history comes from this coordinator's log, which may lag. */
+function isHistoryCurrent({ status, coordinator_id }, { jobs }) {
+  const own = status.replication.replicas.find((replica) => replica.coordinator_id === coordinator_id);
+  const isBehind = !["leader", "follower"].includes(own.state) && own.commit_index < status.replication.commit_index;
+  return !isBehind && (!status.job || jobs.at(-1)?.[0].job_id === status.job.job_id);
+}
+
 function renderPage() {
-  const { snapshot, jobHistory } = state;
+  const { snapshot } = state;
+  const jobHistory = snapshot && state.jobHistory && isHistoryCurrent(snapshot, state.jobHistory) ? state.jobHistory : null;
   getElement("login").hidden = getToken() !== null;
   document.querySelector("main").hidden = !snapshot;
   renderAge();

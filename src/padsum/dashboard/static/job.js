@@ -76,14 +76,14 @@ function renderEvaluations({ evaluations, status: { job, is_leader } }) {
   charts.auc.drawCurve({ points, maxX: job.round_count, minY, maxY: 1, formatY: (y) => y.toFixed(2) });
 }
 
-/** `jobHistory` is null until it has loaded. */
+/** `jobHistory` is null until it has loaded, and while it lags behind the snapshot. */
 export function renderJob(snapshot, jobHistory) {
   renderEvaluations(snapshot);
   if (jobHistory?.columns.length) {
     renderParticipation(snapshot.status, jobHistory);
     renderCurves(snapshot.status, jobHistory);
   } else {
-    for (const id of ["rounds", "epsilon", "participants"]) charts[id].drawNotice(jobHistory ? "no round yet" : "the history has not loaded");
+    for (const id of ["rounds", "epsilon", "participants"]) charts[id].drawNotice(jobHistory ? "no round yet" : "no current history at this coordinator");
     renderLegend("rounds-legend", []);
   }
   renderTable("jobs", ["Number", "Name", "State", "Saved rounds", "Started"], (jobHistory?.jobs ?? []).toReversed().map(([job, state]) => [

@@ -99,7 +99,7 @@ function listJobFigures({ status, job_state, evaluations }) {
 function listRateFigures({ status, job_state }, jobHistory) {
   const [first, ...columns] = (jobHistory?.columns ?? []).slice(-RATE_COLUMN_COUNT - 1);
   const durationS = columns.length && columns.at(-1).bucket.end_wall_time - first.bucket.end_wall_time;
-  const isKnown = job_state === "running" && durationS > 0;
+  const isKnown = status.is_leader && job_state === "running" && durationS > 0;
   const elapsedS = Math.max(durationS, (durationS * (columns.length - 1)) / columns.length + (status.version_age_s ?? 0));
   const formatRate = (counts) => (isKnown ? formatCount(Math.round((3600 * sumValues(counts)) / elapsedS)) : UNKNOWN);
   const detail = isKnown ? `over the last ${formatDuration(elapsedS)}` : "";
@@ -122,7 +122,7 @@ export function renderFigures(snapshot, jobHistory) {
     ["Saved rounds, all jobs", formatCount(status.saved_round_count), `${formatCount(status.abandoned_round_count)} abandoned${age}`],
     ...listRateFigures(snapshot, jobHistory),
     ["Rounds in flight", status.is_leader ? active_rounds.length : UNKNOWN, active_rounds.map((round) => `${round.round_id} ${round.phase.split(" ")[0]}`).join(", ")],
-    ["Key per update", update_count ? formatBytes(drawn_key_bytes / update_count) : UNKNOWN, status.field_bits ? `field width now ${status.field_bits.toFixed(1)} bits` : ""],
+    ["Key per update, all jobs", update_count ? formatBytes(drawn_key_bytes / update_count) : UNKNOWN, status.field_bits ? `field width now ${status.field_bits.toFixed(1)} bits` : ""],
     ["Key used", formatBytes(used_key_bytes), `${formatBytes(drawn_key_bytes - used_key_bytes)} destroyed${expired}`],
   ];
   renderInto("figures", ...figures.map(([name, value, detail]) => createElement(
