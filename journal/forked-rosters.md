@@ -43,7 +43,7 @@ The rule: a revocation holds at every node that can act on it, the node that dec
 | Coordinator | An aggregator node or peer | Handshake, and the latest roster's aggregators | The log's roster |
 | Coordinator | An operator's request | Revocation and access per request, after the hospitals' offers | No offers without a leader |
 | etcd | A coordinator's etcd certificate | Revocation list; a member older than a revocation is replaced | New incoming connections only |
-| Hospital | A job's signature | Issuer, access and revocation, again after each roster | Held |
+| Hospital | A job's signature | Issuer, access and revocation, again after each roster; expiry, for a new statement | No expiry |
 | Operator's client | A server's certificate | Its bundle's revocations | Held; the bundle may be old |
 | Coordinator (`rosters.py`) | A roster from an operator, hospital, peer or the log | `check_successor`; the log's prevails | Version only |
 | Leader | A roster to commit | `check_successor` | Version only |

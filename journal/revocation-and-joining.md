@@ -7,8 +7,8 @@
 | A new Ed25519 key per operator, listed in the roster | Every existing federation needs new keys and a new roster first. |
 | The operator's TLS key, with its certificate beside the signature | **Chosen.** Hospitals already hold the authority's certificate. |
 
-The read-only mark is in the certificate, because a coordinator can withhold a roster. Hospitals ignore the validity
-period: a job outlasts a certificate, and a hospital with an empty disk must still accept it.
+The read-only mark is in the certificate, because a coordinator can withhold a roster. The validity period
+[applies only to a job that a hospital has not accepted yet](expired-operator-signature.md), since a job outlasts a certificate.
 
 `job update` starts from settings that the leader reports, so a leader could have had its own settings signed. The command
 therefore verifies the previous signature, and shows an unsigned job before it signs.

@@ -1,4 +1,6 @@
 import dataclasses
+from datetime import datetime, timedelta
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -7,6 +9,7 @@ from msgspec.structs import replace
 
 from padsum.datasets.policy import LabelPolicy
 from padsum.errors import ConfigError
+from padsum.learning import admission
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.job import PrivacySettings
 from padsum.learning.model import GlobalModel, create_model, create_signed_model, load_model, sign_update
@@ -97,6 +100,21 @@ def test_changed_statement_and_changed_initial_parameters_are_refused(contributo
     content = msgspec.msgpack.encode(replace(signed_job.decode_statement(), job=build_job(rounds=2)))
     with pytest.raises(JobRefusedError, match="signature of operator-admin is invalid"):
         contributor.check_job(create_signed_model(replace(signed_job, content=content)))
+
+
+def test_expired_certificate_continues_an_accepted_job_and_signs_no_other(contributor, monkeypatch):
+    model = create_model(build_job(), signer=SIGNER)
+    contributor.check_job(model)
+    monkeypatch.setattr(admission, "datetime", mock.Mock(now=lambda zone: datetime.now(zone) + timedelta(days=2)))
+
+    contributor.check_job(model := advance_model(model))
+
+    update = sign_update(model.progress, replace(model.job, rounds=80), SIGNER)
+    for refused in (create_model(build_job(), signer=SIGNER), model.update_job(update)):
+        with pytest.raises(JobRefusedError, match="operator-admin, whose certificate expired"):
+            contributor.check_job(refused)
+    renewed = create_operator_signer(lifetime=timedelta(days=3))
+    contributor.check_job(model.update_job(sign_update(model.progress, model.job, renewed)))
 
 
 def test_job_of_format_1_continues_once_it_is_signed(contributor):

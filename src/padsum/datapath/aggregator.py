@@ -304,6 +304,9 @@ class Aggregator:
         except ProtocolError as error:
             self._refuse_message(connection, truncate_text(error))
             return
+        if offer.signed_roster.roster.version < (own := self._get_roster()).roster.version:
+            connection.channel.send(encode_message(RosterOffer(own)))
+            return
         for uplink in self.uplinks:
             if (uplink.roster_version or 0) < offer.signed_roster.roster.version:
                 uplink.link.send(messages.Received(connection.connection_id, connection.hospital_id, offer), size_bytes)
@@ -338,6 +341,7 @@ class Aggregator:
             get_silence_timeout(max(ROUTE_TIMEOUT_S, stall_timeout_s), self._upload_limit_bytes),
             self.is_draining,
             min([own_version, *(uplink.roster_version or own_version for uplink in self.uplinks)]),
+            own_version,
         )
         if beacon != self._beacon:
             self._beacon, frame = beacon, encode_message(beacon)

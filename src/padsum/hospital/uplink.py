@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from padsum.clock import get_monotonic_time
 from padsum.datapath.blobs import BlobReceiver
 from padsum.datapath.routes import Routes, get_near_limit
+from padsum.hospital.roster_exchange import RosterExchange
 from padsum.hospital.status import CoordinatorConnection
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.messages import (
@@ -53,6 +54,8 @@ class Session(Protocol):
 
     def handle_refusal(self, peer_name: str, reason: str) -> None: ...
 
+    def handle_roster(self, peer_name: str, signed_roster: SignedRoster) -> None: ...
+
     def refuse_frame(self, peer_name: str, error: ProtocolError) -> None: ...
 
 
@@ -67,10 +70,8 @@ class Uplink:
         self, hospital_id: int, session: Session, context: ssl.SSLContext, connect: Connector, tasks: asyncio.TaskGroup
     ) -> None:
         self.sent_at = -math.inf
-        self.signed_roster: SignedRoster | None = None
+        self.rosters = RosterExchange()
         self._session = session
-        # By route: the server's roster version to which this hospital has replied on the current connection.
-        self._answered_versions: dict[str, int] = {}
         self._routes = Routes(hospital_id)
         self._blobs = BlobReceiver()
         self._dialer = Dialer(context, connect, self._serve_channel, tasks)
@@ -131,7 +132,7 @@ class Uplink:
     async def _serve_channel(self, peer: Identity, channel: Channel) -> None:
         name = str(peer)
         self._channels[name] = channel
-        self._answered_versions.pop(name, None)
+        self.rosters.handle_connect(name)
         try:
             self._routes.handle_connect(name)
             self._follow_route()
@@ -165,6 +166,8 @@ class Uplink:
                 self._routes.record_round_trip(name, get_monotonic_time() - sent_at)
             case Refusal(reason):
                 self._session.handle_refusal(name, reason)
+            case RosterOffer(signed_roster):
+                self._session.handle_roster(name, signed_roster)
             case _ if name != self._name or self._leader_id is None:
                 return
             case BlobPart():
@@ -187,16 +190,9 @@ class Uplink:
             self._sent_report = None
             self._report_routes()
 
-    def _offer_roster(self, name: str, server_version: int) -> None:
-        """Without a leader, a server that was restored or down learns of a revocation only from the hospitals."""
-        own = self.signed_roster
-        if own is not None and own.roster.version > server_version != self._answered_versions.get(name):
-            self._answered_versions[name] = server_version
-            self._channels[name].send(encode_message(RosterOffer(own)), is_urgent=True)
-
     def _handle_beacon(self, name: str, beacon: Beacon) -> None:
-        if beacon.roster_version is not None and not self._session.is_welcomed:
-            self._offer_roster(name, beacon.roster_version)
+        if offer := self.rosters.answer_beacon(name, beacon, self._session.is_welcomed, get_monotonic_time()):
+            self._channels[name].send(encode_message(offer), is_urgent=True)
         if beacon.needs_witnesses:
             self._channels[name].send(encode_message(self._session.build_witness()), is_urgent=True)
         if self._routes.handle_beacon(name, beacon):

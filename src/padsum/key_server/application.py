@@ -73,6 +73,10 @@ def create_application(
     async def get_health(request: web.Request) -> web.Response:
         return create_json_response(Health(server_name, membership.roster.version, list_warnings()))
 
+    async def get_roster(request: web.Request) -> web.Response:
+        authorize_hospital(get_peer_identity(request.get_extra_info("peercert")), request.get_extra_info("ssl_object"))
+        return create_json_response(membership.signed_roster)
+
     async def update_roster(request: web.Request) -> web.Response:
         signed = await read_message(request, lambda body: msgspec.json.decode(body, type=SignedRoster))
         try:
@@ -112,5 +116,6 @@ def create_application(
         application.add_routes([web.post(path, handle_batch_call) for path in SOCKET_CALL_PATHS])
         application.add_routes([web.get(SOCKET_PATH, serve_socket)])
     application.add_routes(StandardApi(service, server_name).get_routes())
-    application.add_routes([web.get(HEALTH_PATH, get_health), web.post(ROSTER_PATH, update_roster)])
+    application.add_routes([web.get(HEALTH_PATH, get_health)])
+    application.add_routes([web.get(ROSTER_PATH, get_roster), web.post(ROSTER_PATH, update_roster)])
     return application

@@ -24,7 +24,7 @@ from padsum.keys.socket_endpoint import SocketEndpoint
 from padsum.keys.source import Demand, KeySource
 from padsum.keys.standard import StandardSource
 from padsum.keys.tls import DeviceContexts
-from padsum.keys.wire import HEALTH_PATH, ROSTER_PATH, Health
+from padsum.keys.wire import HEALTH_PATH, MAX_REQUEST_BYTES, ROSTER_PATH, Health
 from padsum.masking.pad import Pad
 from padsum.protocol.key_messages import MAX_KEY_PROBLEM_COUNT, SERVER_WARNING_CAUSES, KeyForward, KeyProblem, KeyReport
 from padsum.protocol.roster import SignedRoster
@@ -67,6 +67,8 @@ class KeyClient:
         self._settings = settings
         self._data_directory = data_directory
         self._roster: SignedRoster | None = None
+        # Gets a key server's name and its newer roster, which is not verified yet.
+        self.handle_roster: Callable[[str, SignedRoster], None] = lambda *_: None
         self._contexts = DeviceContexts(credentials)
         self._demand = Demand(settings.round_interval_s)
         self._health_tests = HealthTests(max((device.lifetime_s for device in settings.devices), default=0.0))
@@ -110,6 +112,7 @@ class KeyClient:
             if now >= read_warnings_at:
                 read_warnings_at = now + WARNING_INTERVAL_S
                 self._start_warning_requests()
+                self._start_roster_requests()
             is_report_due = now >= report_at or not was_connected
             for source in self._peer_ids_by_source:
                 source.start_due_tasks()
@@ -285,6 +288,22 @@ class KeyClient:
             has_higher_peer = max(self._peer_ids_by_source.get(source, ()), default=0) > self._hospital_id
             if has_higher_peer and device not in self._settings.devices:
                 source.endpoint.start_task(_read_warnings(source.endpoint))
+
+    def _start_roster_requests(self) -> None:
+        """The operator sends each roster to the key servers too, so no coordinator can withhold it."""
+        for _, source in self._sources:
+            if self._roster is not None and (source.endpoint.roster_version or 0) > self._roster.roster.version:
+                source.endpoint.start_task(self._fetch_roster(source.endpoint))
+
+    async def _fetch_roster(self, endpoint: Endpoint) -> None:
+        if (reply := await endpoint.send_request(ROSTER_PATH, None, MAX_REQUEST_BYTES)) is None:
+            return
+        try:
+            signed_roster = msgspec.json.decode(reply.body, type=SignedRoster)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            endpoint.log_error_reply(reply)
+        else:
+            self.handle_roster(endpoint.problems.source_name, signed_roster)
 
     def _push_roster(self) -> None:
         """Send the roster to each key server whose last reply named an older version, such as one with an old disk."""

@@ -1,6 +1,7 @@
 """Whether a hospital accepts a job: the operator's signature, and the hospital's own settings and data."""
 
 import math
+from datetime import UTC, datetime
 
 import msgspec
 from cryptography import x509
@@ -13,9 +14,9 @@ from padsum.learning.model import GlobalModel, compute_parameter_digest
 from padsum.learning.privacy.accounting import calibrate_budget
 from padsum.learning.progress import COST_TOLERANCE, FORMAT_VERSION, JobProgress
 from padsum.learning.settings import LearningSettings
-from padsum.learning.signed_job import JobStatement
+from padsum.learning.signed_job import JobStatement, SignedJob
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.operators import verify_operator_signature
+from padsum.protocol.operators import get_common_name, verify_operator_signature
 from padsum.protocol.roster import Roster
 
 Trust = tuple[x509.Certificate, Roster]  # The authority's certificate, and the roster that lists revoked keys.
@@ -68,6 +69,17 @@ class JobVerifier:
         if signed_digest and not progress.round_count and compute_parameter_digest(model.parameters) != signed_digest:
             raise JobRefusedError("the model's initial parameters differ from those that the operator has signed")
         self._verified_progress = progress
+
+    def check_expiry(self, signed_job: SignedJob) -> None:
+        """Call for a verified statement that this hospital has not accepted yet. A signature proves no time."""
+        if self._trust is None or signed_job.signature is None:
+            return
+        certificate = x509.load_der_x509_certificate(signed_job.signature.certificate)
+        if (expires_at := certificate.not_valid_after_utc) < datetime.now(UTC):
+            raise JobRefusedError(
+                f"the job is signed by {get_common_name(certificate)}, whose certificate expired on "
+                f"{expires_at:%Y-%m-%d}; sign it again with `padsum job update`"
+            )
 
 
 def check_model_format(progress: JobProgress) -> None:

@@ -118,6 +118,8 @@ class Contributor:
         """
         self._verifier.verify_model(model)
         assert model.progress.signed_job is not None
+        if not self._budget.has_accepted(model.progress.signed_job):
+            self._verifier.check_expiry(model.progress.signed_job)
         self._budget.synchronize_ledger(model.progress, closed_round_count)
         self._budget.accept_revision(model.progress.signed_job)
         check_model_format(model.progress)

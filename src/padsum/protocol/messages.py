@@ -43,7 +43,7 @@ class Beacon(BaseMessage, frozen=True):
     """An aggregator's heartbeat. `term` is set while it reaches a leader, which is its own coordinator by default.
 
     After `timeout_s` without a byte, the hospital prefers another aggregator. `roster_version` is the lowest one of the
-    aggregator and its coordinators.
+    aggregator and its coordinators, and `own_roster_version` is the aggregator's.
     """
 
     term: int | None
@@ -52,6 +52,7 @@ class Beacon(BaseMessage, frozen=True):
     timeout_s: Seconds = ROUTE_TIMEOUT_S
     is_draining: bool = False
     roster_version: int | None = None
+    own_roster_version: int = 0
 
 
 class Probe(BaseMessage, frozen=True):
@@ -122,7 +123,7 @@ class Hello(BaseMessage, frozen=True):
 
 
 class RosterOffer(BaseMessage, frozen=True):
-    """A hospital's reply to a Beacon or Welcome with an older roster than its own, as after a restore or an outage."""
+    """A hospital's roster, for a server that has another version. An aggregator replies with a newer one."""
 
     signed_roster: SignedRoster
 
@@ -244,7 +245,7 @@ class Refusal(BaseMessage, frozen=True):
 SessionMessage = Heartbeat | Status | StockReport | HospitalRoundMessage
 HospitalMessage = Probe | RouteReport | Witness | Hello | RosterOffer | KeyReport | SessionMessage
 LeaderMessage = Snapshot | Welcome | StockLifetime | Open | Resend | Publish | Abandon | LeaderRoundMessage
-CoordinatorMessage = Beacon | Probe | Redirect | BlobPart | Refusal | KeyForward | LeaderMessage
+CoordinatorMessage = Beacon | Probe | Redirect | BlobPart | Refusal | RosterOffer | KeyForward | LeaderMessage
 
 encode_message = msgspec.msgpack.Encoder().encode
 _hospital_decoder: msgspec.msgpack.Decoder[HospitalMessage] = msgspec.msgpack.Decoder(HospitalMessage)

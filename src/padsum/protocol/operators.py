@@ -68,7 +68,7 @@ def verify_operator_signature(
 ) -> str:
     """Return the operator's name. Raise ProtocolError unless an operator with write access has signed `statement`.
 
-    The validity period is not checked: a job outlasts a certificate, and a renewal certifies the same key.
+    The validity period is not checked, because a job outlasts a certificate. See `JobVerifier.check_expiry`.
     """
     try:
         certificate = x509.load_der_x509_certificate(signed.certificate)

@@ -69,6 +69,10 @@ class HospitalBudget:
                 self.ledger.raise_job_cost(split, key, cost)
         self._synchronized_job_ids.add(job_id)
 
+    def has_accepted(self, signed_job: SignedJob) -> bool:
+        digest = hashlib.sha256(signed_job.content).hexdigest()
+        return any(accepted.digest == digest for accepted in self.ledger.revisions.values())
+
     def accept_revision(self, signed_job: SignedJob) -> None:
         """Raise JobRefusedError for a statement that a later one has replaced, which may have lowered epsilon."""
         if signed_job == self._accepted_job:

@@ -157,6 +157,11 @@ class Hospital:
     def refuse_message(self, coordinator_id: int, round_id: int | None, error: PadsumError) -> None:
         self._effects.append(Record(MessageRefused(f"coordinator-{coordinator_id}", round_id, truncate_text(error))))
 
+    def handle_roster(self, signed_roster: SignedRoster) -> None:
+        """Take a roster that the leader has not delivered. Raise ProtocolError if it is forged or forked."""
+        if self._adopt_roster(signed_roster):
+            self._effects.append(Send(RosterOffer(signed_roster)))
+
     def handle_disconnect(self, coordinator_id: int) -> None:
         """Active rounds are kept, because a new session or a new leader can finish them without new key."""
         self.following.handle_disconnect(coordinator_id)
@@ -260,12 +265,16 @@ class Hospital:
                 # The round may have been lost with a key server, so the leader waits for new reports.
                 self._report_stock_at = -math.inf
 
-    def _handle_welcome(self, welcome: Welcome) -> None:
-        offered = welcome.signed_roster
-        if offered is not None and check_successor(self._signed_roster, offered, self._identity.authority_public_key):
+    def _adopt_roster(self, offered: SignedRoster) -> bool:
+        if is_newer := check_successor(self._signed_roster, offered, self._identity.authority_public_key):
             self.roster, self._signed_roster = offered.roster, offered
             self._effects.append(InstallRoster(offered))
-        elif welcome.roster_version is not None and welcome.roster_version < self.roster.version:
+        return is_newer
+
+    def _handle_welcome(self, welcome: Welcome) -> None:
+        if welcome.signed_roster is not None:
+            self._adopt_roster(welcome.signed_roster)
+        if welcome.roster_version is not None and welcome.roster_version < self.roster.version:
             self._effects.append(Send(RosterOffer(self._signed_roster), self.following.leader_id))
         previous_model, has_snapshot = self._versions.model, self._versions.has_snapshot
         self._effects += self._versions.handle_welcome(welcome)

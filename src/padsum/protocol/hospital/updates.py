@@ -130,8 +130,11 @@ class Updates:
             self._lineage += 1
             self._pending.clear()
         self.retry_at = -math.inf
+        self.check_job(model, self._foreign_uploads.count_rounds(closed_round_count))
+
+    def check_job(self, model: Model, closed_round_count: int | None = None) -> None:
         try:
-            self._encoder.check_job(model, self._foreign_uploads.count_rounds(closed_round_count))
+            self._encoder.check_job(model, closed_round_count)
         except PadsumError as error:
             # A finished job needs no update, and can no longer be signed again or converted.
             self._is_job_refused, self.problem = True, "" if model.is_finished else str(error)
