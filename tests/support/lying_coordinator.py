@@ -207,7 +207,7 @@ class LyingCoordinator:
                 self.send_welcome([hospital_id], self.version, self.model)
             elif isinstance(message, messages.Status):
                 self.statuses[hospital_id] = replace(
-                    message, plan_round_id=0, training_s=0.0, remaining_cost=math.inf, weight=1.0
+                    message, plan_round_id=0, training_s=0.0, remaining_cost=math.inf, weight=1.0, ledger=None
                 )
             elif isinstance(message, round_messages.HospitalRoundMessage):
                 self.received[message.round_id, hospital_id, type(message)].append(message)
