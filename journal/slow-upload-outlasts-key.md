@@ -9,7 +9,8 @@ measures them again.
 **Fix.** When key expires before it suffices for such a timeout, the measurements are discarded. Never raising the timeout while
 key expires was rejected: that flag lasts for the job, and lines that really are slow need the time.
 
-**Cost.** If both the lines and the key are too slow, rounds are now lost and retried instead of never opened. Two first versions
-of the test passed without the fix, because a stock report from before the change still showed enough key.
+**Cost.** If both the lines and the key are too slow, rounds are now lost and retried instead of never opened. Three versions
+of the test passed without the fix. A stock report from before the change still showed enough key, and then a round of fewer
+hospitals fitted into the shortened lifetime. The links are now too slow for that too.
 
 **Test.** `test_uploads_that_were_slow_once_do_not_keep_the_key_from_sufficing`.

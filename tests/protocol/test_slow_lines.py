@@ -103,8 +103,8 @@ def test_uploads_that_were_slow_once_do_not_keep_the_key_from_sufficing(monkeypa
     monkeypatch.setattr(scripting, "TICK_S", 0.5)
     script = Script(max_active_rounds=1)
     script.run_until(lambda: script.state.saved_round_count >= 2)
-    # A round then needs about 55% of the key's lifetime of 900 s.
-    rate = 2 * script.leader.scheduler.required_pad_bytes / 500
+    # A round then needs 750 s of key, and even the smallest one more than the 360 s that the longest timeout leaves.
+    rate = 2 * script.leader.scheduler.required_pad_bytes / 750
     emptied_at = script.now
 
     def read_stock(hospital_id, peer_ids):
