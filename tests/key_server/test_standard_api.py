@@ -1,8 +1,10 @@
+import asyncio
 import base64
 import uuid
 
 import pytest
 
+from padsum.key_server import copies, service
 from padsum.keys.etsi import NOT_FOUND_MESSAGE
 
 
@@ -87,3 +89,11 @@ async def test_standard_only_server_offers_no_extension(standard_network):
     for name in ("draw", "fetch", "stock", "void"):
         async with session.post(f"/padsum/v1/{name}") as response:
             assert response.status == 404
+
+
+async def test_concurrent_draws_stay_within_the_limit_on_copies(network, monkeypatch):
+    monkeypatch.setattr(service, "MIN_THREADED_RANDOM_BYTES", 0)
+    monkeypatch.setattr(copies, "MAX_HELD_BYTES_PER_SENDER", 2 * (32 + copies.KEY_OVERHEAD_BYTES))
+    key_service = service.KeyService(network.links[0], network.events)
+    draws = [key_service.draw_keys(0, [1], 32, service.DrawOptions(1, 25, 25)) for _ in range(5)]
+    assert sum(len(delivery.material) for delivery in await asyncio.gather(*draws)) == 2 * 32

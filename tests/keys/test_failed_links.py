@@ -102,3 +102,18 @@ async def test_stopping_server_reports_no_stock_and_serves_the_open_round(networ
     await asyncio.sleep(3 * draining.POLL_INTERVAL_S)
     assert await fetch(reporter, 5, pad) is not None
     await asyncio.wait_for(stopping, draining.DRAIN_TIMEOUT_S / 2)
+
+
+async def test_stopping_server_voids_overdue_copies_and_shows_no_stock_in_its_status(network, monkeypatch):
+    monkeypatch.setattr(draining, "QUIET_PERIOD_S", 0)
+    assert await draw(network.create_client(5), [0])
+    session = network.create_session("hospital-0")
+    stopping = asyncio.create_task(network.stop_server(0, drains=True))
+
+    async def has_no_stock():
+        async with session.get("/api/v1/keys/hospital-1/status") as response:
+            return (await response.json())["stored_key_count"] == 0
+
+    await wait_until_async(has_no_stock)
+    network.clock.now += 1000
+    await asyncio.wait_for(stopping, draining.DRAIN_TIMEOUT_S / 2)

@@ -266,3 +266,26 @@ def test_resumed_memory_snapshot_repeats_no_pad():
     os.close(write_descriptor)
     with open(read_descriptor, "rb") as pipe:
         assert pipe.read() != read_material(pair.draw_pad(0, round_id=2))
+
+
+def test_key_that_the_end_with_the_shorter_lifetime_has_destroyed_is_no_stock(pair):
+    pair.ends = [BufferedLink(0, 1, LIFETIME_S), BufferedLink(1, 0, 100)]
+    pair.exchange_messages()
+    pair.fill_buffers()
+    assert pair.get_stocks() == [10 * KEY_BYTES] * 2
+    pair.now = 101
+    pair.exchange_messages()
+    assert pair.draw_pad(0) is None
+    assert pair.ends[0].count_outgoing_bytes(30, pair.now) == 0
+
+
+@pytest.mark.xfail(reason="an offer is repeated although its first copy is still in transit", strict=True)
+def test_offer_on_a_slow_line_is_not_repeated_while_no_message_is_lost(pair):
+    pair.draw_keys(0, 1000)
+    offer_count = 0
+    for now in range(1, 31):
+        if (heartbeat := pair.ends[1].build_payload(30, now)) is not None:
+            pair.ends[0].handle_payload(heartbeat, now)
+        if (payload := pair.ends[0].build_payload(30, now)) is not None:
+            offer_count += len(msgspec.msgpack.decode(payload, type=LinkMessage).offers)
+    assert offer_count <= 2

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from padsum.clock import get_monotonic_time
 from padsum.coordinator import key_relay
 from padsum.events import KeysDelivered
-from padsum.keys import client, refill_timer, repeat_guard, seen_ids, standard
+from padsum.keys import client, endpoint, refill_timer, repeat_guard, seen_ids, standard
 from padsum.keys import device as device_module
 from tests.support.key_device import start_mock_device
 from tests.support.keys import read_material
@@ -429,3 +429,59 @@ async def test_invalid_reply_is_logged_without_key(device, relay, caplog, body, 
     assert expected_text in await relay.wait_for_problem(cause)
     assert expected_text in caplog.text
     assert "c2VjcmV0" not in caplog.text
+
+
+async def test_default_key_size_below_the_minimum_survives_refused_draws(device, relay):
+    device.status |= {"key_size": 128, "max_key_size": 1024, "stored_key_count": 1000, "max_key_count": 1000}
+    relay.pad_bytes = 10_000
+    device.accepts_request = lambda number, size: size == 256
+    await device.start_clients()
+    await relay.run_round()
+    assert not relay.find_problem("device_limits")
+
+
+@pytest.mark.parametrize("failed_call", ["enc_keys", "dec_keys"])
+async def test_link_with_a_status_but_no_deliveries_is_failed_until_it_delivers(device, relay, failed_call):
+    device.intercept = lambda call, request: create_error(400) if call == failed_call else None
+    await device.start_clients()
+
+    async def is_failed():
+        return (await relay.clients[0].get_stock([1], 30)).failed_peer_ids == (1,)
+
+    await wait_until_async(is_failed)
+    device.intercept = lambda call, request: None
+    await relay.run_round()
+    assert not await is_failed()
+
+
+async def stream_chunks(chunk_count, interval_s):
+    for _ in range(chunk_count):
+        await asyncio.sleep(interval_s)
+        yield b" "
+
+
+async def test_device_that_hangs_about_its_first_peer_serves_the_others(device, network, monkeypatch):
+    for name in ("MAX_TIMEOUT_S", "PROBE_TIMEOUT_S"):
+        monkeypatch.setattr(endpoint, name, 0.3)
+    device.intercept = lambda call, request: (
+        web.Response(body=stream_chunks(1, 1000)) if "/hospital-0/" in request.path else None
+    )
+    source = network.create_client(5, devices=(device.settings,))._sources_by_peer[0]
+    assert await source.endpoint.send_request("/api/v1/keys/hospital-0/status", None, 1000) is None
+    await wait_until_async(lambda: source.endpoint.send_request("/api/v1/keys/hospital-1/status", None, 1000))
+
+
+@pytest.mark.xfail(reason="the timeout of a key request assumes a fast line", raises=AssertionError, strict=True)
+async def test_reply_whose_bytes_keep_arriving_does_not_time_out(device, network, monkeypatch):
+    monkeypatch.setattr(endpoint, "MAX_TIMEOUT_S", 0.5)
+    device.intercept = lambda call, request: web.Response(body=stream_chunks(40, 0.05)) if call == "enc_keys" else None
+    source = network.create_client(5, devices=(device.settings,))._sources_by_peer[0]
+    assert await source.endpoint.send_request("/api/v1/keys/hospital-0/enc_keys", None, 1000) is not None
+
+
+@pytest.mark.xfail(reason="only what the status counts is drawn", raises=AssertionError, strict=True)
+async def test_device_that_generates_key_on_request_is_drawn_from(device, relay):
+    device.status["stored_key_count"] = 0
+    await device.start_clients()
+    await wait_until_async(lambda: device.call_counts["status"] >= 10 or device.call_counts["enc_keys"])
+    assert device.call_counts["enc_keys"]

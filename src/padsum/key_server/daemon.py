@@ -67,7 +67,7 @@ async def run_key_server(
                     await asyncio.sleep(MAINTENANCE_INTERVAL_S)
                     service.copies.void_overdue(service.links.clock())
             except asyncio.CancelledError:
-                await service.drain.wait_until_unused()
+                await service.drain.wait_until_unused(service.links.clock)
                 raise
             finally:
                 observer.record(KeyTotals(*service.links.get_totals()))

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from padsum.clock import get_monotonic_time
@@ -45,11 +45,12 @@ class Drain:
     def record_draw(self) -> None:
         self._used_at = get_monotonic_time()
 
-    async def wait_until_unused(self) -> None:
+    async def wait_until_unused(self, clock: Callable[[], float]) -> None:
         """Return once no connected hospital can still need key from this server, or after DRAIN_TIMEOUT_S."""
         self.is_active = True
         deadline = get_monotonic_time() + DRAIN_TIMEOUT_S
         while (now := get_monotonic_time()) < deadline and (connected_ids := (+self._socket_counts).keys()):
+            self._copies.void_overdue(clock())
             is_awaited = self._reporter_ids & connected_ids or any(map(self._copies.has_copies, connected_ids))
             if not is_awaited and now >= self._used_at + QUIET_PERIOD_S:
                 return

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+from collections import defaultdict
 from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
@@ -49,6 +50,7 @@ class KeyService:
         self.copies = CopyStore()
         self.drain = Drain(self.copies)
         self._observer = observer
+        self._draw_locks: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     async def draw_keys(
         self, sender_id: int, peer_ids: Sequence[int], size_bytes: int, options: DrawOptions, keys_per_link: int = 1
@@ -57,6 +59,13 @@ class KeyService:
 
         The header has one peer and one lifetime per link, and `keys_per_link` key IDs per link.
         """
+        # Copies count against the sender's capacity only once they are generated, so its draws must not overlap.
+        async with self._draw_locks[sender_id]:
+            return await self._deliver_new_keys(sender_id, peer_ids, size_bytes, options, keys_per_link)
+
+    async def _deliver_new_keys(
+        self, sender_id: int, peer_ids: Sequence[int], size_bytes: int, options: DrawOptions, keys_per_link: int
+    ) -> Delivery:
         if not self.copies.has_capacity(sender_id, len(peer_ids) * keys_per_link, size_bytes):
             return _NO_DELIVERY
         self.drain.record_draw()

@@ -107,18 +107,21 @@ class StandardApi:
     def _get_stock_bytes(self, pools: Indexes, options: DrawOptions) -> int:
         return int(self._links.get_stock(pools, options.min_lifetime_s, self._links.clock())[0])
 
+    def _get_reported_stock_bytes(self, pools: Indexes, options: DrawOptions) -> int:
+        return 0 if self._service.drain.is_active else self._get_stock_bytes(pools, options)
+
     def _describe_supply(self, pools: Indexes, options: DrawOptions) -> dict[str, Any] | None:
         if not self._is_extended:
             return None
         return {
-            "padsum_stock_bytes": self._get_stock_bytes(pools, options),
+            "padsum_stock_bytes": self._get_reported_stock_bytes(pools, options),
             "padsum_rate_bytes_per_s": float(self._links.get_rates(pools)[0]),
         }
 
     async def _get_status(self, request: web.Request) -> web.Response:
         peer_id, pools = self._find_link(request)
         key_bytes = self._sizes.default_bits // 8
-        stored_key_count = self._get_stock_bytes(pools, self._default_options) // key_bytes
+        stored_key_count = self._get_reported_stock_bytes(pools, self._default_options) // key_bytes
         max_key_count = STANDARD_ONLY_MAX_KEY_COUNT
         if self._is_extended:
             capacity_bytes = self._links.get_rates(pools)[0] * self._links.supply.lifetime_s

@@ -1,6 +1,7 @@
 """The three calls of ETSI GS QKD 014 on one device, with retries, for any number of keys."""
 
 import asyncio
+import copy
 import itertools
 import math
 from collections.abc import Callable, Sequence
@@ -80,6 +81,8 @@ class DeviceApi:
         self._problems = endpoint.problems
         self._device = device
         self._limits = RequestLimits()
+        # By peer ID. The peer's keys may have any advertised size, whatever this end's requests are reduced to.
+        self._advertised_limits: dict[int, DeviceStatus] = {}
         # By peer ID: the number and the size in bits of the last `enc_keys` request, if the device has refused it.
         self._refused_requests: dict[int, tuple[int, int]] = {}
 
@@ -89,6 +92,7 @@ class DeviceApi:
         if (status := self._decode_reply(peer_id, "status", reply, _decode_status)) is None:
             return None
         self._problems.clear_problem(KeyProblemCause.ERROR_REPLIES, peer_id, "status")
+        self._advertised_limits[peer_id] = copy.copy(status)
         self._limits.apply_reduction(peer_id, status, get_monotonic_time())
         if status.max_key_size < 8 * MIN_KEY_BYTES:
             detail = f"max_key_size={status.max_key_size} is below the minimum of {8 * MIN_KEY_BYTES} bits"
@@ -190,7 +194,7 @@ class DeviceApi:
     ) -> list[Key] | None:
         """Return None if the device has failed, as opposed to lacking these keys."""
         request = KeyIds(list(map(KeyId, key_ids)))
-        max_reply_bytes = _get_max_reply_bytes(len(key_ids), limits)
+        max_reply_bytes = _get_max_reply_bytes(len(key_ids), self._advertised_limits.get(peer_id, limits))
         reply = await self._send_request(
             peer_id, "dec_keys", request, max_reply_bytes, FETCH_ATTEMPT_COUNT, arrival_deadline
         )

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 import ssl
+from collections import deque
 from collections.abc import Coroutine
 from typing import Any, NamedTuple
 
@@ -61,7 +62,8 @@ class Endpoint:
         # The roster version in the last reply. A third-party device sends none.
         self.roster_version: int | None = None
         self.is_reachable = True
-        self._probe_path = probe_path
+        # A device may fail to answer about one peer, so a probe without a reply moves on to the next path.
+        self.probe_paths = deque([probe_path])
         self._session = aiohttp.ClientSession(
             f"https://{address}",
             connector=aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=KEEPALIVE_TIMEOUT_S),
@@ -152,11 +154,12 @@ class Endpoint:
 
     async def _probe_server(self) -> None:
         timeout_s = PROBE_TIMEOUT_S if self._is_unresponsive else MAX_TIMEOUT_S + LATE_REPLY_TIMEOUT_S
-        await self._await_reply(self._probe_path, None, MAX_ERROR_BYTES, timeout_s)
-        while self._is_unresponsive:
+        while await self._await_reply(self.probe_paths[0], None, MAX_ERROR_BYTES, timeout_s) is None:
+            self.probe_paths.rotate(-1)
+            if not self._is_unresponsive:
+                return
             # Longer timeouts admit a handshake with an overloaded server.
             timeout_s = min(timeout_s + 0.5, MAX_TIMEOUT_S)
-            await self._await_reply(self._probe_path, None, MAX_ERROR_BYTES, timeout_s)
 
     async def _await_reply(self, path: str, body: bytes | None, max_reply_bytes: int, timeout_s: float) -> Reply | None:
         sent_at = get_monotonic_time()

@@ -92,6 +92,8 @@ class LinkState(Struct, frozen=True, array_like=True):
     # Changes when this end may have missed messages.
     connection_count: int = 0
     peer_connection_count: int = 0
+    # How long this end keeps a key after its request.
+    lifetime_s: Annotated[float, Meta(ge=0)] = math.inf
 
 
 class LinkMessage(Struct, frozen=True, array_like=True):
@@ -126,7 +128,7 @@ class BufferedLink:
         # The offers whose copies the caller has yet to fetch and pass to `add_copies`.
         self.received_offers: deque[ReceivedOffer] = deque()
         self._hospital_id, self._peer_id = hospital_id, peer_id
-        self._lifetime_s, self._min_drawn_bytes = lifetime_s, min_drawn_bytes
+        self._own_lifetime_s, self._min_drawn_bytes = lifetime_s, min_drawn_bytes
         self._stream_id, self.copies_id = _generate_id(), _generate_id()
         self._outgoing, self._incoming = KeyBuffer(), KeyBuffer()
         self._next_index = self._connection_count = 0
@@ -145,6 +147,16 @@ class BufferedLink:
         self._sent_state: LinkState | None = None
         self._sent_at = -math.inf
 
+    @property
+    def lifetime_s(self) -> float:
+        """Key is usable only while both ends hold it, and their devices may state different ages."""
+        return min(self._own_lifetime_s, self._peer.lifetime_s)
+
+    @property
+    def has_failed_offer(self) -> bool:
+        """Whether the peer could fetch nothing of the last offer that it has answered."""
+        return self._backoff_s > FIRST_BACKOFF_S
+
     def can_offer(self, now: float) -> bool:
         return (
             self._peer.peer_stream_id == self._stream_id
@@ -155,7 +167,7 @@ class BufferedLink:
 
     def count_outgoing_bytes(self, min_lifetime_s: float, now: float) -> int:
         """Include the keys that the peer has not confirmed yet."""
-        return self._outgoing.count_bytes(0, INDEX_LIMIT, now + min_lifetime_s - self._lifetime_s)
+        return self._outgoing.count_bytes(0, INDEX_LIMIT, now + min_lifetime_s - self.lifetime_s)
 
     def get_drawn_bytes(self, pad_bytes: int) -> int:
         """Return the key that a pad takes at least: itself and its MAC key, and enough for the health tests."""
@@ -166,7 +178,7 @@ class BufferedLink:
 
     def get_stock_bytes(self, min_lifetime_s: float, now: float) -> tuple[int, int]:
         """Return the key that both ends hold: what this end can send, and what the peer can."""
-        min_requested_at = now + min_lifetime_s - self._lifetime_s
+        min_requested_at = now + min_lifetime_s - self.lifetime_s
         return (
             self._outgoing.count_bytes(0, self._get_confirmed_index(), min_requested_at),
             self._incoming.count_bytes(self._peer_usable_index, self._peer.confirmed_index, min_requested_at),
@@ -254,8 +266,8 @@ class BufferedLink:
 
     def expire_keys(self, now: float) -> int:
         """Destroy the expired keys, and return the bytes of those that this end drew."""
-        self._incoming.destroy_older(now - self._lifetime_s)
-        if expired_bytes := self._outgoing.destroy_older(now - self._lifetime_s):
+        self._incoming.destroy_older(now - self.lifetime_s)
+        if expired_bytes := self._outgoing.destroy_older(now - self.lifetime_s):
             first_index = self._find_usable_index(0.0, now)
             self._pending_offers = {index: each for index, each in self._pending_offers.items() if index >= first_index}
         if self._reservations:
@@ -276,6 +288,7 @@ class BufferedLink:
             self.rate_bytes_per_s,
             self._connection_count,
             self._peer.connection_count,
+            self._own_lifetime_s,
         )
         offers = []
         if self._peer.is_accepting and now < self._heard_at + PEER_TIMEOUT_S:
@@ -367,7 +380,7 @@ class BufferedLink:
         return next(iter(self._pending_offers), self._next_index)
 
     def _find_usable_index(self, min_lifetime_s: float, now: float) -> int:
-        return self._outgoing.find_first_index(now + min_lifetime_s - self._lifetime_s, self._next_index)
+        return self._outgoing.find_first_index(now + min_lifetime_s - self.lifetime_s, self._next_index)
 
     def _destroy_copies(self) -> None:
         self._incoming.destroy_range(0, INDEX_LIMIT)
@@ -395,7 +408,7 @@ class BufferedLink:
         return Pad(
             b"".join([block.key_ids for block in blocks]),
             material[:size_bytes],
-            requested_at + self._lifetime_s,
+            requested_at + self.lifetime_s,
             reference=reference,
             requested_at=requested_at,
         )

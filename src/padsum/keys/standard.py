@@ -16,7 +16,7 @@ import numpy as np
 from padsum.clock import get_monotonic_time
 from padsum.config.keys import KeyDevice
 from padsum.keys.buffer import Block, destroy_blocks
-from padsum.keys.device import DeviceApi, choose_key_bytes
+from padsum.keys.device import DeviceApi, choose_key_bytes, get_call_path
 from padsum.keys.endpoint import MAX_CONNECTIONS, Endpoint, is_task_running
 from padsum.keys.etsi import DeviceStatus
 from padsum.keys.health import MIN_BIAS_TEST_BYTES, QUARANTINE_S, SAMPLE_BYTES, HealthTests
@@ -50,6 +50,7 @@ class _Peer:
     timer: RefillTimer = field(default_factory=RefillTimer)
     status: DeviceStatus | None = None
     has_drawn: bool = False
+    has_failed_draw: bool = False
     # The last known `link.copies_id`, which changes when the buffers are lost.
     copies_id: int = 0
     # Set while the buffer needs key and the device has more than its requests have delivered.
@@ -102,6 +103,8 @@ class StandardSource:
             if peer_id not in self._peers:
                 link = BufferedLink(self._hospital_id, peer_id, self._remaining_lifetime_s, MIN_BIAS_TEST_BYTES)
                 self._peers[peer_id] = _Peer(peer_id, link)
+        if peer_ids:
+            self.endpoint.probe_paths = deque(get_call_path(self._device, each, "status") for each in peer_ids)
         self._api.concurrency = -(-MAX_CONNECTIONS // max(2 * len(self._peers), 1))
         return {peer_id: peer.link for peer_id, peer in self._peers.items()}
 
@@ -156,8 +159,17 @@ class StandardSource:
         return [
             peer.peer_id
             for peer in self._peers.values()
-            if now < peer.refused_until or (peer.peer_id < self._hospital_id and peer.link.is_new_to_peer(now))
+            if now < peer.refused_until
+            or (peer.peer_id < self._hospital_id and peer.link.is_new_to_peer(now))
+            or self._is_supply_failing(peer, now)
         ]
+
+    def _is_supply_failing(self, peer: _Peer, now: float) -> bool:
+        """The device's status may go on showing a rate, and the leader would await key that never arrives."""
+        if not (peer.has_failed_draw or peer.link.has_failed_offer):
+            return False
+        outgoing_bytes, _ = peer.link.get_stock_bytes(self._demand.min_lifetime_s, now)
+        return outgoing_bytes < self._demand.pad_bytes + self._get_overhead_bytes(peer)
 
     def start_due_tasks(self) -> None:
         now = get_monotonic_time()
@@ -254,7 +266,7 @@ class StandardSource:
         target_bytes = min(max(target_bytes, 0 if peer.has_drawn else PROBE_BYTES), demand.max_buffer_bytes)
         # Key is replaced before it stops counting as stock, so that a round that is due then does not wait.
         refill_s = 2 * DRAW_INTERVAL_S + target_bytes / max(peer.timer.estimator.rate, 1.0)
-        margin_s = min(refill_s, (self._remaining_lifetime_s - demand.min_lifetime_s) / 4)
+        margin_s = min(refill_s, (link.lifetime_s - demand.min_lifetime_s) / 4)
         missing_bytes = max(target_bytes - link.count_outgoing_bytes(demand.min_lifetime_s + margin_s, now), 0)
         # A buffer that can spare it waits for a whole request, which costs little more than a request for one key.
         request_bytes = self._get_key_bytes(peer) * (peer.status.max_key_per_request if peer.status else 0)
@@ -280,6 +292,7 @@ class StandardSource:
             if not key_count or peer.timer.defer_draw(status, pad_bytes, buffered_bytes, started_at):
                 return
             is_drawn = await self._draw_block(peer, whole_count, key_bytes, status)
+            peer.has_failed_draw = not is_drawn
             if not is_drawn:
                 peer.timer.discard_status()
             if not (has_backlog if is_drawn else await self._api.reduce_requests(peer.peer_id)):
