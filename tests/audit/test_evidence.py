@@ -263,3 +263,54 @@ def test_only_a_crash_may_separate_the_two_events_of_a_response(history, has_cra
     index, _ = history.find_event("hospital-4", events.ResponseSent, round_id=2)
     history.events["hospital-4"][index : index + 1 + has_crashed] = [events.NodeStarted("hospital-4")] * has_crashed
     assert (get_statuses(history.verify())["P1"] == "held") == has_crashed
+
+
+def test_live_deployment_without_any_replica_does_not_show_p3(history):
+    write_audit_logs(history)
+    assert get_statuses(verify_history(history.directory))["P3"] == "incomplete"
+
+
+def test_live_deployment_without_a_participants_log_does_not_show_p2_and_p4(history):
+    del history.events["hospital-4"]
+    write_audit_logs(history)
+    history.write_replicas(history.directory)
+    statuses = get_statuses(verify_history(history.directory))
+    assert (statuses["P2"], statuses["P4"]) == ("incomplete", "incomplete")
+
+
+def test_log_that_ends_within_overlapping_rounds_gives_no_violation(history):
+    _, next_plan = history.find_event("hospital-4", events.PlanAccepted, round_id=5)
+    index, _ = history.find_event("hospital-4", events.ListConfirmed, round_id=4)
+    history.events["hospital-4"][index:] = [next_plan]
+    write_audit_logs(history)
+    history.write_replicas(history.directory)
+    assert verify_history(history.directory).violations == []
+
+
+def test_replicas_that_were_copied_within_overlapping_rounds_give_no_violation(history):
+    for coordinator_id, bodies in history.log_bodies.items():
+        node_name = f"coordinator-{coordinator_id}"
+        index, _ = history.find_event(node_name, events.BlobWritten, digest=history.blobs[coordinator_id].pop(5)[0])
+        del history.events[node_name][index:]
+        bodies[-1] = {"type": "RoundClosed", "round_id": 6}
+    write_audit_logs(history)
+    history.write_replicas(history.directory)
+    assert verify_history(history.directory).violations == []
+
+
+@pytest.mark.xfail(reason="a prune is known only from the log, which is copied before the blobs", strict=True)
+def test_prune_between_the_copies_of_log_and_blobs_gives_no_violation(history):
+    for blobs in history.blobs.values():
+        del blobs[1], blobs[2]
+    write_audit_logs(history)
+    history.write_replicas(history.directory)
+    assert verify_history(history.directory).violations == []
+
+
+@pytest.mark.xfail(reason="a forced recovery excuses no lost round", raises=AssertionError, strict=True)
+def test_round_that_a_forced_recovery_gave_up_is_no_violation(history):
+    for bodies in history.log_bodies.values():
+        bodies[-1] = {"type": "LogRecovered", "is_forced": True, "round_id_floor": 100_000}
+    write_audit_logs(history)
+    history.write_replicas(history.directory)
+    assert verify_history(history.directory).violations == []

@@ -67,6 +67,7 @@ class Replica:
 
     directory: Path
     commit_index: int = 0
+    # The last round that has ended. Rounds end in order, but a later one may close before this one is saved.
     last_round_id: int = 0
     entry_checksums: dict[int, int] = field(default_factory=dict)
     saves: dict[SavedRound, int] = field(default_factory=dict)  # -> entry index
@@ -115,7 +116,8 @@ def read_replica(directory: Path) -> Replica:
             replica.commit_index = max(replica.commit_index, record.commit_index)
             replica.entry_checksums[entry.index] = zlib.crc32(memoryview(record.entry))
             body = entry.body
-            replica.last_round_id = max(replica.last_round_id, body.round_id)
+            if body.type in ("RoundSaved", "RoundAbandoned"):
+                replica.last_round_id = max(replica.last_round_id, body.round_id)
             if body.type == "RoundSaved":
                 save = SavedRound(body.round_id, tuple(body.participant_ids), body.aggregate_digest, body.model_digest)
                 replica.saves[save] = entry.index

@@ -46,6 +46,7 @@ class SavedRoundChecker:
 
     def check(self) -> None:
         self._compare_logs()
+        self._check_hospital_logs()
         saved_count = 0
         for round_id, round_facts in sorted(self._facts.rounds.items()):
             self._check_versions(round_id)
@@ -77,6 +78,15 @@ class SavedRoundChecker:
         if len(self._replicas) < self._replica_count:
             message = f"the files of only {len(self._replicas)} of {self._replica_count} replicas were found"
             self._findings.add_limit("P3", message)
+
+    def _check_hospital_logs(self) -> None:
+        """Only a hospital's own log shows which pads it used and which versions it saw."""
+        saves = (save for round_facts in self._facts.rounds.values() for save in round_facts.saves)
+        listed_ids = {hospital_id for save in saves for hospital_id in save.participant_ids}
+        logged_ids = {log.node.node_id for log in self._history.logs if log.node.role == "hospital"}
+        if missing_ids := sorted(listed_ids - logged_ids):
+            message = f"no log was found of hospital_ids={missing_ids}, which saved rounds list"
+            self._findings.add_shared_gap(("P2", "P4"), message)
 
     def _compare_logs(self) -> None:
         for (first_id, first), (second_id, second) in combinations(self._replicas.items(), 2):
@@ -133,7 +143,7 @@ class SavedRoundChecker:
         repairing = build_mask(node_id for node_id in self._replicas if self._is_repairing(node_id, save))
         # Copies that were lost with a disk count until the repair ends, while another copy is left to repair from.
         count = (holders | former_holders & repairing).bit_count() if holders else 0
-        if count < self._majority and (self._replicas or self._history.is_recorded):
+        if count < self._majority:
             unknown_count = self._replica_count - self._count_current_replicas(save.round_id, writers | holders)
             self._findings.add_absence(
                 "P3",

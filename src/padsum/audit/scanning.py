@@ -141,10 +141,10 @@ class _HospitalScanner(_Scanner):
         if isinstance(event, events.PadsUsed) and event.purpose == "response":
             # The process ended before ResponseSent, which precedes the response itself.
             del self._facts.rounds[event.round_id].response_peers[self._node_id]
-        if self._accepted_round_ids:
-            self._facts.complete_ranges[self._node_id].append(
-                range(self._accepted_round_ids[0], self._accepted_round_ids[-1])
-            )
+        if round_ids := self._accepted_round_ids:
+            # Rounds overlap, so the latest ones may have further events, unless the hospital has seen them end.
+            open_round_id = max(round_ids[-MAX_PLANS_WHILE_ACTIVE:][0], self._version_round_id + 1)
+            self._facts.complete_ranges[self._node_id].append(range(round_ids[0], min(open_round_id, round_ids[-1])))
         self._is_whole_process = is_process_start
         self._accepted_round_ids, self._held_pads, self._receipt_plan_counts, self._update_rounds = [], {}, {}, {}
 
