@@ -126,7 +126,9 @@ class Quorum:
         expected_count = ready_count + int(np.count_nonzero(is_awaited))
         roster_count = _count_roster(states) - int(np.count_nonzero(is_resting))
         quorum = math.ceil(self.ready_fraction * min(roster_count, expected_count / UP_FRACTION))
-        self.required_count = expected_count if awaits_all else min(max(quorum, safe_count), expected_count)
+        # Spare contributors make a round safer, which is not worth a slow hospital's whole training.
+        quorum = max(quorum, safe_count) if now < deadline else quorum
+        self.required_count = expected_count if awaits_all else min(quorum, expected_count)
         if ready_count < self.required_count:
             ends_at = awaited_until[is_awaited]
             return Delay(is_awaited, float(ends_at.min()), float(ends_at.max()), self.required_count)

@@ -154,3 +154,18 @@ def test_shortage_is_listed_while_rounds_are_late_and_not_while_they_are_on_time
     assert select_shortage(None, scheduler) is None
     scheduler.expected_shortage = SHORTAGE
     assert select_shortage(pacing, scheduler) == SHORTAGE
+
+
+@pytest.mark.parametrize(("training_count", "expected_level"), [(0, "degraded"), (1, "critical")])
+def test_only_a_jobs_first_update_may_train_beyond_the_stall_timeout(training_count, expected_level):
+    progress = JobProgress(JobSpec(), "0" * 32, 1.0, training_count=training_count)
+    status = create_status(["training"] * 2, version_age_s=700, waiting_cause="hospitals", job=progress)
+    assert list_causes(status, stall_timeout_s=650) == [expected_level, "stalled"]
+
+
+@pytest.mark.xfail(reason="the metric subtracts round IDs, which a forced recovery raises", strict=True)
+def test_forced_recovery_makes_no_hospital_count_as_left_out():
+    status = create_status(version_round_id=100_020)
+    status = replace(status, hospitals=tuple(replace(item, last_included_round_id=20) for item in status.hospitals))
+    lines = render_metrics(add_verdict(status, LeaderFindings())).decode().splitlines()
+    assert {line.split()[-1] for line in lines if line.startswith("padsum_hospital_rounds_since_included{")} == {"0.0"}

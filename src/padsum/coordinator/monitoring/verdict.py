@@ -251,7 +251,8 @@ def _find_round_problems(status: FederationStatus, stall_timeout_s: float) -> It
         summary = f"no round has been saved for {status.version_age_s:.0f} s: {status.waiting_for}"
         # The duration of a hospital's first update is unknown until it ends.
         is_training = status.waiting_cause == "hospitals" and any(item.state == "training" for item in status.hospitals)
-        yield Problem("warning" if is_training else "critical", "stalled", summary)
+        is_first_update = status.job is None or not status.job.training_count
+        yield Problem("warning" if is_training and is_first_update else "critical", "stalled", summary)
     elif status.waiting_cause == "backoff":
         yield Problem("warning", "backoff", status.waiting_for, "The dashboard and the leader's log have the reasons.")
 
