@@ -2,7 +2,8 @@
 
 import pytest
 
-from padsum.replication.health import FAULT_DELAY_S, FaultTracker, find_fault
+from padsum.replication.disk import Disk
+from padsum.replication.health import FAULT_DELAY_S, FaultTracker, WriteTimer, find_fault
 from padsum.replication.machine.recovery import describe_disk_wait
 from padsum.replication.messages import Degradation, Health, LocalState, Report
 
@@ -67,3 +68,16 @@ def test_stalled_disk_gets_no_advice_to_prune():
     assert "prune" in describe_wait()
     assert "stalled disk of coordinator 1" in describe_wait(is_disk_stalled=True)
     assert "prune" not in describe_wait(is_disk_stalled=True)
+
+
+def test_write_in_progress_raises_the_write_latency(monkeypatch):
+    def write_for_five_seconds():
+        monkeypatch.setattr("padsum.replication.health.get_monotonic_time", lambda: 5.0)
+        latencies.append(timer.get_latencies())
+
+    monkeypatch.setattr("padsum.replication.health.get_monotonic_time", lambda: 0.0)
+    timer, latencies = WriteTimer(Disk(write_durably=write_for_five_seconds)), []
+
+    timer.disk.write_durably()
+
+    assert latencies == [(5.0, 5.0)]

@@ -1,5 +1,7 @@
 """Scripted inputs to single roles, for rules that three replicas do not exercise."""
 
+import copy
+
 from msgspec.structs import replace
 
 from padsum.replication.machine.context import Observation
@@ -8,7 +10,7 @@ from padsum.replication.machine.recovery import Evidence
 from padsum.replication.machine.replica import CANDIDATE_SPACING_S, ReplicaMachine
 from padsum.replication.messages import LocalState, Report
 from tests.replication.exploration.search import Run
-from tests.replication.exploration.starts import start_healthy
+from tests.replication.exploration.starts import start_healthy, start_with_slow_leader
 from tests.support.recovery import build_permit
 
 
@@ -98,3 +100,16 @@ def test_forced_generation_is_kept_after_a_wait_longer_than_the_election_timeout
 
     assert generation.basis == "forced"
     assert machine.view.own.generation == generation
+
+
+def test_leader_whose_hung_disk_blocks_the_commits_yields_without_waiting_for_its_work(monkeypatch):
+    machine = copy.deepcopy(start_with_slow_leader().nodes[0].machine)
+    monkeypatch.setattr("padsum.replication.machine.leader.MAX_UNSTORED_COUNT", 1)
+    own, *peers = machine.view.reports
+    observation = Observation(own.local, tuple(peers))
+    machine.leader.handover.start(1, 600.0)
+
+    machine.poll(observation, 0.0)
+    assert not machine.view.own.is_yielding
+    machine.poll(observation, observation.failure_timeout_s)
+    assert machine.view.own.is_yielding

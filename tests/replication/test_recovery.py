@@ -3,6 +3,7 @@
 from itertools import combinations, product
 
 import pytest
+from msgspec.structs import replace
 
 from padsum.replication.machine.ordering import select_source
 from padsum.replication.machine.recovery import Evidence, RecoveryWait, decide_recovery, get_majority
@@ -71,3 +72,11 @@ def test_force_needs_writable_majority():
 def test_uncommitted_exclusion_does_not_count():
     proposer = build_report(0, has_write=True, excluded_id_sets=((), (2,)))
     assert "may have an old disk" in decide_recovery(THREE_IDS, [proposer, build_report(1, "running")]).reason
+
+
+def test_replica_whose_write_hangs_counts_as_absent():
+    hung = replace(build_report(0, "running", has_write=True, is_writable=False), is_write_hung=True)
+    reports = [hung, build_report(1), build_report(2)]
+
+    assert "waiting for coordinator 0, because" in decide_recovery(THREE_IDS, reports).reason
+    assert decide_recovery(THREE_IDS, reports, is_forced=True) == "forced"

@@ -2,9 +2,10 @@
 
 import pytest
 
+from padsum.coordinator.requests import SetJobStatus
 from padsum.protocol.log import JobChanged
 from padsum.replication.errors import ReplicationError
-from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy
+from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy, run_until_sent
 
 
 def change_job(simulation, leader, inject_fault):
@@ -12,13 +13,13 @@ def change_job(simulation, leader, inject_fault):
     outcomes, term = [], leader.term
 
     async def commit_change():
-        async with term.hold_rounds():
-            inject_fault()
-            model = term.leader.history.model
-            try:
+        try:
+            async with term.hold_rounds():
+                inject_fault()
+                model = term.leader.history.model
                 outcomes.append(await term.commit_change(JobChanged("running", model.digest, is_new_job=False), model))
-            except ReplicationError as error:
-                outcomes.append(str(error))
+        except ReplicationError as error:
+            outcomes.append(str(error))
 
     leader.process.start(commit_change(), may_return=True)
     run_until(simulation, lambda: outcomes, 60.0)
@@ -41,6 +42,38 @@ def test_change_that_only_the_leader_has_stored_has_an_unknown_outcome(simulatio
         assert "the outcome is unknown" in change_job(simulation, leader, set_free_bytes)
         set_free_bytes(2**40)
 
+    simulation.run(run_faults)
+
+
+def test_change_that_waits_for_a_round_is_refused_once_that_cannot_be_saved(simulation):
+    def run_faults(simulation):
+        leader, *followers = run_until_healthy(simulation)
+        run_until_sent(simulation, "Open")
+        for machine in followers:
+            machine.disk.free_bytes = 2**20
+
+        assert "waiting for disk space" in change_job(simulation, leader, lambda: pytest.fail("the round has ended"))
+
+        for machine in followers:
+            machine.disk.free_bytes = 2**40
+
+    simulation.run(run_faults)
+
+
+def test_change_is_dropped_if_its_operator_has_gone_while_a_round_was_active(simulation):
+    def run_faults(simulation):
+        leader, *_ = run_until_healthy(simulation)
+        run_until_sent(simulation, "Open")
+
+        async def stop_job():
+            with pytest.raises(ReplicationError, match="has given up") as error:
+                await leader.coordinator.operators.handle_request(SetJobStatus("stopped"), lambda: False)
+            errors.append(error)
+
+        leader.process.start(stop_job(), may_return=True)
+        run_until(simulation, lambda: errors)
+
+    errors = []
     simulation.run(run_faults)
 
 

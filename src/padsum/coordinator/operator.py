@@ -143,7 +143,7 @@ class OperatorService:
                 raise AccessDeniedError(f"the key of {connection.peer} is revoked in roster version={roster.version}")
             if is_read_only(certificate) and not isinstance(request, ReadRequest):
                 raise AccessDeniedError(f"{connection.peer} is read-only, so {type(request).__name__} is refused")
-            return await self.handle_request(request)
+            return await self.handle_request(request, lambda: connection.close_reason is None)
 
         await serve_requests(connection, OperatorRequest, handle_authorized)
 
@@ -154,9 +154,9 @@ class OperatorService:
         term = self._get_term() if await self._replica.confirm_leadership() else None
         return self.status_builder.build_status(term, include_links)
 
-    async def handle_request(self, request: OperatorRequest) -> object:
+    async def handle_request(self, request: OperatorRequest, is_awaited: Callable[[], bool] = lambda: True) -> object:
         if isinstance(request, requests.LeaderRequest):
-            return await self._handle_leader_request(await self._confirm_term(), request)
+            return await self._handle_leader_request(await self._confirm_term(), request, is_awaited)
         match request:
             case requests.GetStatus(include_links):
                 return await self.get_status(include_links)
@@ -226,7 +226,9 @@ class OperatorService:
             case requests.GetAggregate(round_id):
                 return await archive.get_aggregate(round_id)
 
-    async def _handle_leader_request(self, term: LeaderTerm, request: requests.LeaderRequest) -> object:
+    async def _handle_leader_request(
+        self, term: LeaderTerm, request: requests.LeaderRequest, is_awaited: Callable[[], bool]
+    ) -> object:
         match request:
             case requests.GetRemainingCosts():
                 sessions = {
@@ -252,6 +254,8 @@ class OperatorService:
                     raise NotLeaderError(str(error)) from None
             case requests.StartJob() | requests.UpdateJob() | requests.SetJobStatus():
                 async with term.hold_rounds():
+                    if not is_awaited():
+                        raise ReplicationError("the operator has given up while a round was active")
                     await self._change_job(term, request)
             case _:
                 return await self._query_archive(self.archive, request)

@@ -8,6 +8,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator import maintenance_requests as requests
 from padsum.coordinator.leader_memory import LeaderMemory, ShareMemory
@@ -22,6 +23,7 @@ from padsum.protocol.log import Body, Entry, LogState
 from padsum.replication.environment import Environment
 from padsum.replication.errors import ReplicationError, RestartRequestedError, StorageUnavailableError
 from padsum.replication.leadership import Leadership
+from padsum.replication.machine.context import RETRY_INTERVAL_S
 from padsum.replication.machine.effects import ControlEntry, ProposeVoters
 from padsum.replication.machine.recovery import Evidence
 from padsum.replication.messages import FetchBlob, FetchRecords, Lineage
@@ -31,6 +33,7 @@ from padsum.replication.replica import Replica
 from padsum.replication.transfer import serve_fetch
 from padsum.tasks import unwrap_task_errors
 from padsum.transport.connection import Connection
+from padsum.transport.rpc import NotLeaderError
 
 IDLE_CONFIRMATION_INTERVAL_S = 2.0
 WITNESS_INTERVAL_S = 0.5
@@ -163,11 +166,9 @@ class RoundReplica(Replica[Entry, LogState]):
         self._machine.is_stopping = True
         self._advance_machine()
         await self._polled.wait_until(lambda: not self._is_needed_for_join(), STOP_STEP_TIMEOUT_S)
+        await self._polled.wait_until(lambda: not self._machine.is_taking_term, STOP_STEP_TIMEOUT_S)
         if self._leadership is not None and self._leadership.is_ready:
-            try:
-                await self.hand_over(None, STOP_DRAIN_TIMEOUT_S)
-            except ReplicationError as error:
-                logger.info("stopping without a handover: %s", error)
+            await self._give_up_term(self.get_round_leadership())
         # The end of etcd's leader would halt the commits for an election.
         await self._polled.wait_until(
             lambda: not (self._etcd.status and self._etcd.status.is_leader and self.leader_id in self._peers.by_id),
@@ -284,6 +285,24 @@ class RoundReplica(Replica[Entry, LogState]):
     def released_index(self) -> int:
         """This replica has released the blobs before that entry, possibly ahead of the commit."""
         return self._store.pruned_index
+
+    async def _give_up_term(self, term: RoundLeadership) -> None:
+        """A successor may be stopping too. If none takes over, the active rounds still end first."""
+        deadline = get_monotonic_time() + STOP_DRAIN_TIMEOUT_S
+        for _ in self._peers.by_id:
+            try:
+                await self.hand_over(None, max(deadline - get_monotonic_time(), 0.0))
+            except (ReplicationError, NotLeaderError) as error:
+                logger.info("the handover has failed: %s", error)
+                await asyncio.sleep(RETRY_INTERVAL_S)
+            if term.is_lost:
+                return
+        logger.info("stopping without a handover")
+        term.is_handing_over = True
+        await self._polled.wait_until(
+            lambda: term.is_lost or term.get_storage_problem() or not term.has_active_rounds,
+            max(deadline - get_monotonic_time(), 0.0),
+        )
 
     async def _compare_witnesses(self) -> None:
         """Without a leader, no commit does that."""

@@ -40,6 +40,7 @@ LEADER_RETRY_S = 0.25
 REQUEST_TIMEOUT_S = 120.0
 
 Reply = TypeVar("Reply")
+JobRequest = requests.StartJob | requests.UpdateJob | requests.SetJobStatus
 ReplicaStatuses = dict[int, ReplicationStatus]
 
 
@@ -183,13 +184,13 @@ class OperatorClient:
             try:
                 if (leader := find_leader_status(statuses)) is not None:
                     client = self.coordinators[leader.coordinator_id]
-                    # Their size grows with the model.
-                    is_large = isinstance(request, requests.LeaderQuery | requests.StartJob)
-                    return await (client.transfer if is_large else client.call)(request, reply_type, REQUEST_TIMEOUT_S)
+                    # A query's reply grows with the model, and a change of the job waits for the active round.
+                    is_long = isinstance(request, requests.LeaderQuery | JobRequest)
+                    return await (client.transfer if is_long else client.call)(request, reply_type, REQUEST_TIMEOUT_S)
             except NotLeaderError as error:
                 problem = problem or str(error)
             except RpcUnavailableError as error:
-                if isinstance(request, requests.StartJob | requests.UpdateJob | requests.SetJobStatus):
+                if isinstance(request, JobRequest):
                     raise RpcUnavailableError(f"{error}; check with `padsum status` whether it took effect") from None
                 problem = str(error)
             if get_monotonic_time() > deadline:

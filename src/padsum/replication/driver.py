@@ -138,6 +138,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
             has_space=store.has_space,
             is_disk_stalled=store.is_stalled,
             degradation=self._faults.degradation,
+            can_dial=peers.can_dial_majority(),
             is_etcd_running=self._etcd.is_running,
             etcd_member_id=self._etcd.voter_id,
             etcd_leader_id=self._etcd.status.leader_id if self._etcd.status else None,

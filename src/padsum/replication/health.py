@@ -39,9 +39,10 @@ class WriteTimer:
         self._start_times: list[float] = []
 
     def get_latencies(self) -> tuple[float, float]:
-        """Return the median duration of the recent writes, and the longest one, those in progress included."""
+        """Return the median duration of the recent writes, and the longest one. One in progress raises both."""
         durations_s, now = list(self._durations_s) or [0.0], get_monotonic_time()
-        return statistics.median_low(durations_s), max(*durations_s, now - min(list(self._start_times), default=now))
+        pending_s = now - min(list(self._start_times), default=now)
+        return max(statistics.median_low(durations_s), pending_s), max(*durations_s, pending_s)
 
     def _wrap(self, write: Callable[..., None]) -> Callable[..., None]:
         def write_timed(*arguments: Any) -> None:

@@ -111,6 +111,8 @@ class LocalState(Struct, frozen=True, kw_only=True):
     # The disk is not writable because a write has not ended, so more space would not help.
     is_disk_stalled: bool = False
     degradation: Degradation = Degradation.NONE
+    # Only a leader's own connections carry its entries.
+    can_dial: bool = True
     is_etcd_running: bool = False
     # Set while the etcd member votes.
     etcd_member_id: str | None = None

@@ -35,6 +35,8 @@ HANDSHAKE_STALL_COUNT = 20
 TRANSFER_IDLE_TIMEOUT_S = 45.0
 TRANSFER_KEEPALIVE_INTERVAL_S = 2.0
 PROCESS_CHANGE_COUNT = 8
+# After this many heartbeats have timed out while a peer's own ones arrived, only that peer can open connections.
+MAX_UNANSWERED_COUNT = 2
 
 Reply = TypeVar("Reply")
 logger = logging.getLogger(__name__)
@@ -54,7 +56,7 @@ class Peer:
         # (time, duration) of the recent heartbeats, and the last time at which the peer counted as failed.
         self.round_trips: deque[tuple[float, float]] = deque()
         self.failed_at = 0.0
-        self.refusal_count = 0
+        self.refusal_count = self.unanswered_count = 0
         self.last_error: str | None = None
         # When its heartbeats last came from another process than the previous one, and from which.
         self.process_changes: deque[tuple[float, str]] = deque(maxlen=PROCESS_CHANGE_COUNT)
@@ -115,6 +117,12 @@ class PeerSet:
             for peer in peers
             if self.get_silence_s(peer) < (peer.suspect_timeout_s if peer.is_suspected else self.failure_timeout_s)
         ]
+
+    def can_dial_majority(self) -> bool:
+        """Return False if the replicas that answer this one's calls are no majority, although others are heard."""
+        live_peers = self.get_live_peers()
+        answering_count = sum(peer.unanswered_count < MAX_UNANSWERED_COUNT for peer in live_peers)
+        return answering_count == len(live_peers) or 2 * (answering_count + 1) > len(self.by_id) + 1
 
     def get_silence_s(self, peer: Peer) -> float:
         return self._get_listening_time() - peer.heard_at
@@ -232,7 +240,7 @@ class PeerSet:
                 if replied_at > peer.failed_at:
                     round_trip_s = self._get_listening_time() - self._total_stall_s - listened_at
                     peer.round_trips.append((get_monotonic_time(), round_trip_s))
-                replied_at = get_monotonic_time()
+                replied_at, peer.unanswered_count = get_monotonic_time(), 0
                 self.receive_heartbeat(peer.replica_id, reply)
             except RpcUnavailableError as error:
                 peer.last_error = str(error)
@@ -243,6 +251,8 @@ class PeerSet:
                     if peer.refusal_count == 2:
                         logger.warning("%s", error)
                         self._on_change()
+                else:
+                    peer.unanswered_count = peer.unanswered_count + 1 if peer.failed_at < started_at else 0
             except PadsumError as error:
                 peer.last_error = str(error)
                 logger.warning("the heartbeat of coordinator-%d has failed: %s", peer.replica_id, error)

@@ -24,7 +24,7 @@ from padsum.replication.messages import (
     ReplicationStatus,
     RunTransaction,
 )
-from padsum.replication.peers import MAX_STALL_TIMEOUT_S, STALL_FACTOR
+from padsum.replication.peers import MAX_STALL_TIMEOUT_S, STALL_FACTOR, TRANSFER_IDLE_TIMEOUT_S
 from padsum.replication.probing import ProbeTrigger
 from padsum.replication.pruning import run_pruning
 from padsum.replication.records import EntryT, StateT, bind_entry_type
@@ -190,8 +190,19 @@ class Replica(Driver[EntryT, StateT]):
             case AddEtcdLearner() | PromoteEtcdLearner():
                 return await self._membership.handle_request(peer_id, request)
             case _:
-                return await serve_fetch(self._store, request)
+                return await self._serve_fetch(request)
         return self._build_heartbeat()
+
+    async def _serve_fetch(self, request: FetchRequest) -> object:
+        """Keepalives would hide a hung read from the caller, which can ask another replica."""
+        task = asyncio.create_task(serve_fetch(self._store, request))
+        try:
+            done, _ = await asyncio.wait([task], timeout=TRANSFER_IDLE_TIMEOUT_S)
+        finally:
+            task.cancel()
+        if not done:
+            raise ReplicationError(f"a read at {self._config.name} has not ended in {TRANSFER_IDLE_TIMEOUT_S:g} s")
+        return task.result()
 
     def _is_commit_expected(self) -> bool:
         """Return whether the application of this leader has work in progress."""

@@ -260,9 +260,9 @@ class World(Struct):
         node = self.nodes[key]
         log = node.stored_log[:kept_count]
         if kept_count is not None:
-            self._update(key, has_lost_writes=True, promised_generation=0, stored_log=log)
+            self._update(key, has_lost_writes=True, promised_generation=0, stored_log=log, stored_commit_index=0)
         machine, commit_index = create_machine(key, node.start_count), log[-1].commit_index if log else 0
-        commit_index = max(commit_index, node.stored_commit_index)
+        commit_index = max(commit_index, self.nodes[key].stored_commit_index)
         self._update(key, machine=machine, start_count=node.start_count + 1, log=log, commit_index=commit_index)
         self._poll(key)
 

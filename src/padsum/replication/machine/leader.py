@@ -92,10 +92,16 @@ class LeaderRole:
             return "its disk is full or failing"
         if responsive_count < view.majority and context.has_lasted("no majority", view.failure_timeout_s / 2):
             return "no majority of the coordinators answers"
+        if not local.can_dial:
+            return "it cannot open connections to a majority of the coordinators"
         if not self._has_log:
             source_ids = tuple(report.replica_id for report in view.reports if report is not view.own)
             context.start_operation(WriteLog(self._generation.number, source_ids, self.head))
             return None
+        own_write = ("own write", self._get_acknowledged_sequence(view.own))
+        if self._is_too_far_ahead() and context.has_lasted(own_write, view.failure_timeout_s):
+            # No work can end while this disk hangs.
+            self.handover.mark_drained()
         if self.is_ready:
             self.handover.poll(view, self.list_candidates(view), self.head.index)
         self._release_stored_records(view)
@@ -157,11 +163,14 @@ class LeaderRole:
             del self._unstored[: len(stored)]
             self._context.effects.append(effects.MarkCommitted(stored[-1].position))
 
+    def _is_too_far_ahead(self) -> bool:
+        unstored_bytes = sum(len(blob) for _, blobs in self._unstored for blob in blobs)
+        return len(self._unstored) >= MAX_UNSTORED_COUNT or unstored_bytes >= MAX_UNSTORED_BYTES
+
     def _get_commit_limit(self, view: View) -> int:
         """Return the highest sequence that may be committed. The voters follow from this disk's control entries."""
         own_sequence = self._get_acknowledged_sequence(view.own)
-        unstored_bytes = sum(len(blob) for _, blobs in self._unstored for blob in blobs)
-        if len(self._unstored) >= MAX_UNSTORED_COUNT or unstored_bytes >= MAX_UNSTORED_BYTES:
+        if self._is_too_far_ahead():
             return own_sequence
         is_awaited = own_sequence < self._control_sequence and not self._is_resolved(self._control_sequence)
         return self._control_sequence - 1 if is_awaited else self._sequence
@@ -237,7 +246,8 @@ class LeaderRole:
         if not self._pending and self._sequence > self._head_sequence:
             # Withdrawn entries stay on some disks, and a later generation would commit them.
             return effects.ProposeFirstEntry(None)
-        absent_ids = {
+        hung_ids = {report.replica_id for report in view.reports if report.is_write_hung}
+        absent_ids = hung_ids | {
             replica_id
             for replica_id in view.replica_ids - {report.replica_id for report in view.reports}
             if self._context.has_lasted(
@@ -245,7 +255,7 @@ class LeaderRole:
             )
         }
         excluded_ids = set(view.own.local.excluded_id_sets[0])
-        returned_ids = excluded_ids & {report.replica_id for report in members}
+        returned_ids = (excluded_ids - hung_ids) & {report.replica_id for report in members}
         next_ids = excluded_ids - returned_ids if returned_ids else excluded_ids | absent_ids
         is_permitted = view.own.local.committed == self.head and len(view.replica_ids - next_ids) >= view.majority
         return effects.ProposeVoters(tuple(sorted(next_ids))) if is_permitted and next_ids != excluded_ids else None

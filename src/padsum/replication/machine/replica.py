@@ -85,6 +85,13 @@ class ReplicaMachine:
         self._waiting_for: str | None = "starting"
         self.view = self._build_view(Observation())
 
+    @property
+    def is_taking_term(self) -> bool:
+        """Whether this replica is about to lead, and has not committed its first entry."""
+        if self.leader is not None:
+            return not self.leader.is_ready
+        return isinstance(self.context.operations.get(AcquireTerm.slot), AcquireTerm)
+
     def poll(self, observation: Observation, now: float) -> list[Effect]:
         self.context.begin_poll(now)
         for report in observation.peers:
@@ -174,7 +181,7 @@ class ReplicaMachine:
         leader = self.find_leader(peers)
         leader_id = leader.replica_id if leader and leader.generation == self._generation else None
         is_stored = local.promised_generation >= self._min_generation or not local.is_writable
-        is_willing = not self.is_stopping and "resigned" not in context.timers
+        is_willing = local.can_dial and not self.is_stopping and "resigned" not in context.timers
         own = Report(
             replica_id=self._replica_id,
             incarnation=self._incarnation,
@@ -229,7 +236,7 @@ class ReplicaMachine:
             self._join_generation(view, leader, leader.generation)
         elif leader is None and self._generation is not None:
             self._run_campaign(view, self._generation)
-        elif leader and self._generation and leader.is_yielding and leader.successor_id == self._replica_id:
+        elif leader and self._generation and self._is_successor(leader):
             self.context.start_operation(AcquireTerm(leader.term + 1, self._incarnation, self._generation.base))
         if (catch_up := self._catch_up) is not None:
             source_ids = () if catch_up.source_id == self._replica_id else (catch_up.source_id,)
@@ -239,6 +246,9 @@ class ReplicaMachine:
             self.context.start_operation(write)
         if self._promise and view.own.local.is_writable and view.own.local.promised_generation < self._min_generation:
             self.context.start_operation(SavePromise(self._min_generation))
+
+    def _is_successor(self, leader: Report) -> bool:
+        return leader.is_yielding and leader.successor_id == self._replica_id and not self.is_stopping
 
     def _yield_to_newer_log(self, view: View) -> bool:
         """Each leader in turn leaves the generation, until the rest is no majority and all logs are compared."""
