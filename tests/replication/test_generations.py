@@ -183,6 +183,7 @@ async def test_majority_of_empty_disks_stops_rounds(cluster):
     await force_recovery(cluster)
 
     await cluster.assert_no_loss()
+    assert cluster.saved_entries[-1].body.round_id > RECOVERY_JUMP
 
 
 async def test_witness_stops_rounds_after_all_disks_have_gone_back(cluster):

@@ -1,7 +1,6 @@
 """Scripted inputs to single roles, for rules that three replicas do not exercise."""
 
-import copy
-
+import pytest
 from msgspec.structs import replace
 
 from padsum.replication.machine.context import Observation
@@ -9,16 +8,23 @@ from padsum.replication.machine.effects import AcquireTerm, AdvanceHead, Collect
 from padsum.replication.machine.recovery import Evidence
 from padsum.replication.machine.replica import CANDIDATE_SPACING_S, ReplicaMachine
 from padsum.replication.messages import LocalState, Report
+from tests.replication.exploration.process import clear_caches
 from tests.replication.exploration.search import Run
 from tests.replication.exploration.starts import start_healthy, start_with_slow_leader
 from tests.support.recovery import build_permit
+
+
+@pytest.fixture(autouse=True)
+def empty_caches():
+    """These tests change machines that the search would otherwise reuse."""
+    yield
+    clear_caches()
 
 
 def test_proposer_of_five_waits_until_all_promises_are_repeated_by_the_same_processes():
     machine, local = ReplicaMachine(0, frozenset(range(5)), "0"), LocalState(promised_generation=1)
     peers = [Report(replica_id=key, incarnation=(str(key), 0)) for key in range(1, 5)]
     machine.poll(Observation(peers=tuple(peers)), 0.0)
-    machine.handle_success("disk")
 
     def answer_proposer(count):
         """Let `count` peers answer the latest report, and return whether the proposer proceeds."""
@@ -103,7 +109,7 @@ def test_forced_generation_is_kept_after_a_wait_longer_than_the_election_timeout
 
 
 def test_leader_whose_hung_disk_blocks_the_commits_yields_without_waiting_for_its_work(monkeypatch):
-    machine = copy.deepcopy(start_with_slow_leader().nodes[0].machine)
+    machine = start_with_slow_leader().nodes[0].machine
     monkeypatch.setattr("padsum.replication.machine.leader.MAX_UNSTORED_COUNT", 1)
     own, *peers = machine.view.reports
     observation = Observation(own.local, tuple(peers))

@@ -18,7 +18,7 @@ from padsum.replication.machine.recovery import (
     get_majority,
     list_responsive,
 )
-from padsum.replication.messages import Append, ForcePermit, Generation, Proposal, Report
+from padsum.replication.messages import Append, ForcePermit, Generation, LocalState, Proposal, Report
 from padsum.replication.records import LogPosition
 
 # Each candidate waits this long for every candidate with a newer log or a lower ID.
@@ -180,7 +180,7 @@ class ReplicaMachine:
         context, local, peers, catch_up = self.context, observation.local, observation.peers, self._catch_up
         leader = self.find_leader(peers)
         leader_id = leader.replica_id if leader and leader.generation == self._generation else None
-        is_stored = local.promised_generation >= self._min_generation or not local.is_writable
+        is_stored = not self._must_save_promise(local)
         is_willing = local.can_dial and not self.is_stopping and "resigned" not in context.timers
         own = Report(
             replica_id=self._replica_id,
@@ -244,8 +244,12 @@ class ReplicaMachine:
             commit_index = generation.commit_index if catch_up.position == generation.base else None
             write = WriteLog(generation.number, source_ids, catch_up.position, commit_index=commit_index)
             self.context.start_operation(write)
-        if self._promise and view.own.local.is_writable and view.own.local.promised_generation < self._min_generation:
+        if self._promise and self._must_save_promise(view.own.local):
             self.context.start_operation(SavePromise(self._min_generation))
+
+    def _must_save_promise(self, local: LocalState) -> bool:
+        """An empty disk must stay recognizable. It counts as one that has lost writes, so it may lose this one too."""
+        return local.is_writable and 0 < local.promised_generation < self._min_generation
 
     def _is_successor(self, leader: Report) -> bool:
         return leader.is_yielding and leader.successor_id == self._replica_id and not self.is_stopping
