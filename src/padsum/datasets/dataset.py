@@ -63,6 +63,8 @@ class Dataset:
     test: Examples
     label_policy: LabelPolicy | None = field(default_factory=LabelPolicy)  # None if format 1 has not recorded it.
     selection: Selection = field(default_factory=Selection)
+    # The validation and test fractions, if they and each patient's ID alone have decided the splits.
+    split_fractions: tuple[float, float] | None = None
 
     @property
     def has_patients(self) -> bool:
@@ -98,6 +100,7 @@ class DatasetManifest(_Versioned, frozen=True):
     image_size: int | None = None
     label_policy: LabelPolicy | None = None
     selection: Selection = msgspec.field(default_factory=Selection)
+    split_fractions: tuple[float, float] | None = None
     # By split and array, the CRC-32 of the values. Releases up to 0.3.0 wrote none.
     checksums: dict[str, dict[str, int]] = {}
 
@@ -201,5 +204,12 @@ def load_dataset(directory: Path) -> Dataset:
         for split_name in SPLIT_NAMES
     )
     return Dataset(
-        manifest.backbone, manifest.label_names, train, validation, test, manifest.label_policy, manifest.selection
+        manifest.backbone,
+        manifest.label_names,
+        train,
+        validation,
+        test,
+        manifest.label_policy,
+        manifest.selection,
+        manifest.split_fractions,
     )

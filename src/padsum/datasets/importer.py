@@ -24,7 +24,7 @@ from padsum.datasets.label_map import read_label_map
 from padsum.datasets.ownership import inherit_owner
 from padsum.datasets.policy import Selection
 from padsum.datasets.report import PATIENT_ID_HINT, ProgressCallback, SourceReport, build_report
-from padsum.datasets.source import Source, SourceOptions
+from padsum.datasets.source import UNASSIGNED_SPLIT, Source, SourceOptions
 from padsum.datasets.splits import is_unknown_patient
 from padsum.datasets.writer import DatasetStream, check_replaceable, iterate_row_batches, write_datasets
 from padsum.errors import ConfigError, check_range
@@ -123,6 +123,8 @@ def import_dataset(
         template = Dataset(
             identity, source.label_names, no_examples, no_examples, no_examples, source.label_policy, selection
         )
+        if (source.split_indices == UNASSIGNED_SPLIT).all():
+            template = replace(template, split_fractions=(options.validation_fraction, options.test_fraction))
         write_datasets([DatasetStream(output_directory, template, batches_by_split)])
         return ImportReport(load_dataset(output_directory), report)
 

@@ -149,6 +149,7 @@ def _write_revision(stream: DatasetStream, revision: str) -> None:
         image_size=template.image_size,
         label_policy=template.label_policy,
         selection=template.selection,
+        split_fractions=template.split_fractions,
     )
     for name in SPLIT_NAMES:
         manifest.example_counts[name] = _write_split(stream.directory, manifest, name, stream.batches_by_split[name])

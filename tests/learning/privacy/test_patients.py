@@ -5,6 +5,7 @@ import dataclasses
 import numpy as np
 import pytest
 
+from padsum.datasets.importer import import_dataset
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.model import create_model
 from padsum.learning.privacy.patients import PATIENTS_NAME
@@ -73,7 +74,39 @@ def test_patient_who_cannot_be_traced_is_charged_in_every_split(tmp_path, model,
     assert compute_split_costs(tmp_path, dataset, model) == pytest.approx([model.progress.spent_costs["train"]] * 3)
 
 
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"train": range(18)},
+        {"train": range(19), "test": range(30, 42)},
+        {"train": [*range(18), 40, 41]},
+    ],
+    ids=["removed patient", "removed image and new patient", "new patient in the same split"],
+)
+def test_removal_that_lets_nobody_change_the_split_costs_nothing(tmp_path, model, changes):
+    for _ in range(2):
+        assert compute_split_costs(tmp_path, select_dataset(**changes), model)[1:] == [0, 0]
+
+
+@pytest.mark.parametrize("fractions", [None, (0.1, 0.1), (0.1, 0.3)])
+def test_patient_may_return_after_a_removal_unless_the_same_fractions_decide_the_split(tmp_path, model, fractions):
+    for changes in ({}, {"train": range(18)}):
+        dataset = dataclasses.replace(select_dataset(**changes), split_fractions=fractions and (0.1, 0.1))
+        assert compute_split_costs(tmp_path, dataset, model)[2] == 0
+    dataset = dataclasses.replace(select_dataset(range(18), test=range(30, 42)), split_fractions=fractions)
+    assert (compute_split_costs(tmp_path, dataset, model)[2] == 0) == (fractions == (0.1, 0.1))
+
+
 def test_next_job_accepts_moved_patients_and_a_return_to_the_earlier_one_covers_them(tmp_path, model):
     dataset = select_dataset(range(30, 40), test=range(20))
     assert compute_split_costs(tmp_path, dataset, create_model(build_job(), previous=model.progress)) == [0, 0, 0]
     assert compute_split_costs(tmp_path, dataset, model) == pytest.approx([model.progress.spent_costs["train"]] * 3)
+
+
+@pytest.mark.parametrize(("prefix", "expected_fractions"), [("", (0.1, 0.1)), ("train_", None)])
+def test_import_records_the_fractions_unless_the_source_gives_splits(tmp_path, prefix, expected_fractions):
+    images = np.random.default_rng(0).integers(0, 256, (8, 32, 32), np.uint8)
+    arrays = {"images": images, "labels": np.arange(8) % 2, "patient_ids": np.arange(8)}
+    np.savez(tmp_path / "mass.npz", **{prefix + name: array for name, array in arrays.items()})
+    dataset = import_dataset(tmp_path / "mass.npz", tmp_path / "dataset", worker_count=1).dataset
+    assert dataset.split_fractions == expected_fractions

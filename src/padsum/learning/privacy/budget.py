@@ -92,12 +92,12 @@ class HospitalBudget:
         if self._data_directory is None:
             return
         self._patients = patients = self._patients or PatientRecord(self._data_directory / PATIENTS_NAME, dataset)
-        if patients.change == "moved" and patients.job_id == job_id:
+        if (change := patients.get_change(job_id)) == "moved":
             raise JobRefusedError(
                 "learning.data was imported again during this job, and gives images another split or patient, so "
                 "their budget would be spent twice; import it with the earlier options and restart the hospital"
             )
-        if patients.change != "kept":
+        if change == "unknown":
             self.ledger.merge_splits()
             self.ledger.store_changes()
         patients.store_rows(job_id)

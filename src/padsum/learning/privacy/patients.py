@@ -10,51 +10,72 @@ from typing import Final, Literal
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from padsum.datasets.dataset import Dataset
+from padsum.datasets.dataset import SPLIT_NAMES, Dataset
 from padsum.storage import decode_with_checksum, encode_with_checksum, write_durably
 
 PATIENTS_NAME: Final = "patient-splits.msgpack"
 FORMAT_VERSION: Final = 1
 _ROW_TYPE: Final = np.dtype([("digest", "<u8"), ("patient", "<i4"), ("split", "i1")])
 
-# "kept" allows new rows. After "unknown", such as a removed row, any patient may be in another split.
+# In place of the number of a removed row's patient.
+_KEPT_PATIENT: Final = -1
+_REMOVED_PATIENT: Final = -2
+
+# After "unknown", a new patient may be a removed one in another split.
 PatientChange = Literal["kept", "unknown", "moved"]
 
 
 class _StoredPatients(msgspec.Struct, frozen=True):
+    """`rows` also has those that were removed during the job. `split_fractions` have held for all of them."""
+
     format_version: Literal[1]
     job_id: str
     rows: bytes
+    split_fractions: tuple[float, float] | None = None
 
 
 class PatientRecord:
-    """Compares `dataset` with the file at `path`. `job_id` is the job that the file is about."""
+    """Compares `dataset` with the file at `path`."""
 
     def __init__(self, path: Path, dataset: Dataset) -> None:
         self._path = path
         self._rows = _describe_rows(dataset)
-        self._is_stored = False
-        self.job_id = ""
-        self.change: PatientChange = "kept"
+        self._current = _StoredPatients(FORMAT_VERSION, "", self._rows.tobytes(), dataset.split_fractions)
+        self._stored, self._removed_rows = self._current, self._rows[:0]
+        self._change: PatientChange = "kept"
         try:
-            stored = decode_with_checksum(path.read_bytes(), _StoredPatients, msgspec.msgpack)
+            self._stored = decode_with_checksum(path.read_bytes(), _StoredPatients, msgspec.msgpack)
         except FileNotFoundError:
-            return
+            pass
         except msgspec.DecodeError:
-            self.change = "unknown"
-            return
-        self.job_id, self._is_stored = stored.job_id, stored.rows == self._rows.tobytes()
-        if not self._is_stored:
-            self.change = _compare_rows(np.frombuffer(stored.rows, _ROW_TYPE), self._rows)
+            self._change = "unknown"
+        self._has_same_fractions = self._stored.split_fractions == dataset.split_fractions
+        if self._stored.rows != self._current.rows:
+            self._change, self._removed_rows = _compare_rows(np.frombuffer(self._stored.rows, _ROW_TYPE), self._rows)
+            if self._change == "unknown" and self._has_same_fractions and dataset.split_fractions:
+                self._change = "kept"
+        self._bound_job_id: str | None = None
+
+    def get_change(self, job_id: str) -> PatientChange:
+        """Only the job that has read the rows counts them as moved. Another job forgets the removed ones."""
+        if job_id == self._stored.job_id:
+            return self._change
+        return "unknown" if self._change != "kept" or len(self._removed_rows) else "kept"
 
     def store_rows(self, job_id: str) -> None:
-        """Make the data set the one that later imports are compared with."""
-        if not self._is_stored or job_id != self.job_id:
-            stored = _StoredPatients(FORMAT_VERSION, job_id, self._rows.tobytes())
+        """Make the data set the one that later imports are compared with. The ledger must cover `get_change`."""
+        if job_id == self._bound_job_id:
+            return
+        removed_rows = self._removed_rows if self.get_change(job_id) == "kept" else self._rows[:0]
+        stored = replace(self._current, job_id=job_id, rows=self._current.rows + removed_rows.tobytes())
+        if len(removed_rows) and not self._has_same_fractions:
+            stored = replace(stored, split_fractions=None)
+        if stored != self._stored:
             write_durably(self._path, encode_with_checksum(stored, msgspec.msgpack))
-        self.job_id, self.change, self._is_stored = job_id, "kept", True
+        self._stored, self._removed_rows, self._change, self._bound_job_id = stored, removed_rows, "kept", job_id
 
 
 def _describe_rows(dataset: Dataset) -> NDArray[np.void]:
@@ -69,17 +90,30 @@ def _describe_rows(dataset: Dataset) -> NDArray[np.void]:
     return np.concatenate(parts)
 
 
-def _compare_rows(old_rows: NDArray[np.void], new_rows: NDArray[np.void]) -> PatientChange:
+def _compare_rows(old_rows: NDArray[np.void], new_rows: NDArray[np.void]) -> tuple[PatientChange, NDArray[np.void]]:
+    """Return the change, and the rows that `new_rows` lacks."""
     old, new = _select_unique_rows(old_rows), _select_unique_rows(new_rows)
     _, old_indices, new_indices = np.intersect1d(old["digest"], new["digest"], True, return_indices=True)
     old, new = old[old_indices], new[new_indices]
     # Each import numbers the patients anew, so the numbers of the common rows need only correspond one to one.
-    old_patients, new_patients = (rows[["split", "patient"]].tolist() for rows in (old, new))
+    old_patients, new_patients = (_get_patients(rows[old["patient"] >= 0]).tolist() for rows in (old, new))
     pair_count = len(set(zip(old_patients, new_patients, strict=True)))
     if (old["split"] != new["split"]).any() or not pair_count == len(set(old_patients)) == len(set(new_patients)):
-        return "moved"
-    old_keys, new_keys = (set(rows[["digest", "split"]].tolist()) for rows in (old_rows, new_rows))
-    return "kept" if old_keys <= new_keys else "unknown"
+        return "moved", old_rows[:0]
+    # A wrapping sum keeps a digest unique within its split.
+    old_keys, new_keys = (rows["digest"] + rows["split"].astype(np.uint64) for rows in (old_rows, new_rows))
+    is_removed, is_added = ~np.isin(old_keys, new_keys), ~np.isin(new_keys, old_keys)
+    removed_rows = old_rows[is_removed]
+    is_kept = np.isin(_get_patients(removed_rows), old_patients) | (removed_rows["patient"] == _KEPT_PATIENT)
+    removed_rows["patient"] = np.where(is_kept, _KEPT_PATIENT, _REMOVED_PATIENT)
+    added_splits = set(new_rows["split"][is_added & ~np.isin(_get_patients(new_rows), _get_patients(new))])
+    may_have_moved = any(added_splits - {split} for split in set(removed_rows["split"][~is_kept]))
+    return "unknown" if may_have_moved else "kept", removed_rows
+
+
+def _get_patients(rows: NDArray[np.void]) -> NDArray[np.int64]:
+    """Return numbers that also differ between the splits."""
+    return np.asarray(rows["patient"].astype(np.int64) * len(SPLIT_NAMES) + rows["split"])
 
 
 def _select_unique_rows(rows: NDArray[np.void]) -> NDArray[np.void]:
