@@ -7,6 +7,7 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 |---|---|---|
 | Start | [key-cost](key-cost.md) | Complete graph, sparse graph or striping: what a round costs in key |
 | | [baseline](baseline.md) | The commit that speed is measured against |
+| | [figures-0.1](figures-0.1.md), [figures-0.2](figures-0.2.md) | The figures of earlier releases |
 | Masking | [field-and-packing](field-and-packing.md) | The prime, and how key bytes become symbols |
 | | [masking-arithmetic](masking-arithmetic.md) | Exact, fast arithmetic in NumPy |
 | | [participant-selection](participant-selection.md) | Which list a round closes with |
@@ -39,8 +40,8 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [hospital-veto](hospital-veto.md) | Why hospitals never approve a log |
 | | [handover](handover.md), [etcd-without-fsync](etcd-without-fsync.md) | Leaders and disks that are slow |
 | | [catch-up](catch-up.md) | Copying a long log |
-| Learning | [private-head](private-head.md) | A head that learns under noise |
 | | [overload](overload.md), [failover-timeline](failover-timeline.md) | Keeping the leader when everything is slow; where a failover's time goes |
+| Learning | [private-head](private-head.md) | A head that learns under noise |
 | | [leakage-defence](leakage-defence.md) | Noise against differences between sums |
 | | [compression](compression.md) | Fewer coordinates, not fewer bits |
 | | [federated-evaluation](federated-evaluation.md) | AUC from noisy sums |
@@ -54,11 +55,11 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [patient-independence](patient-independence.md), [training-time](training-time.md) | What a forged model or a clock learns of a patient |
 | | [balanced-statistics](balanced-statistics.md), [weight-limit](weight-limit.md) | Statistics without class counts; equal weights in a list |
 | | [calibration](calibration.md), [balanced-training](balanced-training.md) | A likelihood ratio; winning back accuracy |
-| Operations | [certificates-and-membership](certificates-and-membership.md) | Identities, the roster, renewal |
-| | [local-launcher](local-launcher.md) | No orphans and no port races |
 | | [class-contrast](class-contrast.md) | Hiding a case mix from forged models, and the estimates that remain |
 | | [centering-probe](centering-probe.md), [constant-rate](constant-rate.md) | A probe before centering; the step under the hospital bound |
 | | [label-policy](label-policy.md) | Labels that mean the same at every site |
+| Operations | [certificates-and-membership](certificates-and-membership.md) | Identities, the roster, renewal |
+| | [local-launcher](local-launcher.md) | No orphans and no port races |
 | | [interrupted-maintenance](interrupted-maintenance.md), [revocation-and-joining](revocation-and-joining.md) | Commands that apply completely or not at all; keys |
 | | [site-control](site-control.md), [health-verdict](health-verdict.md) | What a site decides, and what operators see |
 | | [released-formats](released-formats.md) | Fixtures of the release, and installation |
@@ -73,9 +74,114 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [proof-check](proof-check.md), [privacy-check](privacy-check.md), [deployment-check](deployment-check.md) | Checks by models that did not write the code |
 | | [recovery-property](recovery-property.md), [summarized-histories](summarized-histories.md) | Liveness with a rate; a check in shards |
 | | [independent-check-0.3](independent-check-0.3.md), [privacy-check-0.3](privacy-check-0.3.md), [changed-tests](changed-tests.md) | The same for 0.3.0, and a verdict on each changed test |
+| | [unmerged-branch](unmerged-branch.md) | What was taken from a branch that failed CI |
 | Speed | [round-roofline](round-roofline.md) | Where a round's time goes, and what each change gained |
 | | [scaling-beyond-400](scaling-beyond-400.md) | 1,000 hospitals, and networks that lack most links |
 | | [aggregators](aggregators.md), [cpu-per-update](cpu-per-update.md), [round-cpu](round-cpu.md) | Beyond one event loop; the CPU time of an update |
+
+## Bugs of 0.3.0
+
+One file per bug, and per bug that a fix caused. The README lists those that are still open.
+
+- [A 16-bit color PNG lost its low byte](16-bit-color-png.md)
+- [`--absent` made a label negative beside a column with a similar name](absent-label-with-similar-column.md)
+- [The replica that missed a recovery overwrote the newest log](absent-replica-and-one-old-disk.md)
+- [A PNG file with several frames was accepted](animated-png.md)
+- [A backup failed during a prune, and for a read-only operator](backup-during-prune.md)
+- [A report from a backup said that no hospital was missing](backup-report-without-roster.md)
+- [A replica without room for a checkpoint counted as healthy](checkpoint-larger-than-free-space.md)
+- [`job wait` and `job stop` followed whichever job was current](command-followed-another-job.md)
+- [`move-coordinator` undid a concurrent change](concurrent-coordinator-move.md)
+- [One flipped bit in `consent.json` cancelled a refusal](damaged-consent-file.md)
+- [A damaged cache gave wrong features in every later import](damaged-embedding-cache.md)
+- [A flipped bit gave a read-only operator full access](damaged-issued-certificate.md)
+- [One flipped bit in `jobs.json` gave a wrong export, which a prune made permanent](damaged-job-index.md)
+- [A damaged JPEG file was accepted](damaged-jpeg.md)
+- [One damaged file excluded a hospital, or hid all of its jobs](damaged-site-files.md)
+- [The dashboard mixed the leader's figures with an older history](dashboard-mixed-sources.md)
+- [A device with a status but no deliveries stopped all rounds](device-refuses-deliveries.md)
+- [Pads were used twice after a key device's restore](device-restore-key-reuse.md)
+- [A DICOM header that contradicted its JPEG stream gave scrambled pixels](dicom-header-against-stream.md)
+- [`doctor` at the authority hid the sites' expiring certificates](doctor-hid-expiring-certificates.md)
+- [A stopping key server kept overdue copies, and its limit on copies could be exceeded](draining-key-server.md)
+- [A restarted coordinator could not join etcd while another one was paused](etcd-join-with-absent-member.md)
+- [An expired operator certificate still signed jobs](expired-operator-signature.md)
+- [A `site resume` that had failed took effect at the next start](failed-command-applied-later.md)
+- [A site never stored a job's last model once its signer's key was replaced](final-model-after-key-replacement.md)
+- [After an upgrade between jobs, every hospital reported a problem](finished-job-reported-as-problem.md)
+- [Flower exports held negative variances](flower-negative-variances.md)
+- [An old copy of the authority undid a removal](forked-rosters.md)
+- [Sites with different frozen tensors trained different networks](frozen-tensors-differed.md)
+- [SIGTERM during a paced round crashed a hospital](hospital-crash-on-sigterm.md)
+- [An import hung after a worker's death, or after Ctrl-C](import-hang.md)
+- [A mistyped option of `api.import_data` destroyed the previous data set](import-option-destroyed-data-set.md)
+- [The job index kept its own account of a job](job-index-own-account.md)
+- [A replica that missed a prune deleted its only model](lagging-replica-deleted-its-model.md)
+- [A restarted coordinator did not know that its last entry was committed](last-commit-forgotten.md)
+- [Copying an authority's files over a bundle accepted weaker limits](limits-overwritten-by-copy.md)
+- [Entries in the page cache counted as stored](log-in-page-cache-only.md)
+- [A returning coordinator deleted the aggregates of the rounds that a recovery had dropped](lost-rounds-deleted-by-another-log.md)
+- [A restarted hospital was never invited while another had no key](low-weight-site-never-invited.md)
+- [A resumed snapshot of a hospital's memory repeats its pads](memory-snapshots.md)
+- [The modality column overrode DICOM](modality-column-against-dicom.md)
+- [`move-coordinator` failed for the leader](moved-leader-unreachable.md)
+- [Findings that differed only by `<` and `>` were merged](names-that-differ-by-symbols.md)
+- ["Non-COVID pneumonia" was a negative for pneumonia](negation-of-another-finding.md)
+- [After a removal, `join` refused every newcomer](newcomer-refused-after-removal.md)
+- [An old log replaced intact disks](old-log-replaced-intact-disks.md)
+- [An ONNX backbone mixed the images of a batch](onnx-backbone-mixes-images.md)
+- [Patients were merged, or counted twice](patient-identity.md)
+- [`--patient-pattern` with two groups took the last](patient-pattern-with-two-groups.md)
+- [A site listed a paused job as stopped](paused-job-listed-as-stopped.md)
+- [`predict` skipped TIFF files silently](predict-skips-other-formats.md)
+- [One site's failed device made every device count as unreachable](probe-of-a-failed-peer.md)
+- [`padsum prune` freed nothing on full disks, or after a restore](prune-freed-nothing.md)
+- [An import into an existing directory was readable by every user](readable-data-set.md)
+- [`padsum recover` kept another log than it listed](recover-kept-another-log-than-it-listed.md)
+- [`padsum recover` omitted losses, misdated the log, and acted on a healthy cluster](recover-omitted-and-misdated-losses.md)
+- [Five seconds of status 503 stopped training for ten minutes](reduced-key-size.md)
+- [On a nearly full disk, `site refuse` refused the previous job](refusal-of-the-previous-job.md)
+- [A refused job change was committed later, and a committed one was reported as failed](refused-job-change-was-committed.md)
+- [Repeating an interrupted `member` command failed or applied twice](repeated-member-commands.md)
+- [The check before a restart passed a bundle that could not start](restart-check-gaps.md)
+- [A restart loop erased a node's audit log](restart-loop-erased-audit-log.md)
+- [`padsum restore` deleted a backup in `data/restore`](restore-deleted-its-backup.md)
+- [A suspended hospital sent a result after its pads had expired](result-sent-after-pad-expiry.md)
+- [A removed coordinator kept writing to etcd](revoked-coordinator-in-etcd.md)
+- [A revoked hospital key got a session through a follower](revoked-key-through-a-follower.md)
+- [A revoked operator had full access after a restore](revoked-operator-after-restore.md)
+- [A recovery committed a round whose aggregate was on no disk](round-committed-without-its-aggregate.md)
+- [Rows for `test/1.png` labelled `train/1.png`](rows-of-a-sibling-directory.md)
+- [A site that had started on a full disk was "stopped" in its own status](running-site-shown-as-stopped.md)
+- [A secondary diagnosis was dropped](second-column-of-findings.md)
+- [Concatenated tables got swapped labels](second-header-with-other-columns.md)
+- [A second forced recovery ranked below the first, and round IDs could repeat](second-recovery-ranked-below-the-first.md)
+- [Limits on the accuracy of one job with fresh noise](seeded-accuracy-tests.md)
+- [Shares left before their records were on disk](share-sent-before-its-record.md)
+- [A Unicode minus after a finding was a positive](sign-after-a-finding.md)
+- [A simulation's trace depended on earlier tests](simulation-process-state.md)
+- [After a crash, a site went back to an older model than it had shown](site-model-rollback.md)
+- [In a small federation, every round waited for the slowest site's training](slow-site-sets-the-pace.md)
+- [One slow upload stopped a key-limited job for good](slow-upload-outlasts-key.md)
+- [A leader with a hung disk answered with old counters](stale-status-on-slow-disk.md)
+- [A suspended hospital uploaded an update older than `max_staleness_s`](stale-update-after-suspension.md)
+- [With hung disks at two sites, a stall never became critical](stall-never-critical.md)
+- [One stray quote discarded the rest of a label file](stray-quote-in-a-table.md)
+- [Key with a stuck bit masked updates](stuck-bit-in-short-deliveries.md)
+- [`normal?` was a certain positive](uncertain-normal.md)
+- [Without a leader, a round on one disk was shown as saved](unconfirmed-round-shown-as-saved.md)
+- [The two ends of a link expired its key at different times](unequal-key-ages.md)
+- [`padsum plan` read the column `KeyRateKbps` as bytes per second](unit-inside-a-header-word.md)
+- [Unlabelled images became positive for class 0](unlabelled-class-index.md)
+- [The dashboard's port buffered 2 MB per connection](unlimited-dashboard-requests.md)
+- [A `--metadata` table that matched nothing was ignored](unmatched-metadata-table.md)
+- [New bundle directories were not synced](unsynced-bundle-directories.md)
+- [An update left the site after a pause, a refusal or a departure](update-sent-after-decision.md)
+- [A paused site sent updates while its bundle was unavailable](vanished-decisions.md)
+- [`padsum verify` reported violations for a correct deployment](verify-false-violations.md)
+- [`padsum verify` reported promises as held without their evidence](verify-without-evidence.md)
+- [The hospitals' veto was ignored after a key replacement](veto-under-a-replaced-key.md)
+- [A lying leader could withhold a revocation](withheld-revocation.md)
 
 ## Switches that are off by default
 

@@ -308,3 +308,20 @@ def test_shortage_is_known_between_paced_rounds():
     assert scheduler.expected_shortage.reason.startswith("key shortage: 780 of 780 links")
     assert scheduler.get_network(HOSPITAL_IDS, 10).rates.shape == (40, 40)
     assert scheduler.get_network([], 10).rates.size == 0
+
+
+@pytest.mark.xfail(reason="a dropout that reconnects counts as the return of an awaited hospital", strict=True)
+def test_wait_for_absent_hospitals_does_not_grow_while_others_drop_out():
+    scheduler, generator = create_scheduler(), np.random.default_rng(0)
+    opened_times, dropout_ids = [0.0], set()
+    for now in np.arange(0, 60, 0.1).tolist():
+        # Twelve hospitals are down from the start, and each round's dropouts are back after 0.3 s.
+        live_ids = set(range(28)) - (dropout_ids if now < opened_times[-1] + 0.3 else set())
+        report_stock(scheduler, 1e7, now)
+        if not isinstance(layout := plan_layout(scheduler, now, live_ids), Wait):
+            round_id, dropout_ids = len(opened_times), set(generator.choice(28, 5, replace=False).tolist())
+            reserve_round(scheduler, round_id, layout, now)
+            participant_ids = tuple(set(layout.contributor_ids) - dropout_ids)
+            scheduler.finish_round(round_id, RoundResult(True, participant_ids, tuple(dropout_ids)), now)
+            opened_times.append(now)
+    assert np.diff(opened_times).max() <= 3.1
