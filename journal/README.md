@@ -112,6 +112,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [Flower exports held negative variances](flower-negative-variances.md)
 - [An old copy of the authority undid a removal](forked-rosters.md)
 - [Sites with different frozen tensors trained different networks](frozen-tensors-differed.md)
+- [The wait for absent hospitals grew while others dropped out](growing-wait-for-absent-sites.md)
 - [SIGTERM during a paced round crashed a hospital](hospital-crash-on-sigterm.md)
 - [An import hung after a worker's death, or after Ctrl-C](import-hang.md)
 - [A mistyped option of `api.import_data` destroyed the previous data set](import-option-destroyed-data-set.md)

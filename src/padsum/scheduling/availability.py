@@ -63,7 +63,8 @@ class AvailabilityTable:
         self.member_ids: tuple[int, ...] = ()
         # From a failure until READY, for all hospitals together.
         self.outages_s: deque[float] = deque(maxlen=SAMPLE_COUNT)
-        self.returned_at = -np.inf
+        # When a hospital last returned that had missed an opening. A dropout that only reconnects does not count.
+        self.returned_at = self._opened_at = -np.inf
 
     def set_members(self, member_ids: Collection[int], now: float) -> None:
         """Call this at the start, and after a change of the roster or job. All members are then expected soon."""
@@ -89,7 +90,8 @@ class AvailabilityTable:
             # The first connection to this leader ends no outage.
             outages_s = (now - failed_at)[np.isfinite(failed_at) & np.isfinite(rows["invited_at"][ids])]
             self.outages_s.extend(outages_s.tolist())
-            self.returned_at = now if len(outages_s) else self.returned_at
+            if len(outages_s) and now - outages_s.max() < self._opened_at:
+                self.returned_at = now
             ids_with_sample = ids[np.isnan(failed_at) & np.isfinite(rows["claimed_at"][ids])]
             _add_samples(rows["turnarounds_s"], ids_with_sample, now - rows["claimed_at"][ids_with_sample])
             rows["failed_at"][ids] = rows["claimed_at"][ids] = np.nan
@@ -104,6 +106,7 @@ class AvailabilityTable:
         rows, ids = self.rows, to_indexes(contributor_ids)
         rows["state"][ids], rows["claimed_at"][ids], rows["invited_at"][ids] = HospitalState.TRAINING, now, now
         rows["expected_at"][ids] = now + self.get_turnarounds()[ids]
+        self._opened_at = now
 
     def record_end(self, contributor_ids: Collection[int], has_trained_ahead: bool, now: float) -> None:
         """A hospital may start to train only when its round has ended, so it is not late before."""
