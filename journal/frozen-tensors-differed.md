@@ -10,3 +10,6 @@ was rejected, because a tensor that is computed from a seed may differ in its la
 
 A tensor that the module's code reads from a global variable is not covered, and a job or model file of an earlier release has no fingerprint.
 Release 0.3.0 cannot read a model file that has one. Test: `test_frozen_tensors_must_be_the_jobs_apart_from_rounding`.
+
+The first version of this fix left the new field out of the table of the earlier formats' fields. An independent test of the upgrade, by a model, found that
+coordinators then crashed on any released job with tensors. Test: `test_plugin_job_keeps_the_serialized_tensors_of_its_release`.

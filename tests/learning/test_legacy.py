@@ -1,11 +1,13 @@
 """A job of model format 2 continues in the current format. tests/released/ replays that release's real rounds."""
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from padsum.datasets.partition import partition_dataset
 from padsum.learning.admission import JobRefusedError
+from padsum.learning.job import TensorLayout
 from padsum.learning.legacy.histograms import FINAL_COLUMN_WEIGHTS
 from padsum.learning.model import GlobalModel, create_model, load_model
 from padsum.learning.report.page import build_job_report, render_page
@@ -43,3 +45,12 @@ def test_report_of_a_format_1_job_claims_no_hospital_level():
     model = GlobalModel(replace(model.progress, format_version=1, signed_job=None), model._arrays)
     for version in (model, model.update_job(JOB)):
         assert build_job_report(version, ReportParticipation(version.progress)).job.privacy.hospital_level == "off"
+
+
+@pytest.mark.parametrize("format_version", [2, 3])
+def test_plugin_job_keeps_the_serialized_tensors_of_its_release(format_version):
+    job = build_job(trainer="plugin.py:create", tensors=(TensorLayout("weight", (5,)),))
+    content = convert_to_format(create_model(job, np.zeros(5, np.float32)), format_version).serialize()
+    expected_tensors = [{"name": "weight", "shape": [5], "scale": 1.0, "is_variance": False}]
+    assert msgspec.msgpack.encode(expected_tensors) in content
+    assert load_model(content).serialize() == content

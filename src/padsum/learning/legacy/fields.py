@@ -7,8 +7,14 @@ import msgspec
 # By format and struct, the last field. New fields must follow it.
 _LAST_FIELDS: Final = {
     1: {"JobProgress": "highest_auc", "JobSpec": "privacy", "PrivacySettings": "delta", "Evaluation": "labels"},
-    2: {"JobProgress": "participation", "JobSpec": "tensors", "FinalSum": "deviation", "RejectedSums": "suspect_ids"},
-    3: {"JobProgress": "counted_round_id", "JobSpec": "tensors"},
+    2: {
+        "JobProgress": "participation",
+        "JobSpec": "tensors",
+        "TensorLayout": "is_variance",
+        "FinalSum": "deviation",
+        "RejectedSums": "suspect_ids",
+    },
+    3: {"JobProgress": "counted_round_id", "JobSpec": "tensors", "TensorLayout": "is_variance"},
 }
 
 
