@@ -12,3 +12,7 @@ A site that has no files of its own, because it takes a whole bundle with its ke
 to compare with; the daemon and `doctor` warn it of values below the defaults.
 Tests: `test_files_copied_over_a_bundle_cannot_accept_weaker_limits` and
 `test_limits_of_an_earlier_release_cannot_be_overwritten_after_the_first_start`.
+
+The first version of this fix also rewrote `limits.toml` at the first start. An independent test of the way back, by a model, found that 0.2.0 then refused its
+new keys, and no hospital started. The first start now leaves that file and `consent.json` as they are.
+Test: `test_first_start_leaves_the_files_of_an_earlier_release_unchanged`.

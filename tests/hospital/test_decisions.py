@@ -1,6 +1,7 @@
 """A decision that is damaged, has vanished or has failed never lets a site send."""
 
 import errno
+import json
 import os
 
 import pytest
@@ -101,3 +102,14 @@ def test_failed_resume_takes_effect_only_if_its_error_says_so(
         set_state(config, "active")
     complete_transaction(config.bundle_directory)
     assert read_consent(config.bundle_directory).state == expected_state
+
+
+def test_first_start_leaves_the_files_of_an_earlier_release_unchanged(config):
+    """Release 0.2.0 refuses the keys that a rewrite would add."""
+    decision = {"job_id": "first", "approval_code": "", "is_approved": False, "wall_time": 0.0, "job": {}}
+    contents = {"limits.toml": "version = 1", CONSENT_FILE_NAME: json.dumps({"decisions": [decision]})}
+    for name, content in contents.items():
+        (config.bundle_directory / name).write_text(content)
+    pin_limits(config)
+    assert {name: (config.bundle_directory / name).read_text() for name in contents} == contents
+    assert (config.bundle_directory / DECISIONS_FILE_NAME).exists() and read_abstention(Site(config)) == "refused"

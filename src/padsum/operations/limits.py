@@ -74,10 +74,14 @@ def read_accepted_limits(bundle_directory: Path) -> Limits | None:
 
 
 def write_limits(transaction: Transaction, bundle_directory: Path, limits: Limits) -> None:
-    table, new_path = build_table(limits), bundle_directory / ACCEPTED_FILE_PATTERN.replace("*", secrets.token_hex(8))
-    transaction.write_file(bundle_directory / LIMITS_FILE_NAME, encode_table(table))
+    transaction.write_file(bundle_directory / LIMITS_FILE_NAME, encode_table(build_table(limits)))
+    _write_accepted_files(transaction, bundle_directory, limits)
+
+
+def _write_accepted_files(transaction: Transaction, bundle_directory: Path, limits: Limits) -> None:
+    new_path = bundle_directory / ACCEPTED_FILE_PATTERN.replace("*", secrets.token_hex(8))
     for path in _list_accepted_paths(bundle_directory) or [new_path]:
-        transaction.write_file(path, encode_with_checksum(table, msgspec.json))
+        transaction.write_file(path, encode_with_checksum(build_table(limits), msgspec.json))
 
 
 def _list_accepted_paths(bundle_directory: Path) -> list[Path]:
@@ -130,11 +134,11 @@ def pin_limits(config: HospitalConfig) -> None:
     if (accepted := read_accepted_limits(directory)) is None:
         accept_limits(config, is_confirmed=not list_weaker_limits(config, Limits()))
         return
-    # A site starts on a full disk too, with the files of the earlier release.
+    # The earlier release's files stay as they are, for the way back. On a full disk, the site starts with those.
     try:
         if not _list_accepted_paths(directory):
             with open_transaction(directory) as transaction:
-                write_limits(transaction, directory, accepted)
+                _write_accepted_files(transaction, directory, accepted)
         pin_decisions(directory)
     except (OSError, PadsumError) as error:
         logger.warning("cannot store the checksummed copies of the site's limits and decisions: %s", error)

@@ -23,6 +23,7 @@ from padsum.config.site import (
     read_consent,
     read_decisions,
     read_site_settings,
+    read_versioned_file,
 )
 from padsum.config.toml import build_table, encode_table, flatten_table, format_value
 from padsum.errors import ConfigError, PadsumError
@@ -38,6 +39,7 @@ from padsum.hospital.status import (
     read_stored_status,
 )
 from padsum.hospital.status_text import format_job
+from padsum.learning.job import JobSpec
 from padsum.operations.transaction import Transaction, open_transaction
 from padsum.storage import encode_with_checksum
 
@@ -106,7 +108,9 @@ def _collect_decisions(bundle_directory: Path) -> Decisions:
 
 
 def _write_decisions(transaction: Transaction, bundle_directory: Path, decisions: Decisions) -> None:
-    transaction.write_file(bundle_directory / CONSENT_FILE_NAME, msgspec.json.encode(decisions.consent))
+    """An unchanged consent.json is not rewritten, because the release that wrote it refuses later fields of a job."""
+    if read_versioned_file(path := bundle_directory / CONSENT_FILE_NAME, Consent) != decisions.consent:
+        transaction.write_file(path, msgspec.json.encode(decisions.consent))
     transaction.write_file(bundle_directory / DECISIONS_FILE_NAME, encode_with_checksum(decisions, msgspec.json))
 
 
@@ -136,11 +140,18 @@ def read_job(config: HospitalConfig) -> SiteJob:
     return job
 
 
+def _get_decided_settings(job: SiteJob) -> JobSpec:
+    """Release 0.3.0 could not read a consent.json with a fingerprint. The approval code covers it."""
+    tensors = tuple(replace(layout, frozen_fingerprint=msgspec.UNSET) for layout in job.settings.tensors)
+    return replace(job.settings, tensors=tensors)
+
+
 def describe_job_settings(config: HospitalConfig, job: SiteJob) -> str:
     """List every setting, and mark those that differ from the last approved revision."""
     decisions = read_consent(config.bundle_directory).decisions
-    approved_jobs = [job.settings, *(item.job for item in decisions if item.is_approved and item.job_id == job.job_id)]
-    new, old = (flatten_table(build_table(item)) for item in (job.settings, approved_jobs[-1]))
+    settings = _get_decided_settings(job)
+    approved_jobs = [settings, *(item.job for item in decisions if item.is_approved and item.job_id == job.job_id)]
+    new, old = (flatten_table(build_table(item)) for item in (settings, approved_jobs[-1]))
     lines = [f"Job {format_job(job)}"]
     for key in new | old:
         change = "" if new.get(key) == old.get(key) else f"  # CHANGED from {format_value(old.get(key))}"
@@ -159,7 +170,9 @@ def decide_job(config: HospitalConfig, approval_code: str | None) -> SiteJob:
                 f"code={approval_code!r} is not that of the current job, which may have changed; "
                 "run `padsum site review` again"
             )
-    decision = JobDecision(job.job_id, job.approval_code, approval_code is not None, time.time(), job.settings)
+    decision = JobDecision(
+        job.job_id, job.approval_code, approval_code is not None, time.time(), _get_decided_settings(job)
+    )
     with open_transaction(config.bundle_directory) as transaction:
         write_consent(
             transaction, config.bundle_directory, lambda old: replace(old, decisions=(*old.decisions, decision))
