@@ -1,19 +1,26 @@
+import dataclasses
 import shutil
+from unittest import mock
 
 import pytest
 
 from padsum.config.nodes import load_hospital_config
 from padsum.config.site import read_consent, read_site_settings
+from padsum.datasets.writer import save_dataset
 from padsum.errors import ConfigError, PadsumError
 from padsum.hospital.consent import find_abstention
 from padsum.hospital.sent_log import SENT_LOG_FILE_NAME, iterate_records, read_totals
 from padsum.hospital.site import Site
 from padsum.hospital.state import write_state
+from padsum.operations.doctor import check_bundle
 from padsum.operations.limits import ACCEPTED_FILE_PATTERN, accept_limits, check_limits, pin_limits
 from padsum.protocol.hospital.effects import DurableState
+from padsum.protocol.log import ModelVersion
+from padsum.protocol.messages import Beacon, Welcome
 from padsum.protocol.round_messages import Upload
 from padsum.transport.proxy import find_proxy, select_proxy, use_proxy
 from padsum.transport.tls import Address
+from tests.support.learning import build_dataset
 from tests.support.sites import iterate_bit_flips
 
 
@@ -125,3 +132,50 @@ def test_environment_selects_the_proxy(monkeypatch, host, is_proxied):
     with use_proxy(select_proxy(None, None)):
         assert (find_proxy(Address(host, 443)) is not None) == is_proxied
     assert select_proxy("", None) is None
+
+
+def send_updates(site, *round_ids):
+    for round_id in round_ids:
+        site.record_message(0, Upload(round_id, None, b""), b"frame")
+
+
+def build_welcome(included_round_id):
+    return Welcome(ModelVersion(), None, None, True, 0, 0, included_round_id, 1.0, 1.0)
+
+
+def list_saved_ids(config):
+    return [record.round_id for record in iterate_records(config.data_directory) if record.kind == "saved"]
+
+
+def test_saved_round_is_recorded_after_a_restart_during_overlapping_rounds(config):
+    send_updates(Site(config), 1, 2)
+    Site(config).record_inclusion(0, build_welcome(1))
+    assert list_saved_ids(config) == [1]
+
+
+def test_saved_round_is_recorded_once_the_disk_has_room(config):
+    send_updates(site := Site(config), 1)
+    with mock.patch("padsum.hospital.site.append_record", side_effect=OSError):
+        site.record_inclusion(0, build_welcome(1))
+    site.record_inclusion(0, Beacon(1))
+    assert list_saved_ids(config) == [1]
+
+
+@pytest.mark.xfail(
+    reason="a Welcome names only the last saved round that lists the site", raises=AssertionError, strict=True
+)
+def test_every_round_that_was_saved_while_the_site_was_down_is_recorded(config):
+    send_updates(Site(config), 1, 2)
+    # The leader has saved both rounds with this site.
+    Site(config).record_inclusion(0, build_welcome(2))
+    assert list_saved_ids(config) == [1, 2]
+
+
+def test_doctor_refuses_a_data_set_without_a_label_policy(config):
+    directory = config.bundle_directory / "dataset"
+    save_dataset(directory, dataclasses.replace(build_dataset(10), label_policy=None))
+    edit_config(config, "[learning]\n", f'[learning]\ndata = "{directory}"\n')
+    failures = [
+        item.detail for item in check_bundle(config.bundle_directory, is_offline=True) if item.severity == "failure"
+    ]
+    assert len(failures) == 1 and "padsum data upgrade" in failures[0]

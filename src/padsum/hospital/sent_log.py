@@ -58,16 +58,22 @@ def iterate_records(data_directory: Path) -> Iterator[SentRecord | None]:
             yield from (_decode_line(line, path) for line in file if line.strip())
 
 
-def read_totals(data_directory: Path) -> SentTotals:
+def read_last_records(data_directory: Path) -> list[SentRecord]:
+    """Return the intact records of the file's tail, or of the whole file if the tail has none."""
     if (path := data_directory / SENT_LOG_FILE_NAME).exists():
         with path.open("rb") as file:
             for offset in (max(file.seek(0, os.SEEK_END) - TAIL_BYTES, 0), 0):
                 file.seek(offset)
                 # A line that is cut at `offset` could start at its nested array.
-                for line in reversed(file.readlines()[bool(offset) :]):
-                    if (record := _decode_line(line, path)) is not None:
-                        return record.totals
-    return SentTotals()
+                if records := list(
+                    filter(None, (_decode_line(line, path) for line in file.readlines()[bool(offset) :]))
+                ):
+                    return records
+    return []
+
+
+def read_totals(data_directory: Path) -> SentTotals:
+    return records[-1].totals if (records := read_last_records(data_directory)) else SentTotals()
 
 
 def append_record(data_directory: Path, record: SentRecord) -> None:

@@ -27,6 +27,7 @@ from padsum.hospital.sent_log import (
     SentRecord,
     append_record,
     check_writable,
+    read_last_records,
     read_totals,
     sync_records,
 )
@@ -67,7 +68,10 @@ class Site:
         self._stored_at = -math.inf
         self._totals = read_totals(config.data_directory)
         self._totals.sent_bytes = max(self._totals.sent_bytes, stored.sent_bytes)
-        self._uploaded_round_ids = deque([self._totals.update_round_id], maxlen=2 * MAX_ACTIVE_ROUND_COUNT)
+        round_ids = dict.fromkeys(record.totals.update_round_id for record in read_last_records(config.data_directory))
+        self._uploaded_round_ids = deque(round_ids, maxlen=2 * MAX_ACTIVE_ROUND_COUNT)
+        # The coordinator's ID by round ID, while a full disk delays the records of saved rounds.
+        self._unrecorded_inclusions: dict[int, int] = {}
         self._first_job_id = next(iter(list_model_paths(config.data_directory)), None)
         self._verifier: JobVerifier
         self._observed: tuple[GlobalModel, Welcome] | None = None
@@ -137,7 +141,11 @@ class Site:
         if isinstance(message, Publish) and isinstance(body := message.entry.body, RoundSaved):
             round_id = body.round_id if self._config.hospital_id in body.participant_ids else 0
         if round_id > self._totals.saved_round_id and round_id in self._uploaded_round_ids:
-            self._append_record("saved", round_id, coordinator_id, b"")
+            self._unrecorded_inclusions.setdefault(round_id, coordinator_id)
+        for round_id in sorted(self._unrecorded_inclusions):
+            if not self._append_record("saved", round_id, self._unrecorded_inclusions[round_id], b""):
+                return
+            del self._unrecorded_inclusions[round_id]
 
     async def run(
         self, describe_daemon: Callable[[], DaemonStatus], read_links: Callable[[], Awaitable[tuple[LinkStatus, ...]]]

@@ -26,6 +26,7 @@ from padsum.config.nodes import (
 )
 from padsum.config.site import read_consent, read_site_settings
 from padsum.datasets.dataset import check_patients, load_dataset
+from padsum.datasets.policy import UNKNOWN_POLICY_MESSAGE
 from padsum.errors import ConfigError, PadsumError
 from padsum.keys.diagnosis import check_key_links
 from padsum.learning.job import BUILTIN_TRAINER
@@ -216,6 +217,8 @@ def _check_data(config: HospitalConfig) -> Outcome:
     dataset = load_dataset(config.learning.data)
     if config.learning.privacy.enabled:
         check_patients(dataset, config.learning.data)
+    if dataset.label_policy is None:
+        return "failure", f"{config.learning.data} {UNKNOWN_POLICY_MESSAGE}"
     detail = (
         f"{len(dataset.train)} training and {len(dataset.validation)} validation examples, "
         f"backbone {dataset.backbone}, labels {', '.join(dataset.label_names)}"

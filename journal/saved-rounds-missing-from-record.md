@@ -1,0 +1,11 @@
+# `site sent` omitted some saved rounds
+
+An independent test of the hospital as a client, by a model, missed 8 `saved` rows in three runs with overlapping rounds, restarts and full disks. No sent update was
+unrecorded. Reading the code gave three causes:
+
+- After a restart, the site remembered only its last upload. It now reads its recent ones from the end of the record.
+- A row that could not be written was dropped. It is now written with the next message that finds room.
+- A `Welcome` with a snapshot names only the last saved round that lists the site. If two overlapping rounds are saved while the site is down, the first has no row.
+  That stays open, because the leader's state keeps no more; `test_every_round_that_was_saved_while_the_site_was_down_is_recorded` is an expected failure.
+
+Tests: `test_saved_round_is_recorded_after_a_restart_during_overlapping_rounds` and `test_saved_round_is_recorded_once_the_disk_has_room`.
