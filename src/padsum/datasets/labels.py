@@ -10,7 +10,7 @@ from padsum.datasets.label_layouts import Labels, group_sources, is_nih_layout, 
 from padsum.datasets.label_map import LabelMap, read_label_map
 from padsum.datasets.label_table import FILE_COLUMNS, STUDY_COLUMNS, LabelTable
 from padsum.datasets.names import get_name_key
-from padsum.datasets.source import SourceOptions
+from padsum.datasets.source import NIH_LABEL_NAMES, SourceOptions
 
 # Each in order of preference.
 PATIENT_COLUMNS: Final = ("patient_id", "patient", "subject_id", "mrn")
@@ -61,6 +61,12 @@ def read_labels(table: LabelTable, options: SourceOptions) -> Labels:
         table = table.rename_column(binary_columns[0], names[0])  # Its own name says nothing about the finding.
         return read_label_columns(table, [names[0]], label_map, options)
     columns = binary_columns + empty_columns if binary_columns or names else []
+    if columns and not names:
+        # Reading a column that is named after a finding reports its first invalid cell.
+        finding_keys = {*map(get_name_key, NIH_LABEL_NAMES), *label_map.sources_by_key}
+        columns += [
+            column for column in text_columns if get_name_key(column) in finding_keys and label_map.get_labels(column)
+        ]
     labels = read_label_columns(table, columns, label_map, options)
     if text_columns:
         labels.notes.append(f"These columns hold no 0 or 1 and are not labels: {', '.join(text_columns)}.")
