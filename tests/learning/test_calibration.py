@@ -5,7 +5,7 @@ from scipy.special import expit
 from padsum.datasets.writer import stream_rows, write_datasets
 from padsum.errors import ConfigError
 from padsum.learning.assumptions import resolve_prevalences
-from padsum.learning.calibration import LabelCalibration, calibrate_scores, describe_probabilities
+from padsum.learning.calibration import LabelCalibration, calibrate_logits, convert_to_logits, describe_probabilities
 from tests.support.learning import build_dataset
 
 LABELS = ("label0", "label1")
@@ -14,7 +14,7 @@ LABELS = ("label0", "label1")
 @pytest.mark.parametrize("scale", [0.05, 1, 20])
 def test_calibration_keeps_every_order_of_the_scores(scale):
     scores = expit(np.linspace(-60, 33, 500))[:, None]
-    probabilities = calibrate_scores(scores, [LabelCalibration(scale, 3, (0, 0), 0.5)])
+    probabilities = calibrate_logits(convert_to_logits(scores), [LabelCalibration(scale, 3, (0, 0), 0.5)])
     assert (np.diff(probabilities[:, 0]) > 0).all()
     assert probabilities == pytest.approx(expit(scale * np.linspace(-60, 33, 500)[:, None] + 3), abs=1e-3)
 

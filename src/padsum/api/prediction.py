@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from padsum.api.calls import PathLike
 from padsum.errors import PadsumError
-from padsum.learning.calibration import calibrate_scores
+from padsum.learning.calibration import calibrate_logits
 from padsum.learning.plugins.prediction import Predictor, open_predictor
 from padsum.learning.weights import Weights
 
@@ -114,8 +114,8 @@ def predict_batches(
                 rows.append((result.image if size else result.features) or b"")
         if not rows:
             return Predictions(job.labels, [], np.empty((0, len(job.labels))), problems)
-        scores = predictor(np.frombuffer(b"".join(rows), row_type))
-        return Predictions(job.labels, paths, calibrate_scores(scores, weights.calibration), problems)
+        logits = predictor(np.frombuffer(b"".join(rows), row_type))
+        return Predictions(job.labels, paths, calibrate_logits(logits, weights.calibration), problems)
 
     def iterate_results() -> Iterator[Predictions]:
         with closing(batches):

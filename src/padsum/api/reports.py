@@ -61,12 +61,12 @@ def compute_local_metrics(
     check_dataset(weights.job, dataset)
     if not len(dataset.test):
         return dict.fromkeys(weights.job.labels)
-    scores, stated = (
+    logits, stated = (
         predict(select_inputs(weights.job, dataset.test)),
         resolve_prevalences(prevalence, weights.job.labels),
     )
     metrics = compute_exact_metrics(
-        scores, dataset.test, weights.calibration, list(map(stated.get, weights.job.labels))
+        logits, dataset.test, weights.calibration, list(map(stated.get, weights.job.labels))
     )
     return dict(zip(weights.job.labels, metrics, strict=True))
 

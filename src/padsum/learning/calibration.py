@@ -51,12 +51,15 @@ Calibration: TypeAlias = Sequence[LabelCalibration | None]  # Per label, or empt
 NO_CALIBRATION: Final = LabelCalibration(1.0, 0.0, (0.0, 0.0))
 
 
-def calibrate_scores(scores: NDArray[np.floating], calibration: Calibration) -> NDArray[np.float64]:
-    """Return probabilities in the order of `scores`. A label without calibration keeps its scores."""
-    probabilities = scores.astype(np.float64)
-    # Unlike `evaluation.compute_logits`, this keeps all distinct scores distinct.
-    clipped = np.clip(probabilities, np.finfo(np.float64).tiny, None)
-    logits = np.log(clipped) - np.log(np.maximum(1 - clipped, 2.0**-54))
+def convert_to_logits(scores: NDArray[np.floating]) -> NDArray[np.float64]:
+    """Unlike `evaluation.compute_logits`, this keeps all distinct probabilities distinct."""
+    clipped = np.clip(scores.astype(np.float64), np.finfo(np.float64).tiny, None)
+    return np.asarray(np.log(clipped) - np.log(np.maximum(1 - clipped, 2.0**-54)))
+
+
+def calibrate_logits(logits: NDArray[np.floating], calibration: Calibration) -> NDArray[np.float64]:
+    """Return probabilities in the order of `logits`. A label without calibration gets their sigmoid."""
+    probabilities: NDArray[np.float64] = np.exp(-np.logaddexp(0, -logits.astype(np.float64)))
     for index, item in enumerate(calibration):
         if item is not None:
             probabilities[:, index] = item.compute_probabilities(logits[:, index])

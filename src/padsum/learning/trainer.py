@@ -115,6 +115,8 @@ class GradientTrainer(Protocol):
 
     def predict(self, parameters: FloatArray, features: Inputs) -> NDArray[np.floating]: ...
 
+    def compute_logits(self, parameters: FloatArray, inputs: Inputs) -> FloatArray: ...
+
     def serialize_onnx(self, parameters: FloatArray) -> bytes:
         """Return a graph from features, or from images in [0, 1], to logits."""
 

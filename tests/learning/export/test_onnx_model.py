@@ -1,3 +1,4 @@
+import io
 import json
 import re
 from dataclasses import replace
@@ -7,16 +8,20 @@ import pytest
 from PIL import Image
 from scipy.special import expit
 
+from padsum.api.reports import compute_local_metrics
 from padsum.datasets.backbones.backbone import embed_images
 from padsum.datasets.backbones.loading import load_backbone
+from padsum.datasets.dataset import Dataset, Examples
+from padsum.datasets.images import decode_image
 from padsum.datasets.pixels import prepare_pixels
 from padsum.errors import PadsumError
-from padsum.learning.calibration import LabelCalibration
+from padsum.learning.calibration import LabelCalibration, calibrate_logits
 from padsum.learning.export.tensors import get_named_tensors
 from padsum.learning.head import BuiltinHead
 from padsum.learning.job import JobSpec
+from padsum.learning.plugins.prediction import open_predictor
 from padsum.learning.weights import Weights
-from tests.support.images import draw_image, write_onnx_backbone
+from tests.support.images import draw_image, encode_image, write_onnx_backbone
 
 onnxruntime = pytest.importorskip("onnxruntime")
 
@@ -80,6 +85,51 @@ def test_preprocessing_in_the_metadata_reproduces_that_of_predict():
     pixels = np.asarray(eval(code, {"image": image, "Image": Image}))
     expected = prepare_pixels(np.asarray(image), 96)
     np.testing.assert_allclose((pixels - pixels.min()) / np.ptp(pixels), expected, atol=1e-5)
+
+
+def test_preprocessing_in_the_metadata_covers_a_large_jpeg_file():
+    metadata = onnxruntime.InferenceSession(serialize_onnx_model(create_case("builtin")[0])).get_modelmeta()
+    content = encode_image(np.asarray(Image.fromarray(draw_image()).resize((2020, 2300))), "JPEG")
+    image, text = Image.open(io.BytesIO(content)), metadata.custom_metadata_map["preprocessing"]
+    for pattern in (r"image\.draft.*\)\)", r"image\.convert.*reducing_gap=3\)"):
+        (code,) = re.findall(pattern, text)
+        result = eval(code, {"image": image, "Image": Image})
+    pixels = np.asarray(result)
+    np.testing.assert_allclose((pixels - pixels.min()) / np.ptp(pixels), decode_image(content, 96).pixels, atol=1e-5)
+
+
+def create_confident_case(scale):
+    """Return weights whose logits on five images span 300 with a calibration of `scale`, the images, and the logits."""
+    weights, images, features = create_case("builtin")
+    head, center_count = BuiltinHead(weights.job), weights.job.feature_count
+    weights.parameters[center_count:] *= 300 / np.ptp(head.compute_logits(weights.parameters, features), axis=0).min()
+    weights = replace(weights, calibration=[LabelCalibration(scale, 0, (0, 0), 0.5)] * 2)
+    return weights, images, features, head.compute_logits(weights.parameters, features)
+
+
+def test_confident_model_gives_one_answer():
+    weights, images, features, logits = create_confident_case(scale=0.01)
+    assert logits.max() > 40 and logits.min() < -40
+    np.testing.assert_allclose(run_model(serialize_onnx_model(weights), images), expit(0.01 * logits), atol=1e-4)
+    examples = Examples(features, np.int8(logits >= np.sort(logits, axis=0)[[4, 1], [0, 1]]))
+    dataset = Dataset(weights.job.backbone, weights.job.labels, examples, examples, examples)
+    with open_predictor(weights, None) as predict:
+        np.testing.assert_allclose(calibrate_logits(predict(features), weights.calibration), expit(0.01 * logits), 1e-5)
+        metrics = compute_local_metrics(weights, dataset, predict)
+    assert [item.estimates["auc"].value for item in metrics.values()] == [1, 1]
+    assert [item.estimates["mean_probability"].value for item in metrics.values()] == pytest.approx(
+        [
+            item.assume_prevalence(prevalence).compute_probabilities(column).mean()
+            for item, prevalence, column in zip(weights.calibration, (0.2, 0.8), logits.T, strict=True)
+        ]
+    )
+
+
+@pytest.mark.xfail(reason="float32 probabilities tie at 1 above log odds of 17", raises=AssertionError, strict=True)
+def test_confident_probabilities_keep_their_order():
+    weights, images, _, logits = create_confident_case(scale=1)
+    weights = replace(weights, calibration=[LabelCalibration(1, 20 - float(logits.min()), (0, 0), 0.5)] * 2)
+    assert len(np.unique(run_model(serialize_onnx_model(weights), images)[:, 0])) == len(images)
 
 
 def test_timm_backbone():

@@ -1,5 +1,6 @@
 import numpy as np
 import pytest
+from scipy.special import logit
 
 from padsum.datasets.dataset import Examples
 from padsum.learning.calibration import LabelCalibration
@@ -8,7 +9,9 @@ from padsum.learning.final.metrics import compute_exact_metrics
 
 def test_exact_metrics_with_ties_and_a_missing_label():
     scores, labels = np.array([[0.1, 0.4, 0.4, 0.35, 0.8, 0.9]]).T, np.int8([[0, 0, 1, 1, 1, -1]]).T
-    (metrics,) = compute_exact_metrics(scores, Examples(scores, labels), [LabelCalibration(1, 0, (0.0, -1.0), 0.6)])
+    (metrics,) = compute_exact_metrics(
+        logit(scores), Examples(scores, labels), [LabelCalibration(1, 0, (0.0, -1.0), 0.6)]
+    )
     assert {name: item.value for name, item in metrics.estimates.items()} == pytest.approx(
         {
             "auc": 4.5 / 6,
@@ -29,7 +32,7 @@ def test_copies_of_a_patients_image_do_not_narrow_the_exact_intervals():
     examples = Examples(scores, np.int8(np.arange(100)[:, None] % 2), np.arange(100))
     copies = examples.select_rows(np.repeat(np.arange(100), 4))
     single, repeated = (
-        compute_exact_metrics(item.features, item, ())[0].estimates["auc"] for item in (examples, copies)
+        compute_exact_metrics(logit(item.features), item, ())[0].estimates["auc"] for item in (examples, copies)
     )
     assert repeated.high - repeated.low == pytest.approx(single.high - single.low)
 
@@ -41,8 +44,8 @@ def test_stated_prevalence_gives_the_metrics_of_a_split_that_has_it():
         [LabelCalibration(2, 0, (0, -1), 0.5)],
     )
     rare = examples.select_rows(np.repeat(np.arange(60), [1] * 30 + [4] * 30))
-    (stated,) = compute_exact_metrics(scores, examples, calibration, [0.2])
-    (measured,) = compute_exact_metrics(rare.features, rare, calibration)
+    (stated,) = compute_exact_metrics(logit(scores), examples, calibration, [0.2])
+    (measured,) = compute_exact_metrics(logit(rare.features), rare, calibration)
     assert stated.assumed_prevalence == measured.assumed_prevalence == 0.2
     for name, estimate in measured.estimates.items():
         assert stated.estimates[name].value == pytest.approx(estimate.value), name

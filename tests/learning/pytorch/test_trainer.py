@@ -1,10 +1,14 @@
+from functools import partial
+
 import msgspec
 import numpy as np
 import pytest
 
 from padsum.learning.job import JobSpec
+from padsum.learning.plugins.prediction import open_plugin, open_predictor
 from padsum.learning.plugins.preparation import prepare_job
 from padsum.learning.trainer import ClipSettings, TrainerContext, TrainerError, create_context
+from padsum.learning.weights import Weights
 from tests.support.learning import FEATURE_COUNT, build_examples, build_job
 
 torch = pytest.importorskip("torch")
@@ -44,12 +48,26 @@ def build_perceptron(*layers):
     return nn.Sequential(nn.Linear(FEATURE_COUNT, 8), *layers, nn.ReLU(inplace=True), nn.Linear(8, 3))
 
 
+def build_shared_layers(is_same_module):
+    first = nn.Linear(8, 8)
+    second = first if is_same_module else nn.Linear(8, 8)
+    second.weight = first.weight
+    return build_perceptron(first, nn.Tanh(), second)
+
+
 def sum_gradients(trainer, inputs, labels, clip, weights=None):
     weights = np.ones(len(labels), np.float32) if weights is None else np.float32(weights)
     return trainer.sum_gradients(trainer.get_initial_parameters(), inputs, labels, weights, clip)
 
 
-@pytest.mark.parametrize("create_head", [lambda: build_perceptron(nn.LayerNorm(8)), IrregularHead])
+@pytest.mark.parametrize(
+    "create_head",
+    [
+        lambda: build_perceptron(nn.LayerNorm(8)),
+        IrregularHead,
+        *(partial(build_shared_layers, item) for item in (False, True)),
+    ],
+)
 @pytest.mark.parametrize("clip_norm", [0.05, 100])
 def test_sum_equals_that_of_separate_backward_passes(create_head, clip_norm):
     head, examples, positive_weights = create_head(), build_examples(12, 3), torch.tensor([1.0, 2, 3])
@@ -209,3 +227,35 @@ def test_frozen_tensors_must_be_the_jobs_apart_from_rounding(kind):
     for other_values in (values.T, values * 1.01, values + 0.01 * torch.eye(FEATURE_COUNT)):
         with pytest.raises(TrainerError, match="frozen tensors differ"):
             ModuleTrainer(lambda _, values=other_values: create_frozen_model(kind, values), context)
+
+
+@pytest.mark.filterwarnings("ignore:There is a performance drop")
+def test_transformer_layer_is_exported():
+    onnxruntime = pytest.importorskip("onnxruntime")
+
+    def create_model(_):
+        layer = nn.TransformerEncoderLayer(8, 2, 16, batch_first=True)
+        return nn.Sequential(
+            FunctionLayer(lambda rows: rows.view(-1, 3, 8)), layer, nn.Flatten(), nn.Linear(FEATURE_COUNT, 3)
+        )
+
+    trainer, features = ModuleTrainer(create_model, CONTEXT), build_examples(7, 3).features
+    session = onnxruntime.InferenceSession(trainer.serialize_onnx(parameters := trainer.get_initial_parameters()))
+    (logits,) = session.run(None, {session.get_inputs()[0].name: features})
+    np.testing.assert_allclose(logits, trainer.compute_logits(parameters, features), atol=1e-4)
+
+
+def test_confident_module_keeps_its_logits_in_its_process():
+    job = build_job(3, trainer="torch:padsum.learning.examples.torch_head:create_model")
+    with open_plugin(job, job.trainer) as plugin:
+        job, parameters = prepare_job(job, plugin)
+    with open_predictor(Weights(job, parameters * 100), job.trainer) as predict:
+        assert predict(build_examples(20, 3).features).max() > 40
+
+
+@pytest.mark.xfail(reason="the power iteration keeps state between calls", raises=TrainerError, strict=True)
+def test_spectral_norm_is_accepted():
+    def create_model(_):
+        return nn.Sequential(nn.utils.parametrizations.spectral_norm(nn.Linear(FEATURE_COUNT, 8)), nn.Linear(8, 3))
+
+    assert len(ModuleTrainer(create_model, CONTEXT).get_initial_parameters()) == FEATURE_COUNT + 25 * 8 + 9 * 3

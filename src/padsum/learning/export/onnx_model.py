@@ -12,11 +12,10 @@ from numpy.typing import NDArray
 from padsum.datasets.backbones.backbone import Backbone, OnnxConvertible, embed_images
 from padsum.datasets.backbones.builtin import LOG_OFFSET, BuiltinBackbone
 from padsum.datasets.backbones.loading import load_model_backbone
-from padsum.datasets.pixels import prepare_pixels
+from padsum.datasets.pixels import REDUCING_GAP, prepare_pixels
 from padsum.datasets.synthetic import draw_examples
 from padsum.errors import ConfigError, PadsumError
-from padsum.learning.calibration import NO_CALIBRATION, calibrate_scores
-from padsum.learning.evaluation import MAX_LOGIT
+from padsum.learning.calibration import NO_CALIBRATION, calibrate_logits
 from padsum.learning.export.graph import GraphBuilder, describe_tensor
 from padsum.learning.export.tensors import get_named_tensors
 from padsum.learning.plugins.prediction import open_plugin, open_predictor
@@ -30,7 +29,8 @@ _PROBE_IMAGE_COUNT: Final = 3
 _PREPROCESSING: Final = (
     "Gray float32 with bright bones; resize to {size} x {size} with an antialiased Lanczos filter, as Pillow's "
     "image.convert('F').resize(({size}, {size}), Image.Resampling.LANCZOS, reducing_gap=3); then stretch the minimum "
-    "and maximum to 0 and 1. Another filter, such as bilinear, changes the probabilities."
+    "and maximum to 0 and 1. Another filter, such as bilinear, changes the probabilities. A JPEG file is first "
+    "decoded at a reduced scale, as by image.draft('L', ({draft_size}, {draft_size}))."
 )
 
 
@@ -45,13 +45,13 @@ def serialize_onnx_model(weights: Weights, backbone_name: str | None = None, tra
     inputs: Inputs = embed_images(backbone, images) if backbone else np.rint(images * 255).astype(np.uint8)
     if job.has_builtin_head:
         with open_predictor(weights, trainer_path) as predict:
-            module, scores = None, predict(inputs)
+            module, logits = None, predict(inputs)
     else:
         with open_plugin(job, trainer_path) as trainer:
             module = onnx.load_from_string(trainer.serialize_onnx(weights.parameters))
-            scores = trainer.predict(weights.parameters, inputs)
+            logits = trainer.compute_logits(weights.parameters, inputs)
     content: bytes = _build_model(weights, backbone, module, size).SerializeToString()
-    _verify_model(content, images, calibrate_scores(scores, weights.calibration))
+    _verify_model(content, images, calibrate_logits(logits, weights.calibration))
     return content
 
 
@@ -82,7 +82,6 @@ def _build_model(
     else:
         logits = builder.add_model(module, rows, (job.feature_count,) if backbone else image_shape)
     if calibration := [item or NO_CALIBRATION for item in weights.calibration]:
-        logits = builder.add_node("Clip", logits, -MAX_LOGIT, MAX_LOGIT)
         logits = builder.add_node("Mul", logits, [float(item.scale) for item in calibration])
         logits = builder.add_node("Add", logits, [float(item.offset) for item in calibration])
     model = builder.build_model(
@@ -92,7 +91,7 @@ def _build_model(
     )
     metadata = {"labels": json.dumps(job.labels), "backbone": job.backbone, "job_name": job.name}
     metadata["assumed_prevalences"] = json.dumps([item and item.get_prevalence() for item in weights.calibration])
-    metadata["preprocessing"] = _PREPROCESSING.format(size=size)
+    metadata["preprocessing"] = _PREPROCESSING.format(size=size, draft_size=size * REDUCING_GAP)
     onnx.helper.set_model_props(model, metadata | {"round_count": str(weights.round_count)})
     return model
 

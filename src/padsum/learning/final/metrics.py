@@ -9,7 +9,6 @@ from numpy.typing import NDArray
 
 from padsum.datasets.dataset import Examples
 from padsum.learning.calibration import NO_CALIBRATION, OPERATING_POINT_NAMES, Calibration, LabelCalibration
-from padsum.learning.evaluation import compute_logits
 from padsum.learning.final.curves import Values
 
 REPLICATE_COUNT: Final = 400
@@ -45,22 +44,22 @@ class LabelMetrics(msgspec.Struct, frozen=True):
 
 
 def compute_exact_metrics(
-    scores: NDArray[np.floating], examples: Examples, calibration: Calibration, prevalences: Sequence[float | None] = ()
+    logits: NDArray[np.floating], examples: Examples, calibration: Calibration, prevalences: Sequence[float | None] = ()
 ) -> list[LabelMetrics | None]:
-    """`scores` are uncalibrated. Each image counts once, and the intervals come from resampling the patients.
+    """`logits` are uncalibrated. Each image counts once, and the intervals come from resampling the patients.
 
     A label without an item in `prevalences` assumes the prevalence of `examples`.
     """
     patients = np.arange(len(examples)) if examples.patient_indices is None else examples.patient_indices
-    blanks = [None] * scores.shape[1]
+    blanks = [None] * logits.shape[1]
     columns = zip(
-        compute_logits(scores).T, examples.labels.T, calibration or blanks, prevalences or blanks, strict=True
+        logits.astype(np.float64).T, examples.labels.T, calibration or blanks, prevalences or blanks, strict=True
     )
     return [
-        _analyze_exact_scores(logits[labels >= 0], labels[labels >= 0], patients[labels >= 0], item, prevalence)
+        _analyze_exact_scores(column[labels >= 0], labels[labels >= 0], patients[labels >= 0], item, prevalence)
         if (labels == 0).any() and (labels == 1).any()
         else None
-        for logits, labels, item, prevalence in columns
+        for column, labels, item, prevalence in columns
     ]
 
 

@@ -23,6 +23,7 @@ from padsum.learning.plugins.messages import (
     InitialParametersRequest,
     InlineArray,
     LoadRequest,
+    LogitsRequest,
     OnnxRequest,
     PatientTimeoutRequest,
     PredictRequest,
@@ -150,6 +151,10 @@ class IsolatedTrainer:
     def describe_model(self) -> ModelDescription:
         content = self._call_method("describe_model", DescriptionRequest(), None).tobytes()
         return msgspec.msgpack.decode(content, type=ModelDescription)
+
+    def compute_logits(self, parameters: FloatArray, inputs: Inputs) -> FloatArray:
+        shape = len(inputs), len(self._load_request.context.label_names)
+        return self._call_method("predict", LogitsRequest(copy_array(parameters), reference_array(inputs)), shape)
 
     def sum_features(self, parameters: FloatArray, inputs: Inputs, weights: FloatArray) -> FloatArray:
         request = FeatureSumRequest(copy_array(parameters), reference_array(inputs), copy_array(weights))

@@ -107,6 +107,11 @@ class PredictRequest(msgspec.Struct, frozen=True, tag=True):
     features: Array
 
 
+class LogitsRequest(msgspec.Struct, frozen=True, tag=True):
+    parameters: InlineArray
+    inputs: Array
+
+
 class PatientTimeoutRequest(msgspec.Struct, frozen=True, tag=True):
     """The reply is the timeout for a ForkedPredictRequest."""
 
@@ -145,6 +150,7 @@ Request: TypeAlias = (
     | TrainRequest
     | TrainingTimeRequest
     | PredictRequest
+    | LogitsRequest
     | PatientTimeoutRequest
     | ForkedPredictRequest
     | DescriptionRequest

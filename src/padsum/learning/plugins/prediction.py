@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from padsum.datasets.dataset import Dataset
 from padsum.errors import ConfigError, PadsumError
 from padsum.learning.admission import get_data_fields
+from padsum.learning.calibration import convert_to_logits
 from padsum.learning.head import BuiltinHead
 from padsum.learning.job import JobSpec
 from padsum.learning.plugins.isolation import IsolatedTrainer
@@ -24,15 +25,18 @@ Predictor: TypeAlias = Callable[[Inputs], NDArray[np.floating]]
 
 @contextmanager
 def open_predictor(weights: Weights, trainer_path: str | None) -> Iterator[Predictor]:
-    """Yield a function from features, or images, to probabilities before calibration."""
+    """Yield a function from features, or images, to logits before calibration. Probabilities would saturate."""
     job = weights.job
     if job.has_builtin_head:
         if trainer_path not in (None, job.trainer):
             raise ConfigError(f"--trainer={trainer_path!r} does not apply: the model has the built-in head")
-        yield partial(BuiltinHead(job).predict, weights.parameters)
+        yield partial(BuiltinHead(job).compute_logits, weights.parameters)
         return
     with open_plugin(job, trainer_path) as trainer:
-        yield partial(trainer.predict, weights.parameters)
+        if job.has_module:
+            yield partial(trainer.compute_logits, weights.parameters)
+        else:
+            yield lambda inputs: convert_to_logits(trainer.predict(weights.parameters, inputs))
 
 
 def open_plugin(job: JobSpec, trainer_path: str | None) -> closing[IsolatedTrainer]:

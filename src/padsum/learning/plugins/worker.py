@@ -26,6 +26,7 @@ from padsum.learning.plugins.messages import (
     GradientSumRequest,
     InitialParametersRequest,
     LoadRequest,
+    LogitsRequest,
     OnnxRequest,
     PatientTimeoutRequest,
     PredictRequest,
@@ -109,6 +110,8 @@ class RequestHandler:
                 return self._predict_forked(request)
             case PredictRequest(parameters, features):
                 return self._trainer.predict(parameters.decode(), features.decode())
+            case LogitsRequest(parameters, inputs):
+                return cast(GradientTrainer, self._trainer).compute_logits(parameters.decode(), inputs.decode())
             case DescriptionRequest():
                 return msgspec.msgpack.encode(describe_plugin(self._trainer))
             case GradientSumRequest(parameters, inputs, weights, labels, clip):

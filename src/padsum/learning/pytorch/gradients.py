@@ -29,6 +29,13 @@ class GradientClipper:
     ) -> None:
         self._network, self._loss, self._scales = network, loss, scales
         self._factored_layers: dict[str, nn.Linear] = {}
+        # The tensor's name for each attribute. `functional_call`'s own ties corrupt a layer that has two names.
+        names = {tensor: name for name, tensor in network.named_parameters()}
+        self._tensor_names = {
+            attribute: names[tensor]
+            for path, layer in network.named_modules()
+            for attribute, tensor in layer.named_parameters(path, recurse=False, remove_duplicate=False)
+        }
         self._choose_factored_layers(probe)
 
     @property
@@ -86,7 +93,9 @@ class GradientClipper:
                 for name, layer in self._factored_layers.items():
                     stack.enter_context(layer.register_forward_hook(partial(add_offset, name)))
                 trained = {name: value for name, value in variables.items() if name not in self._factored_layers}
-                logits = functional_call(self._network, tensors | trained, row[None])
+                values = tensors | trained
+                values |= {attribute: values[name] for attribute, name in self._tensor_names.items() if name in values}
+                logits = functional_call(self._network, values, row[None], tie_weights=False)
             logits = torch.where(row_labels == MISSING_LABEL, logits.detach(), logits)
             return self._loss(logits, row_labels.clamp(min=0)[None]).sum(), layer_inputs
 

@@ -166,16 +166,19 @@ class ModuleTrainer:
         return np.concatenate([sums[item.name].numpy().ravel() for item in layouts])
 
     def predict(self, parameters: FloatArray, features: Inputs) -> NDArray[np.float64]:
+        return np.asarray(torch.from_numpy(self.compute_logits(parameters, features)).double().sigmoid().numpy())
+
+    def compute_logits(self, parameters: FloatArray, inputs: Inputs) -> FloatArray:
         """Return NaN for a row on which the model fails."""
-        scores = np.full((len(features), self._label_count), np.nan)
+        result = np.full((len(inputs), self._label_count), np.nan, np.float32)
         with self._load_for_inference(parameters):
-            for rows, logits in self._map_batches(features, lambda batch, _: self._compute_logits(batch)):
-                scores[rows[rows != PADDING]] = logits.double().sigmoid().numpy()[rows != PADDING]
-        return scores
+            for rows, logits in self._map_batches(inputs, lambda batch, _: self._compute_logits(batch)):
+                result[rows[rows != PADDING]] = logits.float().numpy()[rows != PADDING]
+        return result
 
     def serialize_onnx(self, parameters: FloatArray) -> bytes:
         module, probe = _WholeNetwork(self._network), (self._probe,)
-        with self._load_for_inference(parameters), warnings.catch_warnings(action="ignore"):
+        with self._load_for_inference(parameters), warnings.catch_warnings(action="ignore"), _disable_fused_attention():
             module.eval()
             if importlib.util.find_spec("onnxscript"):
                 program = torch.onnx.export(module, probe, dynamo=True, dynamic_shapes=({0: "batch"},), verbose=False)
@@ -263,6 +266,17 @@ class _WholeNetwork(nn.Module):  # type: ignore[misc, unused-ignore]
 
     def forward(self, inputs: Tensor) -> Any:
         return self.network(self.network.run_stem(inputs))
+
+
+@contextmanager
+def _disable_fused_attention() -> Iterator[None]:
+    """In evaluation mode, PyTorch's transformer layers call fused operators that have no ONNX form."""
+    was_enabled = torch.backends.mha.get_fastpath_enabled()
+    torch.backends.mha.set_fastpath_enabled(False)
+    try:
+        yield
+    finally:
+        torch.backends.mha.set_fastpath_enabled(was_enabled)
 
 
 def _sum_over_labels(loss: Any) -> Any:

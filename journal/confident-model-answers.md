@@ -1,0 +1,12 @@
+# ONNX, `predict` and the report disagreed for a confident model
+
+An independent test of the researcher's tools, by a model, trained with a learning rate of 1,000. Half of the test images differed between the ONNX file
+and `predict`, by up to 0.022, and the "exact" AUC was 0.8612 in the report, 0.8688 in `predict` and 0.8763 by the documented formula. All three passed
+through uncalibrated probabilities or imitated them: `predict` saturated at a logit of 37, and the others clipped at 30, before a calibration scale of 0.1.
+
+`predict`, `report --data` and the export's check now take logits from the built-in head or the module, and nothing clips them. Another plug-in supplies only
+probabilities, from which all commands derive the same logits. The federated evaluation still bins logits between -30 and 30.
+
+The ONNX output is float32, so its probabilities tie at 1 above log odds of about 17. A second output or another type would break programs that read the
+file, so that stays, as the expected failure `test_confident_probabilities_keep_their_order`.
+Tests: `test_confident_model_gives_one_answer` and `test_confident_module_keeps_its_logits_in_its_process`.
