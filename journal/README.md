@@ -84,6 +84,7 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 One file per bug, and per bug that a fix caused. The README lists those that are still open.
 
 - [A 16-bit color PNG lost its low byte](16-bit-color-png.md)
+- [A job command that had timed out ran later](abandoned-job-command-ran-later.md)
 - [`--absent` made a label negative beside a column with a similar name](absent-label-with-similar-column.md)
 - [The replica that missed a recovery overwrote the newest log](absent-replica-and-one-old-disk.md)
 - [A PNG file with several frames was accepted](animated-png.md)
@@ -136,6 +137,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A site listed a paused job as stopped](paused-job-listed-as-stopped.md)
 - [`predict` skipped TIFF files silently](predict-skips-other-formats.md)
 - [One site's failed device made every device count as unreachable](probe-of-a-failed-peer.md)
+- [A promise hid an empty disk from `padsum recover`](promise-hid-an-empty-disk.md)
 - [`padsum prune` freed nothing on full disks, or after a restore](prune-freed-nothing.md)
 - [An import into an existing directory was readable by every user](readable-data-set.md)
 - [`padsum recover` kept another log than it listed](recover-kept-another-log-than-it-listed.md)
@@ -144,6 +146,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [On a nearly full disk, `site refuse` refused the previous job](refusal-of-the-previous-job.md)
 - [A refused job change was committed later, and a committed one was reported as failed](refused-job-change-was-committed.md)
 - [Repeating an interrupted `member` command failed or applied twice](repeated-member-commands.md)
+- [Coordinators that ran but hung stopped the rounds](replicas-that-run-but-hang.md)
 - [The check before a restart passed a bundle that could not start](restart-check-gaps.md)
 - [A restart loop erased a node's audit log](restart-loop-erased-audit-log.md)
 - [`padsum restore` deleted a backup in `data/restore`](restore-deleted-its-backup.md)
@@ -167,6 +170,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A leader with a hung disk answered with old counters](stale-status-on-slow-disk.md)
 - [A suspended hospital uploaded an update older than `max_staleness_s`](stale-update-after-suspension.md)
 - [With hung disks at two sites, a stall never became critical](stall-never-critical.md)
+- [SIGTERM lost the open rounds if the successor stopped too](stopping-leader-lost-rounds.md)
 - [One stray quote discarded the rest of a label file](stray-quote-in-a-table.md)
 - [Key with a stuck bit masked updates](stuck-bit-in-short-deliveries.md)
 - [`normal?` was a certain positive](uncertain-normal.md)
@@ -176,6 +180,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [Unlabelled images became positive for class 0](unlabelled-class-index.md)
 - [The dashboard's port buffered 2 MB per connection](unlimited-dashboard-requests.md)
 - [A `--metadata` table that matched nothing was ignored](unmatched-metadata-table.md)
+- [An image whose finding was `pending` was a negative](unread-image-was-negative.md)
 - [New bundle directories were not synced](unsynced-bundle-directories.md)
 - [An update left the site after a pause, a refusal or a departure](update-sent-after-decision.md)
 - [A paused site sent updates while its bundle was unavailable](vanished-decisions.md)

@@ -238,3 +238,15 @@ def test_prediction_names_images_of_other_formats(tmp_path):
     (tmp_path / "IM3").write_bytes(encode_dicom(PIXELS)[132:])
     (tmp_path / "README").write_text("Chest radiographs")
     assert find_files([tmp_path]) == [str(tmp_path / name) for name in ("IM3", "a.png", "b.TIF")]
+
+
+@pytest.mark.parametrize("cell", ["pending", "Not assessed", "unlabelled"])
+def test_image_that_nobody_has_read_is_no_negative(read_table, cell):
+    assert read_table(f"file,findings\na,mass\nb,{cell}\n", label_names=("mass",)) == [[1], [-1]]
+
+
+@pytest.mark.xfail(reason="the leading directories of a row's path are dropped", strict=True)
+def test_only_row_with_an_images_file_name_does_not_label_it_from_another_directory(read_table, tmp_path):
+    write_images(tmp_path / "other", ["b.png"])
+    with pytest.raises(DataError):
+        read_table("file,mass\nimages/a.png,1\nother/b.png,0\n")

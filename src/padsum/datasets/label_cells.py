@@ -13,7 +13,8 @@ _CODES_BY_WORD: Final = {
     **dict.fromkeys(("false", "no", "n", "negative", "absent"), NEGATIVE),
     "uncertain": UNCERTAIN,
     **dict.fromkeys(("", "nan", "na", "n/a", "#n/a", "null"), BLANK),
-    **dict.fromkeys(("missing", "unknown"), UNKNOWN),
+    **dict.fromkeys(("missing", "unknown", "pending", "unread", "unlabeled", "unlabelled"), UNKNOWN),
+    **dict.fromkeys(("not assessed", "not evaluated", "not labeled", "not labelled", "not read"), UNKNOWN),
 }
 _LIST_ITEM_PATTERN: Final = re.compile(r"""'([^']*)'|"([^"]*)"|([^\s,;|][^,;|]*)""")
 
