@@ -82,3 +82,46 @@ def test_recovery_lists_the_lost_job_and_leaves_the_stopped_one_paused(tmp_path)
         assert list_jobs(directory / "hospital-1") == [(1, "job"), (2, "lost"), (3, "next")]
         run_padsum("export", directory / "hospital-1", "--job", lost_job_id, "-o", model_path, "--overwrite")
         assert load_weights(model_path).job.name == "lost"
+
+
+def test_recovery_returns_to_the_last_model_whose_files_remain(tmp_path):
+    with start_cluster(tmp_path) as cluster:
+        directory, model_path = cluster.directory, tmp_path / "model.safetensors"
+        cluster.wait_for_rounds(5)
+        rounds = [item for item in cluster.call_operator(lambda client: client.get_rounds(9)) if item.participant_ids]
+        run_padsum("export", directory, "--round", rounds[1].round_id, "-o", model_path)
+        expected_weights = load_weights(model_path)
+        record = cluster.call_operator(lambda client: client.get_aggregate(rounds[0].round_id)).record
+        kept_name, *lost_names = sorted(
+            COORDINATOR_NAMES, key=f"coordinator-{cluster.wait_for_rounds().replication.leader_id}".__eq__
+        )
+        index = rounds[0].entry_index
+        cluster.wait_for_status(
+            lambda status: all(item.commit_index > index for item in status.replication.replicas), "all have the round"
+        )
+        cluster.nodes[kept_name].kill()
+        cluster.wait_for_rounds(3)
+        for name in lost_names:
+            cluster.nodes[name].kill()
+        for name in lost_names:
+            shutil.rmtree(directory / name / "data")
+        blob_directory = directory / kept_name / "data/replica/blobs"
+        next(blob_directory.glob(f"*/{record.aggregate_digest.hex()}")).unlink()
+        blob_directory.rename(tmp_path / "blobs")
+        cluster.start()
+
+        def run_recovery(*options):
+            result = run_padsum("recover", directory, *options, expected_exit_code=None)
+            return result.stdout + result.stderr
+
+        wait_until(lambda: "has an intact model of the last job" in run_recovery(), "the recovery is refused")
+        (tmp_path / "blobs").rename(blob_directory)
+        wait_until(lambda: "Hospitals have seen round" in run_recovery(), "the hospitals' entries are listed")
+        assert f"returns to {expected_weights.round_count} of 100000 rounds, because" in run_recovery("--yes")
+
+        run_padsum("export", directory, "-o", model_path, "--overwrite")
+        assert load_weights(model_path).parameters.tobytes() == expected_weights.parameters.tobytes()
+        [job] = cluster.call_operator(lambda client: client.list_jobs())
+        assert (job.status, job.round_count) == ("paused", expected_weights.round_count)
+        run_padsum("job", "resume", directory)
+        cluster.wait_for_rounds(2)

@@ -29,6 +29,8 @@ class MemoryLog:
             for round_id in range(300 * number + 1, 300 * number + 301):
                 saved = RoundSaved(round_id, (1,), 1, b"", b"", False, job_round_count=round_id // 3 - 100 * number)
                 self.append_entry(RoundAbandoned(round_id, "") if round_id % 3 else saved)
+            model = model.replace_progress(replace(model.progress, round_count=100))
+            self.blobs[model.digest] = model.serialize()
             self.append_entry(JobChanged("stopped", model.digest, False))
         self.state = SimpleNamespace(index=len(self.entries), pruned_index=0)
 

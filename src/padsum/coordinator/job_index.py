@@ -142,7 +142,8 @@ def _apply_entry(jobs: list[JobInfo], entry: Entry, roster_index: int) -> None:
     if isinstance(body, JobChanged):
         if body.is_new_job or not jobs:
             jobs.append(JobInfo(1, entry.wall_time))
-        job = replace(jobs[-1], name=None, status=body.status)
+        # After a recovery, this can be an earlier model of the job.
+        job = replace(jobs[-1], name=None, status=body.status, uncounted_index=entry.index)
     elif isinstance(body, RoundSaved) and jobs:
         job = jobs[-1]
         round_count = job.round_count + 1 if body.job_round_count is msgspec.UNSET else body.job_round_count

@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Callable
 
 from padsum.config.nodes import CoordinatorConfig
-from padsum.coordinator.log_reader import LogReader, iterate_entries
+from padsum.coordinator.log_reader import LogReader, iterate_entries, iterate_entries_backwards
 from padsum.learning.job import JobSpec, set_default_label_policy
 from padsum.learning.model import GlobalModel, create_model, create_signed_model, load_model
 from padsum.protocol.errors import ProtocolError
@@ -13,6 +13,7 @@ from padsum.protocol.history import ModelHistory, apply_step
 from padsum.protocol.log import Entry, JobChanged, LogState, RoundSaved
 from padsum.protocol.messages import Publish
 from padsum.protocol.model import Model
+from padsum.replication.errors import BlobUnavailableError
 
 # Up to this many entries before the latest checkpoint are replayed, so that the recent steps stay known.
 MAX_REPLAY_COUNT = 128
@@ -38,8 +39,8 @@ class ModelStore:
                 return None
             min_index = max(state.checkpoint.entry_index - MAX_REPLAY_COUNT, state.pruned_index)
             if self._history is not None and min_index <= self.entry_index <= state.version.entry_index:
-                # After a forced recovery, the history may belong to entries that the log has lost.
-                with contextlib.suppress(ProtocolError):
+                # After a forced recovery, the history may belong to entries or blobs that the log has lost.
+                with contextlib.suppress(ProtocolError, BlobUnavailableError):
                     if (
                         history := await self._replay_entries(self._history, state)
                     ).model.digest == state.version.digest:
@@ -47,6 +48,9 @@ class ModelStore:
             history = await load_checkpoint(self._replica, state.checkpoint.digest, self.load_model)
             self.put_history(history, state.checkpoint.entry_index)
             return await self._replay_entries(history, state)
+
+    async def find_remaining_model(self) -> Model | None:
+        return await find_remaining_model(self._replica, self.load_model)
 
     async def take_history(self, state: LogState) -> ModelHistory | None:
         """Hand the history to a leader, which extends it itself."""
@@ -81,6 +85,21 @@ async def replay_entries(
     async for entry in iterate_entries(log, first_index, last_index):
         history = await _apply_entry(log, history, entry, load_model)
     return history
+
+
+async def find_remaining_model(log: LogReader, load_model: ModelLoader) -> Model | None:
+    """Return the last model of the latest job that the available blobs give, if there is one."""
+    last_index = log.state.index
+    async for entry in iterate_entries_backwards(log, max(log.state.pruned_index, 1), last_index):
+        body, history = entry.body, None
+        if isinstance(body, JobChanged) or (isinstance(body, RoundSaved) and body.has_checkpoint):
+            with contextlib.suppress(BlobUnavailableError):
+                history = await load_checkpoint(log, body.model_digest, load_model)
+                async for later_entry in iterate_entries(log, entry.index + 1, last_index):
+                    history = await _apply_entry(log, history, later_entry, load_model)
+            if history is not None or (isinstance(body, JobChanged) and body.is_new_job):
+                return None if history is None else history.model
+    return None
 
 
 async def _apply_entry(log: LogReader, history: ModelHistory, entry: Entry, load_model: ModelLoader) -> ModelHistory:

@@ -6,12 +6,13 @@ import logging
 from collections.abc import Callable
 
 from cryptography import x509
+from msgspec.structs import replace
 
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
 from padsum.coordinator import ledgers, maintenance_requests, requests
 from padsum.coordinator.archive import Archive
-from padsum.coordinator.models import ModelStore
+from padsum.coordinator.models import ModelStore, find_remaining_model
 from padsum.coordinator.monitoring.builder import StatusBuilder
 from padsum.coordinator.preflight import check_restart
 from padsum.coordinator.replica import RoundReplica
@@ -87,7 +88,7 @@ class OperatorService:
         count_hospitals: Callable[[], int] = int,
     ) -> None:
         self._config = config
-        self._replica = replica
+        self._replica, self._models = replica, models
         self.archive = Archive(replica, config.data_directory, models.load_model, write_file)
         self._remaining_archive = Archive(replica.remaining_log, config.data_directory, models.load_model)
         self._get_term = get_term
@@ -193,11 +194,16 @@ class OperatorService:
             raise NotLeaderError(str(error)) from None
 
     async def _summarize_log(self) -> requests.LogSummary:
-        archive, revision = self._remaining_archive, None
-        if jobs := await archive.list_jobs():
-            with contextlib.suppress(PadsumError):
-                revision = (await archive.get_progress()).revision
-        return await self._replica.summarize_log(jobs, revision)
+        jobs = await self._remaining_archive.list_jobs()
+        summary = await self._replica.summarize_log(jobs)
+        with contextlib.suppress(PadsumError):
+            model = await find_remaining_model(self._replica.remaining_log, self._models.load_model)
+            if jobs and model is None:
+                return replace(summary, has_model=False)
+            if jobs and isinstance(model, GlobalModel):
+                earlier_round_count = None if model.digest == jobs[-1].version_digest else model.round_count
+                return replace(summary, job_revision=model.progress.revision, earlier_round_count=earlier_round_count)
+        return summary
 
     async def _confirm_term(self) -> LeaderTerm:
         """Neither a deposed leader nor one whose log a hospital contradicts may answer as if that log were current."""

@@ -183,7 +183,7 @@ class RoundReplica(Replica[Entry, LogState]):
     async def wait_until_running(self) -> None:
         await self._polled.wait_until(lambda: self._is_running)
 
-    async def summarize_log(self, jobs: list[JobInfo], job_revision: int | None) -> LogSummary:
+    async def summarize_log(self, jobs: list[JobInfo]) -> LogSummary:
         """Describe the log with its unconfirmed entries, which a recovery commits."""
         unknown_entries, state = await self._witnesses.find_unknown_entries(), self._store.head_state
         self._advance_machine()
@@ -192,7 +192,6 @@ class RoundReplica(Replica[Entry, LogState]):
             wall_time=None if state.version_entry is None else state.version_entry.wall_time,
             round_id=state.version.round_id,
             jobs=jobs,
-            job_revision=job_revision,
             unknown_entries=unknown_entries,
             witnessed_task_ids=set(filter(None, self._witnessed_task_ids.values())),
         )

@@ -161,7 +161,7 @@ class JobInfo(msgspec.Struct, frozen=True):
     `name`, `job_id` and `planned_round_count` are None if no model of the job is available, as after a prune by 0.2.0.
     The entries `checkpoint_index` and `version_index` have the job's last stored model and its last model, which is
     also the blob `archived_digest` once a prune has passed it. The entry `roster_index` has its last round's roster.
-    `uncounted_index` is an entry without `job_round_count`, while `round_count` may include sums that were rejected.
+    `uncounted_index` is a last version without `job_round_count`, until `round_count` has been read from its model.
     """
 
     number: int
@@ -190,13 +190,16 @@ class LogSummary(msgspec.Struct, frozen=True, kw_only=True):
     """The end of one coordinator's log. Hospitals hold `unknown_entries`, and models of `witnessed_task_ids`.
 
     `wall_time` and `round_id` are those of the last model version. `job_revision` is the last job's, if readable.
+    If the last model needs a lost blob, that job returns to `earlier_round_count`, or else `has_model` is false.
     """
 
     report: Report
     wall_time: float | None
     round_id: int
     jobs: list[JobInfo]
-    job_revision: int | None
+    job_revision: int | None = None
+    has_model: bool = True
+    earlier_round_count: int | None = None
     unknown_entries: tuple[Entry, ...]
     witnessed_task_ids: set[str]
 

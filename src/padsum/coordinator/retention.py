@@ -19,6 +19,9 @@ logger = logging.getLogger(__name__)
 async def prune_aggregates(replica: RoundReplica, archive: Archive, before_round_id: int) -> int:
     """Prune up to the latest checkpoint that is not after `before_round_id`. Return the oldest kept round's ID."""
     await replica.get_round_leadership().confirm_term()
+    # The costs of the latest job's rounds may be in models that the prune deletes.
+    with contextlib.suppress(OSError, PadsumError):
+        await archive.job_index.save_file(min_entry_count=1)
     if (prune := await plan_prune(replica, before_round_id)) is not None:
         await _commit_prune(replica, archive, prune)
     return replica.state.pruned_round_id
@@ -59,9 +62,6 @@ async def _find_next_round_id(replica: RoundReplica, first_index: int) -> int:
 async def _commit_prune(replica: RoundReplica, archive: Archive, prune: AggregatesPruned) -> None:
     """First archive the last model of each job that ends before the checkpoint."""
     leadership = replica.get_round_leadership()
-    # The costs of the latest job's rounds may be in models that the prune deletes.
-    with contextlib.suppress(OSError, PadsumError):
-        await archive.job_index.save_file(min_entry_count=1)
     for job in await archive.list_jobs():
         if not job.archived_digest and replica.state.pruned_index <= job.version_index < prune.checkpoint_index:
             model = (await archive.get_model(job_number=job.number)).model

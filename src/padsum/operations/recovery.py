@@ -50,7 +50,14 @@ async def plan_recovery(client: OperatorClient) -> RecoveryPlan:
             f"only {len(summaries)} of {len(client.coordinators)} coordinators answer: start replacements first, "
             "with empty disks if need be"
         )
-    return RecoveryPlan(select_summary(summaries.values()), list(summaries.values()))
+    kept = select_summary(summaries.values())
+    # An unconfirmed entry without its blob is dropped instead.
+    if not kept.has_model and (lineage := kept.report.local.lineage).work.position == lineage.last_work:
+        raise ReplicationError(
+            f"no reachable coordinator has an intact model of the last job in the log of coordinator "
+            f"{kept.report.replica_id}: start one that has it, or restore a backup there"
+        )
+    return RecoveryPlan(kept, list(summaries.values()))
 
 
 def describe_loss(plan: RecoveryPlan) -> list[str]:
@@ -61,7 +68,13 @@ def describe_loss(plan: RecoveryPlan) -> list[str]:
         lines = [f"The remaining log ends at {format_wall_time(kept.wall_time)}, with round {kept.round_id}."]
     lines.append("Lost, if they exist: all later rounds, and every later start, update, pause or stop of a job.")
     lines += [*_describe_other_logs(plan), *_describe_witnessed_entries(plan), *_describe_witnessed_jobs(plan)]
-    if kept.jobs and (job := kept.jobs[-1]).status != "stopped" and not job.is_finished:
+    if kept.earlier_round_count is not None:
+        job = kept.jobs[-1]
+        lines.append(
+            f"Job {job.number} ({job.name!r}) returns to {kept.earlier_round_count} of {job.planned_round_count} "
+            f"rounds, because no reachable coordinator has the files of its model after {job.round_count} rounds."
+        )
+    elif kept.jobs and (job := kept.jobs[-1]).status != "stopped" and not job.is_finished:
         lines.append(
             f"Job {job.number} ({job.name!r}) returns to {job.round_count} of {job.planned_round_count} rounds, "
             "and stays paused."

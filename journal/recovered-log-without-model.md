@@ -1,0 +1,18 @@
+# A recovery could continue from a log whose model nobody could rebuild
+
+**Found** by reading the code while fixing [a related loss](lagging-replica-deleted-its-model.md), by a model.
+
+**Symptom.** A replica that catches up across a prune stores entries whose aggregates are gone, and may stop before the checkpoint. The only remaining disk can also have a damaged aggregate.
+A leader of such a log retries for ever, and `export` and every job command fail.
+
+**Cause.** A recovery looked at entries only.
+
+**Fix.** `padsum recover` rebuilds the model first. If a blob is missing everywhere, it lists the last model that can be rebuilt, and the first leader commits that one, paused. No entry is dropped.
+If the job has no such model, it refuses.
+
+Cutting the log at that model was rejected: a replica would give up committed entries for a blob that an absent peer may hold. The first version of the test left the remaining log complete.
+The coordinators then started a generation without force, and the fallback never ran, so that case stays open: the blob must be copied back from a backup.
+
+**Cost.** That leader waits 5 s for the blob. Until a prune has passed the missing blobs, the status counts them as damaged and a first backup fails.
+
+**Test.** `test_recovery_returns_to_the_last_model_whose_files_remain` in `tests/cluster/test_recovery.py`.
