@@ -23,11 +23,12 @@ from padsum.operations.maintenance import prune_aggregates, restart_coordinators
 from padsum.operations.ports import PortAllocator
 from padsum.operations.provision import provision_federation
 from padsum.operations.restore import STAGING_DIRECTORY_NAME, restore_backup
-from padsum.protocol.log import TermStarted
+from padsum.protocol.log import JobChanged, TermStarted
 from padsum.replication.errors import DiskWriteError, FormatVersionError, ReplicationError
 from padsum.replication.records import Ballot, Record
 from padsum.replication.transfer import copy_log
 from tests.support.interruptions import iterate_interruptions, read_tree
+from tests.support.planting import plant_wrappers
 from tests.support.replicas import close_round
 from tests.support.waiting import wait_until_async
 
@@ -195,6 +196,28 @@ async def test_retention_prunes_only_old_rounds_that_the_backup_holds(cluster, t
     assert (await create_backup(operator, backup_directory)).missing_round_count == 1
     with pytest.raises(BackupError, match="corrupt"):
         await BackupLog(backup_directory).read_blob(digest)
+    [digest] = [
+        item.body.model_digest
+        for item in await BackupLog(backup_directory).read_entries(1, 99)
+        if isinstance(item.body, JobChanged)
+    ]
+    assert BackupLog(backup_directory).state.missing_model_count == 0
+    next(backup_directory.rglob(digest.hex())).write_bytes(b"corrupt")
+    assert (await create_backup(operator, backup_directory)).missing_model_count == 1
+
+
+async def test_backup_copies_from_another_coordinator_if_the_followers_cannot_serve_it(cluster, tmp_path, monkeypatch):
+    async def refuse_followers(serve_fetch, store, request):
+        if store is not cluster.replicas[leader_id]._store:
+            raise ReplicationError("the source lacks the requested entry")
+        return await serve_fetch(store, request)
+
+    await cluster.wait_until_healthy()
+    leader_id, *_ = await cluster.save_rounds(1)
+    await cluster.wait_until_healthy()
+    plant_wrappers(monkeypatch, {"coordinator.replica.serve_fetch": refuse_followers})
+
+    assert (await create_backup(load_operator_config(cluster.directory), tmp_path / "backup")).saved_round_count == 1
 
 
 async def test_queries_without_a_leader_show_exactly_the_confirmed_rounds(cluster):

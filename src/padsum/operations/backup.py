@@ -1,6 +1,9 @@
 """Copies the log and its blobs from the running coordinators, and applies the retention setting."""
 
+import contextlib
 import time
+from collections import Counter
+from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -11,6 +14,7 @@ from padsum.config.nodes import OperatorConfig
 from padsum.coordinator.job_index import JobIndex
 from padsum.coordinator.log_reader import bisect_saved_rounds
 from padsum.coordinator.round_log import RoundStore
+from padsum.errors import PadsumError
 from padsum.operations.backup_files import (
     FORMAT_VERSION,
     BackupError,
@@ -23,12 +27,12 @@ from padsum.operations.backup_files import (
 )
 from padsum.operations.client import REQUEST_TIMEOUT_S, OperatorClient
 from padsum.operations.maintenance import prune_aggregates
-from padsum.protocol.log import RoundSaved, get_blob_digests
+from padsum.protocol.log import JobChanged, RoundSaved
 from padsum.protocol.operators import is_read_only
 from padsum.replication.errors import DamagedLogError, DiskWriteError
 from padsum.replication.records import LogPosition
 from padsum.replication.scrubber import list_segments
-from padsum.replication.transfer import Source, copy_log, fetch_blob, fetch_records
+from padsum.replication.transfer import Source, copy_log, fetch_blob, fetch_pruned_index, fetch_records
 from padsum.storage import is_unused_directory, lock_directory
 from padsum.transport.pem import read_certificate
 from padsum.transport.rpc import RpcClient
@@ -74,13 +78,15 @@ async def create_backup(config: OperatorConfig, output_directory: Path) -> Backu
                         break
                 require_no_damage(store, output_directory)
                 await store.run_write(store.blobs.sync_directories)
+                incomplete_counts = await _count_incomplete_entries(store)
                 manifest = replace(
                     manifest,
                     index=store.head_state.index,
                     entry_hash=store.head_state.head_hash,
                     round_id=store.head_state.version.round_id,
                     saved_round_count=store.head_state.saved_round_count,
-                    missing_round_count=await _count_missing_rounds(store),
+                    missing_round_count=incomplete_counts[RoundSaved],
+                    missing_model_count=incomplete_counts[JobChanged],
                 )
             write_manifest(output_directory, manifest)
             await JobIndex(BackupLog(output_directory), output_directory).save_file(min_entry_count=1)
@@ -113,15 +119,22 @@ async def _require_same_log(client: OperatorClient, directory: Path, manifest: B
         )
 
 
-async def _count_missing_rounds(store: RoundStore) -> int:
+async def _count_incomplete_entries(store: RoundStore) -> Counter[type]:
     """Verify the blobs that the coordinators have pruned, which `find_damage` omits and nothing can repair."""
-    missing_count = 0
+    counts = Counter[type]()
     async for entry in store.iterate_entries(1, store.pruned_index):
-        if isinstance(entry.body, RoundSaved):
-            missing_count += any(
-                store.blobs.verify_blob(entry, digest) is None for digest in get_blob_digests(entry.body)
-            )
-    return missing_count
+        if isinstance(entry.body, RoundSaved | JobChanged):
+            counts[type(entry.body)] += not await store.verify_blobs(entry)
+    return counts
+
+
+async def _select_source(sources: Sequence[Source], position: LogPosition) -> Source:
+    """Return the first one that answers and holds `position`. Another may have a longer log that was given up."""
+    for source in sources[:-1]:
+        with contextlib.suppress(PadsumError):
+            await fetch_pruned_index(source, position)
+            return source
+    return sources[-1]
 
 
 async def _extend_backup(client: OperatorClient, store: RoundStore, position: LogPosition) -> None:
@@ -136,13 +149,13 @@ async def _extend_backup(client: OperatorClient, store: RoundStore, position: Lo
         ),
     )
     sources = [RemoteReplica(client.coordinators[replica_id]) for replica_id in source_ids]
-    find_blob = partial(fetch_blob, sources)
+    source, find_blob = await _select_source(sources, position), partial(fetch_blob, sources)
     store.damaged_blobs.clear()
     await store.probe_disk()
-    await copy_log(store, sources[0], position.index, position.entry_hash, find_blob)
+    await copy_log(store, source, position.index, position.entry_hash, find_blob)
     await find_damage(store)
     if store.damaged_segments:
-        await _repair_segments(store, sources[0])
+        await _repair_segments(store, source)
         await find_damage(store)
     for digest, entry in list(store.damaged_blobs.items()):
         if (data := await find_blob(digest)) is not None:

@@ -29,6 +29,7 @@ class BackupManifest(Versioned, frozen=True, kw_only=True):
     """`index` is 0 until the first backup into the directory is complete.
 
     `missing_round_count` counts the saved rounds of which neither the backup nor the coordinators hold intact files.
+    `missing_model_count` counts such starts and changes of a job.
     """
 
     federation_name: str
@@ -38,6 +39,7 @@ class BackupManifest(Versioned, frozen=True, kw_only=True):
     round_id: int = 0
     saved_round_count: int = 0
     missing_round_count: int = 0
+    missing_model_count: int = 0
 
     @property
     def pruned_index(self) -> int:
