@@ -11,8 +11,9 @@ A leader of such a log retries for ever, and `export` and every job command fail
 If the job has no such model, it refuses.
 
 Cutting the log at that model was rejected: a replica would give up committed entries for a blob that an absent peer may hold. The first version of the test left the remaining log complete.
-The coordinators then started a generation without force, and the fallback never ran, so that case stays open: the blob must be copied back from a backup.
+The coordinators then started a generation without force, and the fallback never ran, which exposed a fault in how empty disks promise.
+If every copy of a blob is lost although the log is complete, rounds wait, and the status now names the blob and says to copy it from a backup. `recover` does not act then.
 
 **Cost.** That leader waits 5 s for the blob. Until a prune has passed the missing blobs, the status counts them as damaged and a first backup fails.
 
-**Test.** `test_recovery_returns_to_the_last_model_whose_files_remain` in `tests/cluster/test_recovery.py`.
+**Tests.** `tests/simulation/test_status.py`, and `test_recovery_returns_to_the_last_model_whose_files_remain` in `tests/cluster/test_recovery.py`.

@@ -137,9 +137,13 @@ class Coordinator:
             state = self.replica.state
             try:
                 await self._models.get_history(state)
-                index = state.index
+                index, self.operators.status_builder.model_problem = state.index, None
             except PadsumError as error:
                 logger.warning("cannot rebuild the current model yet: %s", error)
+                self.operators.status_builder.model_problem = (
+                    f"the current model cannot be rebuilt: {error}; start a coordinator that has that file, or copy it "
+                    "from a backup's blobs/ to data/replica/blobs/"
+                )
                 await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _lead_term(self, leadership: RoundLeadership) -> None:
