@@ -13,7 +13,7 @@ from padsum.bench.recorder import Recorder
 from padsum.protocol.log import Entry, LogState, RoundSaved
 from padsum.replication.blobs import BlobFiles
 from padsum.replication.records import Ballot, Record
-from padsum.replication.segments import SegmentHeader, encode_frame
+from padsum.replication.segments import FORMAT_VERSION, SegmentHeader, encode_frame
 
 HOSPITAL_IDS = tuple(range(13))
 PARTICIPANT_IDS = HOSPITAL_IDS[:12]  # The upload of hospital 12 is always late.
@@ -149,7 +149,7 @@ class HistoryBuilder:
             records = [
                 Record(Entry(index + 1, b"", 1, 0, 0.0, body), Ballot(), index) for index, body in enumerate(bodies)
             ]
-            frames = map(encode_frame, [SegmentHeader(1, LogState()), *records])
+            frames = map(encode_frame, [SegmentHeader(FORMAT_VERSION, LogState()), *records])
             (replica_directory / "log" / "000000000001.log").write_bytes(b"".join(frames))
             for digest, blob in self.blobs[coordinator_id].values():
                 path = BlobFiles(replica_directory).get_path(digest)
