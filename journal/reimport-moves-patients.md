@@ -1,0 +1,22 @@
+# A new import moved patients between splits
+
+**Found by** an independent test of a site's controls, by a model. After an import with `--test-fraction 0.3` during a job, patients reached epsilon 9.58 while the status said 7.79.
+
+**Cause.** Each split has the whole budget, and nothing recorded which patients a split had held. The lifetime budget assumed fixed splits too.
+
+| Option | Verdict |
+|---|---|
+| Refuse any changed data set | Sites add images during a job of weeks. |
+| After any change, charge every split the highest cost | Sound, but every site that adds images would lose its test round. |
+| Store a hash of each patient ID | A data set deliberately has none. |
+| **Recognize rows by a digest of their features** | Chosen. |
+
+**Fix.** `patient-splits.msgpack` has each row's digest, split and patient number. If a known row has another split, or known rows are grouped into other patients, the hospital refuses the job until
+the earlier import is repeated. If a new patient could be a removed one in another split, or the file is damaged, each split of every job is charged that job's highest cost. The lifetime cost is the sum of those highest costs.
+
+The first version did that for any removed row. An independent test of the clients, by a model, showed that two of 12 sites that each removed one image left the whole test round almost no weight.
+Removed rows are now remembered for the job. The manifest also records the fractions if IDs alone have decided the splits, and equal fractions move nobody.
+
+**Cost.** 13 bytes per image, and one pass over the features after a start. The first start after an upgrade trusts the data set that it finds. A patient whose ID and all of whose images change is a new one.
+
+**Tests.** `tests/learning/privacy/test_patients.py`, `test_lifetime_cost_adds_up_each_jobs_most_expensive_split`.

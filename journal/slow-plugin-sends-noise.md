@@ -1,0 +1,14 @@
+# A slow plug-in spent a job on noise
+
+**Found by** an independent test of the admitted weaknesses, by a model. `train` took 0.1 s on random records and 12 s on real ones. The job ended before the first call returned, and the status was healthy.
+
+**Cause.** The time limit came from random records alone, so that a hanging record does not show. Waiting for the first real call would show one.
+
+**Fix.** Before the first round, `train` also runs in three forks: on random records, and on each half of the patients, repeated to the full size. One patient is in only one half, and only the faster half is awaited.
+If it takes more than twice as long as the random records, it counts as a late call, which raises the limit for the next eight.
+
+Scaling the limit by the ratio of the two forks failed: a fork's page faults made the random one look slow, and 3 s came out below 1.44 s.
+
+**Cost.** One more call per job and start, with twice the features in memory. A plug-in that cannot run in a fork, as on a GPU, keeps the old behaviour after a wait of at least 5 s if it hangs there.
+
+**Test.** `test_first_time_limit_covers_slow_real_records_but_not_one_slow_patient`.
