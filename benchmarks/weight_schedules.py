@@ -55,6 +55,7 @@ class Sums:
         self.target, self.other, *_ = create_contributors(model.job, [dataset] * HOSPITAL_COUNT)
         self.model = model = forge_progress(model, spent_costs={}, participation={}, closed_round_count=0)
         self._rows: list[Values] = []
+        self.is_target_recognized = False
         # Versions near the job's end may spend all of a budget at full weight, and each resets the count of attempts.
         offsets = {"training": (4, 5), "evaluation": (3, 3 + model.progress.evaluation_interval), "calibration": (1, 2)}
         round_counts = [model.job.rounds - offset for offset in offsets.get(model.progress.kind, ())]
@@ -80,7 +81,7 @@ class Sums:
 
         The second result is the estimate's factor on the jitter of that sum, whose variance is `jitter_variance`.
         """
-        design = np.array(self._rows).reshape(-1, 2)
+        design = np.array(self._rows).reshape(-1, 2) * [1, not self.is_target_recognized]
         weighted = design.T / (1 + jitter_variance * design[:, 1] ** 2)
         coefficients = np.linalg.solve(weighted @ design + 1e-9 * np.eye(2), weighted)[0]
         if coefficients @ design[:, 0] < 0.99:
@@ -138,6 +139,12 @@ def run_low_weights(sums: Sums, limit: float) -> None:
             sums.repeat_round(1, index % 2 == 0, limit=limit)
 
 
+def run_recognizing_model(sums: Sums) -> None:
+    """The model knows the target's scanner. The others' gradients vanish, and their curves get the opposite sign."""
+    sums.is_target_recognized = sums.model.progress.kind not in ("centering", "evaluation")
+    sums.repeat_round(1 if sums.model.progress.is_released_once else count_rounds(sums), True)
+
+
 SCHEDULES: dict[str, Callable[[Sums], None]] = {
     "correct, five dropouts": partial(run_absences, absent_share=ABSENT_SHARE),
     "correct, down for half of the job": partial(run_absences, absent_share=0.5),
@@ -163,8 +170,16 @@ def whiten_values(values: Values, sums: Sums) -> Values:
     factors = factors[:: ROW_LENGTH if progress.kind in FINAL_KINDS else 2][:10_000]
     label_count, blocks = len(progress.job.labels), []
     for block in np.split(values[:, : values.shape[1] - (progress.kind == "evaluation")], label_count, axis=1):
-        variances, directions = np.linalg.eigh(block.T @ block / len(block) * (HONEST_COUNT - 1) * factors.var())
-        deviation, jitter_factor = sums.compute_deviations(variances[-1])
+        if sums.is_target_recognized:
+            # No sum omits the target, so the others' whole weights are noise, but only along their own vectors.
+            others = block * np.where(np.arange(ROW_LENGTH) < 3, 1, -1)
+            variances, directions = np.linalg.eigh(
+                np.cov(others.T) * HONEST_COUNT + others.T @ others / len(others) * HONEST_COUNT * factors.var()
+            )
+            deviation, jitter_factor = sums.compute_deviations()[0], 1.0
+        else:
+            variances, directions = np.linalg.eigh(block.T @ block / len(block) * (HONEST_COUNT - 1) * factors.var())
+            deviation, jitter_factor = sums.compute_deviations(variances[-1])
         blocks.append(
             factors.mean() * block @ directions / np.sqrt(deviation**2 + jitter_factor**2 * variances.clip(0))
         )
@@ -227,7 +242,9 @@ def measure_split(source: str, partition: Partition, target_label: int | None, s
     forged["training"] = forge_training_model(honest["training"], hospitals[shadows], surplus[shadows], target_indices)
     surplus = surplus if target_label is None else surplus[:, [target_label]]
     values = {
-        (is_forged, kind): np.array([compute_values(models[kind], item, None) for item in hospitals], np.float64)
+        (is_forged, kind): np.array(
+            [compute_values(models[kind], item, None, HOSPITAL_COUNT) for item in hospitals], np.float64
+        )
         for is_forged, models in enumerate((honest, forged))
         for kind in KINDS
     }
@@ -238,7 +255,7 @@ def measure_split(source: str, partition: Partition, target_label: int | None, s
             )
             for kind in KINDS
         }
-        for name, schedule in SCHEDULES.items()
+        for name, schedule in (SCHEDULES | {"lying, recognized scanner": run_recognizing_model}).items()
     }
 
     def choose_part(parts: Iterable[Values]) -> Values:

@@ -52,7 +52,10 @@ class RecordedJob:
                 next_model = model.apply_aggregate(total, body.summary)
                 if next_model.digest != body.model_digest:
                     raise PadsumError(f"round_id={body.round_id} does not reproduce the committed model")
-                values = {index: compute_values(model, self.datasets[index], None) for index in body.participant_ids}
+                values = {
+                    index: compute_values(model, self.datasets[index], None, len(self.datasets))
+                    for index in body.participant_ids
+                }
                 yield SavedRound(model, values, total, body.summary.encoding, next_model)
                 model = next_model
 

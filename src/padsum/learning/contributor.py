@@ -25,7 +25,7 @@ from padsum.learning.optimizers import compute_staleness_weight
 from padsum.learning.patient_scores import PatientPredictor
 from padsum.learning.plugins.messages import pin_files
 from padsum.learning.privacy.budget import HospitalBudget
-from padsum.learning.privacy.hospital_bound import compute_list_weight
+from padsum.learning.privacy.hospital_bound import compute_list_weight, compute_training_weight
 from padsum.learning.privacy.noise import NoiseSource
 from padsum.learning.privacy.readiness import ReadinessSchedule
 from padsum.learning.progress import RoundKind
@@ -138,7 +138,7 @@ class Contributor:
         if progress.kind == "training" and progress.job.has_feedback:
             self._synchronize_feedback(model)
         self._budget.reserve_round(progress, 1 + self._is_upload_pending(model))
-        values = compute_values(model, self._dataset, trainer)
+        values = compute_values(model, self._dataset, trainer, self.hospital_count)
         private_kind = progress.kind if progress.job.privacy.enabled else None
         padding_s = trainer.pop_padding() if isinstance(trainer, PatientPredictor) else None
         contribution = Contribution(model.task.task_id, progress.training_count, values, private_kind, padding_s)
@@ -189,6 +189,7 @@ class Contributor:
         if progress.kind != "training":
             values = encoding.build_statistic_layout(progress).spread_values(values)
         else:
+            weight *= compute_training_weight(progress.job, self.hospital_count)
             lag = progress.training_count - contribution.training_count
             weight *= max(compute_staleness_weight(progress.job, lag), _MIN_STALENESS_WEIGHT)
             if progress.job.has_feedback:

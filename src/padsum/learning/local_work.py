@@ -18,7 +18,12 @@ from padsum.learning.head import BuiltinHead
 from padsum.learning.model import GlobalModel
 from padsum.learning.patient_scores import predict_scores
 from padsum.learning.privacy.class_contrast import sum_class_contrasts
-from padsum.learning.privacy.hospital_bound import get_max_norm, limit_values
+from padsum.learning.privacy.hospital_bound import (
+    FULL_WEIGHT_HOSPITAL_COUNT,
+    get_max_label_weight,
+    get_max_norm,
+    limit_values,
+)
 from padsum.learning.trainer import (
     ClipSettings,
     Examples,
@@ -42,7 +47,12 @@ class NonFiniteUpdateError(PadsumError):
     """The local result has a NaN or an infinite value."""
 
 
-def compute_values(model: GlobalModel, dataset: Dataset | None, trainer: Plugin | None) -> NDArray[np.floating]:
+def compute_values(
+    model: GlobalModel,
+    dataset: Dataset | None,
+    trainer: Plugin | None,
+    hospital_count: int = FULL_WEIGHT_HOSPITAL_COUNT,
+) -> NDArray[np.floating]:
     """Return this hospital's exact values for the model's next round. `trainer` is None for the built-in head.
 
     A failure can depend on one patient, so with privacy it gives zeros, and only this hospital's log shows it.
@@ -51,7 +61,7 @@ def compute_values(model: GlobalModel, dataset: Dataset | None, trainer: Plugin 
     try:
         if model.progress.kind == "training" and not model.job.clips_patients:
             return _compute_clipped_update(model, examples, cast(Trainer, trainer))
-        return _sum_patients(model, examples, trainer) if len(examples) else _create_zeros(model)
+        return _sum_patients(model, examples, trainer, hospital_count) if len(examples) else _create_zeros(model)
     except PredictionUnsupportedError:
         return _create_zeros(model)
     except Exception as error:
@@ -80,7 +90,9 @@ def _create_zeros(model: GlobalModel) -> FloatArray:
     return np.zeros(encoding.build_statistic_layout(model.progress).value_count, np.float32)
 
 
-def _sum_patients(model: GlobalModel, examples: Examples, trainer: Plugin | None) -> NDArray[np.floating]:
+def _sum_patients(
+    model: GlobalModel, examples: Examples, trainer: Plugin | None, hospital_count: int
+) -> NDArray[np.floating]:
     """Each image has a vector of norm at most 1, and a patient's vector is the mean over the patient's images."""
     job, kind = model.job, model.progress.kind
     weights, patient_count = compute_row_weights(examples)
@@ -93,10 +105,9 @@ def _sum_patients(model: GlobalModel, examples: Examples, trainer: Plugin | None
         groups = BuiltinHead(job).sum_clipped_gradients(model.parameters, examples, weights, job.get_clip_norm())
     elif kind == "centering":
         groups = BuiltinHead(job).sum_unit_features(examples, weights).reshape(1, 1, -1)
-    elif kind == "evaluation":
-        return _evaluate_parameters(model, examples, trainer, weights)
     else:
-        return _compute_final_values(model, examples, trainer, weights)
+        compute_statistic = _evaluate_parameters if kind == "evaluation" else _compute_final_values
+        return compute_statistic(model, examples, trainer, weights, get_max_label_weight(job, kind, hospital_count))
     if not np.isfinite(groups).all():
         raise NonFiniteUpdateError(f"the {kind} result has NaN or infinite values; check the data set's features")
     limit_values(groups, job, kind, patient_count)
@@ -104,10 +115,10 @@ def _sum_patients(model: GlobalModel, examples: Examples, trainer: Plugin | None
 
 
 def _evaluate_parameters(
-    model: GlobalModel, examples: Examples, trainer: Plugin | None, weights: FloatArray
+    model: GlobalModel, examples: Examples, trainer: Plugin | None, weights: FloatArray, max_weight: float
 ) -> NDArray[np.float64]:
     scores = predict_scores(model.job, model.parameters, examples, trainer)
-    values = build_evaluation_values(scores, examples.labels, weights, get_max_norm(model.job, "evaluation"))
+    values = build_evaluation_values(scores, examples.labels, weights, max_weight)
     if not model.progress.has_votes:
         return values
     vote = 0.0
@@ -119,7 +130,7 @@ def _evaluate_parameters(
 
 
 def _compute_final_values(
-    model: GlobalModel, examples: Examples, trainer: Plugin | None, weights: FloatArray
+    model: GlobalModel, examples: Examples, trainer: Plugin | None, weights: FloatArray, max_weight: float
 ) -> NDArray[np.float64]:
     progress, final = model.progress, model.progress.final_evaluation
     if progress.kind == "test" and final is not None:
@@ -131,7 +142,7 @@ def _compute_final_values(
         is_earlier = progress.earlier_best_evaluation is not None
     parameters = model.best_parameters if is_earlier and model.best_parameters is not None else model.parameters
     scores = predict_scores(model.job, parameters, examples, trainer)
-    return build_final_values(scores, examples.labels, weights, get_max_norm(model.job, progress.kind), thresholds)
+    return build_final_values(scores, examples.labels, weights, max_weight, thresholds)
 
 
 def _sum_module_values(

@@ -26,6 +26,12 @@ _FORMAT3_BALANCED_WEIGHTS: Final = {"evaluation": 4.0, "calibration": 4.0, "test
 _UNBOUNDED_WEIGHT_SHARE: Final = 0.25
 # What an upload reveals about its sender grows with the share of the roster that a list may omit.
 _FULL_WEIGHT_OMITTED_SHARE: Final = 0.25
+# A smaller roster needs all of its weight for a defined report. A larger one gives each hospital less, down to a share
+# that hides a case mix from a model that recognizes the hospital's images (journal/roster-weight.md).
+FULL_WEIGHT_HOSPITAL_COUNT: Final = 12
+_MIN_ROSTER_SHARE: Final = 0.3
+_TEST_SHARE_FACTOR: Final = 1.25  # Keeps the AUC interval of 40 hospitals within 0.08.
+_TRAINING_SHARE_FACTOR: Final = 2.0  # Up to 24 hospitals with one label need their full weight to learn.
 
 
 def compute_patient_weight(patient_count: float, max_weight: float) -> float:
@@ -46,11 +52,32 @@ def compute_list_weight(job: JobSpec, kind: RoundKind, min_participants: int, ho
     return math.sqrt(ratio) if kind == "training" else ratio
 
 
-def get_max_norm(job: JobSpec, kind: RoundKind, format_version: int = FORMAT_VERSION) -> float:
-    """Return the largest norm of an honest hospital's values in a round of `kind`.
+def compute_training_weight(job: JobSpec, hospital_count: int) -> float:
+    """Return the factor on a hospital's training values in a roster of `hospital_count`."""
+    if not job.clips_patients or job.hospital_level != "label":
+        return 1.0
+    # The units of several labels can all be made to detect one, so they get less.
+    factor = max(_TRAINING_SHARE_FACTOR / _get_label_factor(job), 1)
+    return min(_get_roster_share(hospital_count) * factor, 1)
 
-    In an evaluation, calibration or test round, that is also its largest weight per label.
-    """
+
+def get_max_label_weight(job: JobSpec, kind: RoundKind, hospital_count: int) -> float:
+    """Return a hospital's largest weight per label in an evaluation, calibration or test round."""
+    # With several labels each has more noise, which hides as much at a higher weight.
+    share = _get_roster_share(hospital_count) * _get_label_factor(job) * (_TEST_SHARE_FACTOR if kind == "test" else 1)
+    return get_max_norm(job, kind) * (min(share, 1) if job.hospital_level == "label" else 1)
+
+
+def _get_roster_share(hospital_count: int) -> float:
+    return max(FULL_WEIGHT_HOSPITAL_COUNT / hospital_count, _MIN_ROSTER_SHARE)
+
+
+def _get_label_factor(job: JobSpec) -> float:
+    return math.sqrt(math.sqrt(len(job.labels)))
+
+
+def get_max_norm(job: JobSpec, kind: RoundKind, format_version: int = FORMAT_VERSION) -> float:
+    """Return the largest norm of an honest hospital's values in a round of `kind`, in any roster."""
     if kind == "training" and not job.clips_patients:
         return 1.0
     if job.hospital_level == "off":
@@ -61,7 +88,7 @@ def get_max_norm(job: JobSpec, kind: RoundKind, format_version: int = FORMAT_VER
         return _CENTERING_NORM
     if kind in _MAX_BALANCED_WEIGHTS:
         weights = _MAX_BALANCED_WEIGHTS if format_version > 3 else _FORMAT3_BALANCED_WEIGHTS
-        return weights[kind] * math.sqrt(math.sqrt(len(job.labels)))
+        return weights[kind] * _get_label_factor(job)
     # If each hospital adds all of the noise, a sum has at least this many times the variance.
     variance_factor = 1 if job.can_share_noise else MIN_HONEST_PARTICIPANTS
     multi_label_norm = _MULTI_LABEL_NORM if format_version > 2 else _FORMAT2_MULTI_LABEL_NORM
