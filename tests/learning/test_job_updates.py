@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from padsum.errors import ConfigError
 from padsum.learning import encoding
 from padsum.learning.model import create_model, load_model
-from padsum.learning.weights import get_weights
+from padsum.learning.weights import get_tested_weights, get_weights
 from padsum.operations.jobs import update_job
 from tests.support.learning import advance_model, advance_to, build_job
 
@@ -51,6 +51,20 @@ def test_final_rounds_describe_the_best_version_if_the_last_evaluation_is_undefi
     while not model.is_finished:
         model = save_evaluation(model, 0) if model.progress.kind == "evaluation" else advance_model(model)
     assert model.progress.final_evaluation.round_count == get_weights(model, best=True).round_count == best_round_count
+
+
+@pytest.mark.parametrize("is_best_kept", [False, True])
+def test_extended_job_keeps_the_test_of_an_unchanged_best_version(is_best_kept):
+    def finish_job(model, weight):
+        while not model.is_finished:
+            model = save_evaluation(model, weight) if model.progress.kind == "evaluation" else advance_model(model)
+        return model
+
+    first = finish_job(create_model(build_job()), 40)
+    model = finish_job(first.update_job(replace(first.job, rounds=60)), 0 if is_best_kept else 40)
+    assert model.progress.final_evaluation.test is not None
+    assert (model.progress.final_evaluation == first.progress.final_evaluation) == is_best_kept
+    assert get_tested_weights(model).round_count == (38 if is_best_kept else 60)
 
 
 def test_trainer_options_cannot_change_what_earlier_versions_mean():

@@ -159,6 +159,13 @@ class JobProgress(msgspec.Struct, frozen=True):
         return None if latest == self.best_evaluation else self.best_evaluation
 
     @property
+    def is_best_tested(self) -> bool:
+        final, best = self.final_evaluation, self.best_evaluation
+        return (
+            final is not None and final.test is not None and best is not None and best.round_count == final.round_count
+        )
+
+    @property
     def min_rounds(self) -> int:
         """The lowest `job.rounds` that leaves room for an evaluation of the latest parameters and the final rounds."""
         if not self.final_round_count or self.kind == "test":
@@ -178,6 +185,9 @@ class JobProgress(msgspec.Struct, frozen=True):
         if not interval or not self.training_count or not remaining_count:
             return "training"
         if remaining_count <= self.final_round_count:
+            # An extended job has too little budget left to match the test that its best version has.
+            if self.format_version > 3 and self.is_best_tested:
+                return "training"
             final, counted_round_id = self.final_evaluation, self.counted_round_id or self.last_round_id
             is_calibrated = final is not None and final.validation.round_id == counted_round_id
             return "test" if is_calibrated and remaining_count == 1 else "calibration"

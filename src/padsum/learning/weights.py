@@ -69,8 +69,10 @@ def get_weights(model: GlobalModel, best: bool = False) -> Weights:
 
 def get_tested_weights(model: GlobalModel) -> Weights:
     """Return the version that the final evaluation is about, or else the latest."""
-    final = model.progress.final_evaluation
-    return get_weights(model, best=final is not None and final.training_count is None)
+    progress, final = model.progress, model.progress.final_evaluation
+    if final is None or final.training_count == progress.training_count:
+        return get_weights(model)
+    return get_weights(model, best=final.training_count is None or progress.is_best_tested)
 
 
 def serialize_weights(weights: Weights) -> bytes:

@@ -11,7 +11,7 @@ from padsum.learning.report.page import build_job_report, compute_test_metrics, 
 from padsum.learning.report.participation import Participation
 from padsum.learning.simulation import create_contributors, simulate_rounds
 from padsum.learning.weights import get_tested_weights, get_weights
-from tests.support.learning import NO_PRIVACY, advance_model, advance_to, build_dataset, build_job
+from tests.support.learning import NO_PRIVACY, advance_model, build_dataset, build_job
 
 
 class DriftingTrainer:
@@ -51,14 +51,17 @@ def test_final_rounds_describe_the_best_version_and_only_that_is_calibrated():
     assert get_weights(model).calibration == ()
 
 
-def test_extended_job_loses_its_calibration_until_it_ends_again():
+def test_extended_job_keeps_its_calibration_only_for_the_calibrated_version():
     model = train_model(-0.003)
     model = model.update_job(replace(model.job, rounds=30))
     assert get_weights(model).calibration
     assert not get_weights(advance_model(model)).calibration
-    # The zero sums leave the last evaluation undefined, so the best version stays.
-    final = advance_to(model, "test").progress.final_evaluation
-    assert (final.round_count, final.validation.round_id, final.test) == (20, 29, None)
+    # The zero sums leave the last evaluation undefined, so the best version and its calibration stay.
+    while not model.is_finished:
+        model = advance_model(model)
+    assert model.progress.final_evaluation.round_count == 20
+    assert get_weights(model, best=True).calibration
+    assert not get_weights(model).calibration
 
 
 def test_names_stay_text_in_the_page():
