@@ -22,7 +22,7 @@ from torch.func import vmap
 
 from padsum.learning.head import COUNT_WEIGHT, FEATURE_WEIGHT
 from padsum.learning.pytorch.batches import PADDING, RowIndices, assign_batches, compute_batches
-from padsum.learning.pytorch.checks import check_normalization_layers, check_row_independence
+from padsum.learning.pytorch.checks import check_network, check_normalization_layers
 from padsum.learning.pytorch.fingerprint import check_fingerprint, compute_fingerprint
 from padsum.learning.pytorch.gradients import GradientClipper, Tensors
 from padsum.learning.pytorch.network import Network, TorchModel
@@ -79,7 +79,7 @@ class ModuleTrainer:
                     raise TrainerError(
                         f"the head returns shape={shape}; expected {_PROBE_ROW_COUNT, self._label_count}"
                     )
-            check_row_independence(network, lambda rows: network(network.run_stem(rows)), self._probe)
+            check_network(network, lambda rows: network(network.run_stem(rows)), self._probe)
             layouts = network.build_layouts(self._label_count)
             layouts = (replace(layouts[0], frozen_fingerprint=fingerprint or UNSET), *layouts[1:])
             if [(item.name, item.shape) for item in context.tensors] == [(item.name, item.shape) for item in layouts]:
