@@ -14,7 +14,7 @@ from scipy import special
 
 from benchmarks.cohorts import build_job, create_cohort
 from padsum.datasets.partition import partition_dataset
-from padsum.learning.calibration import LabelCalibration, calibrate_scores
+from padsum.learning.calibration import LabelCalibration, calibrate_logits, convert_to_logits
 from padsum.learning.evaluation import compute_exact_auc, compute_logits
 from padsum.learning.final.metrics import Estimate
 from padsum.learning.head import BuiltinHead
@@ -102,7 +102,8 @@ def measure_job(case: Case, seed: int) -> list[LabelOutcome]:
     population = cohort.draw_examples(case.population_count, generator)
     scores = BuiltinHead(job).predict(weights.parameters, population.features)
     aucs = [
-        compute_exact_auc(item, population.labels) for item in (scores, calibrate_scores(scores, weights.calibration))
+        compute_exact_auc(item, population.labels)
+        for item in (scores, calibrate_logits(convert_to_logits(scores), weights.calibration))
     ]
     outcomes = []
     for index, metrics in enumerate(compute_test_metrics(last_round.model.progress, stated).values()):
