@@ -5,12 +5,14 @@ import math
 import numpy as np
 import pytest
 
+from benchmarks import forged_models
 from benchmarks.cohorts import build_job, open_dataset, partition_by_prevalence
-from benchmarks.forged_models import forge_constant_model
 from benchmarks.lying_schedules import compute_surplus
+from padsum.datasets.partition import partition_dataset
 from padsum.learning.balancing import jitter_label_weights
 from padsum.learning.local_work import compute_values
 from padsum.learning.model import create_model
+from padsum.learning.privacy.hospital_bound import compute_training_weight
 from padsum.learning.privacy.noise import NoiseSource
 from padsum.learning.trainer import ClipSettings, TrainerContext
 from tests.support.learning import advance_to
@@ -29,7 +31,7 @@ def test_model_that_recognizes_a_scanner_learns_little_from_the_test_sum(hospita
         model = advance_to(create_model(build_job(dataset, 20, 2)), "test")
         high, low = (
             np.array([compute_values(forged, item, None, hospital_count) for item in hospitals])
-            for forged in (forge_constant_model(model, np.array([logit])) for logit in (25.0, -25.0))
+            for forged in (forged_models.forge_constant_model(model, np.array([logit])) for logit in (25.0, -25.0))
         )
         direction, others = high.mean(axis=0), low.mean(axis=0)
         direction -= others * (direction @ others) / (others @ others)
@@ -39,6 +41,24 @@ def test_model_that_recognizes_a_scanner_learns_little_from_the_test_sum(hospita
             estimates = values @ direction / np.linalg.norm(direction) + noise
             correlations.append(np.corrcoef(estimates, compute_surplus(hospitals)[:, 0])[0, 1])
     assert np.mean(correlations) < 0.5
+
+
+@pytest.mark.xfail(reason="the units of all labels can watch one", strict=True, raises=AssertionError)
+def test_training_sums_of_24_hospitals_show_little_of_one_chosen_label(monkeypatch):
+    """The observer knows the others' values, and the direction in which a hospital's values follow its surplus."""
+    monkeypatch.setattr(forged_models, "SLOPES", (3,))
+    monkeypatch.setattr(forged_models, "OFFSETS", (0,))
+    dataset, generator = open_dataset("0.02,0.3", 0), np.random.default_rng(0)
+    hospitals, shadows = (partition_dataset(dataset, 40, seed) for seed in range(2))
+    model = advance_to(create_model(build_job(dataset, 60, 2)), "training")
+    model = forged_models.forge_training_model(model, shadows, compute_surplus(shadows), [13] * 14)
+    values, shadow_values = (
+        np.array([compute_values(model, item, None) for item in items]) for items in (hospitals, shadows)
+    )
+    direction = compute_surplus(shadows)[:, 13] @ shadow_values
+    signals = values @ direction / np.linalg.norm(direction) * compute_training_weight(model.job, 24)
+    estimates = generator.normal(signals, 1 / math.sqrt(model.progress.budget), (20, 40))
+    assert np.mean([np.corrcoef(row, compute_surplus(hospitals)[:, 13])[0, 1] for row in estimates]) < 0.5
 
 
 @pytest.mark.xfail(reason="a module's gradient has no class contrast", strict=True)
