@@ -63,7 +63,7 @@ class HospitalConnections:
 
     def count_hospitals(self) -> int:
         """Count those that can reach this machine, whether or not they keep a connection to it."""
-        present_ids = self.service.aggregator.get_present_ids()
+        present_ids = self.service.aggregator.get_present_ids().union(self.service.aggregator.dial_ages_s)
         return len(present_ids.union(*(link.hospital_ids for link in self.links.values())))
 
     def list_aggregators(self) -> list[AggregatorStatus]:

@@ -48,6 +48,8 @@ MAX_CONNECTIONS_PER_HOSPITAL = 4
 MAX_REFUSAL_COUNT = 16
 # A hospital probes each of its connections every 5 s. The leader decides when a session has timed out.
 PRESENCE_TIMEOUT_S = 12.0
+# A hospital whose connections keep breaking opens the next one within this time.
+REDIAL_TIMEOUT_S = 3.0
 IDLE_TIMEOUT_S = 30.0
 # The limit outside rounds. A leader adds what its rounds' uploads need.
 BASE_FRAME_LIMIT_BYTES = 2**18
@@ -142,6 +144,8 @@ class Aggregator:
         self._record_refusal = record_refusal
         self._connections_by_hospital: dict[int, list[HospitalConnection]] = {}
         self._connection_ids = itertools.count()
+        # By hospital: the age of its latest connection, open or not, until that reaches REDIAL_TIMEOUT_S.
+        self.dial_ages_s: dict[int, float] = {}
         self._attachment: _Attachment | None = None
         self._upload_limit_bytes = 0
         self._beacon = Beacon(None)
@@ -188,7 +192,7 @@ class Aggregator:
     ) -> HospitalConnection:
         connection_id = next(self._connection_ids)
         connection = HospitalConnection(connection_id, hospital_id, channel, certificate_expires_at, key_digest)
-        self.connections[connection_id] = connection
+        self.connections[connection_id], self.dial_ages_s[hospital_id] = connection, 0.0
         siblings = self._connections_by_hospital.setdefault(hospital_id, [])
         siblings.append(connection)
         for surplus in siblings[:-MAX_CONNECTIONS_PER_HOSPITAL]:
@@ -271,6 +275,7 @@ class Aggregator:
             timeout_s = get_silence_timeout(max(LINK_TIMEOUT_S, uplink.stall_timeout_s), self._upload_limit_bytes)
             if uplink.meter.measure_silence(uplink.link.received_bytes, tick_s) >= timeout_s:
                 uplink.link.abort(f"no byte in {timeout_s:.3g} s")
+        self.dial_ages_s = {key: age_s + tick_s for key, age_s in self.dial_ages_s.items() if age_s < REDIAL_TIMEOUT_S}
         self._update_beacon()
         roster, frame, traffic, session_count = (
             self._get_roster(),
