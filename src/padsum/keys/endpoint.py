@@ -14,6 +14,7 @@ from padsum.clock import get_monotonic_time
 from padsum.keys.problems import ProblemTable
 from padsum.keys.wire import ROSTER_VERSION_HEADER, zero_buffer
 from padsum.protocol.key_messages import KeyProblemCause
+from padsum.transport.http_client import create_connector
 from padsum.transport.proxy import find_proxy
 from padsum.transport.tls import Address
 
@@ -56,9 +57,6 @@ class Endpoint:
     def __init__(self, name: str, address: Address, context: ssl.SSLContext, probe_path: str) -> None:
         proxy = find_proxy(address)
         self.problems = ProblemTable(f"{name} at {address}" + (f" through proxy {proxy.address}" if proxy else ""))
-        self._proxy_options: dict[str, Any] = (
-            {"proxy": f"http://{proxy.address}", "proxy_headers": proxy.headers} if proxy else {}
-        )
         # The roster version in the last reply. A third-party device sends none.
         self.roster_version: int | None = None
         self.is_reachable = True
@@ -66,7 +64,7 @@ class Endpoint:
         self.probe_paths = deque([probe_path])
         self._session = aiohttp.ClientSession(
             f"https://{address}",
-            connector=aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=KEEPALIVE_TIMEOUT_S),
+            connector=create_connector(address, context, limit=0, keepalive_timeout=KEEPALIVE_TIMEOUT_S),
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
             headers={"Content-Type": "application/json"},
@@ -168,10 +166,6 @@ class Endpoint:
                 status, reply_body = await self._transfer_bytes(path, body, max_reply_bytes)
         except TimeoutError:
             return None
-        except aiohttp.ClientHttpProxyError as error:
-            self._is_unresponsive = False
-            self._report_unreachable(f"the proxy replied with status={error.status}")
-            return None
         except (aiohttp.ClientError, OSError, ValueError) as error:
             # A refused or reset connection fails quickly, so it needs no circuit breaker. The text of a parser's
             # error can quote the reply, which may hold key.
@@ -190,9 +184,7 @@ class Endpoint:
     async def _transfer_bytes(self, path: str, body: bytes | None, max_reply_bytes: int) -> tuple[int, bytearray]:
         """Return the reply's status and body."""
         method = "GET" if body is None else "POST"
-        async with self._session.request(
-            method, path, data=body, allow_redirects=False, **self._proxy_options
-        ) as response:
+        async with self._session.request(method, path, data=body, allow_redirects=False) as response:
             reply_body = await _read_body(response, max(max_reply_bytes, MAX_ERROR_BYTES))
         if (roster_version := response.headers.get(ROSTER_VERSION_HEADER)) is not None:
             self.roster_version = int(roster_version)

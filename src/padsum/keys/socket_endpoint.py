@@ -44,7 +44,7 @@ class SocketEndpoint(Endpoint):
                 pass  # The server has closed the idle socket. If it did read the call, only that call's key is lost.
         try:
             socket = await self._session.ws_connect(
-                SOCKET_PATH, max_msg_size=_MAX_MESSAGE_BYTES, timeout=_CLOSE_TIMEOUT, **self._proxy_options
+                SOCKET_PATH, max_msg_size=_MAX_MESSAGE_BYTES, timeout=_CLOSE_TIMEOUT
             )
         except aiohttp.WSServerHandshakeError as error:
             raise ConnectionError(

@@ -20,7 +20,7 @@ from padsum.operations.transaction import complete_transaction
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.roster import SignedRoster, find_conflict, verify_roster
 from padsum.replication.machine.recovery import get_majority
-from padsum.transport.proxy import find_proxy
+from padsum.transport.http_client import create_connector
 from padsum.transport.rpc import AccessDeniedError
 from padsum.transport.tls import create_client_context
 
@@ -126,28 +126,21 @@ def _reconcile_authority(authority: Authority, directory: Path, report: Callable
 
 async def _send_roster(config: OperatorConfig, signed_roster: SignedRoster, report: Callable[[str], object]) -> None:
     """The key servers get it directly, so that a lockout from key depends on no coordinator."""
-    connector = aiohttp.TCPConnector(ssl=create_client_context(config.credentials, check_hostname=True))
-    async with aiohttp.ClientSession(
-        connector=connector, timeout=aiohttp.ClientTimeout(KEY_SERVER_TIMEOUT_S)
-    ) as session:
+    context = create_client_context(config.credentials, check_hostname=True)
 
-        async def send_to_key_server(shard: KeyShard) -> None:
-            url = f"https://{shard.address}{ROSTER_PATH}"
-            with use_operator_proxy(config):
-                proxy = find_proxy(shard.address)
-            try:
-                async with session.post(
-                    url,
-                    json=msgspec.to_builtins(signed_roster),
-                    raise_for_status=True,
-                    proxy=None if proxy is None else f"http://{proxy.address}",
-                    proxy_headers=None if proxy is None else proxy.headers,
-                ):
-                    pass
-            except (aiohttp.ClientError, TimeoutError) as error:
-                cause = str(error) or f"no reply in {KEY_SERVER_TIMEOUT_S:g} s"
-                report(f"key-server-{shard.key_server_id} will get the roster from the hospitals later: {cause}")
+    async def send_to_key_server(shard: KeyShard) -> None:
+        url, timeout = f"https://{shard.address}{ROSTER_PATH}", aiohttp.ClientTimeout(KEY_SERVER_TIMEOUT_S)
+        try:
+            async with (
+                aiohttp.ClientSession(connector=create_connector(shard.address, context), timeout=timeout) as session,
+                session.post(url, json=msgspec.to_builtins(signed_roster), raise_for_status=True),
+            ):
+                pass
+        except (aiohttp.ClientError, OSError) as error:
+            cause = str(error) or f"no reply in {KEY_SERVER_TIMEOUT_S:g} s"
+            report(f"key-server-{shard.key_server_id} will get the roster from the hospitals later: {cause}")
 
+    with use_operator_proxy(config):
         await asyncio.gather(*map(send_to_key_server, config.key_shards))
     async with OperatorClient(config) as client:
         # The others then disconnect from a revoked leader, which might never commit its own revocation.
