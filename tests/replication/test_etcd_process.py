@@ -4,11 +4,13 @@ import asyncio
 import re
 import signal
 import socket
+import time
 
 import psutil
 import pytest
 
-from padsum.replication.etcd.process import UNRESPONSIVE_TIMEOUT_S, choose_election_timeout_ms
+from padsum.replication.etcd.client import build_put
+from padsum.replication.etcd.process import ADDRESS_TIMEOUT_MS, UNRESPONSIVE_TIMEOUT_S, choose_election_timeout_ms
 from padsum.transport.tls import Address
 from tests.support.waiting import wait_until_async
 
@@ -90,3 +92,44 @@ async def test_dial_timeout_covers_each_address_of_one_family(monkeypatch, hosts
 
     monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", resolve_name)
     assert await choose_election_timeout_ms([Address("coordinator.test", 1)]) == expected_timeout_ms
+
+
+@pytest.mark.xfail(reason="etcd cannot join behind more than two dead addresses", raises=AssertionError, strict=True)
+async def test_dial_timeout_covers_the_fifth_address(monkeypatch):
+    async def resolve_name(name, port, **options):
+        return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", (f"127.0.0.{index}", port)) for index in range(1, 6)]
+
+    monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", resolve_name)
+    assert await choose_election_timeout_ms([Address("coordinator.test", 1)]) + 1000 > 4 * ADDRESS_TIMEOUT_MS
+
+
+@pytest.mark.xfail(reason="etcd cannot join while each name lookup takes 5 s", raises=AssertionError, strict=True)
+async def test_dial_timeout_covers_a_slow_lookup(monkeypatch):
+    async def resolve_name(name, port, **options):
+        await asyncio.sleep(5)
+        return socket.getaddrinfo("127.0.0.1", port, **options)
+
+    monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", resolve_name)
+    # etcd's dial includes the lookup, and ends 1 s after the election timeout.
+    assert await choose_election_timeout_ms([Address("coordinator.test", 1)]) + 1000 > 5000
+
+
+@pytest.mark.xfail(
+    reason="about every second etcd member that joins by snapshot answers 6 s late", raises=AssertionError
+)
+async def test_member_that_joins_by_snapshot_answers_promptly(cluster):
+    await cluster.wait_until_healthy()
+    leader_id, follower_id, _ = await cluster.save_rounds(1)
+    client = cluster.replicas[leader_id]._etcd.client
+    # More entries than etcd keeps for a slow follower.
+    for _ in range(150):
+        await asyncio.gather(*(client.run_transaction([], [build_put("filler", b"")], [], 60) for _ in range(50)))
+    for _ in range(3):
+        await cluster.stop(follower_id)
+        cluster.start(follower_id)
+        etcd = cluster.replicas[follower_id]._etcd
+        await wait_until_async(lambda etcd=etcd: etcd.is_running, "the member started")
+        started_at = time.monotonic()
+        while etcd.status is None:
+            assert time.monotonic() < started_at + 5
+            await cluster.save_rounds(1)

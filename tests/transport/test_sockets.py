@@ -111,6 +111,25 @@ async def test_name_whose_first_address_drops_packets_is_reached(config, monkeyp
             (await connect(Address("coordinator.test", port), context, SERVER_IDENTITY)).abort()
 
 
+async def test_lookup_that_outlasts_a_timeout_serves_the_next_attempt(config, monkeypatch):
+    async def resolve_name(*arguments, **options):
+        replies.append(reply := asyncio.Event())
+        await reply.wait()
+        return [(socket.AF_INET, socket.SOCK_STREAM, socket.IPPROTO_TCP, "", ("127.0.0.1", port))]
+
+    replies, context = [], create_client_context(config.credentials)
+    async with listen(Address("127.0.0.1", 0), create_server_context(config.credentials), asyncio.Protocol) as port:
+        monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", resolve_name)
+        attempt = asyncio.create_task(connect(address := Address("coordinator.test", port), context, SERVER_IDENTITY))
+        await wait_until_async(lambda: replies)
+        attempt.cancel()
+        replies[0].set()
+
+        (await connect(address, context, SERVER_IDENTITY)).abort()
+
+    assert len(replies) == 1
+
+
 @pytest.mark.skipif(not has_ipv6_loopback(), reason="this machine has no IPv6")
 @pytest.mark.parametrize("wildcard", ["0.0.0.0", "::"])
 async def test_wildcard_address_listens_on_both_families(config, wildcard):

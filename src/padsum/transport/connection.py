@@ -13,6 +13,7 @@ import aiohappyeyeballs
 from padsum.errors import PadsumError
 from padsum.transport.framing import CHUNK_BYTES, HEADER, FrameWithdrawnError, Framing, FramingError, SendCheck
 from padsum.transport.proxy import find_proxy, open_tunnel
+from padsum.transport.resolver import resolve_address
 from padsum.transport.sessions import record_peer_protocol_version
 from padsum.transport.tls import Address, Identity, IdentityError, get_peer_identity
 
@@ -216,8 +217,7 @@ async def abort_when_silent(channel: Channel, timeout_s: float) -> None:
 
 async def open_socket(address: Address) -> socket.socket:
     """Connect to the first of the name's addresses that answers, of either family."""
-    candidates = await asyncio.get_running_loop().getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)
-    return await aiohappyeyeballs.start_connection(candidates, happy_eyeballs_delay=ADDRESS_DELAY_S)
+    return await aiohappyeyeballs.start_connection(await resolve_address(address), happy_eyeballs_delay=ADDRESS_DELAY_S)
 
 
 async def connect(address: Address, context: ssl.SSLContext | None, expected_peer: Identity) -> Connection:
