@@ -5,7 +5,8 @@
 
 **Cause.** `doctor` never read the token. It only warns about a busy port, which may be the daemon's own.
 
-**Fix.** `doctor` and `--check` load the token. The running coordinator, which knows its own ports, refuses a restart if
+**Fix.** `doctor` and `--check` load the token, and `doctor` reads a hospital's privacy ledger, which had the same gap.
+The running coordinator, which knows its own ports, refuses a restart if
 a changed port is in use.
 
-**Tests.** `test_unusable_dashboard_token_is_a_failure`, `test_restart_is_refused_while_another_program_has_a_new_port`.
+**Tests.** `tests/operations/test_doctor.py`.

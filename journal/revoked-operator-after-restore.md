@@ -12,6 +12,9 @@ race after each start, so a coordinator delays every operator's request, except 
 `min_participants` hospitals have been connected for 0.5 s, or for 8 s. `member remove` names the coordinators that it
 has not reached.
 
+The same exchange covers a removed *coordinator* that still runs. On real processes, two coordinators restored from
+a backup before its removal never listed it as reachable while the hospitals ran. With a later backup, that held without them.
+
 **What remains.** A restored coordinator that reaches no hospital and no other server cannot know of the revocation.
 Refusing to serve it would also lock out the valid operator, in the one situation where that operator is needed.
 

@@ -75,3 +75,14 @@ async def test_dead_key_server_is_named(network):
     severity, detail = await diagnosis.check_key_links(config)
     assert severity == "failure"
     assert "hospitals 0, 1, 2 from key-server-0 at" in detail
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_text"),
+    [({"parameter_count": 2**31}, "key expires before a link holds a pad"), ({"hub_count": 1}, "needs more links")],
+)
+async def test_key_server_links_that_can_never_supply_a_round_fail(network, changes, expected_text):
+    config = network.load_config("hospital-5")
+    assert (await diagnosis.check_key_links(config))[0] == "ok"
+    severity, text = await diagnosis.check_key_links(replace(config, keys=replace(config.keys, **changes)))
+    assert (severity, expected_text in text) == ("failure", True)

@@ -28,6 +28,13 @@ def test_unusable_dashboard_token_is_a_failure(config, token):
     assert [item.check for item in findings if item.severity == "failure" and str(path) in item.detail] == ["secrets"]
 
 
+def test_damaged_privacy_ledger_is_a_failure(config):
+    (data_directory := config.bundle_directory.with_name("hospital-0") / "data").mkdir()
+    (data_directory / "privacy-ledger.json").write_text('{"format_version": 1, "costs": ')
+    findings = doctor.check_bundle(data_directory.parent, is_offline=True)
+    assert [item.check for item in findings if item.severity == "failure" and "ledger" in item.detail] == ["privacy"]
+
+
 async def test_restart_is_refused_while_another_program_has_a_new_port(config, monkeypatch):
     monkeypatch.setattr(preflight, "_run_installed_check", lambda _: None)
     path = config.bundle_directory / "node.toml"

@@ -42,7 +42,7 @@ def add_member(
 ) -> None:
     """Sign a roster with one more hospital or aggregator, write its bundle, and send the roster to the cluster."""
     from padsum.config.federation import AggregatorSpec, HospitalSpec
-    from padsum.config.toml import build_table, convert_table, merge_tables, parse_overrides
+    from padsum.config.toml import build_table, convert_table, keep_site_paths, merge_tables, parse_overrides
     from padsum.operations.membership import add_aggregator, add_hospital
     from padsum.operations.rosters import open_authority
     from padsum.operations.unfinished import find_addition, finish_addition
@@ -63,7 +63,7 @@ def add_member(
         # Any removed hospital may be this site, whose patients would otherwise get a new lifetime budget.
         learning["former_hospital_ids"] = sorted(authority.read_roster().roster.removed_ids)
         table = {"name": name, "request": request_path, "learning": learning}
-        spec = convert_table(merge_tables(table, overrides), HospitalSpec, "member add")
+        spec = convert_table(keep_site_paths(merge_tables(table, overrides)), HospitalSpec, "member add")
         config = find_addition(authority, spec) or add_hospital(authority, spec)
     print(f"Added {config.name} in roster version {config.roster.version}. Its bundle is {directory / config.name}.")
     if isinstance(spec, HospitalSpec) and spec.learning and spec.learning.former_hospital_ids:

@@ -12,7 +12,7 @@ from padsum.config.address import Address, is_loopback
 from padsum.config.key_devices import check_key_devices
 from padsum.config.keys import Duration, KeyDevice, KeySettings, KeyShard, KeySupply, compute_shard_boundaries
 from padsum.config.nodes import DEFAULT_MAX_STALENESS_S, RetentionDays
-from padsum.config.toml import convert_table, merge_tables, read_table
+from padsum.config.toml import convert_table, keep_site_paths, merge_tables, read_table
 from padsum.errors import ConfigError
 from padsum.learning.job import JobSpec
 from padsum.learning.settings import LearningSettings
@@ -213,11 +213,43 @@ def parse_federation(table: Mapping[str, Any], source: object, base_directory: P
         ]
         # [learning] comes first, so that an error in it is reported under its own name.
         table = {"learning": default_learning, **table, "hospital": hospitals}
-    return convert_table(table, Federation, source, base_directory)
+    return convert_table(keep_site_paths(table), Federation, source, base_directory)
 
 
 def load_federation(path: Path) -> Federation:
     return parse_federation(read_table(path), path, path.parent)
+
+
+def check_new_federation(federation: Federation) -> None:
+    """Refuse settings with which no round can run, or that expose etcd. An existing federation must still open."""
+    policy, hub_count, rounds = federation.get_policy(), federation.key.hub_count, federation.rounds
+    if hub_count is not None and hub_count <= policy.collusion_threshold:
+        raise ConfigError(
+            f"key.hub_count = {hub_count} must exceed policy.collusion_threshold = {policy.collusion_threshold}"
+        )
+    # Hospitals outside the hubs have no links to each other, so a complete graph includes only one of them.
+    has_few_hubs = hub_count is not None and hub_count + 1 < policy.min_participants
+    if rounds.scheme == "graph" and has_few_hubs and not 0 < rounds.graph_degree <= (hub_count or 0):
+        raise ConfigError(
+            f'rounds.scheme = "graph" with key.hub_count = {hub_count} reaches no min_participants = '
+            f'{policy.min_participants}: use "striped", or a rounds.graph_degree from 1 to {hub_count}'
+        )
+    for hospital_id, hospital in enumerate(federation.hospitals):
+        check_device_lifetimes(hospital_id, hospital, rounds)
+    for index, spec in enumerate(federation.coordinators):
+        if spec.etcd_client_address is not None and not is_loopback(spec.etcd_client_address):
+            raise ConfigError(
+                f'coordinator[{index}].etcd_client_address = "{spec.etcd_client_address}": expected loopback'
+            )
+
+
+def check_device_lifetimes(hospital_id: int, hospital: HospitalSpec, rounds: RoundSettings) -> None:
+    for device in hospital.key_devices:
+        if device.standard_only and device.lifetime_s - device.max_key_age_s <= rounds.stock_lifetime_s:
+            raise ConfigError(
+                f"hospital[{hospital_id}].key_device: {device.describe_short_lifetime(rounds.stock_lifetime_s)} of "
+                f"rounds.timeout_s = {rounds.timeout_s:g}"
+            )
 
 
 def check_resolved_federation(federation: Federation, aggregator_ids: Collection[int]) -> None:

@@ -20,6 +20,7 @@ MAX_FILE_SIZE_BYTES = 4 * 1024 * 1024
 # The keys inside this table belong to a plug-in, so none of its values is converted to or from an Address.
 _FREE_FORM_TABLE_NAME = "trainer_options"
 _ADDRESS_KEY_PATTERN = re.compile(r"(address|addresses\.\d+)$")
+_SITE_PATH_PATTERN = re.compile(r"\.(learning\.data|key_device\.\w+_path|coordinator\.etcd_binary)$")
 _KEY_PATH_PATTERN = re.compile(r"([^.\[\]]+)|\[(\d+)\]")
 
 T = TypeVar("T")
@@ -51,7 +52,10 @@ def convert_table(table: Mapping[str, Any], struct_type: type[T], source: object
         if not isinstance(value, str):
             raise TypeError("expected a string")
         if expected_type is Path:
-            return (base_directory / Path(value).expanduser()).absolute()
+            try:
+                return (base_directory / Path(value).expanduser()).absolute()
+            except RuntimeError:
+                raise ValueError("this machine has no such home directory") from None
         raise NotImplementedError(expected_type)
 
     try:
@@ -60,6 +64,16 @@ def convert_table(table: Mapping[str, Any], struct_type: type[T], source: object
         raise ConfigError(f"{source}: {_describe_error(str(error), table, struct_type)}") from error
     except PadsumError as error:
         raise ConfigError(f"{source}: {error}") from error
+
+
+def keep_site_paths(value: Any, key_path: str = "") -> Any:
+    """Return a table in which `convert_table` leaves the `~` of each path on a node's own machine for that node."""
+    if isinstance(value, Mapping):
+        return {key: keep_site_paths(item, f"{key_path}.{key}") for key, item in value.items()}
+    if isinstance(value, list):
+        return [keep_site_paths(item, key_path) for item in value]
+    is_site_path = isinstance(value, str) and value.startswith("~") and _SITE_PATH_PATTERN.search(key_path)
+    return Path(value) if is_site_path else value
 
 
 def build_table(struct: object, base_directory: Path | None = None) -> Table:

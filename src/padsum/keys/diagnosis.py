@@ -67,7 +67,10 @@ async def check_key_links(config: HospitalConfig) -> tuple[Severity, str]:
     details = [f"{len(stocks)} of {link_count} have key, median stock {statistics.median(stocks or [0]):,.0f} B"]
     details += itertools.chain.from_iterable(report.notes for report in reports)
     severity: Severity = "ok"
-    if len(stocks) < link_count:
+    if link_count <= config.policy.collusion_threshold and config.hospital_id >= (config.keys.hub_count or 0):
+        severity = "failure"
+        details.append(f"a round needs more links than collusion_threshold={config.policy.collusion_threshold}")
+    elif len(stocks) < link_count:
         severity = "warning" if len(stocks) >= config.policy.min_participants - 1 else "failure"
     if limits := [(report.limit, report.max_refill_s) for report in reports if report.limit is not None]:
         interval_s, (limit, max_refill_s) = config.keys.round_interval_s, max(limits)
@@ -135,8 +138,11 @@ async def _check_source(
         else:
             report = _SourceReport()
             if (stock := await BatchSource(endpoint, HealthTests()).get_stock(peer_ids, min_lifetime_s)) is not None:
-                links = zip(peer_ids, stock.stock_bytes.tolist(), stock.rates, strict=True)
-                report.stocks = {peer_id: stock_bytes for peer_id, stock_bytes, rate in links if stock_bytes or rate}
+                capacities = stock.stock_bytes.clip(stock.rates * (device.lifetime_s - min_lifetime_s))
+                links = zip(peer_ids, stock.stock_bytes.tolist(), capacities, strict=True)
+                report.stocks = {peer_id: stock_bytes for peer_id, stock_bytes, size in links if size >= pad_bytes}
+                if any(0 < size < pad_bytes for size in capacities):
+                    report.notes.append(f"key expires before a link holds a pad of {format_bytes(pad_bytes)}")
     finally:
         await endpoint.close()
     if dead_ids := set(peer_ids) - report.stocks.keys():

@@ -24,7 +24,7 @@ from padsum.config.nodes import (
     read_roster,
     read_signer,
 )
-from padsum.config.toml import build_table, convert_table, encode_table, read_table
+from padsum.config.toml import build_table, convert_table, encode_table, keep_site_paths, read_table
 from padsum.errors import ConfigError
 from padsum.operations.certificates import (
     CertificateAuthority,
@@ -161,7 +161,7 @@ class Authority:
         if hospital_id < len(self.federation.hospitals):
             return self.federation.hospitals[hospital_id]
         path = self.directory / ADDED_DIRECTORY_NAME / f"{hospital_id}.toml"
-        return convert_table(read_table(path), HospitalSpec, path) if path.exists() else HospitalSpec()
+        return convert_table(keep_site_paths(read_table(path)), HospitalSpec, path) if path.exists() else HospitalSpec()
 
     def write_hospital_spec(self, transaction: Transaction, hospital_id: int, spec: HospitalSpec) -> None:
         """The federation file cannot take the table, because its hospital count fixes the key servers' ranges."""

@@ -30,6 +30,8 @@ from padsum.datasets.policy import UNKNOWN_POLICY_MESSAGE
 from padsum.errors import ConfigError, PadsumError
 from padsum.keys.diagnosis import check_key_links
 from padsum.learning.job import BUILTIN_TRAINER
+from padsum.learning.privacy.budget import LEDGER_NAME
+from padsum.learning.privacy.ledger import PrivacyLedger
 from padsum.operations.authority import AUTHORITY_DIRECTORY_NAME
 from padsum.operations.client import OperatorClient
 from padsum.operations.limits import check_limits
@@ -201,6 +203,7 @@ async def _check_etcd_versions(config: OperatorConfig) -> Outcome:
 
 
 def _check_privacy(config: HospitalConfig) -> Outcome:
+    PrivacyLedger(config.data_directory / LEDGER_NAME)  # The daemon does not start with a damaged one.
     if warning := check_limits(config):
         return "warning", warning
     return "ok", (

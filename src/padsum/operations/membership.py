@@ -13,6 +13,7 @@ from padsum.config.federation import (
     AggregatorSpec,
     HospitalSpec,
     OperatorSpec,
+    check_device_lifetimes,
 )
 from padsum.config.key_devices import check_key_devices
 from padsum.config.nodes import (
@@ -58,6 +59,7 @@ def add_hospital(authority: Authority, spec: HospitalSpec) -> HospitalConfig:
             raise ConfigError(f"hospital_id={hospital_id} is above the limit of {MAX_HOSPITAL_COUNT - 1}")
         keys = _create_unrevoked_keys(roster, spec.request)
         member = build_hospital_member(hospital_id, spec, keys, roster.hospitals)
+        check_device_lifetimes(hospital_id, spec, authority.federation.rounds)
         _check_links(authority, roster, hospital_id, spec)
         authority.write_hospital_spec(transaction, hospital_id, spec)
         roster = replace(roster, hospitals=(*roster.hospitals, member), next_hospital_id=hospital_id + 1)

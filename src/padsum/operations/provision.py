@@ -7,7 +7,7 @@ import msgspec
 from cryptography import x509
 from msgspec.structs import replace
 
-from padsum.config.federation import Federation
+from padsum.config.federation import Federation, check_new_federation
 from padsum.config.nodes import SIGNED_JOB_FILE_NAME
 from padsum.errors import ConfigError
 from padsum.learning.job import set_default_label_policy
@@ -34,6 +34,7 @@ def provision_federation(
     output_directory = output_directory.resolve()
     complete_transaction(output_directory)
     _require_unused(output_directory)
+    check_new_federation(federation)
     if federation.key.hub_count is not None and federation.key.shard_by is None:
         federation = replace(federation, key=replace(federation.key, shard_by="higher_id"))
     with PortAllocator() if port_allocator is None else nullcontext(port_allocator) as allocator:
