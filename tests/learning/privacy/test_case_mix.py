@@ -1,5 +1,6 @@
 """What lying coordinators learn of one hospital's surplus of positive cases. The target is a correlation of 0.5."""
 
+import dataclasses
 import math
 
 import numpy as np
@@ -15,7 +16,7 @@ from padsum.learning.model import create_model
 from padsum.learning.privacy.hospital_bound import compute_training_weight
 from padsum.learning.privacy.noise import NoiseSource
 from padsum.learning.trainer import ClipSettings, TrainerContext
-from tests.support.learning import advance_to
+from tests.support.learning import advance_to, build_dataset, simulate_job
 
 
 @pytest.mark.parametrize(
@@ -75,3 +76,11 @@ def test_constant_module_gives_the_same_values_at_any_prevalence():
         for count in (30, 70)
     )
     assert np.linalg.norm(rare - common) < 0.1
+
+
+def test_large_roster_of_small_sites_has_defined_evaluations():
+    dataset = build_dataset(4000)
+    dataset = dataclasses.replace(dataset, validation=dataset.validation.select_rows(slice(500)))
+    job = build_job(dataset, 60)
+    progress = simulate_job(job, dataset, 40)[-1].model.progress
+    assert sum(item.mean_auc is not None for item in progress.evaluations) >= 4

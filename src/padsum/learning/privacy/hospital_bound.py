@@ -30,7 +30,8 @@ _FULL_WEIGHT_OMITTED_SHARE: Final = 0.25
 # that hides a case mix from a model that recognizes the hospital's images (journal/roster-weight.md).
 FULL_WEIGHT_HOSPITAL_COUNT: Final = 12
 _MIN_ROSTER_SHARE: Final = 0.3
-_TEST_SHARE_FACTOR: Final = 1.25  # Keeps the AUC interval of 40 hospitals within 0.08.
+# Lower factors leave small sites without a calibration, or widen the AUC interval. Evaluations need their full weight.
+_FINAL_SHARE_FACTORS: Final = {"calibration": 1.5, "test": 1.25}
 _TRAINING_SHARE_FACTOR: Final = 2.0  # Up to 24 hospitals with one label need their full weight to learn.
 
 
@@ -63,9 +64,11 @@ def compute_training_weight(job: JobSpec, hospital_count: int) -> float:
 
 def get_max_label_weight(job: JobSpec, kind: RoundKind, hospital_count: int) -> float:
     """Return a hospital's largest weight per label in an evaluation, calibration or test round."""
+    if job.hospital_level != "label" or kind not in _FINAL_SHARE_FACTORS:
+        return get_max_norm(job, kind)
     # With several labels each has more noise, which hides as much at a higher weight.
-    share = _get_roster_share(hospital_count) * _get_label_factor(job) * (_TEST_SHARE_FACTOR if kind == "test" else 1)
-    return get_max_norm(job, kind) * (min(share, 1) if job.hospital_level == "label" else 1)
+    share = _get_roster_share(hospital_count) * _get_label_factor(job) * _FINAL_SHARE_FACTORS[kind]
+    return get_max_norm(job, kind) * min(share, 1)
 
 
 def _get_roster_share(hospital_count: int) -> float:
