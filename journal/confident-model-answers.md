@@ -10,3 +10,5 @@ probabilities, from which all commands derive the same logits. The federated eva
 The ONNX output is float32, so its probabilities tie at 1 above log odds of about 17. A second output or another type would break programs that read the
 file, so that stays, as the expected failure `test_confident_probabilities_keep_their_order`.
 Tests: `test_confident_model_gives_one_answer` and `test_confident_module_keeps_its_logits_in_its_process`.
+
+The first version of this fix missed `api.simulate_job`, which went on passing probabilities to the exact metrics. Its existing test showed that.

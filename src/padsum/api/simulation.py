@@ -3,7 +3,6 @@
 import os
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -14,10 +13,10 @@ from padsum.api.reports import compute_local_metrics
 from padsum.datasets.dataset import Dataset, Examples, load_dataset
 from padsum.datasets.partition import partition_dataset
 from padsum.errors import ConfigError, check_range
-from padsum.learning.head import BuiltinHead
 from padsum.learning.job import JobSpec
 from padsum.learning.model import create_model
 from padsum.learning.plugins.loading import load_trainer
+from padsum.learning.plugins.prediction import create_predictor
 from padsum.learning.plugins.preparation import prepare_job, set_partition_count
 from padsum.learning.progress import JobProgress
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
@@ -69,14 +68,14 @@ def simulate_job(
         job = set_partition_count(job, hospital_count)
         # A module has no state of its own hospital, so all share one.
         count = 1 if job.has_module else hospital_count
-        plugins = [load_trainer(job.trainer, create_context(job, index)) for index in range(count)]
+        plugins = [load_trainer(job.trainer, replace(create_context(job), hospital_id=index)) for index in range(count)]
         job, parameters = prepare_job(job, plugins[0])
     model = create_model(job, parameters)
     contributors = create_contributors(job, sites, plugins)
     for saved_round in simulate_rounds(model, contributors, Participation(dropout_count, seed=seed)):
         model = saved_round.model
     weights = get_tested_weights(model)
-    predict = partial((plugins[0] if plugins else BuiltinHead(job)).predict, weights.parameters)
+    predict = create_predictor(weights, plugins[0] if plugins else None)
     try:
         exact_metrics = compute_local_metrics(weights, dataset, predict) if job.has_data else {}
     except PredictionUnsupportedError:

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
 from functools import partial
-from typing import Final, TypeAlias
+from typing import Final, TypeAlias, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,7 +15,7 @@ from padsum.learning.calibration import convert_to_logits
 from padsum.learning.head import BuiltinHead
 from padsum.learning.job import JobSpec
 from padsum.learning.plugins.isolation import IsolatedTrainer
-from padsum.learning.trainer import Inputs, create_context
+from padsum.learning.trainer import GradientTrainer, Inputs, Plugin, create_context
 from padsum.learning.weights import Weights
 
 _TIMEOUT_S: Final = 86_400.0  # A model on pixels may need hours for a whole data set, and the user can interrupt it.
@@ -30,13 +30,19 @@ def open_predictor(weights: Weights, trainer_path: str | None) -> Iterator[Predi
     if job.has_builtin_head:
         if trainer_path not in (None, job.trainer):
             raise ConfigError(f"--trainer={trainer_path!r} does not apply: the model has the built-in head")
-        yield partial(BuiltinHead(job).compute_logits, weights.parameters)
+        yield create_predictor(weights, None)
         return
     with open_plugin(job, trainer_path) as trainer:
-        if job.has_module:
-            yield partial(trainer.compute_logits, weights.parameters)
-        else:
-            yield lambda inputs: convert_to_logits(trainer.predict(weights.parameters, inputs))
+        yield create_predictor(weights, trainer)
+
+
+def create_predictor(weights: Weights, plugin: Plugin | None) -> Predictor:
+    """`plugin` is None for the built-in head. Only that and a module give logits; others give probabilities."""
+    if plugin is None:
+        return partial(BuiltinHead(weights.job).compute_logits, weights.parameters)
+    if weights.job.has_module:
+        return partial(cast(GradientTrainer, plugin).compute_logits, weights.parameters)
+    return lambda inputs: convert_to_logits(plugin.predict(weights.parameters, inputs))
 
 
 def open_plugin(job: JobSpec, trainer_path: str | None) -> closing[IsolatedTrainer]:
