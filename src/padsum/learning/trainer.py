@@ -59,6 +59,7 @@ class TrainerContext:
     options: Mapping[str, OptionValue] = field(default_factory=dict)
     hospital_id: int | None = None
     tensors: tuple[TensorLayout, ...] = ()  # Those of the job, once it has started.
+    parameter_count: int | None = None  # That of the job, at a hospital.
 
 
 @runtime_checkable
@@ -125,7 +126,9 @@ Plugin: TypeAlias = Trainer | GradientTrainer
 
 
 def create_context(job: JobSpec, hospital_id: int | None = None) -> TrainerContext:
-    return TrainerContext(job.feature_count, job.labels, job.trainer_options, hospital_id, job.tensors)
+    """With `hospital_id`, `job` must have started, so that its `parameter_count` is that of its plug-in."""
+    parameter_count = None if hospital_id is None else job.parameter_count
+    return TrainerContext(job.feature_count, job.labels, job.trainer_options, hospital_id, job.tensors, parameter_count)
 
 
 def describe_plugin(plugin: Plugin) -> ModelDescription:

@@ -115,3 +115,16 @@ def test_adjacent_keras_normalizations_get_no_negative_variance(context, first_v
     trainer = create_flower_trainer(client, context)
     trainer.train(-np.ones_like(trainer.get_initial_parameters()), EXAMPLES, 0)
     assert [index for index, array in enumerate(client.received_arrays) if (array > 0).any()] == [5, 9]
+
+
+@pytest.mark.parametrize("shapes", [[(3, 1), (1,)], [(1,), (2, 1)], [(2, 1)]], ids=["size", "order", "count"])
+def test_client_with_other_arrays_than_the_jobs_is_refused(context, shapes):
+    def load_client(shapes, context):
+        client = NumPyClient()
+        client.get_parameters = lambda _: [np.zeros(shape) for shape in shapes]
+        return create_flower_trainer(client, context)
+
+    context = replace(context, tensors=load_client([(2, 1), (1,)], context).describe_model().tensors)
+    assert len(load_client([(2, 1), (1,)], context).get_initial_parameters()) == 3
+    with pytest.raises(TrainerError, match=r"where job\.tensors has"):
+        load_client(shapes, context)

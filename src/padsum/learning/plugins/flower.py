@@ -1,7 +1,7 @@
 """An unmodified Flower `NumPyClient` as a Trainer."""
 
 import inspect
-from itertools import groupby
+from itertools import groupby, zip_longest
 from typing import Any, Final
 
 import numpy as np
@@ -43,6 +43,13 @@ class FlowerTrainer:
             )
         self._variance_indices = _find_variance_indices(self._templates)
         self._initial_parameters = self._flatten_arrays(self._templates)
+        own, expected = (
+            [(item.name, item.shape) for item in layouts]
+            for layouts in (self.describe_model().tensors, context.tensors)
+        )
+        if expected and own != expected:
+            own_layout, job_layout = next(pair for pair in zip_longest(own, expected) if pair[0] != pair[1])
+            raise TrainerError(f"the Flower client has the array {own_layout} where job.tensors has {job_layout}")
 
     def describe_model(self) -> ModelDescription:
         layouts = (

@@ -1,9 +1,12 @@
 """Loading of a trainer by import path, in the calling process."""
 
+import contextlib
 import importlib
 import sys
 from pathlib import Path
 from typing import Any, Final
+
+import numpy as np
 
 from padsum.learning.job import MODULE_PREFIX, is_module_path
 from padsum.learning.trainer import Plugin, Trainer, TrainerContext, TrainerError
@@ -16,6 +19,18 @@ def load_trainer(import_path: str, context: TrainerContext) -> Plugin:
 
     This runs arbitrary code. `import_path` must come from the local configuration, never from a job or a model file.
     """
+    trainer = _create_trainer(import_path, context)
+    if context.parameter_count is not None and isinstance(trainer, Trainer):
+        # A hospital needs no initial parameters, and may lack the file that they come from.
+        count = context.parameter_count
+        with contextlib.suppress(Exception):
+            count = np.size(trainer.get_initial_parameters())
+        if count != context.parameter_count:
+            raise TrainerError(f"the job has {context.parameter_count} parameters, but this trainer has {count}")
+    return trainer
+
+
+def _create_trainer(import_path: str, context: TrainerContext) -> Plugin:
     if import_path.startswith(FLOWER_PREFIX) and import_path.count(":") > 1:
         try:
             from padsum.learning.plugins.flower import create_flower_trainer
