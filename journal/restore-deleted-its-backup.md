@@ -6,6 +6,6 @@
 
 **Cause.** The staging directory had that obvious name, and was emptied unchecked.
 
-**Fix.** It is now `data/.padsum-restore`, and a backup inside it is refused. In the same change `backup.json` got a checksum, which earlier releases ignore. No cost.
+**Fix.** It is now `data/.padsum-restore`, and a backup inside it is refused. In the same change `backup.json` got a checksum. It has format 2, because an extended backup can have new entries in a log file with an old header, which earlier releases would call incomplete.
 
 **Test.** `test_restore_never_deletes_its_backup_and_checks_the_manifest` in `tests/replication/test_backup.py`.

@@ -89,8 +89,8 @@ async def test_unusable_backups_are_refused(cluster, tmp_path):
     max(backup_directory.glob("log/*")).unlink()
     with pytest.raises(BackupError, match="is incomplete"):
         await restore_backup(config, backup_directory)
-    (backup_directory / "backup.json").write_text(json.dumps({"format_version": 2}))
-    with pytest.raises(FormatVersionError, match="format_version=2"):
+    (backup_directory / "backup.json").write_text(json.dumps({"format_version": 3}))
+    with pytest.raises(FormatVersionError, match="format_version=3"):
         await restore_backup(config, backup_directory)
     assert not cluster.get_directory(0).exists()
 

@@ -81,6 +81,7 @@ async def create_backup(config: OperatorConfig, output_directory: Path) -> Backu
                 incomplete_counts = await _count_incomplete_entries(store)
                 manifest = replace(
                     manifest,
+                    format_version=FORMAT_VERSION,
                     index=store.head_state.index,
                     entry_hash=store.head_state.head_hash,
                     round_id=store.head_state.version.round_id,

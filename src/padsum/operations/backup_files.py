@@ -17,7 +17,7 @@ from padsum.replication.scrubber import list_segments, verify_segment
 from padsum.replication.segments import Versioned
 from padsum.storage import decode_with_checksum, encode_with_checksum, write_durably
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2  # Version 1 has no checksum, and no entries of log format 3.
 MANIFEST_FILE_NAME = "backup.json"
 
 
@@ -104,7 +104,8 @@ def read_manifest(directory: Path, config: NodeConfig | None) -> BackupManifest:
     try:
         content = path.read_bytes()
         version = msgspec.json.decode(content, type=Versioned).format_version
-        check_format_version(path, version, FORMAT_VERSION, FormatVersionError)
+        if version != 1:
+            check_format_version(path, version, FORMAT_VERSION, FormatVersionError)
         manifest = decode_with_checksum(content, BackupManifest, msgspec.json)
     except (FileNotFoundError, NotADirectoryError):
         raise BackupError(f"{directory} is not a backup: it has no {MANIFEST_FILE_NAME}") from None
