@@ -24,6 +24,11 @@ had been added since, because `add-operator` signed no roster.
 - A renewed etcd certificate keeps its serial number, so that any copy revokes it. Two tests compared serial numbers to
   see a renewal, and now compare the whole certificates.
 
+A model's test of this fix found two gaps, both for a key that the current copy had replaced. The old copy's offline
+removal revoked only the former key, so the replacement looked like its successor and the operator stayed. The record now
+lists removals by name, and a merge revokes the present key. And the old copy did not know the new etcd serial number,
+which is now derived from the recorded key.
+
 **Cost.** About 55 bytes of roster per added or replaced key, and a new log format. `add-operator` raises the roster
 version. Keys added under 0.3.0 or earlier are not in the record, so a copy from before them still cannot revoke them.
 

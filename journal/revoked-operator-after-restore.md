@@ -12,6 +12,10 @@ race after each start, so a coordinator delays every operator's request, except 
 `min_participants` hospitals have been connected for 0.5 s, or for 8 s. `member remove` names the coordinators that it
 has not reached.
 
+A model's test of this fix then cut a follower off from its peers only. The hospitals had sessions with the leader and
+offered nothing, so the follower served the revoked operator for minutes. A hospital with a session now offers its roster
+too, once a server has lagged for 1 s (`tests/hospital/test_roster_exchange.py`).
+
 The same exchange covers a removed *coordinator* that still runs. On real processes, two coordinators restored from
 a backup before its removal never listed it as reachable while the hospitals ran. With a later backup, that held without them.
 

@@ -93,6 +93,32 @@ def test_fork_is_refused_at_any_version_and_its_merge_succeeds_both(latest, rest
     assert [member.member_id for member in merged.roster.coordinators] == [0, 1]
 
 
+@pytest.mark.parametrize("name", ["operator-eve", "key-server-0", "coordinator-2", "aggregator-0"])
+@pytest.mark.parametrize("is_offline", [False, True])
+@pytest.mark.parametrize("later_change_count", [0, 1])
+def test_removal_by_an_old_copy_revokes_the_key_that_has_replaced_the_known_one(
+    latest, tmp_path, name, is_offline, later_change_count
+):
+    CHANGES["add-operator"](latest), CHANGES["add-aggregator"](latest)
+    restored = load_authority(shutil.copytree(latest.directory, tmp_path / "restored/authority").parent)
+    config = membership.replace_key(latest, name)
+    for _ in range(later_change_count):
+        CHANGES["add"](latest)
+    committed = latest.read_roster()
+
+    if not is_offline:
+        reconcile_rosters(restored, [committed, committed])
+    membership.remove_member(restored, name)
+    assert reconcile_rosters(restored, [committed, committed]) == []
+
+    assert check_successor(committed, published := restored.read_roster(), latest.signer.public_key)
+    assert config.is_revoked(published.roster)
+    assert published.roster.aggregator_ids == (set() if name == "aggregator-0" else {0})
+    if name == "coordinator-2":
+        serial_number = read_certificate(config.etcd_credentials.certificate_path).serial_number
+        assert f"{serial_number:x}" in published.roster.revoked_etcd_serials
+
+
 def test_one_coordinator_cannot_cause_a_merge(latest, restored):
     CHANGES["add"](latest), CHANGES["remove"](restored)
     own = latest.read_roster()

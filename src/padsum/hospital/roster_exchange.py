@@ -5,32 +5,37 @@ from padsum.protocol.roster import SignedRoster
 
 # An honest leader delivers a roster with its commit, so asking every aggregator at once would only add traffic.
 WITHHOLDING_TIMEOUT_S = 10.0
+# Servers pass a roster to each other at once. One that still lacks it after this long is cut off from them.
+PROPAGATION_TIMEOUT_S = 1.0
 
 
 class RosterExchange:
-    """Both dictionaries are by route name, and describe the current connection."""
+    """By route name, it keeps the hospital's and the server's version: when first seen, and when last answered."""
 
     def __init__(self) -> None:
         self.signed_roster: SignedRoster | None = None
-        self._answered_versions: dict[str, int] = {}
-        self._outdated_since: dict[str, float] = {}
+        self._answered_versions: dict[str, tuple[int, int]] = {}
+        self._differences: dict[str, tuple[tuple[int, int], float]] = {}
 
     def handle_connect(self, name: str) -> None:
         self._answered_versions.pop(name, None)
 
     def answer_beacon(self, name: str, beacon: Beacon, is_welcomed: bool, now: float) -> RosterOffer | None:
-        """Offer once per connection and version, because a server refuses a conflicting roster every time."""
+        """Offer once per connection and pair of versions, because a server refuses a conflicting roster every time."""
         if self.signed_roster is None:
             return None
-        own_version, version = self.signed_roster.roster.version, beacon.roster_version
+        own_version = self.signed_roster.roster.version
         if beacon.own_roster_version > own_version:
-            version = beacon.own_roster_version
-            is_due = now >= self._outdated_since.setdefault(name, now) + WITHHOLDING_TIMEOUT_S
-        else:
-            self._outdated_since.pop(name, None)
+            version, delay_s = beacon.own_roster_version, WITHHOLDING_TIMEOUT_S
+        elif beacon.roster_version is not None and beacon.roster_version < own_version:
             # Without a leader, a server that was restored or down learns of a revocation only from the hospitals.
-            is_due = not is_welcomed and version is not None and version < own_version
-        if not is_due or version is None or version == self._answered_versions.get(name):
+            version, delay_s = beacon.roster_version, PROPAGATION_TIMEOUT_S if is_welcomed else 0.0
+        else:
             return None
-        self._answered_versions[name] = version
+        versions = own_version, version
+        if name not in self._differences or self._differences[name][0] != versions:
+            self._differences[name] = versions, now
+        if now < self._differences[name][1] + delay_s or self._answered_versions.get(name) == versions:
+            return None
+        self._answered_versions[name] = versions
         return RosterOffer(self.signed_roster)

@@ -66,17 +66,17 @@ class Authority:
         hosts: Iterable[str],
         *,
         is_read_only: bool,
+        etcd_serial: int,
     ) -> bytes:
-        """Return a new PEM certificate, and record it for renewal and revocation."""
+        """Return a new PEM certificate, and record it for renewal and revocation.
+
+        etcd refuses certificates only by serial number, so one for etcd gets `etcd_serial`, which every copy can know.
+        """
+        serial_number = etcd_serial if tls_directory_name == ETCD_TLS_DIRECTORY_NAME else None
         lifetime = timedelta(days=self.federation.certificate_lifetime_days)
         issuer, previous = (
             self.certificate_authorities[tls_directory_name],
             self.read_issued(tls_directory_name, node_name),
-        )
-        # etcd refuses certificates only by serial number, and any copy of the authority must know the one to revoke.
-        is_etcd = tls_directory_name == ETCD_TLS_DIRECTORY_NAME
-        serial_number = next(
-            (item.serial_number for item in previous if is_etcd and item.public_key() == public_key), None
         )
         certificate = issuer.issue_certificate(
             node_name, public_key, lifetime, hosts, is_read_only=is_read_only, serial_number=serial_number
@@ -94,7 +94,13 @@ class Authority:
             raise ConfigError(f"{self._get_issued_path(tls_directory_name, node_name)} does not certify an ECDSA key")
         hosts = list_certified_hosts(previous) if hosts is None else hosts
         return self.issue_certificate(
-            transaction, tls_directory_name, node_name, public_key, hosts, is_read_only=is_read_only(previous)
+            transaction,
+            tls_directory_name,
+            node_name,
+            public_key,
+            hosts,
+            is_read_only=is_read_only(previous),
+            etcd_serial=previous.serial_number,
         )
 
     def read_issued(self, tls_directory_name: str, node_name: str) -> list[x509.Certificate]:
@@ -149,12 +155,16 @@ class Authority:
             transaction.write_file(path, msgspec.json.encode(signed_roster))
         return signed_roster
 
-    def sign_roster(self, transaction: Transaction, roster: Roster, keys: Iterable[IssuedKey] = ()) -> SignedRoster:
-        return self.write_roster(transaction, sign_roster(roster, self.signer, keys))
+    def sign_roster(self, transaction: Transaction, roster: Roster) -> SignedRoster:
+        return self.write_roster(transaction, sign_roster(roster, self.signer))
 
-    def sign_next_roster(self, transaction: Transaction, roster: Roster, *new_keys: IssuedKey) -> SignedRoster:
-        keys = self.read_roster().keys_by_name | {key.name: key for key in new_keys}
-        return self.sign_roster(transaction, msgspec.structs.replace(roster, version=roster.version + 1), keys.values())
+    def sign_next_roster(
+        self, transaction: Transaction, roster: Roster, *new_keys: IssuedKey, removed_name: str | None = None
+    ) -> SignedRoster:
+        previous, roster = self.read_roster(), msgspec.structs.replace(roster, version=roster.version + 1)
+        keys = previous.keys_by_name | {key.name: key for key in new_keys}
+        removals = previous.removals | ({(removed_name, roster.version)} if removed_name else set())
+        return self.write_roster(transaction, sign_roster(roster, self.signer, keys.values(), removals))
 
     def read_hospital_spec(self, hospital_id: int) -> HospitalSpec:
         """Return a hospital's table: from the federation file, or as `padsum member add` has recorded it."""

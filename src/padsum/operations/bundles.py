@@ -33,7 +33,8 @@ from padsum.operations.certificates import encode_pem, encode_private_key, gener
 from padsum.operations.enrolment import PublicKeys, read_request
 from padsum.operations.systemd import INSTALL_DIRECTORY, build_unit, get_unit_name
 from padsum.operations.transaction import Transaction
-from padsum.protocol.roster import Member, SignedRoster
+from padsum.protocol.operators import compute_public_key_digest
+from padsum.protocol.roster import Member, SignedRoster, derive_etcd_serial
 from padsum.protocol.signing import Signer, generate_signing_key
 from padsum.transport.pem import PrivateKey
 from padsum.transport.tls import Identity
@@ -213,12 +214,19 @@ def write_bundle(
     transaction: Transaction, authority: Authority, config: NodeConfig, keys: NodeKeys, *, is_read_only: bool = False
 ) -> None:
     directory, write_file = config.bundle_directory, transaction.write_file
+    etcd_serial = derive_etcd_serial(compute_public_key_digest(keys.public.tls_key))
     for tls_name, hosts in list_hosts(authority.federation, config.identity).items():
         # A request holds one TLS key, which then serves etcd too.
         tls_keys = keys if tls_name == TLS_DIRECTORY_NAME or keys.tls_key is None else create_node_keys()
         paths = get_credentials(directory / tls_name)
         certificate = authority.issue_certificate(
-            transaction, tls_name, config.name, tls_keys.public.tls_key, hosts, is_read_only=is_read_only
+            transaction,
+            tls_name,
+            config.name,
+            tls_keys.public.tls_key,
+            hosts,
+            is_read_only=is_read_only,
+            etcd_serial=etcd_serial,
         )
         write_file(paths.certificate_path, certificate)
         write_file(paths.authority_path, encode_pem(authority.certificate_authorities[tls_name].certificate))

@@ -127,7 +127,9 @@ def remove_member(authority: Authority, reference: str) -> Identity:
         if changed != roster:
             if identity.role == "operator":
                 _require_other_operator(authority, identity)
-            authority.sign_next_roster(transaction, changed)
+            authority.sign_next_roster(
+                transaction, changed, removed_name=None if identity.role == "hospital" else str(identity)
+            )
     return identity
 
 
@@ -218,9 +220,10 @@ def _revoke_member(authority: Authority, roster: Roster, identity: Identity) -> 
         return tuple(member for member in members if (role, str(member.member_id)) != (identity.role, identity.name))
 
     digests = set(map(compute_key_digest, authority.read_issued(TLS_DIRECTORY_NAME, str(identity))))
+    serials = {f"{item.serial_number:x}" for item in authority.read_issued(ETCD_TLS_DIRECTORY_NAME, str(identity))}
     if key := authority.read_roster().keys_by_name.get(str(identity)):
         digests.add(key.key_digest)
-    serials = (f"{item.serial_number:x}" for item in authority.read_issued(ETCD_TLS_DIRECTORY_NAME, str(identity)))
+        serials |= key.etcd_serials
     return replace(
         roster,
         hospitals=drop_member("hospital", roster.hospitals),

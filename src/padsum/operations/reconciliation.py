@@ -33,12 +33,18 @@ def reconcile_rosters(authority: Authority, held_rosters: Collection[SignedRoste
 def merge_rosters(base: SignedRoster, fork: SignedRoster, signer: Signer) -> SignedRoster:
     """Return a successor of both: `base` with the removals and revocations of `fork`, and without its other changes."""
     kept, other = base.roster, fork.roster
-    void_keys = [key.key_digest for name, key in fork.keys_by_name.items() if base.keys_by_name.get(name) != key]
+    removed_names = {name for name, _ in fork.removals - base.removals}
+    void_keys = [key for name, key in fork.keys_by_name.items() if base.keys_by_name.get(name) != key]
+    void_keys += [key for name, key in base.keys_by_name.items() if name in removed_names]
+    digests = {*(kept.revoked_keys or ()), *(other.revoked_keys or ()), *(key.key_digest for key in void_keys)}
+    serials = {*(kept.revoked_etcd_serials or ()), *(other.revoked_etcd_serials or ())}
+    serials.update(*(key.etcd_serials for key in void_keys))
     other_coordinator_ids = {member.member_id for member in other.coordinators}
     other_endpoints = {(item.role, item.node_id): item for item in other.endpoints or ()}
     endpoints = [
         add_former_addresses(item, other_endpoints.get((item.role, item.node_id), item))
         for item in kept.endpoints or ()
+        if item.role != "aggregator" or f"aggregator-{item.node_id}" not in removed_names
     ]
     merged = replace(
         kept,
@@ -46,10 +52,8 @@ def merge_rosters(base: SignedRoster, fork: SignedRoster, signer: Signer) -> Sig
         hospitals=tuple(member for member in kept.hospitals if member.member_id not in other.removed_ids),
         coordinators=tuple(member for member in kept.coordinators if member.member_id in other_coordinator_ids),
         next_hospital_id=max(kept.next_hospital_id, other.next_hospital_id),
-        revoked_keys=tuple(sorted({*(kept.revoked_keys or ()), *(other.revoked_keys or ()), *void_keys}))
-        or msgspec.UNSET,
-        revoked_etcd_serials=tuple(sorted({*(kept.revoked_etcd_serials or ()), *(other.revoked_etcd_serials or ())}))
-        or msgspec.UNSET,
+        revoked_keys=tuple(sorted(digests)) or msgspec.UNSET,
+        revoked_etcd_serials=tuple(sorted(serials)) or msgspec.UNSET,
         endpoints=tuple(endpoints) or msgspec.UNSET,
     )
-    return sign_roster(merged, signer, base.keys_by_name.values())
+    return sign_roster(merged, signer, base.keys_by_name.values(), base.removals | fork.removals)

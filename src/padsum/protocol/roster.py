@@ -85,14 +85,26 @@ class IssuedKey(msgspec.Struct, frozen=True):
     key_digest: bytes
     is_read_only: bool = False
 
+    @property
+    def etcd_serials(self) -> set[str]:
+        return {f"{derive_etcd_serial(self.key_digest):x}"} if self.name.startswith("coordinator-") else set()
+
+
+def derive_etcd_serial(key_digest: bytes) -> int:
+    """Return the serial number of a coordinator's etcd certificate, which whoever knows its TLS key can then revoke."""
+    return int.from_bytes(key_digest[:19])
+
 
 class KeyRecord(msgspec.Struct, frozen=True):
     """The keys in use that were certified after provisioning, which an older copy of the authority does not know.
 
-    It has its own signature, over the roster and `keys`, so that releases up to 0.3.0 can still verify the roster.
+    `removals` holds the name and roster version of each removed server or operator, and only grows: the revoked key
+    alone does not tell a removal from a replacement. The record has its own signature, over the roster and these
+    fields, so that releases up to 0.3.0 can still verify the roster.
     """
 
     keys: tuple[IssuedKey, ...]
+    removals: tuple[tuple[str, int], ...]
     signature: bytes
 
 
@@ -107,6 +119,10 @@ class SignedRoster(msgspec.Struct, frozen=True, dict=True):
     def keys_by_name(self) -> dict[str, IssuedKey]:
         return {key.name: key for key in self.key_record.keys} if self.key_record else {}
 
+    @property
+    def removals(self) -> set[tuple[str, int]]:
+        return set(self.key_record.removals if self.key_record else ())
+
     def find_refusal(self, hospital_id: int, key_digest: bytes) -> str | None:
         """Return why the holder of the TLS key `key_digest` may not act as that hospital, or None."""
         roster, issued = self.roster, self.keys_by_name.get(f"hospital-{hospital_id}")
@@ -117,9 +133,11 @@ class SignedRoster(msgspec.Struct, frozen=True, dict=True):
         return None
 
 
-def sign_roster(roster: Roster, authority: Signer, issued_keys: Iterable[IssuedKey] = ()) -> SignedRoster:
-    keys = tuple(key for key in issued_keys if not roster.excludes_key(key))
-    key_record = KeyRecord(keys, authority.sign("roster", (roster, keys))) if keys else msgspec.UNSET
+def sign_roster(
+    roster: Roster, authority: Signer, issued_keys: Iterable[IssuedKey] = (), removals: Iterable[tuple[str, int]] = ()
+) -> SignedRoster:
+    fields = tuple(key for key in issued_keys if not roster.excludes_key(key)), tuple(sorted(removals))
+    key_record = KeyRecord(*fields, authority.sign("roster", (roster, *fields))) if any(fields) else msgspec.UNSET
     return SignedRoster(roster, authority.sign("roster", roster), key_record)
 
 
@@ -128,7 +146,7 @@ def verify_roster(signed: SignedRoster, authority_public_key: bytes) -> Roster:
         check_format_version("roster", signed.roster.format_version, ROSTER_FORMAT_VERSION, ProtocolError)
     verify_signature(authority_public_key, "roster", signed.roster, signed.signature, "the roster authority")
     if record := signed.key_record:
-        statement = signed.roster, record.keys
+        statement = signed.roster, record.keys, record.removals
         verify_signature(authority_public_key, "roster", statement, record.signature, "the roster authority")
     return signed.roster
 
@@ -165,6 +183,7 @@ def _iterate_undone_changes(earlier: SignedRoster, later: SignedRoster) -> Itera
     old_revoked, new_revoked = ({*(item.revoked_keys or ()), *(item.revoked_etcd_serials or ())} for item in (old, new))
     if not old_revoked <= new_revoked:
         yield "a revocation"
+    yield from (f"the removal of {name}" for name, _ in sorted(earlier.removals - later.removals))
     for name, key in earlier.keys_by_name.items():
         if later.keys_by_name.get(name) != key and not new.excludes_key(key):
             yield f"the key of {name}"
