@@ -1,0 +1,12 @@
+# The way back stalled, and readmitted a removed hospital
+
+**Found by** an independent test of the operator's tools, by a model, which followed the changelog on the earlier releases.
+
+| Symptom | Cause | Corrected step |
+|---|---|---|
+| No round was saved again | The stopped coordinator was one that the backup's log had excluded. The other two counted as complete, so `recover` skipped no round IDs. | Leave the coordinator stopped that led at the backup, which always votes. |
+| With 0.1.0, a removed hospital was a member again | The restored log has the old roster, and hospitals of that release offer no newer one. | Run `padsum member publish` before the hospitals start. |
+
+Only the steps could change, because the earlier release runs them. Both cases were repeated with the corrected steps on
+real processes of 0.2.0 and 0.1.0: rounds resumed, and the removed hospital stayed out. The suite has no test of these
+two cases; `tests/released/test_upgrade.py` covers the plain way back.
