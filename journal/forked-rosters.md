@@ -30,7 +30,7 @@ lists removals by name, and a merge revokes the present key. And the old copy di
 which is now derived from the recorded key.
 
 **Cost.** About 55 bytes of roster per added or replaced key, and a new log format. `add-operator` raises the roster
-version. Keys added under 0.3.0 or earlier are not in the record, so a copy from before them still cannot revoke them.
+version. Keys added under 0.3.0 or earlier are not in the record, so a copy from before them still cannot revoke them (an expected failure).
 
 **Tests.** `tests/operations/test_authority_copies.py`, `test_restored_authority_revokes_an_operator_that_was_added_since`,
 `test_neither_a_fork_nor_another_certified_key_restores_access`.

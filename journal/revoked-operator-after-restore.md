@@ -21,6 +21,7 @@ a backup before its removal never listed it as reachable while the hospitals ran
 
 **What remains.** A restored coordinator that reaches no hospital and no other server cannot know of the revocation.
 Refusing to serve it would also lock out the valid operator, in the one situation where that operator is needed.
+The second test below has this case as an expected failure.
 
 **Cost.** Up to 8 s for a command right after a coordinator's start.
 

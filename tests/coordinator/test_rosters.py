@@ -80,9 +80,25 @@ async def test_roster_change_that_loses_its_term_goes_to_the_next_leader(config,
         await service.handle_request(requests.ChangeRoster(authority.read_roster()))
 
 
-async def test_request_after_a_start_waits_for_the_rosters_of_the_hospitals(config, monkeypatch):
+@pytest.mark.parametrize(
+    "is_isolated",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                reason="a restored coordinator that reaches no other node cannot know of a revocation",
+                raises=pytest.fail.Exception,
+                strict=True,
+            ),
+        ),
+    ],
+)
+async def test_request_after_a_start_waits_for_the_rosters_of_the_hospitals(config, monkeypatch, is_isolated):
     def count_hospitals():
         """The hospitals connect, and offer their roster, only after the request has arrived."""
+        if is_isolated:
+            return 0
         service.rosters.offer_roster(authority.read_roster())
         return 12
 
@@ -95,7 +111,7 @@ async def test_request_after_a_start_waits_for_the_rosters_of_the_hospitals(conf
     )
     membership.remove_member(authority, "operator-zoe")
     monkeypatch.setattr(operator, "serve_requests", serve_requests)
-    monkeypatch.setattr(operator, "ROSTER_OFFER_TIMEOUT_S", WAIT_TIMEOUT_S)
+    monkeypatch.setattr(operator, "ROSTER_OFFER_TIMEOUT_S", 0.1 if is_isolated else WAIT_TIMEOUT_S)
     replica = mock.Mock(state=LogState())
     service = operator.OperatorService(config, replica, mock.Mock(), lambda: None, count_hospitals=count_hospitals)
     monkeypatch.setattr(service, "handle_request", mock.AsyncMock())

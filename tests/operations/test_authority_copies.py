@@ -14,6 +14,8 @@ from padsum.config.nodes import load_coordinator_config, load_hospital_config, l
 from padsum.errors import ConfigError, PadsumError
 from padsum.operations import membership, renewal, rosters
 from padsum.operations.authority import load_authority
+from padsum.operations.bundles import build_operator_config, create_node_keys, write_bundle
+from padsum.operations.membership import UnknownMemberError
 from padsum.operations.provision import provision_federation
 from padsum.operations.reconciliation import reconcile_rosters
 from padsum.operations.replacement import move_coordinator
@@ -174,6 +176,19 @@ def test_restored_copy_revokes_keys_and_serial_numbers_that_it_has_not_issued(la
     assert f"{read_certificate(credentials.certificate_path).serial_number:x}" in roster.revoked_etcd_serials
     assert roster.list_endpoints("coordinator")[0].address == "127.0.0.1:9000"
     assert "hospital-12" in renewal.renew_certificates(restored)
+
+
+@pytest.mark.xfail(reason="no roster records an operator that 0.3.0 has added", raises=UnknownMemberError, strict=True)
+def test_restored_copy_revokes_an_operator_that_an_earlier_release_has_added(latest, restored):
+    with latest.open_transaction() as transaction:
+        # Releases up to 0.3.0 wrote the bundle and signed no roster.
+        config = build_operator_config(latest, latest.read_roster(), "eve")
+        write_bundle(transaction, latest, config, create_node_keys())
+    reconcile_rosters(restored, [latest.read_roster()] * 3)
+
+    membership.remove_member(restored, "operator-eve")
+
+    assert config.is_revoked(restored.read_roster().roster)
 
 
 def test_addition_needs_a_majority_that_confirms_the_copy(latest, restored, monkeypatch):
