@@ -17,6 +17,9 @@ the earlier import is repeated. If a new patient could be a removed one in anoth
 The first version did that for any removed row. An independent test of the clients, by a model, showed that two of 12 sites that each removed one image left the whole test round almost no weight.
 Removed rows are now remembered for the job. The manifest also records the fractions if IDs alone have decided the splits, and equal fractions move nobody.
 
-**Cost.** 13 bytes per image, and one pass over the features after a start. The first start after an upgrade trusts the data set that it finds. A patient whose ID and all of whose images change is a new one.
+That went too far, as an independent check of the spent epsilon, by a model, showed. Images without IDs change their split when they are converted to JPEG, and so do images with new pseudonyms.
+Equal fractions now count only if every image has an ID and most known rows remain. The same check lost the record with the disk. Without a record, a hospital that the job lists now merges the splits if its import is newer than the job's signed start.
+
+**Cost.** 13 bytes per image, and one pass over the features after a start. The first start after an upgrade trusts the data set that it finds. A few patients whose IDs and images all change count as new ones. The comparison of times rests on two machines' clocks, and a copied data set counts as a new import.
 
 **Tests.** `tests/learning/privacy/test_patients.py`, `test_lifetime_cost_adds_up_each_jobs_most_expensive_split`.

@@ -65,6 +65,7 @@ class Dataset:
     selection: Selection = field(default_factory=Selection)
     # The validation and test fractions, if they and each patient's ID alone have decided the splits.
     split_fractions: tuple[float, float] | None = None
+    import_wall_time: float = field(default=0.0, compare=False)
 
     @property
     def has_patients(self) -> bool:
@@ -212,4 +213,5 @@ def load_dataset(directory: Path) -> Dataset:
         manifest.label_policy,
         manifest.selection,
         manifest.split_fractions,
+        find_manifest_path(directory).stat().st_mtime,
     )

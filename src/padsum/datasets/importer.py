@@ -123,7 +123,7 @@ def import_dataset(
         template = Dataset(
             identity, source.label_names, no_examples, no_examples, no_examples, source.label_policy, selection
         )
-        if (source.split_indices == UNASSIGNED_SPLIT).all():
+        if (source.split_indices == UNASSIGNED_SPLIT).all() and not options.one_image_per_patient:
             template = replace(template, split_fractions=(options.validation_fraction, options.test_fraction))
         write_datasets([DatasetStream(output_directory, template, batches_by_split)])
         return ImportReport(load_dataset(output_directory), report)

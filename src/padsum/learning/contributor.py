@@ -133,7 +133,7 @@ class Contributor:
         progress = model.progress
         # Whatever can raise comes first, since the time of an error is not hidden.
         if progress.job.privacy.enabled and progress.job.has_data and self._dataset is not None:
-            self._budget.bind_patients(progress.job_id, self._dataset)
+            self._budget.bind_patients(progress, self._dataset)
         trainer = self._open_trainer(progress.job_id, progress.job)
         if progress.kind == "training" and progress.job.has_feedback:
             self._synchronize_feedback(model)

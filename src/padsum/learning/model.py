@@ -2,6 +2,7 @@
 
 import hashlib
 import secrets
+import time
 from collections.abc import Collection, Iterator, Mapping
 from functools import cached_property
 from typing import Final
@@ -235,7 +236,13 @@ def create_model(
         if not _is_bounded(parameters):
             raise ConfigError(f"the initial parameters are not all finite and within +-{MAX_MAGNITUDE:g}")
     statement = JobStatement(
-        secrets.token_hex(8), 0, job, compute_parameter_digest(parameters), {}, job_number=job_number
+        secrets.token_hex(8),
+        0,
+        job,
+        compute_parameter_digest(parameters),
+        {},
+        job_number=job_number,
+        start_wall_time=time.time(),
     )
     if previous is not None:
         statement = _add_earlier_jobs(statement, previous)

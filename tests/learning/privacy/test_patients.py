@@ -6,10 +6,12 @@ import numpy as np
 import pytest
 
 from padsum.datasets.importer import import_dataset
+from padsum.datasets.source import SourceOptions
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.model import create_model
 from padsum.learning.privacy.patients import PATIENTS_NAME
 from padsum.learning.progress import SPLITS
+from padsum.protocol.model import RoundSummary
 from tests.support.learning import (
     advance_model,
     build_contributor,
@@ -97,16 +99,34 @@ def test_patient_may_return_after_a_removal_unless_the_same_fractions_decide_the
     assert (compute_split_costs(tmp_path, dataset, model)[2] == 0) == (fractions == (0.1, 0.1))
 
 
+def test_equal_fractions_say_nothing_if_most_images_have_changed(tmp_path, model):
+    dataset = dataclasses.replace(select_dataset(), split_fractions=(0.1, 0.1))
+    assert compute_split_costs(tmp_path, dataset, model)[2] == 0
+    splits = {name: dataclasses.replace(item, features=item.features + 1) for name, item in dataset.splits.items()}
+    assert compute_split_costs(tmp_path, dataclasses.replace(dataset, **splits), model)[2] > 0
+
+
+@pytest.mark.parametrize("import_delay_s", [-60, 60])
+def test_empty_disk_charges_every_split_if_the_import_is_newer_than_the_job(tmp_path, import_delay_s):
+    model = create_model(build_job())
+    model = model.apply_aggregate(np.zeros(model.task.length, np.int32), RoundSummary(1, 14, 1, b"", (0, 1)))
+    wall_time = model.progress.signed_job.decode_statement().start_wall_time + import_delay_s
+    dataset = dataclasses.replace(select_dataset(), import_wall_time=wall_time)
+    assert (compute_split_costs(tmp_path, dataset, model)[2] > 0) == (import_delay_s > 0)
+
+
 def test_next_job_accepts_moved_patients_and_a_return_to_the_earlier_one_covers_them(tmp_path, model):
     dataset = select_dataset(range(30, 40), test=range(20))
     assert compute_split_costs(tmp_path, dataset, create_model(build_job(), previous=model.progress)) == [0, 0, 0]
     assert compute_split_costs(tmp_path, dataset, model) == pytest.approx([model.progress.spent_costs["train"]] * 3)
 
 
-@pytest.mark.parametrize(("prefix", "expected_fractions"), [("", (0.1, 0.1)), ("train_", None)])
-def test_import_records_the_fractions_unless_the_source_gives_splits(tmp_path, prefix, expected_fractions):
+@pytest.mark.parametrize(("prefix", "has_ids"), [("", True), ("train_", True), ("", False)])
+def test_import_records_the_fractions_only_if_patient_ids_decide_the_splits(tmp_path, prefix, has_ids):
     images = np.random.default_rng(0).integers(0, 256, (8, 32, 32), np.uint8)
-    arrays = {"images": images, "labels": np.arange(8) % 2, "patient_ids": np.arange(8)}
+    arrays = {"images": images, "labels": np.arange(8) % 2} | ({"patient_ids": np.arange(8)} if has_ids else {})
     np.savez(tmp_path / "mass.npz", **{prefix + name: array for name, array in arrays.items()})
-    dataset = import_dataset(tmp_path / "mass.npz", tmp_path / "dataset", worker_count=1).dataset
-    assert dataset.split_fractions == expected_fractions
+    options = SourceOptions(one_image_per_patient=not has_ids)
+    dataset = import_dataset(tmp_path / "mass.npz", tmp_path / "dataset", options=options, worker_count=1).dataset
+    assert dataset.split_fractions == ((0.1, 0.1) if has_ids and not prefix else None)
+    assert dataset.import_wall_time >= (tmp_path / "mass.npz").stat().st_mtime

@@ -11,7 +11,7 @@ from padsum.errors import PadsumError
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.privacy.accounting import compute_lifetime_limit, describe_lifetime_shortage
 from padsum.learning.privacy.ledger import JobRevision, PrivacyLedger
-from padsum.learning.privacy.patients import PATIENTS_NAME, PatientRecord
+from padsum.learning.privacy.patients import PATIENTS_NAME, PatientChange, PatientRecord
 from padsum.learning.progress import COST_TOLERANCE, FULL_WEIGHT_ATTEMPT_COUNT, SPLITS, JobProgress
 from padsum.learning.settings import LearningSettings
 from padsum.learning.signed_job import ParticipationCosts, SignedJob, Split
@@ -87,11 +87,14 @@ class HospitalBudget:
         self.ledger.revisions[statement.job_id] = JobRevision(statement.revision, digest, statement.job_number or 0)
         self._accepted_job = signed_job
 
-    def bind_patients(self, job_id: str, dataset: Dataset) -> None:
+    def bind_patients(self, progress: JobProgress, dataset: Dataset) -> None:
         """Raise JobRefusedError if an import has moved a patient whom this job has read."""
         if self._data_directory is None:
             return
-        self._patients = patients = self._patients or PatientRecord(self._data_directory / PATIENTS_NAME, dataset)
+        if self._patients is None:
+            missing_change: PatientChange = "unknown" if self._has_read_other_import(progress, dataset) else "kept"
+            self._patients = PatientRecord(self._data_directory / PATIENTS_NAME, dataset, missing_change)
+        patients, job_id = self._patients, progress.job_id
         if (change := patients.get_change(job_id)) == "moved":
             raise JobRefusedError(
                 "learning.data was imported again during this job, and gives images another split or patient, so "
@@ -171,6 +174,12 @@ class HospitalBudget:
         self._attempt_count = self._count_attempts(progress)
         self._attempted_version = progress.job_id, progress.round_count
         return weight
+
+    def _has_read_other_import(self, progress: JobProgress, dataset: Dataset) -> bool:
+        """Return whether the job lists this hospital and is older than `dataset`. Neither fact needs its disk."""
+        started_at = progress.signed_job and progress.signed_job.decode_statement().start_wall_time
+        is_listed = any(self._hospital_ids & item.listed_costs.keys() for item in progress.participation.values())
+        return is_listed and isinstance(started_at, float) and started_at < dataset.import_wall_time
 
     def _count_attempts(self, progress: JobProgress) -> int:
         """Return the number of uploads on this version, with the next one."""

@@ -38,9 +38,9 @@ class _StoredPatients(msgspec.Struct, frozen=True):
 
 
 class PatientRecord:
-    """Compares `dataset` with the file at `path`."""
+    """Compares `dataset` with the file at `path`. `missing_change` applies if there is none."""
 
-    def __init__(self, path: Path, dataset: Dataset) -> None:
+    def __init__(self, path: Path, dataset: Dataset, missing_change: PatientChange) -> None:
         self._path = path
         self._rows = _describe_rows(dataset)
         self._current = _StoredPatients(FORMAT_VERSION, "", self._rows.tobytes(), dataset.split_fractions)
@@ -49,13 +49,16 @@ class PatientRecord:
         try:
             self._stored = decode_with_checksum(path.read_bytes(), _StoredPatients, msgspec.msgpack)
         except FileNotFoundError:
-            pass
+            self._change = missing_change
         except msgspec.DecodeError:
             self._change = "unknown"
         self._has_same_fractions = self._stored.split_fractions == dataset.split_fractions
         if self._stored.rows != self._current.rows:
-            self._change, self._removed_rows = _compare_rows(np.frombuffer(self._stored.rows, _ROW_TYPE), self._rows)
-            if self._change == "unknown" and self._has_same_fractions and dataset.split_fractions:
+            old_rows = np.frombuffer(self._stored.rows, _ROW_TYPE)
+            self._change, self._removed_rows = _compare_rows(old_rows, self._rows)
+            # New pseudonyms would move patients too. Known rows that have kept their split rule those out.
+            has_same_ids = 2 * len(self._removed_rows) < len(old_rows)
+            if self._change == "unknown" and self._has_same_fractions and dataset.split_fractions and has_same_ids:
                 self._change = "kept"
         self._bound_job_id: str | None = None
 
