@@ -5,8 +5,11 @@
 **Cause.** Both came from the log alone.
 
 **Fix.** Each hospital's status has its ledger's costs for the job, its highest revision and its highest job number. Once a recovery has been forced, the leader raises the job's costs to them: in the status, in the costs that
-the next job signs, and in the model of the next job change. A hospital that is not connected then is charged the whole increase. `job start` skips the reported numbers.
+the next job signs, and in the model of the next job change. `job start` skips the reported numbers.
 
-**Cost.** About 70 bytes per status message. A faulty hospital can overstate the shown epsilon after a recovery, and skip up to 1,000 job numbers. A job that had finished before the recovery keeps the report of its last surviving version.
+An independent check of the spent epsilon, by a model, found two gaps. A hospital whose disk was already empty reported no cost and was believed, so every hospital is now charged the whole increase. A lost job was forgotten at the next empty disk, so
+hospitals also report the jobs that the current statement lacks, and the next job signs their costs if two agree.
 
-**Tests.** `tests/cluster/test_spent_budget.py`, `tests/cluster/test_recovery.py`, `test_lost_rounds_that_ledgers_report_are_restored_for_present_and_absent_hospitals`.
+**Cost.** About 70 bytes per status message. After a recovery, a faulty hospital can overstate the job's cost up to its budget, and skip up to 1,000 job numbers. A job that had finished before the recovery keeps the report of its last surviving version.
+
+**Tests.** `tests/cluster/test_spent_budget.py`, `tests/cluster/test_recovery.py`, `test_lost_rounds_that_ledgers_report_are_restored_for_every_hospital`, `test_next_job_signs_the_cost_of_a_job_that_only_ledgers_know`.

@@ -47,8 +47,11 @@ The rule: a ledger never undercounts, a patient keeps one identity and one split
 | A patient in different splits of two jobs | The sum of each job's most expensive split | | Missed |
 | A flipped bit in the ledger or a patient index | [Checksums](damaged-ledger.md) | | Missed |
 
-Three combinations remain. A copy that uploads only in abandoned rounds is not noticed by the running process. A job that a recovery has lost is known only to
-the ledgers, so a lost disk then forgets it. A lost disk together with a new import forgets the patients' earlier splits.
+An independent check by a model computed each patient's epsilon from what the sites sent. It found gaps after [imports](reimport-moves-patients.md) and [recoveries](recovery-hides-spent-budget.md), and two more.
+A lost ledger was not restored while the job's signer was revoked; a ledger that has accepted no job now takes the costs from such a job, and still refuses it. And `job update` accepted an epsilon that an abandoned round had
+already exceeded; the leader now counts those rounds. The tests are in the same file.
+
+Two cases remain. A copy that uploads only in abandoned rounds is not noticed by the running process. A job that a recovery has lost reaches an empty disk only with the next job.
 
 ## Lying coordinators
 

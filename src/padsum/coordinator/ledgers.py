@@ -18,7 +18,7 @@ def add_lost_costs(leader: Leader, progress: JobProgress) -> JobProgress:
     """Return `progress` with at least the costs that the hospitals have charged for its job."""
     costs = {key: item.costs for key, item in collect_summaries(leader).items() if item.job_id == progress.job_id}
     settled = progress.charge_unsaved_rounds(leader.state.job_closed_round_count)
-    raised = settled.raise_costs(costs, leader.sessions.member_ids)
+    raised = settled.raise_costs(costs)
     return progress if raised == settled else raised
 
 

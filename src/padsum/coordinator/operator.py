@@ -304,7 +304,8 @@ class OperatorService:
             ledgers.check_revision(term.leader, model.progress, self._config.policy.min_participants)
         model = model.replace_progress(ledgers.add_lost_costs(term.leader, model.progress))
         if isinstance(request, requests.UpdateJob):
-            model = await asyncio.to_thread(model.update_job, request.signed_job)
+            closed_round_count = term.leader.state.job_closed_round_count
+            model = await asyncio.to_thread(model.update_job, request.signed_job, closed_round_count)
         else:
             status = request.status
         await term.commit_change(JobChanged(status, model.digest, is_new_job=False), model)

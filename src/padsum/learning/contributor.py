@@ -116,6 +116,9 @@ class Contributor:
 
         With `closed_round_count`, the ledger may lack this hospital's uploads in any of that many rounds of the job.
         """
+        # A lost ledger needs the past costs. Any other is safe from the claims of a revoked key.
+        if not self.ledger.revisions and self._verifier.is_authentic(model.progress):
+            self._budget.synchronize_ledger(model.progress, closed_round_count)
         self._verifier.verify_model(model)
         assert model.progress.signed_job is not None
         if not self._budget.has_accepted(model.progress.signed_job):

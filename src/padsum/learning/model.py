@@ -20,7 +20,7 @@ from padsum.learning.optimizers import MAX_MAGNITUDE, get_state_names
 from padsum.learning.privacy.accounting import calibrate_budget
 from padsum.learning.progress import FORMAT_VERSION, MAX_PROBED_LIST_COUNT, SPLITS, JobProgress
 from padsum.learning.quantizer import Quantizer
-from padsum.learning.signed_job import JobStatement, SignedJob, sign_statement
+from padsum.learning.signed_job import JobStatement, SignedJob, Split, sign_statement
 from padsum.learning.trainer import FloatArray
 from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 from padsum.masking.task import IntegerVector, Task
@@ -163,10 +163,11 @@ class GlobalModel:
     def replace_progress(self, progress: JobProgress) -> "GlobalModel":
         return self if progress is self.progress else GlobalModel(progress, self._arrays)
 
-    def update_job(self, update: SignedJob | JobSpec) -> "GlobalModel":
+    def update_job(self, update: SignedJob | JobSpec, closed_round_count: int = 0) -> "GlobalModel":
         """Return this version under the changed job. Spent privacy budget stays spent.
 
         `update` is the result of `sign_update`. A plain JobSpec gives an unsigned job, which suits simulations only.
+        `closed_round_count` is the log's count for the job.
         """
         signed_job = update if isinstance(update, SignedJob) else sign_update(self.progress, update, None)
         statement = signed_job.decode_statement()
@@ -176,7 +177,7 @@ class GlobalModel:
                 f"the update is for job_id={statement.job_id} and revision={revision}, which does not follow "
                 f"job_id={self.progress.job_id} and revision={self.progress.revision}; the job has changed meanwhile"
             )
-        _check_update(self.progress, job)
+        _check_update(self.progress.charge_unsaved_rounds(closed_round_count), job)
         progress = replace(
             self.progress,
             job=job,
@@ -219,11 +220,12 @@ def create_model(
     signer: OperatorSigner | None = None,
     previous: JobProgress | None = None,
     job_number: int = 1,
+    lost_costs: Mapping[str, dict[Split, float]] | None = None,
 ) -> GlobalModel:
     """Return the first version of a new job. `previous` is the federation's last job, if it has had one.
 
     A plug-in job needs `initial_parameters`; a plain vector starts from zeros without them. Without `signer`, only
-    simulated hospitals accept the job.
+    simulated hospitals accept the job. `lost_costs` are those of the jobs that a recovery has lost, by job ID.
     """
     if initial_parameters is None:
         parameters = _create_default_parameters(job)
@@ -246,6 +248,7 @@ def create_model(
     )
     if previous is not None:
         statement = _add_earlier_jobs(statement, previous)
+    statement = replace(statement, earlier_costs={**(lost_costs or {}), **statement.earlier_costs})
     return _build_first_version(sign_statement(statement, signer), parameters)
 
 

@@ -1,7 +1,7 @@
 """Everything in a model version except its arrays: the round schedule, the privacy budget and the evaluations."""
 
 import math
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 from typing import Final, Literal
 
 import msgspec
@@ -269,8 +269,8 @@ class JobProgress(msgspec.Struct, frozen=True):
             self, spent_costs=spent_costs, participation=participation, closed_round_count=count, unsaved_costs={}
         )
 
-    def raise_costs(self, ledgers: Mapping[int, Mapping[str, float]], hospital_ids: Collection[int]) -> "JobProgress":
-        """Cover the costs in `ledgers`, by hospital ID and split. Other `hospital_ids` get the job's whole increase."""
+    def raise_costs(self, ledgers: Mapping[int, Mapping[str, float]]) -> "JobProgress":
+        """Cover the costs in `ledgers`, by hospital ID and split. Each hospital may have lost its own, or be absent."""
         spent_costs, participation = dict(self.spent_costs), dict(self.participation)
         for split in SPLITS:
             spent_cost = self.spent_costs.get(split, 0.0)
@@ -278,14 +278,13 @@ class JobProgress(msgspec.Struct, frozen=True):
             if highest_cost <= spent_cost * (1 + COST_TOLERANCE):
                 continue
             bounds = participation.get(split) or ParticipationCosts(spent_cost)
-            listed_costs = dict(bounds.listed_costs)
-            for key in sorted(hospital_ids):
-                cost = listed_costs.get(key, 0.0)
-                if key in ledgers:
-                    listed_costs[key] = max(cost, ledgers[key].get(split, 0.0) - bounds.unlisted_cost)
-                else:
-                    listed_costs[key] = cost + highest_cost - spent_cost
-            spent_costs[split], participation[split] = highest_cost, replace(bounds, listed_costs=listed_costs)
+            unlisted_cost = bounds.unlisted_cost + highest_cost - spent_cost
+            listed_costs = bounds.listed_costs | {
+                key: max(bounds.listed_costs.get(key, 0.0), ledgers[key].get(split, 0.0) - unlisted_cost)
+                for key in sorted(ledgers)
+                if ledgers[key].get(split, 0.0) > unlisted_cost
+            }
+            spent_costs[split], participation[split] = highest_cost, ParticipationCosts(unlisted_cost, listed_costs)
         return replace(self, spent_costs=spent_costs, participation=participation)
 
     def record_round(self, summary: RoundSummary) -> "JobProgress":

@@ -35,6 +35,8 @@ Digest = Annotated[bytes, msgspec.Meta(max_length=32)]
 Offset = Annotated[int, msgspec.Meta(ge=0)]
 Seconds = Annotated[float, msgspec.Meta(gt=0, le=2 * MAX_ROUND_TIMEOUT_S)]
 Duration = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
+MAX_UNLOGGED_JOB_COUNT = 16
+SplitCosts = Annotated[dict[Text, Annotated[float, msgspec.Meta(ge=0, le=1e9)]], msgspec.Meta(max_length=3)]
 # Why a hospital sends no update by its own administrator's decision. One that has left is no holder either.
 Abstention = Literal["awaiting approval", "refused", "paused", "left"]
 
@@ -188,15 +190,16 @@ class LedgerSummary(msgspec.Struct, frozen=True, array_like=True):
     """What a hospital's privacy ledger knows, and a forced recovery may have taken from the log.
 
     `costs` are by split. They and the highest accepted `revision` belong to `job_id`. `job_number` is the highest of
-    any job.
+    any job. `unlogged_costs` are those of other jobs that the statement of `job_id` lacks, by job ID.
     """
 
     job_id: Text = ""
-    costs: Annotated[dict[Text, Annotated[float, msgspec.Meta(ge=0, le=1e9)]], msgspec.Meta(max_length=3)] = (
-        msgspec.field(default_factory=dict)
-    )
+    costs: SplitCosts = msgspec.field(default_factory=dict)
     revision: Offset = 0
     job_number: Offset = 0
+    unlogged_costs: Annotated[dict[Text, SplitCosts], msgspec.Meta(max_length=MAX_UNLOGGED_JOB_COUNT)] = msgspec.field(
+        default_factory=dict
+    )
 
 
 class Status(BaseMessage, frozen=True):

@@ -2,21 +2,29 @@
 
 from contextlib import suppress
 from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pytest
+from cryptography import x509
 from msgspec.structs import replace
 
-from padsum.errors import PadsumError
+from padsum.coordinator.requests import NoJobError
+from padsum.errors import ConfigError, PadsumError
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.job import PrivacySettings, create_vector_job
 from padsum.learning.model import create_model, sign_update
+from padsum.learning.privacy.accounting import compute_epsilon
 from padsum.learning.privacy.budget import LEDGER_NAME
 from padsum.learning.privacy.ledger import PrivacyLedger
 from padsum.masking.policy import create_policy
+from padsum.operations.jobs import start_job
 from padsum.protocol.hospital.updates import Updates
 from padsum.protocol.model import RoundSummary
+from padsum.protocol.operators import compute_key_digest
+from padsum.protocol.roster import Roster
 from tests.support.learning import ConstantTrainer, advance_model, build_contributor, upload_update
+from tests.support.operators import AUTHORITY, create_operator_signer
 
 JOB = create_vector_job(10, rounds=100)
 
@@ -129,13 +137,45 @@ def test_revision_never_goes_back_even_after_a_crash(tmp_path):
     upload_update(contributor, model.update_job(sign_update(model.progress, JOB, None, lost_count=1)))
 
 
-def test_lost_rounds_that_ledgers_report_are_restored_for_present_and_absent_hospitals():
+def test_lost_rounds_that_ledgers_report_are_restored_for_every_hospital():
     progress = save_round(create_model(JOB), 1).progress
     cost = progress.max_round_cost
-    progress = progress.raise_costs({0: {"train": 30 * cost}, 2: {}}, [0, 1, 2])
+    progress = progress.raise_costs({0: {"train": 30 * cost}, 2: {}})
     assert progress.get_spent_cost("train") == 30 * cost
     restored_costs = [progress.participation["train"].get_hospital_cost([key]) for key in range(3)]
-    assert restored_costs == pytest.approx([30 * cost, 30 * cost, 0])
+    assert restored_costs == pytest.approx([30 * cost, 30 * cost, 29 * cost])
+
+
+async def test_next_job_signs_the_cost_of_a_job_that_only_ledgers_know():
+    first = create_model(JOB)
+    lost, contributor = create_model(JOB, previous=first.progress), build_contributor(trainer=ConstantTrainer(1))
+    upload_update(contributor, lost)
+    contributor.check_job(first)
+    summary = contributor.summarize_ledger(first)
+    invented = replace(summary, unlogged_costs={"abc": {"train": 9.0}})
+    client = mock.AsyncMock(config=mock.Mock(**{"load_signer.return_value": None}))
+    client.get_progress.side_effect, client.get_remaining_costs.return_value = NoJobError, {}
+    client.list_jobs.return_value, client.get_ledger_summaries.return_value = [], [summary, summary, invented]
+    restarted = build_contributor(trainer=ConstantTrainer(1))
+    restarted.check_job(await start_job(client, JOB, None, print), 0)
+    assert restarted.ledger.get_lifetime_cost() == contributor.ledger.get_lifetime_cost() > 0
+
+
+def test_lost_ledger_is_restored_from_a_job_whose_signer_is_revoked():
+    model, contributor = save_round(create_model(JOB, signer=create_operator_signer()), 1), build_contributor()
+    key_digest = compute_key_digest(x509.load_der_x509_certificate(model.progress.signed_job.signature.certificate))
+    contributor.set_trust(AUTHORITY.certificate, replace(Roster("test", 1, (), (), 0), revoked_keys=(key_digest,)))
+    with pytest.raises(JobRefusedError, match="revoked"):
+        contributor.check_job(model, 1)
+    assert contributor.ledger.get_lifetime_cost() == model.progress.spent_costs["train"]
+
+
+def test_update_cannot_lower_epsilon_below_what_abandoned_rounds_have_spent():
+    model = save_round(create_model(JOB), 1)
+    job = replace(JOB, privacy=PrivacySettings(epsilon=compute_epsilon(1.5 * model.progress.max_round_cost, 1e-5)))
+    assert model.update_job(job, closed_round_count=1).job == job
+    with pytest.raises(ConfigError, match="already spent"):
+        model.update_job(job, closed_round_count=2)
 
 
 @pytest.mark.xfail(reason="a ledger cannot know of uploads that only lying coordinators have seen", strict=True)

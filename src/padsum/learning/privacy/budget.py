@@ -15,7 +15,7 @@ from padsum.learning.privacy.patients import PATIENTS_NAME, PatientChange, Patie
 from padsum.learning.progress import COST_TOLERANCE, FULL_WEIGHT_ATTEMPT_COUNT, SPLITS, JobProgress
 from padsum.learning.settings import LearningSettings
 from padsum.learning.signed_job import ParticipationCosts, SignedJob, Split
-from padsum.protocol.messages import LedgerSummary
+from padsum.protocol.messages import MAX_UNLOGGED_JOB_COUNT, LedgerSummary
 from padsum.protocol.weights import can_afford_limit
 
 LEDGER_NAME: Final = "privacy-ledger.json"
@@ -40,7 +40,8 @@ class HospitalBudget:
         self._data_directory = data_directory
         self.ledger = PrivacyLedger(data_directory and data_directory / LEDGER_NAME)
         self._patients: PatientRecord | None = None
-        self._synchronized_job_ids: set[str] = set()
+        # By synchronized job, its own ID and those of its earlier jobs.
+        self._logged_job_ids: dict[str, set[str]] = {}
         self._accepted_job: SignedJob | None = None
         self._attempted_version: tuple[str, int] | None = None
         self._attempt_count = 0
@@ -51,14 +52,16 @@ class HospitalBudget:
         Without `closed_round_count`, this covers only the jobs that this process has not seen before.
         """
         job_id = progress.job_id
-        known_ids = self._synchronized_job_ids if closed_round_count is None else set()
+        known_ids = set(self._logged_job_ids) if closed_round_count is None else set()
         if job_id in known_ids:
             return
         settled = progress.charge_unsaved_rounds(closed_round_count or 0)
         spent_costs = {split: settled.get_spent_cost(split) for split in SPLITS}
         costs_by_job = {job_id: self._limit_costs(spent_costs, settled.participation)}
+        logged_ids = {job_id}
         if progress.signed_job is not None:
             statement = progress.signed_job.decode_statement()
+            logged_ids |= statement.earlier_costs.keys()
             for key in statement.earlier_costs.keys() - known_ids:
                 participation = statement.earlier_participation.get(key, {})
                 costs_by_job[key] = self._limit_costs(statement.earlier_costs[key], participation)
@@ -67,7 +70,7 @@ class HospitalBudget:
                 logger.warning("the privacy ledger lacks job_id=%s; its cost is restored from the model", key)
             for split, cost in costs.items():
                 self.ledger.raise_job_cost(split, key, cost)
-        self._synchronized_job_ids.add(job_id)
+        self._logged_job_ids[job_id] = logged_ids
 
     def has_accepted(self, signed_job: SignedJob) -> bool:
         digest = hashlib.sha256(signed_job.content).hexdigest()
@@ -106,12 +109,18 @@ class HospitalBudget:
         patients.store_rows(job_id)
 
     def summarize_ledger(self, job_id: str) -> LedgerSummary:
-        revisions = self.ledger.revisions
+        def get_costs(key: str) -> dict[str, float]:
+            return {split: cost for split in SPLITS if (cost := self.ledger.get_job_cost(split, key))}
+
+        revisions = dict(self.ledger.revisions)
+        logged_ids = self._logged_job_ids.get(job_id, {job_id})
+        unlogged_costs = [(key, costs) for key in revisions if key not in logged_ids and (costs := get_costs(key))]
         return LedgerSummary(
             job_id,
-            {split: cost for split in SPLITS if (cost := self.ledger.get_job_cost(split, job_id))},
+            get_costs(job_id),
             revisions[job_id].revision if job_id in revisions else 0,
-            max((item.job_number for item in list(revisions.values())), default=0),
+            max((item.job_number for item in revisions.values()), default=0),
+            dict(unlogged_costs[-MAX_UNLOGGED_JOB_COUNT:]),
         )
 
     def get_remaining_cost(self) -> float:
