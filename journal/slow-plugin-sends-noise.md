@@ -9,6 +9,8 @@ If it takes more than twice as long as the random records, it counts as a late c
 
 Scaling the limit by the ratio of the two forks failed: a fork's page faults made the random one look slow, and 3 s came out below 1.44 s.
 
-**Cost.** One more call per job and start, with twice the features in memory. A plug-in that cannot run in a fork, as on a GPU, keeps the old behaviour after a wait of at least 5 s if it hangs there.
+An independent check by a model then found that a plug-in's thread pool hung in the forks. They now start from a new object, whose pool has no threads yet.
+
+**Cost.** One more call per job and start, with twice the features in memory. A plug-in that cannot run in a fork, as on a GPU or with threads that start while it loads (an expected failure), keeps the old behaviour after a wait of at least 5 s if it hangs there.
 
 **Test.** `test_first_time_limit_covers_slow_real_records_but_not_one_slow_patient`.

@@ -223,3 +223,22 @@ def test_one_slow_record_does_not_change_the_time_of_later_updates(open_faulty_t
         started_at = time.monotonic()
         trainer.train(parameters, Examples(np.float32([[1]]), labels), 0)
         assert time.monotonic() - started_at + trainer.pop_padding() < 1
+
+
+@pytest.mark.parametrize(
+    "start",
+    [
+        "None",
+        pytest.param("self.pool.submit(int).result()", marks=pytest.mark.xfail(reason="a fork lacks its threads")),
+    ],
+)
+def test_first_time_limit_covers_a_slow_plugin_with_a_thread_pool(tmp_path, start):
+    source = FAULTY_SOURCE.replace("import os, time", "import concurrent.futures, time")
+    source = source.replace('"], 1\n', f'"], 1; self.pool = concurrent.futures.ThreadPoolExecutor(1); {start}\n')
+    source = source.replace("self.predict(parameters", "self.pool.submit(self.predict, parameters")
+    source = source.replace("examples.features)", "examples.features).result()")
+    (tmp_path / "threaded.py").write_text(source)
+    context = TrainerContext(1, ("mass",), {"fault": "time.sleep(2)"})
+    examples = Examples(np.full((4, 1), 99, np.float32), np.zeros((4, 1), np.int8))
+    with closing(separation.SeparatedTrainer(f"{tmp_path}/threaded.py:FaultyTrainer", context, 60)) as trainer:
+        assert trainer.train(np.zeros(1, np.float32), examples, 0) == 1

@@ -141,12 +141,12 @@ class SeparatedTrainer:
                 process.train_on_random(parameters, examples)
                 durations_s.append(get_monotonic_time() - started_at)
             duration_s = statistics.median_low(durations_s)  # The first call often imports libraries.
+            process.reload_plugin()  # First, since a fork lacks the threads that the used object has started.
             if compute_row_weights(examples)[1] > 1:
                 timeout_s = max(_FORK_TIMEOUT_FACTOR * duration_s, _MIN_FORK_TIMEOUT_S)
                 random_s, real_s = process.time_training(parameters, examples, timeout_s)
                 if real_s > _MIN_SLOWDOWN * random_s:
                     self._recent_durations_s.append(real_s)
-            process.reload_plugin()
         except TrainerError:
             logger.warning("train fails on random records, so its first successes set the time limit")
             return 0.0

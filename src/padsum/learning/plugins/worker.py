@@ -125,13 +125,15 @@ class RequestHandler:
 
     def _time_training(self, request: TrainingTimeRequest) -> list[float]:
         real, random, trainer = request.real, request.random, cast(Trainer, self._trainer)
-        return time_training(
+        durations_s = time_training(
             lambda examples: trainer.train(real.parameters.decode(), examples, real.seed),
             Examples(real.features.decode(), real.labels.decode(), request.patient_indices.decode()),
             Examples(random.features.decode(), random.labels.decode()),
             request.random_timeout_s,
             request.real_timeout_s,
         )
+        clear_cached_arrays()
+        return durations_s
 
     def _predict_forked(self, request: ForkedPredictRequest) -> NDArray[np.float64]:
         predict = partial(self._trainer.predict, request.parameters.decode())
