@@ -12,3 +12,4 @@ those of an ordinary restart without an excluded coordinator, which must elect a
 The reproduction also counted that answer as the bug, so it was rerun without that condition.
 
 **Tests.** `tests/simulation/test_old_disks.py`, and the search from `with_restored_leader` with any spare disk.
+`test_replica_that_missed_a_recovery_elects_no_leader_with_one_old_disk` shows the rest, as an expected failure.

@@ -18,6 +18,9 @@ Designs that were dropped before they were built:
   that wait for the operator. Such an entry counts only once a hospital misses it.
 - Letting an unconfirmed entry count. Every failover during a commit would then have stalled.
 
+The first version let a restored log replace a disk that had only a roster change more. Hospitals that connected later vetoed, and no disk had their entry any more.
+An independent test of the new recovery, by a model, found that. Closed rounds and rosters now order logs with the same work.
+
 **Cost.** Reports carry about 200 more bytes. The log's state has two more fields, which earlier releases ignore. One returning disk with
 work of its own now stops the rounds, where it was overwritten.
 

@@ -14,6 +14,7 @@ from padsum.replication.errors import ReplicationError, StorageUnavailableError
 from padsum.replication.machine import leader
 from padsum.replication.machine.proposer import WITNESS_DELAY_S
 from padsum.replication.machine.recovery import RECOVERY_JUMP
+from padsum.replication.store import COMMIT_FILE_NAME
 from tests.support.recovery import build_permit
 from tests.support.replicas import HOSPITAL_IDS, close_round
 from tests.support.waiting import wait_until_async
@@ -208,7 +209,7 @@ async def test_witness_stops_rounds_after_all_disks_have_gone_back(cluster):
 
 
 async def test_coordinator_with_the_witnessed_entry_ends_the_veto(cluster, set_witnesses):
-    """The entry is no saved round, so only the witnesses show that it matters."""
+    """The disk has not recorded the entry's commit, so only the witnesses show that it matters."""
     await cluster.wait_until_healthy()
     await cluster.save_rounds(1)
     await cluster.wait_until_healthy()
@@ -216,6 +217,7 @@ async def test_coordinator_with_the_witnessed_entry_ends_the_veto(cluster, set_w
     leader_id, leadership = await cluster.find_leader()
     closed_entry = await close_round(cluster.replicas[leader_id], leadership)
     await cluster.stop()
+    (cluster.get_directory(leader_id) / COMMIT_FILE_NAME).unlink(missing_ok=True)
     restore_intact_disk = cluster.copy_disk(leader_id)
     for restore_disk in restore_functions:
         restore_disk()

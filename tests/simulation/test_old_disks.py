@@ -1,9 +1,13 @@
 """More than a minority of the coordinators' disks is old, empty, restored or damaged."""
 
 import pytest
+from msgspec.structs import replace
 
-from padsum.protocol.log import RoundSaved
+from padsum.protocol.log import RosterChanged, RoundSaved
+from padsum.protocol.roster import sign_roster
+from padsum.protocol.signing import Signer
 from tests.simulation.federation import Simulation
+from tests.simulation.machines import AUTHORITY_KEY
 from tests.simulation.old_disks import OldDisks
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy, run_until_sent
 
@@ -64,6 +68,114 @@ def test_rounds_resume_from_the_newest_log_without_a_further_recovery(run_faults
     disks.run(run_faults)
 
     assert disks.recovery_count == recovery_count
+
+
+def commit_roster(simulation, leader):
+    signed_roster = sign_roster(replace(simulation.signed_roster.roster, version=2), Signer(AUTHORITY_KEY))
+    leader.process.start(leader.term.commit_change(RosterChanged(signed_roster)), may_return=True)
+    run_until(simulation, lambda: leader.coordinator.replica.state.signed_roster == signed_roster)
+
+
+@pytest.mark.parametrize("change", ["roster", "repeated roster", "closed round"])
+def test_disk_with_no_later_version_prevails_if_hospitals_hold_its_other_entries(change):
+    def run_faults(disks):
+        simulation, coordinators = disks.simulation, disks.simulation.coordinators
+        leader, *_ = run_until_healthy(simulation)
+        resume_rounds = leader.hold_rounds()
+        disks.wait(5)
+        backup = disks.back_up_log()
+        if change == "closed round":
+            resume_rounds()
+            run_until_sent(simulation, "Confirm")
+            for machine in simulation.hospitals:
+                machine.stop()
+        else:
+            commit_roster(simulation, leader)
+            disks.wait(5)
+        disks.stop_machines(coordinators)
+        intact_disk, state = dict(leader.disk.files), leader.coordinator.replica.state
+        for machine in coordinators:
+            disks.mount_disk(machine, backup)
+        disks.start_machines(coordinators, 8)
+        if change == "repeated roster":
+            commit_roster(simulation, next(machine for machine in coordinators if machine.term))
+        leader.stop()
+        disks.mount_disk(leader, intact_disk)
+        disks.start_machines([leader], 15)
+        for machine in coordinators:
+            new_state = machine.coordinator.replica.state
+            assert new_state.witness_entry == state.witness_entry
+            assert new_state.job_closed_round_count == state.job_closed_round_count
+
+    disks = OldDisks(create_simulations("striped", 1)[0])
+    disks.run(run_faults)
+    assert disks.recovery_count == 0
+
+
+@pytest.mark.xfail(
+    reason="without a hospital, these disks equal those of a restart without an excluded coordinator",
+    strict=True,
+    raises=AssertionError,
+)
+def test_replica_that_missed_a_recovery_elects_no_leader_with_one_old_disk():
+    def run_faults(disks):
+        absent, excluded, third = disks.simulation.coordinators
+        excluded.stop()
+        disks.wait(10)
+        disks.stop_machines([absent, third])
+        old_disk = dict(third.disk.files)
+        disks.start_machines([excluded, third, *disks.simulation.hospitals], 5)
+        disks.recover_log()
+        disks.stop_machines([excluded, third])
+        disks.mount_disk(third, old_disk)
+        disks.start_machines([absent, third], 15)
+        assert absent.term is None and third.term is None
+
+    OldDisks(create_simulations("striped", 1)[0]).run(run_faults)
+
+
+@pytest.mark.xfail(reason="an entry counts as work only once its commit is on disk", strict=True, raises=AssertionError)
+def test_last_job_change_stays_although_its_only_disk_has_not_recorded_the_commit():
+    def run_faults(disks):
+        coordinators = disks.simulation.coordinators
+        leader, *_ = run_until_healthy(disks.simulation)
+        disks.stop_machines([])
+        disks.wait(10)
+        backup = disks.back_up_log()
+        disks.change_job()
+        disks.stop_machines(coordinators)
+        version = leader.coordinator.replica.state.version
+        crashed_disk = {path: data for path, data in leader.disk.files.items() if not path.endswith("/commit")}
+        for machine in coordinators:
+            disks.mount_disk(machine, backup)
+        disks.start_machines(coordinators, 8)
+        leader.stop()
+        disks.mount_disk(leader, crashed_disk)
+        disks.start_machines([leader], 15)
+        assert leader.coordinator.replica.state.version == version
+
+    OldDisks(create_simulations("striped", 1)[0]).run(run_faults)
+
+
+@pytest.mark.xfail(
+    reason="only the clock exceeds a recovery that all have forgotten", strict=True, raises=AssertionError
+)
+def test_recovery_exceeds_a_forgotten_one_although_the_clock_has_stopped():
+    def run_faults(disks):
+        simulation, backup, round_ids = disks.simulation, disks.back_up_log(), []
+        present = simulation.coordinators[:2]
+        for _ in range(2):
+            disks.stop_machines(simulation.coordinators)
+            for machine in present:
+                disks.mount_disk(machine, backup)
+            disks.start_machines(present, 5)
+            disks.recover_log()
+            round_ids.append(present[0].coordinator.replica.state.version.round_id)
+        assert round_ids[1] > round_ids[0]
+
+    [simulation] = create_simulations("striped", 1)
+    simulation.get_wall_time = lambda: 1000.0
+    OldDisks(simulation).run(run_faults)
 
 
 def test_unconfirmed_round_without_an_intact_aggregate_is_not_committed():

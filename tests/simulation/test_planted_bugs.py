@@ -193,7 +193,7 @@ def test_random_old_disks_expose_a_joiner_that_drops_its_work(monkeypatch):
 def test_repeated_recovery_exposes_an_order_by_the_age_of_the_log(monkeypatch):
     for name in ("recovery_counts_from_its_own_log", "highest_ballot_is_the_newest_log"):
         plant_wrappers(monkeypatch, REPLICA_BUGS[name])
-    with pytest.raises(ViolationError, match="a replica drops the committed"):
+    with pytest.raises(ViolationError, match=r"a replica drops the committed|the final model lacks"):
         OldDisks(create_simulations("striped", 1)[0]).run(recover_twice)
 
 

@@ -1,6 +1,6 @@
 """What orders round logs. Their work is the model versions: saved rounds, changes of a job, and forced recoveries."""
 
-from padsum.protocol.log import Entry, LogRecovered, LogState, RoundClosed, RoundSaved
+from padsum.protocol.log import Entry, LogRecovered, LogState, RosterChanged, RoundClosed, RoundSaved
 from padsum.replication.messages import Lineage, Milestone
 from padsum.replication.records import LogPosition
 
@@ -12,6 +12,8 @@ def build_lineage(
     return Lineage(
         work=_get_work(state, has_configured_job),
         last_work=_get_work(head_state, has_configured_job).position,
+        rank=_get_rank(state),
+        last_rank=_get_rank(head_state),
         recovery=get_recovery(head_state),
         # Hospitals accept only rising versions, so the log that they have followed last has the highest saved round.
         saved_id=max(head_state.last_included_round_ids.values(), default=0),
@@ -34,6 +36,14 @@ def get_recovery(state: LogState) -> Milestone:
     if state.forced_recovery_term and not wall_time and state.version_entry is not None:
         wall_time = state.version_entry.wall_time
     return Milestone(LogPosition(), state.forced_recovery_term, state.last_round_id, wall_time)
+
+
+def _get_rank(state: LogState) -> tuple[float, ...]:
+    """Hospitals also hold closed rounds and rosters. A restored leader may repeat a roster, at a later time."""
+    entry = state.witness_entry
+    if entry is not None and isinstance(entry.body, RosterChanged):
+        return state.job_closed_round_count, entry.body.signed_roster.roster.version, -entry.wall_time
+    return (state.job_closed_round_count,)
 
 
 def _get_work(state: LogState, has_configured_job: bool) -> Milestone:

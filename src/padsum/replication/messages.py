@@ -79,6 +79,9 @@ class Lineage(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # The last work that is known to be committed, and the last one of all.
     work: Milestone = Milestone()
     last_work: LogPosition = LogPosition()
+    # Orders logs with equal work by their other entries that witnesses may hold: the committed ones, and all.
+    rank: tuple[float, ...] = ()
+    last_rank: tuple[float, ...] = ()
     # The term and time of the latest forced recovery, with the highest ID of the whole log.
     recovery: Milestone = Milestone()
     # Of logs that do not cover each other, a forced recovery keeps the one with the highest value.

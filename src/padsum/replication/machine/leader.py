@@ -7,7 +7,7 @@ from padsum.replication.machine import effects
 from padsum.replication.machine.context import Context, View
 from padsum.replication.machine.effects import AdvanceHead, Operation, SendAppend, WriteLog
 from padsum.replication.machine.handover import Handover
-from padsum.replication.machine.ordering import lacks_entry
+from padsum.replication.machine.ordering import is_outranked, lacks_entry
 from padsum.replication.machine.recovery import describe_disk_wait
 from padsum.replication.messages import BATCH_BLOB_BYTES, Append, Generation, Incarnation, Report
 from padsum.replication.records import Ballot, LogPosition, Record
@@ -135,7 +135,10 @@ class LeaderRole:
         if not (self._has_log and view.has_compared(work.position)):
             return None
         if not lacks_entry(local, work):
-            return True
+            if not is_outranked(local, report.local):
+                return True
+            if self._unstored:
+                return None
         is_unrecorded = generation.basis == "forced" and local.last_ballot.generation != generation.number
         return None if is_unrecorded else False
 

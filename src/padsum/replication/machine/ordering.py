@@ -20,9 +20,16 @@ def lacks_entry(local: LocalState, entry: Milestone) -> bool:
     return is_absent and not is_loss_accepted(local.lineage.recovery, entry)
 
 
+def is_outranked(local: LocalState, other: LocalState) -> bool:
+    """Return whether both logs have the same work, and witnesses may miss an entry of `other` in the first."""
+    lineage = local.lineage
+    return lineage.last_work == other.lineage.work.position and lineage.last_rank < other.lineage.rank
+
+
 def list_uncovered(source: Report, reports: Iterable[Report]) -> list[Report]:
-    """Return the replicas that would lose work if they copied the log of `source`."""
-    return [report for report in reports if lacks_entry(source.local, report.local.lineage.work)]
+    """Return the replicas that must not copy the log of `source`."""
+    local = source.local
+    return [item for item in reports if lacks_entry(local, item.local.lineage.work) or is_outranked(local, item.local)]
 
 
 def select_source(reports: Sequence[Report]) -> Report:
