@@ -97,3 +97,27 @@ def test_device_key_stays_in_a_full_history_for_its_lifetime(monkeypatch, elapse
     for seed in range(1, 41):
         assert find_failures(generate_bytes(len(material), seed), tests=tests, key_bytes=32) == {}
     assert bool(find_failures(material[:64], tests=tests, key_bytes=32)) == is_refused
+
+
+@pytest.mark.parametrize("shift", range(1, 32))
+def test_short_replay_of_a_device_is_found_at_any_shift(shift):
+    stream, tests = np.random.default_rng(shift).bytes(1000), HealthTests(retention_s=900)
+    assert not tests.find_failures(bytearray(stream[:704]), 704, 32)
+    assert "repeated content" in tests.find_failures(bytearray(stream[608 + shift :][:320]), 320, 32)[0]
+
+
+def test_shifted_replay_is_found_in_every_segment_that_the_history_keeps(monkeypatch):
+    monkeypatch.setattr(health, "HISTORY_SEGMENT_LENGTH", 10)
+    monkeypatch.setattr(health, "MIN_DEVICE_SEGMENT_COUNT", 3)
+    generator = np.random.default_rng(0)
+    for block_count in range(3, 12):
+        tests, blocks = HealthTests(retention_s=1e-9), [generator.bytes(320) for _ in range(block_count)]
+        assert not any(tests.find_failures(bytearray(block), 320, 32) for block in blocks)
+        assert tests.find_failures(bytearray(blocks[-3][5:69]), 64, 32)
+
+
+@pytest.mark.xfail(reason="the history holds only the first 16 bytes of each stored key", strict=True)
+def test_replay_of_less_than_one_stored_key_is_found():
+    stream, tests = generate_bytes(640), HealthTests(retention_s=900)
+    assert not tests.find_failures(bytearray(stream[:320]), 320, 32)
+    assert tests.find_failures(bytearray(stream[310:630]), 320, 32)

@@ -485,3 +485,11 @@ async def test_device_that_generates_key_on_request_is_drawn_from(device, relay)
     await device.start_clients()
     await wait_until_async(lambda: device.call_counts["status"] >= 10 or device.call_counts["enc_keys"])
     assert device.call_counts["enc_keys"]
+
+
+@pytest.mark.xfail(reason="status 429 is retried for a minute before the link counts as failed", strict=True)
+async def test_link_whose_draws_are_all_rate_limited_is_failed(device, relay):
+    device.intercept = lambda call, request: create_error(429) if call == "enc_keys" else None
+    await device.start_clients()
+    await wait_until_async(lambda: device.call_counts["enc_keys"] >= 12)
+    assert (await relay.clients[0].get_stock([1], 30)).failed_peer_ids == (1,)

@@ -29,6 +29,8 @@ HISTORY_SEGMENT_LENGTH = 32_768
 MIN_SEGMENT_COUNT = 8
 MIN_DEVICE_SEGMENT_COUNT = 128
 MAX_RECORDED_BATCH_COUNT = 64
+# A Bloom filter has 2^FILTER_INDEX_BITS bits.
+FILTER_INDEX_BITS = 27
 # A link whose key has failed is not used for this long, and is then tested again.
 QUARANTINE_S = 60.0
 
@@ -46,6 +48,7 @@ class HealthTests:
 
     def __init__(self, retention_s: float = 0.0) -> None:
         self._multipliers = np.frombuffer(os.urandom(SAMPLE_BYTES), np.uint64) | np.uint64(1)
+        self._has_device = retention_s > 0
         self._history = _FingerprintHistory(retention_s)
         # Fingerprints from `record_keys`, which enter the history together before the next test.
         self._recorded: list[Words] = []
@@ -103,8 +106,36 @@ class HealthTests:
         is_stored = (data[offsets] == data[offsets + 1]) & (fingerprints & np.uint64(2**32 - 1) < threshold)
         is_stored |= offsets % key_bytes == 0
         self._store_recorded_keys()
+        replayed_offsets = self._find_replayed_offsets(data)
         is_repeated[is_stored] |= self._history.add_fingerprints(fingerprints[is_stored])
-        return list((offsets[is_repeated] // row_bytes).tolist())
+        return list((np.append(offsets[is_repeated], replayed_offsets) // row_bytes).tolist())
+
+    def _find_replayed_offsets(self, data: Bytes) -> Indexes:
+        """A restored device may cut its key anew, so the start of an earlier key can be at any offset."""
+        if not self._has_device:
+            return np.empty(0, np.intp)
+        fingerprints = self._compute_fingerprints(data, np.arange(len(data) - SAMPLE_BYTES + 1))
+        return np.flatnonzero(self._history.match_fingerprints(fingerprints))
+
+
+class _BloomFilter:
+    def __init__(self) -> None:
+        self._bits: Bytes = np.zeros(2 ** (FILTER_INDEX_BITS - 3), np.uint8)
+
+    def add_fingerprints(self, fingerprints: Words) -> None:
+        np.bitwise_or.at(self._bits, *self._locate_bits(fingerprints))
+
+    def match_fingerprints(self, fingerprints: Words) -> Mask:
+        byte_indexes, masks = self._locate_bits(fingerprints)
+        is_match: Mask = np.logical_and.reduce(self._bits[byte_indexes] & masks)
+        return is_match
+
+    @staticmethod
+    def _locate_bits(fingerprints: Words) -> tuple[Indexes, Bytes]:
+        """Return the byte index and the mask of each fingerprint's two bits, as two rows."""
+        shifts = np.array([[64 - FILTER_INDEX_BITS], [64 - 2 * FILTER_INDEX_BITS]], np.uint64)
+        indexes = (fingerprints >> shifts).astype(np.intp) & (2**FILTER_INDEX_BITS - 1)
+        return indexes >> 3, (1 << (indexes & 7)).astype(np.uint8)
 
 
 class _FingerprintHistory:
@@ -116,13 +147,28 @@ class _FingerprintHistory:
         # With the time of each one's last fingerprint.
         self._full_segments: deque[tuple[Words, float]] = deque()
         self._last_segment: Words = np.empty(0, np.uint64)
+        # With devices only. The last filter covers the latest `_filtered_count` full segments, and the other the rest.
+        self._filters = deque([_BloomFilter()] if retention_s else [], maxlen=2)
+        self._filtered_count = 0
+
+    def match_fingerprints(self, fingerprints: Words) -> Mask:
+        """Return which fingerprints are present. The filters spare nearly all others the search."""
+        is_present = np.full(len(fingerprints), not self._filters)
+        for bloom_filter in self._filters:
+            is_present |= bloom_filter.match_fingerprints(fingerprints)
+        if len(candidates := fingerprints[is_present]):
+            is_found = np.zeros(len(candidates), np.bool_)
+            for segment in filter(len, (self._last_segment, *(item for item, _ in self._full_segments))):
+                is_found |= segment.take(segment.searchsorted(candidates), mode="clip") == candidates
+            is_present[is_present.nonzero()] = is_found
+        return is_present
 
     def add_fingerprints(self, fingerprints: Words) -> Mask:
         """Return which fingerprints were present. Those are kept for as long as new ones."""
         ordered, inverse = np.unique(fingerprints, return_inverse=True)
-        is_present = np.zeros(len(ordered), np.bool_)
-        for segment in filter(len, (self._last_segment, *(item for item, _ in self._full_segments))):
-            is_present |= segment.take(segment.searchsorted(ordered), mode="clip") == ordered
+        is_present = self.match_fingerprints(ordered)
+        if self._filters:
+            self._filters[-1].add_fingerprints(ordered)
         self._last_segment = np.insert(self._last_segment, self._last_segment.searchsorted(ordered), ordered)
         if len(self._last_segment) >= HISTORY_SEGMENT_LENGTH:
             segments, now = self._full_segments, get_monotonic_time()
@@ -130,6 +176,10 @@ class _FingerprintHistory:
             self._last_segment = np.empty(0, np.uint64)
             while len(segments) > self._min_segment_count and segments[0][1] <= now - self._retention_s:
                 segments.popleft()
+            self._filtered_count += 1
+            if self._filters and self._filtered_count >= len(segments):
+                self._filters.append(_BloomFilter())
+                self._filtered_count = 0
         result: Mask = is_present[inverse]
         return result
 
