@@ -209,6 +209,8 @@ def test_connections_to_aggregators_outlive_a_change_of_leader_in_mid_round(mess
 
 def test_hospitals_that_reach_only_followers_are_in_every_round():
     def run_faults(simulation):
+        # A paced round does not await a hospital whose random training time exceeds the interval.
+        simulation.mean_training_time_s = 0.01
         leader, *followers = run_until_healthy(simulation)
         run_until(simulation, lambda: leader.session_count == len(simulation.hospitals), timeout_s=10.0)
         simulation.network.add_partition(simulation.hospitals[:2], [leader])
