@@ -11,10 +11,10 @@ from tests.simulation.test_sequences import create_simulations, run_until, run_u
 from tests.support.planting import plant_wrappers
 
 
-def create_simulation(aggregator_node_count=2):
+def create_simulation(aggregator_node_count=2, interval_s=1.0):
     """Key is ample, and rounds are paced, so that they do not overlap."""
     [simulation] = create_simulations("striped", 1, aggregator_node_count)
-    simulation.settings = replace(simulation.settings, interval_s=1.0, timeout_s=20.0)
+    simulation.settings = replace(simulation.settings, interval_s=interval_s, timeout_s=20.0)
     simulation.key_service.rates = dict.fromkeys(simulation.key_rates, 1e4)
     simulation.key_service.lifetime_s = 900
     return simulation
@@ -209,8 +209,6 @@ def test_connections_to_aggregators_outlive_a_change_of_leader_in_mid_round(mess
 
 def test_hospitals_that_reach_only_followers_are_in_every_round():
     def run_faults(simulation):
-        # A paced round does not await a hospital whose random training time exceeds the interval.
-        simulation.mean_training_time_s = 0.01
         leader, *followers = run_until_healthy(simulation)
         run_until(simulation, lambda: leader.session_count == len(simulation.hospitals), timeout_s=10.0)
         simulation.network.add_partition(simulation.hospitals[:2], [leader])
@@ -226,7 +224,8 @@ def test_hospitals_that_reach_only_followers_are_in_every_round():
             90.0,
         )
 
-    create_simulation(aggregator_node_count=0).run(run_faults)
+    # A round takes about 0.9 s here, and the next one rightly leaves out any hospital that exceeds the interval.
+    create_simulation(aggregator_node_count=0, interval_s=2.0).run(run_faults)
 
 
 @pytest.mark.parametrize("message_type", ["Open", "Upload", "Close"])
