@@ -89,22 +89,31 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [The replica that missed a recovery overwrote the newest log](absent-replica-and-one-old-disk.md)
 - [A PNG file with several frames was accepted](animated-png.md)
 - [A backup failed during a prune, and for a read-only operator](backup-during-prune.md)
+- [A backup did not report its damaged copy of a job's first model](backup-ignored-damaged-job-model.md)
 - [A report from a backup said that no hospital was missing](backup-report-without-roster.md)
+- [One site's broken uploads moved the leadership](broken-uploads-moved-the-leadership.md)
 - [A replica without room for a checkpoint counted as healthy](checkpoint-larger-than-free-space.md)
 - [`job wait` and `job stop` followed whichever job was current](command-followed-another-job.md)
 - [`move-coordinator` undid a concurrent change](concurrent-coordinator-move.md)
+- [ONNX, `predict` and the report disagreed for a confident model](confident-model-answers.md)
+- [A job update left a stale control variate](control-variates-after-update.md)
 - [One flipped bit in `consent.json` cancelled a refusal](damaged-consent-file.md)
 - [A damaged cache gave wrong features in every later import](damaged-embedding-cache.md)
+- [A damaged control variate spoiled the model](damaged-feedback.md)
 - [A flipped bit gave a read-only operator full access](damaged-issued-certificate.md)
 - [One flipped bit in `jobs.json` gave a wrong export, which a prune made permanent](damaged-job-index.md)
 - [A damaged JPEG file was accepted](damaged-jpeg.md)
+- [A damaged ledger was accepted, and a restored one was not shown](damaged-ledger.md)
 - [One damaged file excluded a hospital, or hid all of its jobs](damaged-site-files.md)
 - [The dashboard mixed the leader's figures with an older history](dashboard-mixed-sources.md)
 - [A device with a status but no deliveries stopped all rounds](device-refuses-deliveries.md)
 - [Pads were used twice after a key device's restore](device-restore-key-reuse.md)
 - [A DICOM header that contradicted its JPEG stream gave scrambled pixels](dicom-header-against-stream.md)
 - [`doctor` at the authority hid the sites' expiring certificates](doctor-hid-expiring-certificates.md)
+- [`doctor` passed a data set that the hospital then refused](doctor-passed-unknown-label-policy.md)
 - [A stopping key server kept overdue copies, and its limit on copies could be exceeded](draining-key-server.md)
+- [A label column whose cells were all invalid was dropped](dropped-label-column.md)
+- [Error feedback spent budget that a restored ledger missed](error-feedback-undercount.md)
 - [A restarted coordinator could not join etcd while another one was paused](etcd-join-with-absent-member.md)
 - [An expired operator certificate still signed jobs](expired-operator-signature.md)
 - [A `site resume` that had failed took effect at the next start](failed-command-applied-later.md)
@@ -118,14 +127,19 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [An import hung after a worker's death, or after Ctrl-C](import-hang.md)
 - [A mistyped option of `api.import_data` destroyed the previous data set](import-option-destroyed-data-set.md)
 - [The job index kept its own account of a job](job-index-own-account.md)
+- [An ONNX export's recipe for preprocessing was wrong for large JPEG files](jpeg-preprocessing-recipe.md)
 - [A replica that missed a prune deleted its only model](lagging-replica-deleted-its-model.md)
 - [A restarted coordinator did not know that its last entry was committed](last-commit-forgotten.md)
 - [Copying an authority's files over a bundle accepted weaker limits](limits-overwritten-by-copy.md)
 - [Entries in the page cache counted as stored](log-in-page-cache-only.md)
+- [A recovery undid a lowered epsilon](lost-revision.md)
 - [A returning coordinator deleted the aggregates of the rounds that a recovery had dropped](lost-rounds-deleted-by-another-log.md)
 - [A restarted hospital was never invited while another had no key](low-weight-site-never-invited.md)
 - [A resumed snapshot of a hospital's memory repeats its pads](memory-snapshots.md)
 - [The modality column overrode DICOM](modality-column-against-dicom.md)
+- [Two defects of a module passed its checks](module-defects-behind-a-gate.md)
+- [A module's time or memory limit zeroed a whole sum](module-failure-zeroes-sum.md)
+- [A module that applied one layer twice crashed the loader](module-with-reused-layer.md)
 - [`move-coordinator` failed for the leader](moved-leader-unreachable.md)
 - [Findings that differed only by `<` and `>` were merged](names-that-differ-by-symbols.md)
 - ["Non-COVID pneumonia" was a negative for pneumonia](negation-of-another-finding.md)
@@ -135,16 +149,23 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [Patients were merged, or counted twice](patient-identity.md)
 - [`--patient-pattern` with two groups took the last](patient-pattern-with-two-groups.md)
 - [A site listed a paused job as stopped](paused-job-listed-as-stopped.md)
+- [A running hospital's plug-in after its files changed](plugin-after-site-changes.md)
+- [A site whose Flower client had other tensors than the job was not refused](plugin-tensors-differed.md)
 - [`predict` skipped TIFF files silently](predict-skips-other-formats.md)
 - [One site's failed device made every device count as unreachable](probe-of-a-failed-peer.md)
 - [A promise hid an empty disk from `padsum recover`](promise-hid-an-empty-disk.md)
+- [A proxy that answered 204 left a site without key](proxy-status-for-key-servers.md)
 - [`padsum prune` freed nothing on full disks, or after a restore](prune-freed-nothing.md)
 - [An import into an existing directory was readable by every user](readable-data-set.md)
 - [`padsum recover` kept another log than it listed](recover-kept-another-log-than-it-listed.md)
 - [`padsum recover` omitted losses, misdated the log, and acted on a healthy cluster](recover-omitted-and-misdated-losses.md)
+- [A recovery could continue from a log whose model nobody could rebuild](recovered-log-without-model.md)
+- [A recovery hid spent budget and reused job numbers](recovery-hides-spent-budget.md)
 - [Five seconds of status 503 stopped training for ten minutes](reduced-key-size.md)
 - [On a nearly full disk, `site refuse` refused the previous job](refusal-of-the-previous-job.md)
 - [A refused job change was committed later, and a committed one was reported as failed](refused-job-change-was-committed.md)
+- [A new import moved patients between splits](reimport-moves-patients.md)
+- [Lost centering rounds multiplied every later step](repeated-centering-step.md)
 - [Repeating an interrupted `member` command failed or applied twice](repeated-member-commands.md)
 - [Coordinators that ran but hung stopped the rounds](replicas-that-run-but-hang.md)
 - [The check before a restart passed a bundle that could not start](restart-check-gaps.md)
@@ -154,25 +175,33 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A removed coordinator kept writing to etcd](revoked-coordinator-in-etcd.md)
 - [A revoked hospital key got a session through a follower](revoked-key-through-a-follower.md)
 - [A revoked operator had full access after a restore](revoked-operator-after-restore.md)
+- [Less weight per hospital in a large roster](roster-weight.md)
 - [A recovery committed a round whose aggregate was on no disk](round-committed-without-its-aggregate.md)
 - [Rows for `test/1.png` labelled `train/1.png`](rows-of-a-sibling-directory.md)
 - [A site that had started on a full disk was "stopped" in its own status](running-site-shown-as-stopped.md)
+- [`site sent` omitted some saved rounds](saved-rounds-missing-from-record.md)
 - [A secondary diagnosis was dropped](second-column-of-findings.md)
 - [Concatenated tables got swapped labels](second-header-with-other-columns.md)
 - [A second forced recovery ranked below the first, and round IDs could repeat](second-recovery-ranked-below-the-first.md)
 - [Limits on the accuracy of one job with fresh noise](seeded-accuracy-tests.md)
 - [Shares left before their records were on disk](share-sent-before-its-record.md)
+- [A restored device's short replay masked two updates](shifted-replay.md)
 - [A Unicode minus after a finding was a positive](sign-after-a-finding.md)
 - [A simulation's trace depended on earlier tests](simulation-process-state.md)
 - [After a crash, a site went back to an older model than it had shown](site-model-rollback.md)
+- [Restarts of the coordinators spent an absent site's budget](skipped-ids-charged-to-all.md)
+- [Coordinators behind slow or partly dead names](slow-name-resolution.md)
+- [A slow plug-in spent a job on noise](slow-plugin-sends-noise.md)
 - [In a small federation, every round waited for the slowest site's training](slow-site-sets-the-pace.md)
 - [One slow upload stopped a key-limited job for good](slow-upload-outlasts-key.md)
+- [Ledgers that missed uploads](spent-budget.md)
 - [A leader with a hung disk answered with old counters](stale-status-on-slow-disk.md)
 - [A suspended hospital uploaded an update older than `max_staleness_s`](stale-update-after-suspension.md)
 - [With hung disks at two sites, a stall never became critical](stall-never-critical.md)
 - [SIGTERM lost the open rounds if the successor stopped too](stopping-leader-lost-rounds.md)
 - [One stray quote discarded the rest of a label file](stray-quote-in-a-table.md)
 - [Key with a stuck bit masked updates](stuck-bit-in-short-deliveries.md)
+- [A module with a `TransformerEncoderLayer` could not be exported](transformer-layer-export.md)
 - [`normal?` was a certain positive](uncertain-normal.md)
 - [Without a leader, a round on one disk was shown as saved](unconfirmed-round-shown-as-saved.md)
 - [The two ends of a link expired its key at different times](unequal-key-ages.md)
@@ -182,11 +211,14 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A `--metadata` table that matched nothing was ignored](unmatched-metadata-table.md)
 - [An image whose finding was `pending` was a negative](unread-image-was-negative.md)
 - [New bundle directories were not synced](unsynced-bundle-directories.md)
+- [`init` and `doctor` passed federations that could never save a round](unusable-federation-files.md)
 - [An update left the site after a pause, a refusal or a departure](update-sent-after-decision.md)
+- [An updated job lost its best version or its test](updated-job-loses-best.md)
 - [A paused site sent updates while its bundle was unavailable](vanished-decisions.md)
 - [`padsum verify` reported violations for a correct deployment](verify-false-violations.md)
 - [`padsum verify` reported promises as held without their evidence](verify-without-evidence.md)
 - [The hospitals' veto was ignored after a key replacement](veto-under-a-replaced-key.md)
+- [The way back stalled, and readmitted a removed hospital](way-back-steps.md)
 - [A lying leader could withhold a revocation](withheld-revocation.md)
 
 ## Switches that are off by default
