@@ -20,6 +20,7 @@ Removed rows are now remembered for the job. The manifest also records the fract
 That went too far, as an independent check of the spent epsilon, by a model, showed. Images without IDs change their split when they are converted to JPEG, and so do images with new pseudonyms.
 Equal fractions now count only if every image has an ID and most known rows remain. The same check lost the record with the disk. Without a record, a hospital that the job lists now merges the splits if its import is newer than the job's signed start.
 
-**Cost.** 13 bytes per image, and one pass over the features after a start. The first start after an upgrade trusts the data set that it finds. A few patients whose IDs and images all change count as new ones. The comparison of times rests on two machines' clocks, and a copied data set counts as a new import.
+**Cost.** 13 bytes per image, and one pass over the features after a start. The first start after an upgrade trusts the data set that it finds. A few patients whose IDs and images all change count as new ones. The comparison of times rests on two machines' clocks, and a copied data set counts as a new import. A job of an earlier release has no start time.
+After a merge the site may spend its whole budget, slightly more than the federation's status shows.
 
 **Tests.** `tests/learning/privacy/test_patients.py`, `test_lifetime_cost_adds_up_each_jobs_most_expensive_split`.
