@@ -83,6 +83,27 @@ Checks of the code in the same range, beside reading it:
 | Jobs of 0.2.0 | 36 jobs (labels, protection, optimizer, blocks) advanced at 857656b, and replayed | Every digest equal |
 | The [sensitivity proof](class-contrast.md#sensitivity) | Steps 1, 4 and 5 derived again, and compared with the code; steps 2 and 3 read | No error found |
 
+## Changes for 0.4.0
+
+The changes from f49cac0 to bef3913 were checked by a model that had not written the changes. Those that the previous
+section lists keep their verdicts. Signatures, format numbers and message texts are omitted.
+
+| Change | Evidence | Verdict |
+|---|---|---|
+| `tests/conftest.py` seeds all noise, by replacing the contributor's `NoiseSource` | With a constant key planted under that name, 110 tests of contributors, budgets and noise pass. Without the fixture 4 fail, among them `test_zero_update_gets_fresh_noise_...` | **Weaker.** Seeding `secrets` in `noise.py` instead catches that fault again |
+| With random clocks, the simulated operator repeats `recover` without limit when the status names a fork or veto | Of 200 seeds, 6 force a recovery, and seed 61 needs a second. If no recovery accepts a loss (planted), 4 more seeds fail without the repeat, and pass with it | **Weaker.** Seed 61, `test_old_disks.py` and the state search still catch that fault. So do random forced recoveries with correct clocks, in 2 of 12 seeds |
+| Two planted bugs also remove the new expiry check at the send | With only the older checks after masking and after the response removed, 671 tests of hospitals and masking pass | **Weaker.** Those two checks need a unit test. The check at the send still stops the frame |
+| A released ledger's lifetime cost is at least each split's sum, instead of equal | The new definition adds each job's highest split. Equality with that holds for all three releases | **Weaker:** it accepts an overcount. Each job's cost is still exact |
+| The cluster test with 14 labels | As above. No seeded simulation of its old cohort exists yet | **Weaker** for small cohorts |
+| The recovery property also counts the rounds before a forced recovery | Seed 0 has 12 later rounds, and fails the old count of 20. That count only shows that rounds ran; the limits on time and rate are unchanged | Old test wrong; as strict |
+| Aggregator tests wait for an idle leader, and select the round by its phase | The old tests pass too, and the assertions are the same | As strict |
+| Hospitals that reach only followers: an interval of 2 s instead of 1 s (97b8a77) | At 1 s, one of 80 rounds lacks a hospital, which reaches the leader directly. The two cut hospitals are in all. With 0.1 s or 0.25 s of latency added to those two, rounds lack them at both intervals | Old test wrong; as strict for those delays |
+| The state search has lineages, spare disks, a witness and blobs; one start settles before its recovery | That start also passes unsettled. Only new starts have spare disks or may follow advice. Five planted bugs are new | Stricter |
+| Clip symbols: three seeded jobs instead of one unseeded | Read. Both limits apply to each job, and its AUC must be within 0.001 of a job without the fault | Stricter |
+| Mock devices have `max_key_age_s=0`; the smallest pad has 5 keys | Any other age now delays the first draw, which has its own test. A planted pad date that ignores the age is still caught | As strict. No cluster test has the default age |
+| An extended job keeps its best version; error feedback is not reloaded; a lost job keeps its number | Read. `test_job_updates.py` covers a new best version, and `test_feedback.py` the restart | Obsolete; as strict |
+| Renewals compare certificates instead of serial numbers | Read. etcd's keep their serial number, and `test_tls.py` still compares others | As strict |
+
 ## A spoiled centering round
 
 Its repeat has a third of the weight. It also ran during the search: on the short list of a random exclusion, which lowers
