@@ -15,7 +15,7 @@ from padsum.hospital.model_store import list_model_paths
 from padsum.hospital.site import Site
 from padsum.hospital.status import STATUS_FILE_NAME, DaemonStatus, read_stored_status
 from padsum.learning.model import create_model
-from padsum.operations.site import decide_job, flush_daemon, read_site_status
+from padsum.operations.site import decide_job, flush_daemon, read_site_status, set_state
 from padsum.operations.site_results import SiteResults
 from padsum.protocol.log import ModelVersion
 from padsum.protocol.messages import Welcome
@@ -146,3 +146,17 @@ async def test_flipped_bit_changes_no_stored_job(config):
         read_stored_status(config).job in (job, None)
         for _ in iterate_bit_flips(config.data_directory / STATUS_FILE_NAME)
     )
+
+
+async def test_site_that_has_left_refuses_the_current_job_and_stores_it_only_after_rejoining(config):
+    async with run_site(config, create_job(1)) as site:
+        set_state(config, "left")
+        site.consent.reload_changed_files()
+        site.observe_model(model := create_job(2), WELCOME)
+        await asyncio.to_thread(decide_job, config, None)
+        assert (await read_progress(config)).job.name == "job1"
+        set_state(config, "active", rejoins=True)
+        site.consent.reload_changed_files()
+        assert site.get_abstention(model) == "refused"
+        site.observe_model(model, WELCOME)
+        assert (await read_progress(config)).job.name == "job2"

@@ -74,7 +74,7 @@ class Site:
         self._unrecorded_inclusions: dict[int, int] = {}
         self._first_job_id = next(iter(list_model_paths(config.data_directory)), None)
         self._verifier: JobVerifier
-        self._observed: tuple[GlobalModel, Welcome] | None = None
+        self._observed: tuple[GlobalModel, Welcome, bool] | None = None
         self._unstored_models: dict[str, GlobalModel] = {}
         self._is_store_due = asyncio.Event()
         self._store_lock = threading.Lock()
@@ -97,14 +97,15 @@ class Site:
         return self.consent.get_abstention(None if model is None else model.progress, inherited_job_id)
 
     def observe_model(self, model: GlobalModel, welcome: Welcome) -> None:
-        """A site that has left keeps the version that it had."""
-        if (model, welcome) == self._observed or self.get_abstention(None) == "left":
+        """A site that has left stores no further version, but its decisions must still name the current job."""
+        has_left = self.get_abstention(None) == "left"
+        if (model, welcome, has_left) == self._observed:
             return
-        self._observed = model, welcome
+        self._observed = model, welcome, has_left
         self._first_job_id = self._first_job_id or model.progress.job_id
         previous, job = self._job, self._describe_job(model, welcome)
         self._job = job
-        if job.keeps_models:
+        if job.keeps_models and not has_left:
             self._unstored_models[job.job_id] = model
         is_changed = previous is None or replace(previous, round_count=job.round_count) != job
         if is_changed or get_monotonic_time() >= self._stored_at + MIN_STORE_INTERVAL_S:

@@ -6,6 +6,7 @@ import math
 from pathlib import Path
 
 from padsum.config.nodes import HospitalConfig
+from padsum.config.site import read_consent
 from padsum.coordinator.requests import JobInfo, NoJobError, RoundInfo, StoredAggregate, StoredModel
 from padsum.errors import ConfigError, PadsumError
 from padsum.hospital.model_store import get_arrival_time, list_model_paths, read_model
@@ -37,6 +38,12 @@ def _number_jobs(paths: list[Path]) -> dict[int, Path]:
     return dict(reversed(numbered_paths))
 
 
+def _has_left(config: HospitalConfig) -> bool:
+    with contextlib.suppress(ConfigError):
+        return read_consent(config.bundle_directory).state == "left"
+    return False
+
+
 class SiteResults:
     """A job has the federation's number if its signed statement names one, and else a negative handle."""
 
@@ -48,7 +55,9 @@ class SiteResults:
         paths, job = list_model_paths(config.data_directory), self._status.job
         self._paths = _number_jobs(list(paths.values()))
         # After a recovery, the current job may be an earlier one than the last that has arrived.
-        self._current_path = next(reversed(paths.values()), None) if job is None else paths.get(job.job_id)
+        self._current_path = paths.get(job.job_id) if job else None
+        if self._current_path is None and (job is None or _has_left(config)):
+            self._current_path = next(reversed(paths.values()), None)
 
     async def list_jobs(self) -> list[JobInfo]:
         jobs = []
