@@ -12,9 +12,10 @@ index that another log had reached.
 log; a restore and a replacement of committed entries reset it.
 
 Deleting ahead of the commit was a lead of its own. It now happens only if the commit has failed or no leader exists, and only before a checkpoint that a majority holds,
-so a diverged replica keeps its rounds. It is recorded in `progress`, and a leader that has deleted ahead commits the prune by itself.
+so a diverged replica keeps its rounds. It is recorded in `progress`, and the leader then commits the prune by itself. At first only a leader that had itself deleted did so.
+An independent test, by a model, filled both followers with other data: the command reported a plain failure, and a later handover completed the prune. Now any member's deletion counts, and the command reports an unknown outcome.
 
 **Cost.** The first start after the upgrade repeats the scan of all pruned entries. If the command is interrupted after it has freed a follower, that follower
 does not fetch those blobs again.
 
-**Tests.** `tests/replication/test_pruning.py`, and `test_leader_commits_a_prune_for_which_its_disk_was_freed`.
+**Tests.** `tests/replication/test_pruning.py`, and `test_leader_commits_a_prune_for_which_a_disk_was_freed`.

@@ -14,6 +14,10 @@ Cutting the log at that model was rejected: a replica would give up committed en
 The coordinators then started a generation without force, and the fallback never ran, which exposed a fault in how empty disks promise.
 If every copy of a blob is lost although the log is complete, rounds wait, and the status now names the blob and says to copy it from a backup. `recover` does not act then.
 
-**Cost.** That leader waits 5 s for the blob. Until a prune has passed the missing blobs, the status counts them as damaged and a first backup fails.
+An independent test of the recovery, by a model, reached the same state through a slow catch-up. It also saw the job listed without a name, and the first `recover` fail:
+the copy's last entry was unconfirmed and had no blob, so it was dropped after the listing. Entries that the source has pruned now count as committed.
+My fix at first made every new backup fail on the missing blobs. A backup now reports blobs from before a forced recovery as lost, and a restore accepts that many.
+
+**Cost.** That leader waits 5 s for the blob. Until a prune has passed the missing blobs, the status counts them as damaged.
 
 **Tests.** `tests/simulation/test_status.py`, and `test_recovery_returns_to_the_last_model_whose_files_remain` in `tests/cluster/test_recovery.py`.

@@ -123,5 +123,9 @@ def test_recovery_returns_to_the_last_model_whose_files_remain(tmp_path):
         assert load_weights(model_path).parameters.tobytes() == expected_weights.parameters.tobytes()
         [job] = cluster.call_operator(lambda client: client.list_jobs())
         assert (job.status, job.round_count) == ("paused", expected_weights.round_count)
+        assert "have pruned or lost" in run_padsum("backup", directory, tmp_path / "backup").stdout
         run_padsum("job", "resume", directory)
         cluster.wait_for_rounds(2)
+        cluster.nodes[kept_name].kill()
+        shutil.rmtree(directory / kept_name / "data")
+        run_padsum("restore", directory / kept_name, tmp_path / "backup")

@@ -17,7 +17,7 @@ from padsum.coordinator.requests import GetRounds, QueryRemainingLog
 from padsum.coordinator.retention import complete_prunes
 from padsum.coordinator.round_log import RoundStore
 from padsum.operations.backup import apply_retention, create_backup, get_default_retention
-from padsum.operations.backup_files import BackupError, BackupLog
+from padsum.operations.backup_files import BackupError, BackupLog, write_manifest
 from padsum.operations.client import OperatorClient
 from padsum.operations.maintenance import prune_aggregates, restart_coordinators
 from padsum.operations.ports import PortAllocator
@@ -27,6 +27,7 @@ from padsum.protocol.log import JobChanged, TermStarted
 from padsum.replication.errors import DiskWriteError, FormatVersionError, ReplicationError
 from padsum.replication.records import Ballot, Record
 from padsum.replication.transfer import copy_log
+from tests.replication.test_store import append_entries
 from tests.support.interruptions import iterate_interruptions, read_tree
 from tests.support.planting import plant_wrappers
 from tests.support.replicas import close_round
@@ -306,11 +307,14 @@ async def test_restore_never_deletes_its_backup_and_checks_the_manifest(cluster,
         BackupLog(directory)
 
 
-async def test_leader_commits_a_prune_for_which_its_disk_was_freed(cluster):
+@pytest.mark.parametrize("is_follower", [False, True])
+async def test_leader_commits_a_prune_for_which_a_disk_was_freed(cluster, is_follower):
     await cluster.wait_until_healthy()
-    leader_id, *_ = await cluster.save_rounds(2, has_checkpoint=True)
+    leader_id, follower_id, _ = await cluster.save_rounds(2, has_checkpoint=True)
+    await cluster.wait_until_healthy()
     replica, checkpoint = cluster.replicas[leader_id], cluster.saved_entries[-1]
-    replica._store.release_blobs(checkpoint.index)
+    cluster.replicas[follower_id if is_follower else leader_id]._store.release_blobs(checkpoint.index)
+    await wait_until_async(lambda: replica.released_index == checkpoint.index, "the leader knew of the release")
 
     task = asyncio.create_task(complete_prunes(replica, Archive(replica, cluster.configs[leader_id].data_directory)))
     await wait_until_async(lambda: replica.state.pruned_round_id == checkpoint.body.round_id, "the prune was committed")
@@ -323,3 +327,16 @@ def test_retention_setting_applies_only_to_operators_who_can_prune(tmp_path):
         provision_federation(federation, tmp_path / "federation", port_allocator)
     configs = [load_operator_config(tmp_path / "federation" / f"operator-{name}") for name in ("admin", "auditor")]
     assert list(map(get_default_retention, configs)) == [30, None]
+
+
+async def test_backup_gives_up_replaced_last_entries_without_work(cluster, tmp_path):
+    operator, directory = load_operator_config(cluster.directory), tmp_path / "backup"
+    await cluster.save_rounds(2)
+    manifest = await create_backup(operator, directory)
+    async with RoundStore(directory) as store:
+        await append_entries(store, 2, term=77)
+        write_manifest(directory, replace(manifest, index=manifest.index + 2, entry_hash=store.head_state.head_hash))
+    await cluster.save_rounds(2)
+
+    assert (await create_backup(operator, directory)).saved_round_count == 4
+    await BackupLog(directory).check_last_entry()

@@ -228,3 +228,14 @@ async def test_replica_without_room_for_a_blob_stays_full_and_fetches_it_once(mo
 
     await follower.fill_disk(4 * 2**20)
     await follower.copy_from(leader)
+
+
+async def test_pruned_entries_of_an_interrupted_copy_count_as_committed(leader, follower):
+    await leader.start_job()
+    await follower.copy_from(leader)
+    entry = await leader.save_round()
+    await leader.prune(await leader.save_round(has_checkpoint=True))
+
+    await copy_log(follower, leader, entry.index, entry.entry_hash, None)
+
+    assert (follower.state.index, follower.list_intact([entry])) == (entry.index, [False])

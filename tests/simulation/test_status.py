@@ -40,22 +40,39 @@ def test_leader_with_a_slow_disk_reports_its_committed_rounds():
     simulation.run(run_faults)
 
 
+def lose_checkpoint_everywhere(simulation):
+    """Restart all coordinators without their last checkpoint. Return its digest, file name and content."""
+    machines = run_until_healthy(simulation)
+    run_until(simulation, lambda: all(item.coordinator.replica.state.checkpoint.round_id for item in machines))
+    run_until(simulation, lambda: len({item.coordinator.replica._store.head_state.index for item in machines}) == 1)
+    digest = machines[0].coordinator.replica._store.head_state.checkpoint.digest
+    name = find_blob_name(machines[0].disk, digest)
+    for machine in machines:
+        machine.stop(is_power_loss=False)
+    data, *_ = [machine.disk.files.pop(name) for machine in machines]
+    for machine in machines:
+        machine.start()
+    run_until(simulation, lambda: all(machine.replica_state in ("leader", "follower") for machine in machines))
+    simulation.timeline.run_until(simulation.timeline.now + 2)
+    return digest, name, data
+
+
 def test_status_names_a_blob_that_is_lost_everywhere_and_one_copy_resumes_the_rounds():
     def run_faults(simulation):
-        machines = run_until_healthy(simulation)
-        run_until(simulation, lambda: len({item.coordinator.replica._store.head_state.index for item in machines}) == 1)
-        digest = machines[0].coordinator.replica._store.head_state.checkpoint.digest
-        name = find_blob_name(machines[0].disk, digest)
-        for machine in machines:
-            machine.stop(is_power_loss=False)
-        data, *_ = [machine.disk.files.pop(name) for machine in machines]
-        for machine in machines:
-            machine.start()
-        run_until(simulation, lambda: all(machine.replica_state in ("leader", "follower") for machine in machines))
-        simulation.timeline.run_until(simulation.timeline.now + 2)
+        digest, name, data = lose_checkpoint_everywhere(simulation)
+        assert all(digest.hex() in read_status(simulation, item).waiting_for for item in simulation.coordinators)
+        simulation.coordinators[0].disk.files[name] = data
 
-        assert all(digest.hex() in read_status(simulation, machine).waiting_for for machine in machines)
-        machines[0].disk.files[name] = data
+    [simulation] = create_simulations("striped", 1)
+    simulation.run(run_faults)
+
+
+@pytest.mark.xfail(reason="a complete log has a leader, so no recovery is forced", strict=True, raises=AssertionError)
+def test_recovery_returns_to_an_earlier_model_if_the_log_is_complete():
+    def run_faults(simulation):
+        lose_checkpoint_everywhere(simulation)
+        simulation.faults.request_recovery()
+        run_until(simulation, lambda: any(machine.term for machine in simulation.coordinators))
 
     [simulation] = create_simulations("striped", 1)
     simulation.run(run_faults)

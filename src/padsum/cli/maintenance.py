@@ -28,12 +28,15 @@ def back_up_log(
     config = load_operator_config(directory)
     manifest = asyncio.run(create_backup(config, output_directory))
     print(f"{output_directory} holds {manifest.saved_round_count} saved rounds, up to round {manifest.round_id}.")
+    cause = "pruned or lost" if manifest.lost_file_count else "pruned"
     if manifest.missing_round_count:
-        print(f"It lacks the aggregates of {manifest.missing_round_count} of them, which the coordinators have pruned.")
+        print(
+            f"It lacks the aggregates of {manifest.missing_round_count} of them, which the coordinators have {cause}."
+        )
     if manifest.missing_model_count:
         print(
             f"The models of {manifest.missing_model_count} starts or changes of a job are missing or corrupt in it, "
-            "and the coordinators have pruned them. It cannot export the rounds from there to the next checkpoint."
+            f"and the coordinators have {cause} them. It cannot export the rounds from there to the next checkpoint."
         )
     if (retention_days := get_default_retention(config) if retention_days is None else retention_days) is not None:
         oldest_round_id = asyncio.run(apply_retention(config, output_directory, retention_days))

@@ -202,7 +202,12 @@ class OperatorService:
                 return replace(summary, has_model=False)
             if jobs and isinstance(model, GlobalModel):
                 earlier_round_count = None if model.digest == jobs[-1].version_digest else model.round_count
-                return replace(summary, job_revision=model.progress.revision, earlier_round_count=earlier_round_count)
+                # The index knows these only if the job's last checkpoint is available.
+                job = replace(
+                    jobs[-1], name=model.job.name, job_id=model.progress.job_id, planned_round_count=model.job.rounds
+                )
+                summary = replace(summary, jobs=[*jobs[:-1], job], job_revision=model.progress.revision)
+                return replace(summary, earlier_round_count=earlier_round_count)
         return summary
 
     async def _confirm_term(self) -> LeaderTerm:

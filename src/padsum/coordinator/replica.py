@@ -282,8 +282,10 @@ class RoundReplica(Replica[Entry, LogState]):
 
     @property
     def released_index(self) -> int:
-        """This replica has released the blobs before that entry, possibly ahead of the commit."""
-        return self._store.pruned_index
+        """A member of this generation has released the blobs before that entry, possibly ahead of the commit."""
+        generation = self._machine.view.own.generation
+        members = [item for item in self._peers.heartbeats.values() if item.report.generation == generation]
+        return max([self._store.pruned_index, *(item.pruned_index for item in members)])
 
     async def _give_up_term(self, term: RoundLeadership) -> None:
         """A successor may be stopping too. If none takes over, the active rounds still end first."""

@@ -38,7 +38,7 @@ async def plan_prune(replica: RoundReplica, before_round_id: int) -> AggregatesP
 
 
 async def complete_prunes(replica: RoundReplica, archive: Archive) -> None:
-    """As the leader, commit a prune for which this replica's full disk has already been freed."""
+    """As the leader, commit a prune for which a replica's full disk has already been freed."""
     while True:
         await replica.wait_for_leadership()
         if replica.state.pruned_index < (index := replica.released_index) <= replica.state.index:

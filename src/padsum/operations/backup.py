@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from padsum.config.nodes import OperatorConfig
 from padsum.coordinator.job_index import JobIndex
-from padsum.coordinator.log_reader import bisect_saved_rounds
+from padsum.coordinator.log_reader import bisect_saved_rounds, iterate_entries_backwards
 from padsum.coordinator.round_log import RoundStore
 from padsum.errors import PadsumError
 from padsum.operations.backup_files import (
@@ -21,13 +21,14 @@ from padsum.operations.backup_files import (
     BackupLog,
     BackupManifest,
     find_damage,
+    list_lost_blobs,
     read_manifest,
     require_no_damage,
     write_manifest,
 )
 from padsum.operations.client import REQUEST_TIMEOUT_S, OperatorClient
 from padsum.operations.maintenance import prune_aggregates
-from padsum.protocol.log import JobChanged, RoundSaved
+from padsum.protocol.log import JobChanged, LogRecovered, RosterChanged, RoundSaved
 from padsum.protocol.operators import is_read_only
 from padsum.replication.errors import DamagedLogError, DiskWriteError
 from padsum.replication.records import LogPosition
@@ -68,7 +69,7 @@ async def create_backup(config: OperatorConfig, output_directory: Path) -> Backu
             async with RoundStore(output_directory) as store:
                 if store.write_error is not None:
                     raise DiskWriteError(store.write_error)
-                await _require_same_log(client, output_directory, manifest)
+                manifest = await _drop_replaced_end(client, output_directory, manifest)
                 await _extend_backup(client, store, position)
                 # A prune may have deleted blobs during the copy. The backup is consistent once it holds that prune.
                 while store.damaged_blobs and (position := await client.get_log_position()).index > store.state.index:
@@ -76,9 +77,11 @@ async def create_backup(config: OperatorConfig, output_directory: Path) -> Backu
                     await _extend_backup(client, store, position)
                     if store.pruned_index == pruned_index:
                         break
-                require_no_damage(store, output_directory)
+                lost_entries = list_lost_blobs(store)
+                require_no_damage(store, output_directory, len(lost_entries))
                 await store.run_write(store.blobs.sync_directories)
                 incomplete_counts = await _count_incomplete_entries(store)
+                incomplete_counts.update({item.index: type(item.body) for item in lost_entries.values()}.values())
                 manifest = replace(
                     manifest,
                     format_version=FORMAT_VERSION,
@@ -88,6 +91,7 @@ async def create_backup(config: OperatorConfig, output_directory: Path) -> Backu
                     saved_round_count=store.head_state.saved_round_count,
                     missing_round_count=incomplete_counts[RoundSaved],
                     missing_model_count=incomplete_counts[JobChanged],
+                    lost_file_count=len(lost_entries),
                 )
             write_manifest(output_directory, manifest)
             await JobIndex(BackupLog(output_directory), output_directory).save_file(min_entry_count=1)
@@ -111,9 +115,25 @@ async def apply_retention(config: OperatorConfig, backup_directory: Path, retent
         return await prune_aggregates(client, backup.state.round_id if oldest is None else oldest[1].round_id)
 
 
-async def _require_same_log(client: OperatorClient, directory: Path, manifest: BackupManifest) -> None:
+async def _drop_replaced_end(client: OperatorClient, directory: Path, manifest: BackupManifest) -> BackupManifest:
+    """Give up last entries that another log has replaced, such as a restored leader's, unless they hold work."""
+    if not await _is_in_log(client, manifest):
+        async for entry in iterate_entries_backwards(BackupLog(directory), 1, manifest.index):
+            if isinstance(entry.body, RoundSaved | JobChanged | RosterChanged | LogRecovered):
+                manifest = replace(manifest, index=entry.index, entry_hash=entry.entry_hash)
+                break
+        await _require_same_log(client, directory, manifest)
+        write_manifest(directory, manifest)
+    return manifest
+
+
+async def _is_in_log(client: OperatorClient, manifest: BackupManifest) -> bool:
     position = LogPosition(manifest.index, manifest.entry_hash)
-    if manifest.index and await client.get_log_position(manifest.index) != position:
+    return not manifest.index or await client.get_log_position(manifest.index) == position
+
+
+async def _require_same_log(client: OperatorClient, directory: Path, manifest: BackupManifest) -> None:
+    if not await _is_in_log(client, manifest):
         raise BackupError(
             f"{directory} holds entries that the coordinators lack, up to round {manifest.round_id}: "
             "keep it, and choose another directory"

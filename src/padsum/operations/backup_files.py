@@ -40,6 +40,8 @@ class BackupManifest(Versioned, frozen=True, kw_only=True):
     saved_round_count: int = 0
     missing_round_count: int = 0
     missing_model_count: int = 0
+    # The result of `list_lost_blobs` has this size.
+    lost_file_count: int = 0
 
     @property
     def pruned_index(self) -> int:
@@ -85,8 +87,20 @@ async def find_damage(store: RoundStore) -> None:
             pass
 
 
-def require_no_damage(store: RoundStore, backup_directory: Path) -> None:
-    paths = [*map(store.segments.get_path, store.damaged_segments), *map(store.blobs.get_path, store.damaged_blobs)]
+def list_lost_blobs(store: RoundStore) -> dict[bytes, Entry]:
+    """Return the damaged blobs from before a forced recovery that the current model does not need."""
+    state = store.state
+    return {
+        digest: entry
+        for digest, entry in store.damaged_blobs.items()
+        if entry.term < state.forced_recovery_term and entry.index < state.checkpoint.entry_index
+    }
+
+
+def require_no_damage(store: RoundStore, backup_directory: Path, max_lost_count: int) -> None:
+    lost_digests = list_lost_blobs(store).keys()
+    digests = store.damaged_blobs.keys() - (lost_digests if len(lost_digests) <= max_lost_count else ())
+    paths = [*map(store.segments.get_path, store.damaged_segments), *map(store.blobs.get_path, digests)]
     if paths:
         example_path = backup_directory / min(paths).relative_to(store.directory)
         raise BackupError(f"{len(paths)} files of the backup are missing or corrupt, such as {example_path}")

@@ -41,9 +41,15 @@ async def prune_aggregates(client: OperatorClient, before_round_id: int) -> int:
         await client.call_all(FreeDiskSpace(before_round_id), type(None), timeout_s=REQUEST_TIMEOUT_S)
         # The deletion runs in the background, and nothing can be committed until it has freed enough.
         deadline = get_monotonic_time() + REJOIN_TIMEOUT_S
-        while get_monotonic_time() < deadline:
-            with contextlib.suppress(RemoteError, NoLeaderError):
+        while True:
+            try:
                 return await client.call_leader(PruneAggregates(before_round_id), int)
+            except (RemoteError, NoLeaderError) as error:
+                if get_monotonic_time() > deadline:
+                    raise ReplicationError(
+                        "the outcome is unknown: full coordinators may already have deleted their copies, and the "
+                        f"leader then completes this prune as soon as it can commit, so add disk space; {error}"
+                    ) from None
             await asyncio.sleep(POLL_INTERVAL_S)
     return await client.call_leader(PruneAggregates(before_round_id), int)
 

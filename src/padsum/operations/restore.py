@@ -58,5 +58,5 @@ async def _copy_verified(backup: BackupLog, staging_directory: Path) -> None:
                 with contextlib.suppress(BackupError):
                     await store.write_blob(entry, digest, await backup.read_blob(digest))
         await find_damage(store)
-        require_no_damage(store, backup.directory)
+        require_no_damage(store, backup.directory, backup.state.lost_file_count)
         await store.save_commit()

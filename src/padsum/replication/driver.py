@@ -316,4 +316,4 @@ class Driver(ABC, Generic[EntryT, StateT]):
             fault=self._faults.fault,
         )
         report = replace(own, waiting_for=self._get_waiting_reason())
-        return Heartbeat(report, next(self._heartbeat_sequence), store.state.pruned_index, status)
+        return Heartbeat(report, next(self._heartbeat_sequence), store.pruned_index, status)

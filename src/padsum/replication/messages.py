@@ -259,7 +259,7 @@ class RecordBatch(Struct, Generic[EntryT], frozen=True):
     records: list[Record[EntryT]]
     blobs: dict[bytes, bytes]
     missing_digests: list[bytes]
-    # In a batch without blobs: that of the sender's committed state.
+    # That of the sender's committed state.
     pruned_index: int = 0
 
 

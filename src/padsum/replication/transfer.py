@@ -65,7 +65,7 @@ async def read_batch(store: AnyStore, request: FetchRecords) -> RecordBatch[Any]
                 break
         return record_blobs
 
-    batch = RecordBatch[Any]([], {}, [])
+    batch = RecordBatch[Any]([], {}, [], pruned_index)
     for record, blobs in zip(records, await store.run_in_thread(read_blobs), strict=False):
         batch.records.append(record)
         for digest, data in blobs.items():
@@ -135,6 +135,8 @@ async def _append_batch(
         if (data := await find_blob(digest)) is not None:
             batch.blobs[digest] = data
     await store.append_records(batch.records, batch.blobs)
+    # Pruned entries are committed. As unconfirmed ones without blobs, a recovery would drop them after its listing.
+    store.mark_committed(min(batch.pruned_index, batch.records[-1].entry.index))
     for record in batch.records if batch.missing_digests else ():
         for digest in store.get_needed_digests(record.entry):
             if digest in batch.missing_digests and digest not in batch.blobs:
