@@ -60,7 +60,8 @@ def lose_checkpoint_everywhere(simulation):
 def test_status_names_a_blob_that_is_lost_everywhere_and_one_copy_resumes_the_rounds():
     def run_faults(simulation):
         digest, name, data = lose_checkpoint_everywhere(simulation)
-        assert all(digest.hex() in read_status(simulation, item).waiting_for for item in simulation.coordinators)
+        for machine in simulation.coordinators:
+            assert digest.hex() in read_status(simulation, machine).waiting_for
         simulation.coordinators[0].disk.files[name] = data
 
     [simulation] = create_simulations("striped", 1)

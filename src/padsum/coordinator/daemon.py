@@ -26,7 +26,7 @@ from padsum.protocol.log import JobChanged, JobStatus, RosterChanged, RoundClose
 from padsum.protocol.model import Model
 from padsum.protocol.roster import SignedRoster
 from padsum.replication.environment import Environment
-from padsum.replication.errors import LeadershipLostError, ReplicationError
+from padsum.replication.errors import BlobUnavailableError, LeadershipLostError, ReplicationError
 from padsum.tasks import run_until_cancelled
 from padsum.transport.connection import MAX_FRAME_BYTES, Connection
 from padsum.transport.server import serve_connections
@@ -140,11 +140,15 @@ class Coordinator:
                 index, self.operators.status_builder.model_problem = state.index, None
             except PadsumError as error:
                 logger.warning("cannot rebuild the current model yet: %s", error)
-                self.operators.status_builder.model_problem = (
-                    f"the current model cannot be rebuilt: {error}; start a coordinator that has that file, or copy it "
-                    "from a backup's blobs/ to data/replica/blobs/"
-                )
+                self._report_missing_blob(error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
+
+    def _report_missing_blob(self, error: PadsumError) -> None:
+        if isinstance(error, BlobUnavailableError):
+            self.operators.status_builder.model_problem = (
+                f"the current model cannot be rebuilt: {error}; start a coordinator that has that file, or copy it "
+                "from a backup's blobs/ to data/replica/blobs/"
+            )
 
     async def _lead_term(self, leadership: RoundLeadership) -> None:
         self._observer.record(LeadershipGained(leadership.term))
@@ -155,8 +159,10 @@ class Coordinator:
                 return
             except ReplicationError as error:
                 logger.warning("cannot start to lead yet: %s", error)
+                self._report_missing_blob(error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
                 continue
+            self.operators.status_builder.model_problem = None
             term = LeaderTerm(
                 leader,
                 leadership,
