@@ -180,3 +180,12 @@ def test_recovery_exceeds_a_forgotten_one_although_the_clock_has_stopped():
 
 def test_unconfirmed_round_without_an_intact_aggregate_is_not_committed():
     assert create_simulations("striped", 1)[0].run(damage_unconfirmed_aggregate).counts["forced_recoveries"] == 0
+
+
+@pytest.mark.parametrize("seed", [8, 9])
+def test_one_recovery_suffices_with_correct_clocks(seed):
+    """With random clocks the operator repeats it when advised, which would hide one that covers nothing."""
+    simulation = Simulation(seed, fault_kinds=("forced_recovery", "interrupted_recovery"))
+    simulation.has_correct_clocks = True
+
+    assert simulation.run().counts["forced_generations"] == 1
