@@ -13,3 +13,7 @@ bit for bit. A first version converted CMYK to gray inside the decoder, which ch
 and other compressed DICOM syntaxes rely on their decoders.
 
 **Test.** `test_jpeg_with_a_zeroed_block_is_refused` in `tests/datasets/test_misread_input.py`.
+
+**Still open.** An independent test of the fix, by a model, found that the strict mode also refuses intact pixels behind a nonstandard
+header: an unknown JFIF version, or zeroed scan parameters. The decoder stops at its first warning, so accepting those would hide later
+damage. A refusal by name is the lesser fault (`test_jpeg_with_an_unknown_jfif_version_is_read`).

@@ -11,3 +11,6 @@ was not inverted, is refused too.
 **Cost.** pydicom's parser of JPEG headers is a private function, so a later release may move it.
 
 **Test.** `test_dicom_header_must_match_its_stream` in `tests/datasets/test_misread_input.py`.
+
+**The first fix** read a baseline stream's header with pydicom, which refuses legal fill bytes. An independent test of it, by a model,
+found that. Pillow now reads it (`test_fill_bytes_in_a_dicom_files_jpeg_stream_change_nothing`).

@@ -13,3 +13,7 @@ refuse quantized graphs, which work.
 imported again.
 
 **Test.** `test_features_depend_on_no_other_image_although_the_graph_mixes_its_batch`.
+
+**The first fix** left the exported graph with whole batches, so such a model failed the export's own comparison. An independent test
+of it, by a model, found that. The graph now runs a backbone once per image, which is slower on a GPU
+(`test_backbone_that_mixes_its_batch_gets_one_image_at_a_time`).

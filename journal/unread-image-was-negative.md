@@ -10,3 +10,6 @@ has read the image.
 **Cost.** A list of words cannot be complete. Another word still counts as a finding.
 
 **Test.** `test_image_that_nobody_has_read_is_no_negative`.
+
+**The first fix** applied to every column, so a status column of `pending` became a label. An independent test of it, by a model,
+found that (`test_column_of_a_pending_review_is_no_label`).

@@ -250,3 +250,25 @@ def test_only_row_with_an_images_file_name_does_not_label_it_from_another_direct
     write_images(tmp_path / "other", ["b.png"])
     with pytest.raises(DataError):
         read_table("file,mass\nimages/a.png,1\nother/b.png,0\n")
+
+
+def test_column_of_a_pending_review_is_no_label(read_table):
+    assert read_table("file,mass,second_review\na,1,pending\nb,0,\n") == [[1], [0]]
+
+
+@pytest.mark.parametrize("table", ['file,mass,note\na,1,"x, y" \nb,0,\n', '"Final" labels\nfile,mass\na,1\nb,0\n'])
+def test_quote_that_joins_no_cells_is_accepted(read_table, table):
+    assert read_table(table) == [[1], [0]]
+
+
+def test_fill_bytes_in_a_dicom_files_jpeg_stream_change_nothing():
+    stream = encode_image(PIXELS, "JPEG")
+    streams = stream, stream.replace(b"\xff\xdb", b"\xff\xff\xdb", 1)
+    np.testing.assert_array_equal(*(decode_image(encode_compressed_dicom(each), 96).pixels for each in streams))
+
+
+@pytest.mark.xfail(reason="the strict decoder takes every warning for damage", raises=ImageError, strict=True)
+def test_jpeg_with_an_unknown_jfif_version_is_read():
+    stream = encode_image(PIXELS, "JPEG")
+    streams = stream, stream.replace(b"JFIF\0\1\1", b"JFIF\0\2\1", 1)
+    np.testing.assert_array_equal(*(decode_image(each, 96).pixels for each in streams))

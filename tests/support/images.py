@@ -3,6 +3,7 @@
 import io
 
 import numpy as np
+import pytest
 from PIL import Image
 from pydicom.dataset import Dataset
 from pydicom.uid import DigitalXRayImageStorageForPresentation
@@ -61,3 +62,14 @@ def write_onnx_backbone(path, input_shape=("batch", 3, 48, 48), flatten=True, se
     )
     onnx.save(helper.make_model(graph, ir_version=8, opset_imports=[helper.make_opsetid("", 17)]), path, **save_options)
     return filters
+
+
+def write_mixing_backbone(path, batch_size):
+    """Write a backbone that subtracts the mean pixel of its batch."""
+    onnx = pytest.importorskip("onnx")
+    write_onnx_backbone(path, (batch_size, 1, 48, 48))
+    model = onnx.load(path)
+    model.graph.node[0].input[0] = "centered"
+    model.graph.node.insert(0, onnx.helper.make_node("Sub", ["images", "mean"], ["centered"]))
+    model.graph.node.insert(0, onnx.helper.make_node("ReduceMean", ["images"], ["mean"]))
+    onnx.save(model, path)

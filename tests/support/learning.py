@@ -1,5 +1,6 @@
 """Small jobs and data sets for the tests of padsum.learning."""
 
+from types import SimpleNamespace
 from unittest.mock import patch
 
 import numpy as np
@@ -11,7 +12,6 @@ from padsum.learning import step_gain
 from padsum.learning.contributor import Contributor
 from padsum.learning.job import JobSpec, PrivacySettings
 from padsum.learning.model import GlobalModel, create_model
-from padsum.learning.privacy.noise import NoiseSource
 from padsum.learning.settings import LearningSettings
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
 from padsum.masking.policy import create_policy
@@ -60,7 +60,7 @@ def convert_to_format(model, format_version):
 
 def seed_noise(generator):
     """Return a context in which the key of each upload's noise comes from `generator`."""
-    return patch("padsum.learning.contributor.NoiseSource", lambda: NoiseSource(generator.bytes(32)))
+    return patch("padsum.learning.privacy.noise.secrets", SimpleNamespace(token_bytes=generator.bytes))
 
 
 def upload_update(contributor, model, *plan):

@@ -81,8 +81,8 @@ def read_modality(path: Path) -> str:
 def _check_stream(dicom: pydicom.Dataset) -> None:
     """pydicom reshapes the decoded bytes by the DICOM header, and its JPEG decoders accept corrupt data."""
     stream = next(generate_frames(dicom.PixelData, number_of_frames=1))
-    if dicom.file_meta.TransferSyntaxUID in JPEG2000TransferSyntaxes:
-        with Image.open(io.BytesIO(stream), formats=("JPEG2000",)) as image:
+    if dicom.file_meta.TransferSyntaxUID in (JPEGBaseline8Bit, *JPEG2000TransferSyntaxes):
+        with Image.open(io.BytesIO(stream), formats=("JPEG", "JPEG2000")) as image:
             shape = image.height, image.width, len(image.getbands())
     elif parameters := _get_jpg_parameters(stream):
         shape = parameters["height"], parameters["width"], parameters["components"]

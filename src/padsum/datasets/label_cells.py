@@ -13,9 +13,13 @@ _CODES_BY_WORD: Final = {
     **dict.fromkeys(("false", "no", "n", "negative", "absent"), NEGATIVE),
     "uncertain": UNCERTAIN,
     **dict.fromkeys(("", "nan", "na", "n/a", "#n/a", "null"), BLANK),
-    **dict.fromkeys(("missing", "unknown", "pending", "unread", "unlabeled", "unlabelled"), UNKNOWN),
-    **dict.fromkeys(("not assessed", "not evaluated", "not labeled", "not labelled", "not read"), UNKNOWN),
+    **dict.fromkeys(("missing", "unknown"), UNKNOWN),
 }
+# In a column of findings, these rule out no finding. Elsewhere they are text, so that a status column is no label.
+UNREAD_CELLS: Final = (
+    *("pending", "unread", "unlabeled", "unlabelled"),
+    *("not assessed", "not evaluated", "not labeled", "not labelled", "not read"),
+)
 _LIST_ITEM_PATTERN: Final = re.compile(r"""'([^']*)'|"([^"]*)"|([^\s,;|][^,;|]*)""")
 
 

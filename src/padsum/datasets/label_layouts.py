@@ -18,6 +18,7 @@ from padsum.datasets.label_cells import (
     POSITIVE,
     UNCERTAIN,
     UNKNOWN,
+    UNREAD_CELLS,
     is_list_literal,
     parse_code,
     split_findings,
@@ -160,7 +161,12 @@ def read_finding_lists(table: LabelTable, column_index: int, label_map: LabelMap
 
 def _parse_findings(cell: str, spellings: dict[str, str]) -> tuple[dict[str, int], int]:
     """Return the code of each listed finding, and the code of all others."""
-    if (code := parse_code(cell)) not in (None, POSITIVE, NEGATIVE, UNCERTAIN):
+    if (code := UNKNOWN if cell.casefold() in UNREAD_CELLS else parse_code(cell)) not in (
+        None,
+        POSITIVE,
+        NEGATIVE,
+        UNCERTAIN,
+    ):
         return {}, code
     if _DETACHED_NEGATION_PATTERN.search(cell):
         raise ValueError(f"has the value {cell!r}, which may negate a finding; list only findings that are present")

@@ -1,9 +1,13 @@
 """The table structure of a label file: separator, header row and columns."""
 
 import csv
+import itertools
+import math
+import re
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from itertools import islice
 from pathlib import Path
 from typing import Final
@@ -50,7 +54,7 @@ class LabelTable:
         """Yield the line number and the cells of each data row, padded to the header's length."""
         header_names = list(map(normalize_name, self.header))
         header_name_set = set(header_names)
-        for line_number, cells in iterate_csv_rows(self.path, self.separator, is_strict=True):
+        for line_number, cells in iterate_csv_rows(self.path, self.separator, self.header_line_number):
             if line_number <= self.header_line_number:
                 continue
             if any(cells[len(self.columns) :]):
@@ -126,13 +130,21 @@ def _find_column(columns: Sequence[str], names: Sequence[str]) -> int | None:
     return None
 
 
-def iterate_csv_rows(path: Path, separator: str, is_strict: bool = False) -> Iterator[tuple[int, list[str]]]:
-    """With `is_strict`, a stray quote is an error. Otherwise it joins the following lines into its cell."""
+def iterate_csv_rows(
+    path: Path, separator: str, header_line_number: float = math.inf
+) -> Iterator[tuple[int, list[str]]]:
+    """Below `header_line_number`, a stray quote is an error. Elsewhere it joins the following lines into its cell."""
     line_number = 0
+    parse_lines = partial(csv.reader, delimiter=separator, skipinitialspace=True)
     try:
         with path.open(encoding="utf-8-sig", newline="") as file:
-            reader = csv.reader(file, delimiter=separator, skipinitialspace=True, strict=is_strict)
+            lines, checked_lines = itertools.tee(file)
+            reader = parse_lines(lines)
             for row in reader:
+                row_lines = list(itertools.islice(checked_lines, reader.line_num - line_number))
+                if reader.line_num > header_line_number and '"' in row_lines[0]:
+                    # Strict mode also refuses spaces after a closing quote, which join nothing.
+                    list(parse_lines((re.sub('" +', '"', line) for line in row_lines), strict=True))
                 line_number, cells = reader.line_num, [cell.strip() for cell in row]
                 if any(cells):
                     yield line_number, cells

@@ -4,7 +4,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 
 from padsum.datasets.backbones.backbone import BackboneError
 from padsum.datasets.backbones.loading import load_backbone
-from tests.support.images import write_onnx_backbone
+from tests.support.images import write_mixing_backbone, write_onnx_backbone
 
 pytest.importorskip("onnxruntime")
 
@@ -51,13 +51,7 @@ def test_wrong_files_are_refused_by_name(tmp_path):
 
 @pytest.mark.parametrize("batch_size", ["batch", 2])
 def test_features_depend_on_no_other_image_although_the_graph_mixes_its_batch(tmp_path, batch_size):
-    onnx = pytest.importorskip("onnx")
-    write_onnx_backbone(path := tmp_path / "model.onnx", (batch_size, 1, 48, 48))
-    model = onnx.load(path)
-    model.graph.node[0].input[0] = "scaled"
-    model.graph.node.insert(0, onnx.helper.make_node("Div", ["images", "maximum"], ["scaled"]))
-    model.graph.node.insert(0, onnx.helper.make_node("ReduceMax", ["images"], ["maximum"]))
-    onnx.save(model, path)
+    write_mixing_backbone(path := tmp_path / "model.onnx", batch_size)
     backbone, image = load_backbone(f"onnx:{path}"), np.random.default_rng(0).random((48, 48), np.float32) / 2
     first, second = (backbone.compute_features(np.stack([image, image * factor]))[0] for factor in (1, 2))
     np.testing.assert_array_equal(first, second)

@@ -21,7 +21,7 @@ from padsum.learning.head import BuiltinHead
 from padsum.learning.job import JobSpec
 from padsum.learning.plugins.prediction import open_predictor
 from padsum.learning.weights import Weights
-from tests.support.images import draw_image, encode_image, write_onnx_backbone
+from tests.support.images import draw_image, encode_image, write_mixing_backbone, write_onnx_backbone
 
 onnxruntime = pytest.importorskip("onnxruntime")
 
@@ -173,3 +173,9 @@ def test_named_tensors_follow_the_documented_formula():
     hidden = (inputs @ tensors["hidden.weight"].T + tensors["hidden.bias"]).reshape(5, 2, -1)
     logits = (np.maximum(hidden, hidden * tensors["hidden.negative_slope"]) * tensors["output.weight"]).sum(axis=2)
     np.testing.assert_allclose(expit(logits), BuiltinHead(weights.job).predict(weights.parameters, features), atol=1e-5)
+
+
+@pytest.mark.parametrize("batch_size", ["batch", 2])
+def test_backbone_that_mixes_its_batch_gets_one_image_at_a_time(tmp_path, batch_size):
+    write_mixing_backbone(tmp_path / "model.onnx", batch_size)
+    check_export(f"onnx:{tmp_path / 'model.onnx'}")

@@ -32,7 +32,9 @@ class GraphBuilder:
         self._nodes.append(helper.make_node(operator, inputs, [output], output, **attributes))
         return output
 
-    def add_model(self, model: onnx.ModelProto, operand: str, row_shape: tuple[int, ...]) -> str:
+    def add_model(
+        self, model: onnx.ModelProto, operand: str, row_shape: tuple[int, ...], may_mix_rows: bool = False
+    ) -> str:
         """Apply a foreign model to `operand` (batch, *row_shape). Return its flattened first output."""
         model = _remove_domain_alias(model)
         if any(not opset.domain and opset.version < self._opset_versions[""] for opset in model.opset_import):
@@ -46,17 +48,15 @@ class GraphBuilder:
         weight_names = {tensor.name for tensor in model.graph.initializer}
         (model_input,) = (value for value in model.graph.input if value.name not in weight_names)
         nodes = [*model.graph.node, helper.make_node("Flatten", [model.graph.output[0].name], [output])]
-        if (batch_size := model_input.type.tensor_type.shape.dim[0].dim_value) <= 0:
+        batch_size = model_input.type.tensor_type.shape.dim[0].dim_value
+        if batch_size <= 0 and not may_mix_rows:
             self._nodes += [helper.make_node("Identity", [operand], [model_input.name]), *nodes]
             return output
-        # The model takes exactly `batch_size` rows, so it runs once per chunk of the zero-padded batch.
-        row_count = self.add_node("Gather", self.add_node("Shape", operand), [0])
-        padding_count = self.add_node("Mod", self.add_node("Neg", row_count), [batch_size])
-        pads = self.add_node("Concat", [0] * (len(row_shape) + 1), padding_count, [0] * len(row_shape), axis=0)
-        chunks = self.add_node("Reshape", self.add_node("Pad", operand, pads), [-1, batch_size, *row_shape])
-        body = helper.make_graph(nodes, "chunk", [model_input], [describe_tensor(output, (batch_size, None))])
-        outputs = self.add_node("Flatten", self.add_node("Scan", chunks, body=body, num_scan_inputs=1), axis=2)
-        return self.add_node("Slice", outputs, [0], row_count, [0])
+        # As in an import, each row fills a batch of its own.
+        batches = self.add_node("Reshape", operand, [-1, 1, *row_shape])
+        batches = self.add_node("Tile", batches, [1, max(batch_size, 1), *[1] * len(row_shape)])
+        body = helper.make_graph(nodes, "row", [model_input], [describe_tensor(output, (None, None))])
+        return self.add_node("Gather", self.add_node("Scan", batches, body=body, num_scan_inputs=1), 0, axis=1)
 
     def add_mean(self, rows: str, row_length: int) -> str:
         return self.add_node("Div", self.add_node("ReduceSum", rows, [-1]), float(row_length))

@@ -65,9 +65,8 @@ def _build_model(
         backbone_model = onnx.load_from_string(backbone.serialize_onnx())
     builder, rows = GraphBuilder(item for item in (backbone_model, module) if item is not None), INPUT_NAME
     if backbone_model is not None:
-        maps = builder.add_node(
-            "Reshape", builder.add_model(backbone_model, rows, image_shape), [0, job.feature_count, -1]
-        )
+        rows = builder.add_model(backbone_model, rows, image_shape, may_mix_rows=True)
+        maps = builder.add_node("Reshape", rows, [0, job.feature_count, -1])
         rows = builder.add_node("Flatten", builder.add_node("GlobalAveragePool", maps))
     elif isinstance(backbone, BuiltinBackbone):
         rows = _add_builtin_backbone(builder, backbone)
