@@ -10,3 +10,6 @@ the system call remains possible, as does a delay in the network; no check in th
 
 It costs a reconnection if the pads expire during an upload, whose round has timed out by then.
 Test: `test_suspension_past_a_pads_expiry_stops_its_message`.
+
+The new check also stops the two planted bugs that remove the checks after the arithmetic, so they now remove both. An independent check, by a model, noticed that no
+test then covered the earlier checks alone; `test_pads_that_expire_during_the_arithmetic_give_no_result` does.

@@ -1,11 +1,14 @@
 import pytest
 from msgspec.structs import replace
 
+from padsum.events import PadsUsed
+from padsum.masking.errors import PadExpiredError
 from padsum.protocol.hospital.effects import DrawPads, Send
 from padsum.protocol.log import ModelVersion
 from padsum.protocol.messages import Publish, Resend, Snapshot
 from padsum.protocol.round_messages import Decline, Open, Upload
 from tests.protocol.scripting import Script, TrainingModel
+from tests.support.planting import plant_wrappers
 
 
 class SlowDrawScript(Script):
@@ -64,3 +67,27 @@ def test_suspension_counts_towards_the_age_of_an_update(buffered_type, suspensio
         script._poll_hospital(0)
         next_model = TrainingModel((*script.leader.history.model.steps, (99, (0,) * TrainingModel.task.length)))
         assert hospital._updates.is_ready(next_model, script.now) == is_masked
+
+
+@pytest.mark.parametrize(("method_name", "purpose"), [("mask_update", "mask"), ("compute_response", "response")])
+def test_pads_that_expire_during_the_arithmetic_give_no_result(monkeypatch, method_name, purpose):
+    script, errors = Script(), []
+
+    def suspend_process(method, *arguments):
+        script.now += 900
+        return method(*arguments)
+
+    def record_error(method, *arguments):
+        try:
+            return method(*arguments)
+        except PadExpiredError as error:
+            errors.append(error)
+            raise
+
+    wrappers = {
+        f"masking.coder.RoundCoder.{method_name}": suspend_process,
+        f"protocol.hospital.round.HospitalRound.{method_name}": record_error,
+    }
+    plant_wrappers(monkeypatch, wrappers)
+    script.run_until(lambda: script.now > 900)
+    assert errors and not [event for event in script.get_events(PadsUsed) if event.purpose == purpose]
