@@ -13,3 +13,6 @@ Release 0.3.0 cannot read a model file that has one. Test: `test_frozen_tensors_
 
 The first version of this fix left the new field out of the table of the earlier formats' fields. An independent test of the upgrade, by a model, found that
 coordinators then crashed on any released job with tensors. Test: `test_plugin_job_keeps_the_serialized_tensors_of_its_release`.
+
+Another independent test, by a model, found two gaps: tensors in a list attribute were not covered, and a job that started from a model file of 0.3.0 took over its lack
+of a fingerprint (`test_job_that_starts_from_a_model_without_a_fingerprint_gets_one`). Both are closed. The global variable is an expected failure.

@@ -234,3 +234,8 @@ def create_vector_job(parameter_count: int, rounds: int = 1_000_000, trainer: st
 def set_default_label_policy(job: JobSpec) -> JobSpec:
     """Return `job` as a federation starts it. Without a policy, hospitals would accept labels of any meaning."""
     return msgspec.structs.replace(job, label_policy=job.label_policy or LabelPolicy()) if job.has_data else job
+
+
+def remove_fingerprint(tensors: tuple[TensorLayout, ...]) -> tuple[TensorLayout, ...]:
+    """Return `tensors` as releases up to 0.3.0 record them."""
+    return tuple(msgspec.structs.replace(layout, frozen_fingerprint=msgspec.UNSET) for layout in tensors)

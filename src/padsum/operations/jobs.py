@@ -14,7 +14,7 @@ from padsum.coordinator.requests import JobStateError, NoJobError, OutdatedCosts
 from padsum.datasets.dataset import get_job_fields, read_manifest
 from padsum.errors import ConfigError
 from padsum.formatting import format_ids
-from padsum.learning.job import JobSpec, set_default_label_policy
+from padsum.learning.job import JobSpec, remove_fingerprint, set_default_label_policy
 from padsum.learning.model import GlobalModel, create_model, get_min_rounds, sign_update
 from padsum.learning.plugins.prediction import open_plugin
 from padsum.learning.plugins.preparation import prepare_job, set_partition_count
@@ -203,6 +203,6 @@ def _load_initial_parameters(job: JobSpec, weights_path: Path | None) -> tuple[J
                 f"job.{name}={getattr(job, name)!r}, but {weights_path} has {getattr(weights.job, name)!r}"
             )
     has_other_size = parameters is not None and parameters.shape != weights.parameters.shape
-    if has_other_size or weights.job.tensors not in ((), job.tensors):
+    if has_other_size or weights.job.tensors not in ((), job.tensors, remove_fingerprint(job.tensors)):
         raise ConfigError(f"the tensors of job.trainer={job.trainer!r} differ from those in {weights_path}")
     return job, weights.parameters

@@ -39,7 +39,7 @@ from padsum.hospital.status import (
     read_stored_status,
 )
 from padsum.hospital.status_text import format_job
-from padsum.learning.job import JobSpec
+from padsum.learning.job import JobSpec, remove_fingerprint
 from padsum.operations.transaction import Transaction, open_transaction
 from padsum.storage import encode_with_checksum
 
@@ -142,8 +142,7 @@ def read_job(config: HospitalConfig) -> SiteJob:
 
 def _get_decided_settings(job: SiteJob) -> JobSpec:
     """Release 0.3.0 could not read a consent.json with a fingerprint. The approval code covers it."""
-    tensors = tuple(replace(layout, frozen_fingerprint=msgspec.UNSET) for layout in job.settings.tensors)
-    return replace(job.settings, tensors=tensors)
+    return replace(job.settings, tensors=remove_fingerprint(job.settings.tensors))
 
 
 def describe_job_settings(config: HospitalConfig, job: SiteJob) -> str:

@@ -1,14 +1,16 @@
+from contextlib import nullcontext
 from functools import partial
 
 import msgspec
 import numpy as np
 import pytest
 
-from padsum.learning.job import JobSpec
+from padsum.learning.job import JobSpec, remove_fingerprint
 from padsum.learning.plugins.prediction import open_plugin, open_predictor
 from padsum.learning.plugins.preparation import prepare_job
 from padsum.learning.trainer import ClipSettings, TrainerContext, TrainerError, create_context
-from padsum.learning.weights import Weights
+from padsum.learning.weights import Weights, serialize_weights
+from padsum.operations import jobs
 from tests.support.learning import FEATURE_COUNT, build_examples, build_job
 
 torch = pytest.importorskip("torch")
@@ -205,6 +207,10 @@ def test_failure_of_the_padding_costs_all_rows_even_in_full_batches():
 
 
 def create_frozen_model(kind, values):
+    if kind in ("container", "global"):
+        layer = FunctionLayer(lambda rows: rows @ values)
+        layer.projections = {"first": [values]} if kind == "container" else None
+        return nn.Sequential(layer, build_perceptron())
     layer = nn.Linear(FEATURE_COUNT, FEATURE_COUNT, bias=False)
     del layer.weight
     if kind == "buffer":
@@ -214,7 +220,18 @@ def create_frozen_model(kind, values):
     return nn.Sequential(layer, build_perceptron())
 
 
-@pytest.mark.parametrize("kind", ["parameter", "buffer", "attribute"])
+@pytest.mark.parametrize(
+    "kind",
+    [
+        *("parameter", "buffer", "attribute", "container"),
+        pytest.param(
+            "global",
+            marks=pytest.mark.xfail(
+                reason="the tensor is outside of the module", raises=pytest.fail.Exception, strict=True
+            ),
+        ),
+    ],
+)
 def test_frozen_tensors_must_be_the_jobs_apart_from_rounding(kind):
     values = torch.randn(FEATURE_COUNT, FEATURE_COUNT, generator=torch.Generator().manual_seed(1))
     job, _ = prepare_job(build_job(3), ModuleTrainer(lambda _: create_frozen_model(kind, values), CONTEXT))
@@ -259,3 +276,21 @@ def test_spectral_norm_is_accepted():
         return nn.Sequential(nn.utils.parametrizations.spectral_norm(nn.Linear(FEATURE_COUNT, 8)), nn.Linear(8, 3))
 
     assert len(ModuleTrainer(create_model, CONTEXT).get_initial_parameters()) == FEATURE_COUNT + 25 * 8 + 9 * 3
+
+
+def test_job_that_starts_from_a_model_without_a_fingerprint_gets_one(tmp_path, monkeypatch):
+    def open_module(job, _):
+        model = create_frozen_model("buffer", torch.eye(FEATURE_COUNT))
+        return nullcontext(ModuleTrainer(lambda _: model, create_context(job)))
+
+    monkeypatch.setattr(jobs, "open_plugin", open_module)
+    job, parameters = jobs._load_initial_parameters(build_job(3, trainer="torch:model.py:create"), None)
+    released_job = msgspec.structs.replace(
+        job, tensors=remove_fingerprint(job.tensors), parameter_count=len(parameters)
+    )
+    (path := tmp_path / "model.safetensors").write_bytes(serialize_weights(Weights(released_job, parameters)))
+    assert jobs._load_initial_parameters(job, path)[0].tensors == job.tensors != released_job.tensors
+    hospital = ModuleTrainer(
+        lambda _: create_frozen_model("buffer", torch.eye(FEATURE_COUNT)), create_context(released_job, 0)
+    )
+    assert hospital.describe_model().tensors == released_job.tensors

@@ -2,6 +2,7 @@
 
 import math
 import zlib
+from collections.abc import Iterator
 from typing import Final
 
 import numpy as np
@@ -16,14 +17,10 @@ _TOLERANCE: Final = 1e-4
 
 
 def compute_fingerprint(*modules: nn.Module | None) -> tuple[float, ...]:
-    """Return projections of the frozen parameters, buffers and tensor attributes on random signs, or () without any."""
-    totals, has_tensors = np.zeros(_PROJECTION_COUNT), False
-    for path, layer in nn.ModuleList([item for item in modules if item is not None]).named_modules():
-        attributes = (*layer.named_parameters(recurse=False), *layer.named_buffers(recurse=False), *vars(layer).items())
-        for name, tensor in attributes:
-            if isinstance(tensor, Tensor) and not tensor.requires_grad:
-                totals, has_tensors = totals + _project_tensor(f"{path}.{name}", tensor), True
-    return tuple(np.round(totals, 7).tolist()) if has_tensors else ()
+    """Return projections of the frozen tensors, also those in containers, on random signs, or () without any."""
+    tensors = _iterate_tensors("", [item for item in modules if item is not None], set())
+    projections = [_project_tensor(name, tensor) for name, tensor in tensors if not tensor.requires_grad]
+    return tuple(np.round(np.sum(projections, axis=0), 7).tolist()) if projections else ()
 
 
 def check_fingerprint(fingerprint: tuple[float, ...], expected: tuple[float, ...]) -> None:
@@ -32,6 +29,19 @@ def check_fingerprint(fingerprint: tuple[float, ...], expected: tuple[float, ...
             "the model's frozen tensors differ from those with which the job was started; load the same checkpoint "
             "everywhere, and create random layers inside the factory, where padsum has seeded PyTorch"
         )
+
+
+def _iterate_tensors(name: str, value: object, visited_ids: set[int]) -> Iterator[tuple[str, Tensor]]:
+    """A module's parameters, buffers and layers are in dictionaries among its attributes."""
+    if not isinstance(value, Tensor | nn.Module | dict | list | tuple) or id(value) in visited_ids:
+        return
+    visited_ids.add(id(value))
+    if isinstance(value, Tensor):
+        yield name, value
+        return
+    members = vars(value) if isinstance(value, nn.Module) else value
+    for key, member in members.items() if isinstance(members, dict) else enumerate(members):
+        yield from _iterate_tensors(f"{name}.{key}", member, visited_ids)
 
 
 def _project_tensor(name: str, tensor: Tensor) -> NDArray[np.float64]:

@@ -81,9 +81,12 @@ class ModuleTrainer:
                     )
             check_network(network, lambda rows: network(network.run_stem(rows)), self._probe)
             layouts = network.build_layouts(self._label_count)
-            layouts = (replace(layouts[0], frozen_fingerprint=fingerprint or UNSET), *layouts[1:])
             if [(item.name, item.shape) for item in context.tensors] == [(item.name, item.shape) for item in layouts]:
                 layouts = context.tensors  # A measured scale can differ between machines.
+            # A hospital describes a running job as it is. A new job gets a fingerprint, also from an older model file.
+            is_running = layouts is context.tensors and context.hospital_id is not None
+            if layouts[0].frozen_fingerprint is UNSET and not is_running:
+                layouts = (replace(layouts[0], frozen_fingerprint=fingerprint or UNSET), *layouts[1:])
             scales = {layout.name: layout.scale for layout in layouts[1:]}
             self._clipper = GradientClipper(network, _sum_over_labels(model.loss), scales, stem_probe)
         except (IndexError, RuntimeError, TypeError, ValueError) as error:
