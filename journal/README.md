@@ -74,6 +74,7 @@ are those of the time; [docs/performance.md](../docs/performance.md) has the cur
 | | [proof-check](proof-check.md), [privacy-check](privacy-check.md), [deployment-check](deployment-check.md) | Checks by models that did not write the code |
 | | [recovery-property](recovery-property.md), [summarized-histories](summarized-histories.md) | Liveness with a rate; a check in shards |
 | | [independent-check-0.3](independent-check-0.3.md), [privacy-check-0.3](privacy-check-0.3.md), [changed-tests](changed-tests.md) | The same for 0.3.0, and a verdict on each changed test |
+| | [leads](leads.md) | Suspicions that nobody has tested |
 | | [unmerged-branch](unmerged-branch.md) | What was taken from a branch that failed CI |
 | Speed | [round-roofline](round-roofline.md) | Where a round's time goes, and what each change gained |
 | | [scaling-beyond-400](scaling-beyond-400.md) | 1,000 hospitals, and networks that lack most links |
