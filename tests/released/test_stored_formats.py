@@ -115,8 +115,10 @@ def test_ledger_keeps_every_cost_when_it_is_rewritten(release_directory):
     expected_costs["test"] = expected_costs.get("test", {}) | {"later-job": 0.1}
     PrivacyLedger(path).reserve_cost("test", "later-job", 0.1, 0.1)
     ledger = PrivacyLedger(path)
+    job_ids = {job_id for costs in expected_costs.values() for job_id in costs}
+    lifetime_cost = sum(max(costs.get(job_id, 0) for costs in expected_costs.values()) for job_id in job_ids)
+    assert ledger.get_lifetime_cost() == pytest.approx(lifetime_cost, rel=1e-12) != 0
     for split, costs in expected_costs.items():
-        assert ledger.get_lifetime_cost() >= sum(costs.values()) * (1 - 1e-12) > 0
         for job_id, cost in costs.items():
             assert ledger.get_job_cost(split, job_id) == cost
 
