@@ -17,6 +17,8 @@ If every copy of a blob is lost although the log is complete, rounds wait, and t
 An independent test of the recovery, by a model, reached the same state through a slow catch-up. It also saw the job listed without a name, and the first `recover` fail:
 the copy's last entry was unconfirmed and had no blob, so it was dropped after the listing. Entries that the source has pruned now count as committed.
 My fix at first made every new backup fail on the missing blobs. A backup now reports blobs from before a forced recovery as lost, and a restore accepts that many.
+A second such test damaged only the last checkpoint of a paused job. Earlier blobs gave the same model, so the leader committed nothing and still could not load it. It now always stores the
+model that it has rebuilt (`tests/coordinator/test_job_changes.py`).
 
 **Cost.** That leader waits 5 s for the blob. Until a prune has passed the missing blobs, the status counts them as damaged.
 

@@ -23,11 +23,12 @@ async def pause_recovered_job(leadership: RoundLeadership, state: LogState, mode
     ):
         return
     try:
-        model = history.model if (history := await models.get_history(state)) else None
+        history = await models.get_history(state)
+        model = history.model if history is not None and state.job_status == "running" else None
     except BlobUnavailableError:
         # A peer that has just restarted may still supply the blob.
         await asyncio.sleep(MISSING_BLOB_DELAY_S)
         model = await models.find_remaining_model()
-    if model is not None and (state.job_status == "running" or model.digest != state.version.digest):
+    if model is not None:
         status: JobStatus = "stopped" if state.job_status == "stopped" else "paused"
         await leadership.commit(JobChanged(status, model.digest, is_new_job=False), [model.serialize()])
