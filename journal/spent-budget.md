@@ -51,7 +51,7 @@ An independent check by a model computed each patient's epsilon from what the si
 A lost ledger was not restored while the job's signer was revoked; a ledger that has accepted no job now takes the costs from such a job, and still refuses it. And `job update` accepted an epsilon that an abandoned round had
 already exceeded; the leader now counts those rounds. The tests are in the same file.
 
-Two cases remain. A copy that uploads only in abandoned rounds is not noticed by the running process. What a recovery has lost reaches an empty disk only with the next job change or job, so that site's status is too low
+[Two more gaps](costs-lost-with-a-ledger.md) are open, and so are these. A copy that uploads only in abandoned rounds is not noticed by the running process. What a recovery has lost reaches an empty disk only with the next job change or job, so that site's status is too low
 while no round can run; that is an expected failure.
 
 ## Lying coordinators

@@ -9,6 +9,7 @@ from padsum.datasets.importer import import_dataset
 from padsum.datasets.source import SourceOptions
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.model import create_model
+from padsum.learning.privacy.budget import LEDGER_NAME
 from padsum.learning.privacy.patients import PATIENTS_NAME
 from padsum.learning.progress import SPLITS
 from padsum.protocol.model import RoundSummary
@@ -113,6 +114,14 @@ def test_empty_disk_charges_every_split_if_the_import_is_newer_than_the_job(tmp_
     wall_time = model.progress.signed_job.decode_statement().start_wall_time + import_delay_s
     dataset = dataclasses.replace(select_dataset(), import_wall_time=wall_time)
     assert (compute_split_costs(tmp_path, dataset, model)[2] > 0) == (import_delay_s > 0)
+
+
+@pytest.mark.xfail(reason="only the ledger records the merge of the splits", strict=True, raises=AssertionError)
+def test_merged_splits_survive_a_lost_ledger(tmp_path, model):
+    dataset = select_dataset(range(18), test=range(30, 42))
+    expected_costs = compute_split_costs(tmp_path, dataset, model)
+    (tmp_path / LEDGER_NAME).unlink()
+    assert compute_split_costs(tmp_path, dataset, model) == pytest.approx(expected_costs)
 
 
 def test_next_job_accepts_moved_patients_and_a_return_to_the_earlier_one_covers_them(tmp_path, model):

@@ -192,3 +192,11 @@ def test_lying_coordinators_cannot_spend_a_budget_twice(tmp_path, is_copy):
                 model = advance_model(model)
         spent_cost += contributor.ledger.get_lifetime_cost()
     assert spent_cost <= first_model.progress.budget
+
+
+@pytest.mark.xfail(reason="the next job signs at most the surviving budget", strict=True, raises=AssertionError)
+def test_next_job_signs_what_was_spent_under_a_lost_higher_epsilon():
+    progress = save_round(create_model(replace(JOB, privacy=PrivacySettings(epsilon=3))), 1).progress
+    previous = progress.raise_costs({0: {"train": 2 * progress.budget}})
+    statement = create_model(JOB, previous=previous).progress.signed_job.decode_statement()
+    assert statement.earlier_costs[progress.job_id]["train"] == pytest.approx(2 * progress.budget)
