@@ -108,3 +108,25 @@ def test_rounds_keep_most_of_their_rate_if_only_the_leader_is_far(simulation):
     simulation.settings = replace(simulation.settings, interval_s=0.0)
     simulation.key_service.rates = dict.fromkeys(simulation.key_rates, 1e4)
     simulation.run(run_faults)
+
+
+@pytest.mark.xfail(reason="broken uploads cause no handover and no other route", strict=True, raises=AssertionError)
+def test_rounds_go_on_if_only_the_route_to_the_leader_breaks_uploads(simulation, monkeypatch):
+    write_parts = Endpoint.writelines
+
+    def run_faults(simulation):
+        leader, *_ = run_until_healthy(simulation)
+        wait(simulation, 12)
+
+        def write_unless_upload(endpoint, parts):
+            is_from_site = endpoint.process.machine.role == "hospital"
+            if is_from_site and b"Upload" in parts[1][:24] and endpoint.peer.process is leader.process:
+                simulation.network.reset_connection(endpoint)
+            else:
+                write_parts(endpoint, parts)
+
+        monkeypatch.setattr(Endpoint, "writelines", write_unless_upload)
+        run_until_saved(simulation, 3)
+        monkeypatch.undo()
+
+    simulation.run(run_faults)
