@@ -21,6 +21,7 @@ from padsum.protocol.log import ModelVersion
 from padsum.protocol.messages import Welcome
 from padsum.protocol.operators import compute_key_digest
 from padsum.protocol.roster import Roster
+from tests.support.interruptions import read_tree
 from tests.support.learning import advance_model, build_job
 from tests.support.operators import AUTHORITY, create_operator_signer
 from tests.support.sites import iterate_bit_flips
@@ -160,3 +161,14 @@ async def test_site_that_has_left_refuses_the_current_job_and_stores_it_only_aft
         assert site.get_abstention(model) == "refused"
         site.observe_model(model, WELCOME)
         assert (await read_progress(config)).job.name == "job2"
+
+
+@pytest.mark.xfail(reason="a site keeps one file per job, with the last version", raises=AssertionError, strict=True)
+async def test_recovery_to_an_earlier_version_keeps_the_finished_model(config):
+    model = earlier_model = create_job(1)
+    while not model.is_finished:
+        model = advance_model(model)
+    for version in (model, earlier_model):
+        async with run_site(config, version):
+            pass
+    assert any(model.serialize() in content for content in read_tree(config.data_directory).values() if content)
