@@ -15,6 +15,10 @@ issue yet. Remove a lead when it has been tried.
 - Both remaining coordinators, restarted right after the removal of a dead one, waited for it. The status stays degraded after such a removal.
 - Damaged blobs and missed prunes run in one simulation test, not in the default seeds. The simulation has one job only.
 - 150 hospitals on two cores saved no round at 0.3.0, and one unrecorded seed in 160 failed the recovery property. Neither was tried again.
+- Hung disks once gave gaps of 14 and 17 s. A coordinator whose dials are refused changes its state many times a second.
+- A backup accepts the loss of a blob that only an absent coordinator holds, and `--retention-days` may then prune it.
+- A crash of all coordinators just after a commit hides that round from reads without a leader.
+- A full coordinator that missed a prune needs more space if a checkpoint exceeds its reserve of 96 MiB.
 
 **Membership and sites**
 
@@ -29,8 +33,10 @@ issue yet. Remove a lead when it has been tried.
 
 - An import before a site's first round of 0.4.0 has no record of splits to compare with.
 - Restarts reset the count of attempts, so more than six abandoned rounds on one version could exceed the status's cap.
-- A standby copy that uploads only in abandoned rounds is not noticed. A `job start` right after `padsum recover` may precede the ledgers.
+- A standby copy that uploads only in abandoned rounds is not noticed.
 - A recovery to before centering, with `hospital_level = "off"`, may divide the patient count by a tiny weight.
+- After a forced recovery, one site's raised ledger raises the job's cost for all at the next job change.
+- Since large rosters have less weight, only a third of jobs keep an AUC interval within 0.08. Its test passes on its one seed.
 - After any long wait, one hospital's low weight becomes the whole round's limit.
 
 **Key**

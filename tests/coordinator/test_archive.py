@@ -3,6 +3,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from padsum.coordinator import retention
 from padsum.coordinator.archive import Archive
 from padsum.coordinator.log_reader import bisect_saved_rounds
 from padsum.coordinator.requests import PrunedError
@@ -12,9 +13,18 @@ from padsum.learning.job import JobSpec
 from padsum.learning.model import create_model
 from padsum.learning.privacy.accounting import compute_epsilon
 from padsum.operations.results import fetch_job_results, find_job_number
-from padsum.protocol.log import Entry, JobArchived, JobChanged, RosterChanged, RoundAbandoned, RoundSaved
+from padsum.protocol.log import (
+    AggregatesPruned,
+    Entry,
+    JobArchived,
+    JobChanged,
+    RosterChanged,
+    RoundAbandoned,
+    RoundSaved,
+)
 from padsum.protocol.roster import Member, Roster, sign_roster
 from padsum.protocol.signing import Signer
+from padsum.replication.errors import BlobUnavailableError
 
 
 class MemoryLog:
@@ -185,3 +195,22 @@ async def test_report_names_the_hospitals_of_the_roster_under_which_the_job_ran(
     change_roster(4)
     _, participation = await fetch_job_results(Archive(log, tmp_path), None)
     assert [item.round_count for item in participation.list_hospitals()] == [0, 1, 0]
+
+
+@pytest.mark.xfail(reason="a prune must archive each earlier job's model", raises=BlobUnavailableError, strict=True)
+async def test_prune_passes_an_earlier_job_whose_last_model_is_lost_everywhere(tmp_path):
+    log, bodies = MemoryLog("a", "b"), []
+    archive = Archive(log, tmp_path)
+    first_job, second_job = await archive.list_jobs()
+
+    async def read_blob(digest):
+        if digest == log.entries[first_job.version_index - 1].body.model_digest:
+            raise BlobUnavailableError(digest)
+        return log.blobs[digest]
+
+    async def commit(body, blobs=()):
+        bodies.append(body)
+
+    log.read_blob, log.get_round_leadership = read_blob, lambda: SimpleNamespace(commit=commit)
+    await retention._commit_prune(log, archive, prune := AggregatesPruned(second_job.version_index, 601))
+    assert prune in bodies

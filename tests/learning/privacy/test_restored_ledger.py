@@ -18,7 +18,7 @@ from padsum.learning.privacy.accounting import compute_epsilon
 from padsum.learning.privacy.budget import LEDGER_NAME
 from padsum.learning.privacy.ledger import PrivacyLedger
 from padsum.masking.policy import create_policy
-from padsum.operations.jobs import start_job
+from padsum.operations.jobs import start_job, update_job
 from padsum.protocol.hospital.updates import Updates
 from padsum.protocol.model import RoundSummary
 from padsum.protocol.operators import compute_key_digest
@@ -200,3 +200,27 @@ def test_next_job_signs_what_was_spent_under_a_lost_higher_epsilon():
     previous = progress.raise_costs({0: {"train": 2 * progress.budget}})
     statement = create_model(JOB, previous=previous).progress.signed_job.decode_statement()
     assert statement.earlier_costs[progress.job_id]["train"] == pytest.approx(2 * progress.budget)
+
+
+@pytest.mark.xfail(reason="only a job's start signs the costs of lost jobs", strict=True, raises=AssertionError)
+async def test_job_update_signs_the_cost_of_a_job_that_only_ledgers_know():
+    first, contributor = create_model(JOB), build_contributor(trainer=ConstantTrainer(1))
+    upload_update(contributor, lost := create_model(JOB, previous=first.progress))
+    contributor.check_job(first)
+    client = mock.AsyncMock(config=mock.Mock(**{"load_signer.return_value": None}))
+    client.get_progress.return_value, client.get_remaining_costs.return_value = first.progress, {}
+    client.get_ledger_summaries.return_value = [contributor.summarize_ledger(first)] * 2
+    await update_job(client, None, ["rounds=200"], print, print)
+    (signed_job,) = client.update_job.call_args.args
+    assert lost.progress.job_id in signed_job.decode_statement().earlier_costs
+
+
+@pytest.mark.xfail(reason="a summary omits every job that the log names", strict=True, raises=AssertionError)
+def test_ledger_reports_an_earlier_job_that_was_signed_with_too_low_a_cost():
+    recovered, contributor = save_round(create_model(JOB), 1), build_contributor(trainer=ConstantTrainer(1))
+    model = recovered
+    for round_id in range(2, 10):
+        upload_update(contributor, model)
+        model = save_round(model, round_id)
+    contributor.check_job(successor := create_model(JOB, previous=recovered.progress))
+    assert recovered.progress.job_id in contributor.summarize_ledger(successor).unlogged_costs
