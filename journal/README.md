@@ -91,6 +91,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A PNG file with several frames was accepted](animated-png.md)
 - [A backup failed during a prune, and for a read-only operator](backup-during-prune.md)
 - [A backup did not report its damaged copy of a job's first model](backup-ignored-damaged-job-model.md)
+- [One backup of a restored log blocked its directory](backup-of-replaced-leader-entries.md)
 - [A report from a backup said that no hospital was missing](backup-report-without-roster.md)
 - [One site's broken uploads moved the leadership](broken-uploads-moved-the-leadership.md)
 - [A replica without room for a checkpoint counted as healthy](checkpoint-larger-than-free-space.md)
@@ -98,6 +99,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [`move-coordinator` undid a concurrent change](concurrent-coordinator-move.md)
 - [ONNX, `predict` and the report disagreed for a confident model](confident-model-answers.md)
 - [A job update left a stale control variate](control-variates-after-update.md)
+- [Costs that only a hospital's own ledger has](costs-lost-with-a-ledger.md)
 - [One flipped bit in `consent.json` cancelled a refusal](damaged-consent-file.md)
 - [A damaged cache gave wrong features in every later import](damaged-embedding-cache.md)
 - [A damaged control variate spoiled the model](damaged-feedback.md)
@@ -156,13 +158,16 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [One site's failed device made every device count as unreachable](probe-of-a-failed-peer.md)
 - [A promise hid an empty disk from `padsum recover`](promise-hid-an-empty-disk.md)
 - [A proxy that answered 204 left a site without key](proxy-status-for-key-servers.md)
+- [An earlier job's lost model makes every prune fail](prune-after-a-lost-model.md)
 - [`padsum prune` freed nothing on full disks, or after a restore](prune-freed-nothing.md)
 - [An import into an existing directory was readable by every user](readable-data-set.md)
 - [`padsum recover` kept another log than it listed](recover-kept-another-log-than-it-listed.md)
 - [`padsum recover` omitted losses, misdated the log, and acted on a healthy cluster](recover-omitted-and-misdated-losses.md)
 - [A recovery could continue from a log whose model nobody could rebuild](recovered-log-without-model.md)
 - [A recovery hid spent budget and reused job numbers](recovery-hides-spent-budget.md)
+- [A recovery replaces a site's finished model with an earlier one (open)](recovery-replaces-site-model.md)
 - [Five seconds of status 503 stopped training for ten minutes](reduced-key-size.md)
+- [After `site leave`, `site refuse` refused an earlier job](refusal-after-leaving.md)
 - [On a nearly full disk, `site refuse` refused the previous job](refusal-of-the-previous-job.md)
 - [A refused job change was committed later, and a committed one was reported as failed](refused-job-change-was-committed.md)
 - [A new import moved patients between splits](reimport-moves-patients.md)
