@@ -70,13 +70,18 @@ def test_rounds_resume_from_the_newest_log_without_a_further_recovery(run_faults
     assert disks.recovery_count == recovery_count
 
 
-def commit_roster(simulation, leader):
-    signed_roster = sign_roster(replace(simulation.signed_roster.roster, version=2), Signer(AUTHORITY_KEY))
+def commit_roster(simulation, leader, version=2):
+    signed_roster = sign_roster(replace(simulation.signed_roster.roster, version=version), Signer(AUTHORITY_KEY))
     leader.process.start(leader.term.commit_change(RosterChanged(signed_roster)), may_return=True)
     run_until(simulation, lambda: leader.coordinator.replica.state.signed_roster == signed_roster)
 
 
-@pytest.mark.parametrize("change", ["roster", "repeated roster", "closed round"])
+LATER_ROSTER_XFAIL = pytest.mark.xfail(reason="the higher roster version wins", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize(
+    "change", ["roster", "repeated roster", "closed round", pytest.param("later roster", marks=LATER_ROSTER_XFAIL)]
+)
 def test_disk_with_no_later_version_prevails_if_hospitals_hold_its_other_entries(change):
     def run_faults(disks):
         simulation, coordinators = disks.simulation, disks.simulation.coordinators
@@ -97,8 +102,8 @@ def test_disk_with_no_later_version_prevails_if_hospitals_hold_its_other_entries
         for machine in coordinators:
             disks.mount_disk(machine, backup)
         disks.start_machines(coordinators, 8)
-        if change == "repeated roster":
-            commit_roster(simulation, next(machine for machine in coordinators if machine.term))
+        if version := {"repeated roster": 2, "later roster": 3}.get(change):
+            commit_roster(simulation, next(machine for machine in coordinators if machine.term), version)
         leader.stop()
         disks.mount_disk(leader, intact_disk)
         disks.start_machines([leader], 15)
