@@ -164,6 +164,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [`padsum recover` kept another log than it listed](recover-kept-another-log-than-it-listed.md)
 - [`padsum recover` omitted losses, misdated the log, and acted on a healthy cluster](recover-omitted-and-misdated-losses.md)
 - [A recovery could continue from a log whose model nobody could rebuild](recovered-log-without-model.md)
+- [A recovery to before centering degrades the whole job](recovery-before-centering.md)
 - [A recovery hid spent budget and reused job numbers](recovery-hides-spent-budget.md)
 - [A recovery replaces a site's finished model with an earlier one (open)](recovery-replaces-site-model.md)
 - [Five seconds of status 503 stopped training for ten minutes](reduced-key-size.md)

@@ -104,6 +104,8 @@ section lists keep their verdicts. Signatures, format numbers and message texts 
 | An extended job keeps its best version; error feedback is not reloaded; a lost job keeps its number | Read. `test_job_updates.py` covers a new best version, and `test_feedback.py` the restart | Obsolete; as strict |
 | Renewals compare certificates instead of serial numbers | Read. etcd's keep their serial number, and `test_tls.py` still compares others | As strict |
 
+The five weaker changes were then tightened as the checker proposed; those corrections have had no further check.
+
 ## A spoiled centering round
 
 Its repeat has a third of the weight. It also ran during the search: on the short list of a random exclusion, which lowers

@@ -34,7 +34,8 @@ issue yet. Remove a lead when it has been tried.
 - An import before a site's first round of 0.4.0 has no record of splits to compare with.
 - Restarts reset the count of attempts, so more than six abandoned rounds on one version could exceed the status's cap.
 - A standby copy that uploads only in abandoned rounds is not noticed.
-- A recovery to before centering, with `hospital_level = "off"`, may divide the patient count by a tiny weight.
+- New pseudonyms and files for under half of the patients count as unchanged, although `docs/privacy.md` rules that out.
+- An old ledger that has revisions is not restored while the job's signer is revoked. Nobody has checked the weights of rosters above 12.
 - After a forced recovery, one site's raised ledger raises the job's cost for all at the next job change.
 - Since large rosters have less weight, only a third of jobs keep an AUC interval within 0.08. Its test passes on its one seed.
 - After any long wait, one hospital's low weight becomes the whole round's limit.

@@ -1,3 +1,6 @@
+import itertools
+
+import numpy as np
 import pytest
 
 from padsum.datasets.partition import partition_dataset
@@ -21,3 +24,13 @@ def estimate_patient_count(lost_count):
 @pytest.mark.parametrize("lost_count", [2, 16, 40])
 def test_lost_centering_rounds_leave_the_count_that_divides_each_step(lost_count):
     assert estimate_patient_count(lost_count) == pytest.approx(estimate_patient_count(0), rel=0.2)
+
+
+@pytest.mark.xfail(reason="the lost rounds leave the repeat almost no weight", raises=AssertionError, strict=True)
+def test_recovery_to_before_centering_keeps_the_center():
+    job = build_job(privacy=PrivacySettings(hospital_level="off"))
+    model, contributors = create_model(job), create_contributors(job, partition_dataset(build_dataset(12_000), 12))
+    first_round, *_ = itertools.islice(simulate_rounds(model, contributors, Participation(0)), 10)
+    repeated_round = next(simulate_rounds(model, contributors, Participation(0)))
+    expected_center, center = (item.model.parameters[: job.feature_count] for item in (first_round, repeated_round))
+    assert np.linalg.norm(center - expected_center) < 0.5 * np.linalg.norm(expected_center)
