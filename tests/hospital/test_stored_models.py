@@ -15,13 +15,13 @@ from padsum.hospital.model_store import list_model_paths
 from padsum.hospital.site import Site
 from padsum.hospital.status import STATUS_FILE_NAME, DaemonStatus, read_stored_status
 from padsum.learning.model import create_model
+from padsum.operations.results import find_job_number
 from padsum.operations.site import decide_job, flush_daemon, read_site_status, set_state
 from padsum.operations.site_results import SiteResults
 from padsum.protocol.log import ModelVersion
 from padsum.protocol.messages import Welcome
 from padsum.protocol.operators import compute_key_digest
 from padsum.protocol.roster import Roster
-from tests.support.interruptions import read_tree
 from tests.support.learning import advance_model, build_job
 from tests.support.operators import AUTHORITY, create_operator_signer
 from tests.support.sites import iterate_bit_flips
@@ -163,12 +163,37 @@ async def test_site_that_has_left_refuses_the_current_job_and_stores_it_only_aft
         assert (await read_progress(config)).job.name == "job2"
 
 
-@pytest.mark.xfail(reason="a site keeps one file per job, with the last version", raises=AssertionError, strict=True)
-async def test_recovery_to_an_earlier_version_keeps_the_finished_model(config):
-    model = earlier_model = create_job(1)
-    while not model.is_finished:
-        model = advance_model(model)
-    for version in (model, earlier_model):
+def create_versions(first_model):
+    versions = [first_model]
+    while not versions[-1].is_finished:
+        versions.append(advance_model(versions[-1]))
+    return versions
+
+
+async def store_versions(config, *versions):
+    """Return the serialized models that the site lists afterwards, by the name of their job."""
+    for version in versions:
         async with run_site(config, version):
             pass
-    assert any(model.serialize() in content for content in read_tree(config.data_directory).values() if content)
+    results = SiteResults(config)
+    return {
+        job.name: (await results.get_model(job_number=await find_job_number(results, job.job_id))).model
+        for job in await results.list_jobs()
+    }
+
+
+async def test_recovery_to_an_earlier_version_keeps_the_finished_model(config):
+    first, second, *_, finished = create_versions(create_job(1))
+    assert await store_versions(config, first, second, finished, finished) == {"job1": finished.serialize()}
+    expected_models = {"job1.replaced": finished.serialize(), "job1": first.serialize()}
+    assert await store_versions(config, first) == expected_models
+    # A second recovery gives up fewer rounds.
+    assert await store_versions(config, finished, second, first) == expected_models
+    assert (await read_progress(config)).round_count == (await read_progress(config, 1)).round_count == 0
+
+
+async def test_site_that_was_absent_during_a_recovery_keeps_its_finished_model(config):
+    *_, finished = create_versions(create_job(1))
+    repeated = finished.replace_progress(replace(finished.progress, last_round_id=100_000))
+    expected_models = {"job1.replaced": finished.serialize(), "job1": repeated.serialize()}
+    assert await store_versions(config, finished, repeated) == expected_models

@@ -1,15 +1,18 @@
 """The latest model version of each job that a hospital has seen, as `models/NUMBER-ARRIVAL_TIME-JOB_ID.model`.
 
-A file is the SHA-256 of the serialized model, followed by that model, which has its own format version.
+A file is the SHA-256 of the serialized model, followed by that model, which has its own format version. Of the
+versions that a recovery has given up, the one with most rounds stays as `NUMBER-ARRIVAL_TIME-JOB_ID.replaced`.
 """
 
+import contextlib
 import hashlib
 import re
 import time
 from pathlib import Path
 
 from padsum.errors import PadsumError
-from padsum.learning.model import GlobalModel
+from padsum.learning.model import GlobalModel, load_model
+from padsum.learning.progress import JobProgress
 from padsum.storage import create_directory, remove_temporary_files, write_durably
 
 MODEL_DIRECTORY_NAME = "models"
@@ -31,12 +34,34 @@ def get_arrival_time(model_path: Path) -> float:
     return float(model_path.name.split("-")[1])
 
 
+def get_replaced_path(model_path: Path) -> Path:
+    return model_path.with_suffix(".replaced")
+
+
 def read_model(model_path: Path) -> bytes:
     with model_path.open("rb") as file:
         digest, content = file.read(hashlib.sha256().digest_size), file.read()
     if hashlib.sha256(content).digest() != digest:
         raise PadsumError(f"{model_path} is damaged: its content does not match its digest")
     return content
+
+
+def _read_progress(model_path: Path) -> JobProgress | None:
+    """Return None if the file is missing or damaged."""
+    with contextlib.suppress(FileNotFoundError, PadsumError):
+        return load_model(read_model(model_path)).progress
+    return None
+
+
+def _keep_replaced_version(model_path: Path, successor: JobProgress) -> None:
+    """Copy the stored version if `successor` cannot descend from it. The coordinators may have lost it."""
+    if (stored := _read_progress(model_path)) is None:
+        return
+    is_other_result = stored.is_finished and stored.last_round_id != successor.last_round_id
+    if successor.round_count < stored.round_count + is_other_result:
+        kept = _read_progress(replaced_path := get_replaced_path(model_path))
+        if kept is None or kept.round_count < stored.round_count:
+            write_durably(replaced_path, model_path.read_bytes())
 
 
 def write_model(data_directory: Path, model: GlobalModel) -> None:
@@ -46,4 +71,5 @@ def write_model(data_directory: Path, model: GlobalModel) -> None:
     paths, job_id = list_model_paths(data_directory), model.progress.job_id
     next_number = max(map(_get_arrival_number, paths.values()), default=0) + 1
     path = paths.get(job_id, directory / f"{next_number}-{time.time():.0f}-{job_id}.model")
+    _keep_replaced_version(path, model.progress)
     write_durably(path, model.digest + model.serialize())

@@ -79,6 +79,11 @@ def describe_loss(plan: RecoveryPlan) -> list[str]:
             f"Job {job.number} ({job.name!r}) returns to {job.round_count} of {job.planned_round_count} rounds, "
             "and stays paused."
         )
+    if kept.jobs and (job := kept.jobs[-1]).job_id and (kept.earlier_round_count is not None or not job.is_finished):
+        lines.append(
+            "A hospital that has a later model of that job keeps it: "
+            f"`padsum export BUNDLE --job {job.job_id}.replaced`."
+        )
     # The job IDs are the hospitals' texts.
     return list(map(replace_control_characters, lines))
 

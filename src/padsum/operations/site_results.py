@@ -9,7 +9,7 @@ from padsum.config.nodes import HospitalConfig
 from padsum.config.site import read_consent
 from padsum.coordinator.requests import JobInfo, NoJobError, RoundInfo, StoredAggregate, StoredModel
 from padsum.errors import ConfigError, PadsumError
-from padsum.hospital.model_store import get_arrival_time, list_model_paths, read_model
+from padsum.hospital.model_store import get_arrival_time, get_replaced_path, list_model_paths, read_model
 from padsum.hospital.status_text import format_job
 from padsum.learning.model import load_model
 from padsum.learning.progress import JobProgress
@@ -35,6 +35,8 @@ def _number_jobs(paths: list[Path]) -> dict[int, Path]:
             numbered_paths.append((number, path))
         else:
             numbered_paths.append((-handle, path))
+        if (replaced_path := get_replaced_path(path)).exists():
+            numbered_paths.append((-handle - len(paths), replaced_path))
     return dict(reversed(numbered_paths))
 
 
@@ -45,7 +47,10 @@ def _has_left(config: HospitalConfig) -> bool:
 
 
 class SiteResults:
-    """A job has the federation's number if its signed statement names one, and else a negative handle."""
+    """A job has the federation's number if its signed statement names one, and else a negative handle.
+
+    A version that a recovery has given up is listed as a job of its own, whose name and ID end in `.replaced`.
+    """
 
     def __init__(self, config: HospitalConfig) -> None:
         # The models that are already stored remain usable on a full disk.
@@ -67,12 +72,13 @@ class SiteResults:
             except (PadsumError, OSError) as error:
                 logger.warning("a job is left out: %s", error)
                 continue
+            suffix = path.suffix if path == get_replaced_path(path) else ""
             info = JobInfo(
                 number,
                 get_arrival_time(path),
-                progress.job.name,
-                progress.job_id,
-                self._get_job_status(progress.job_id),
+                progress.job.name + suffix,
+                progress.job_id + suffix,
+                self._get_job_status(progress.job_id + suffix),
                 progress.round_count,
                 progress.job.rounds,
                 last_round_id=progress.last_round_id,
