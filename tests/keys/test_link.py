@@ -279,7 +279,6 @@ def test_key_that_the_end_with_the_shorter_lifetime_has_destroyed_is_no_stock(pa
     assert pair.ends[0].count_outgoing_bytes(30, pair.now) == 0
 
 
-@pytest.mark.xfail(reason="an offer is repeated although its first copy is still in transit", strict=True)
 def test_offer_on_a_slow_line_is_not_repeated_while_no_message_is_lost(pair):
     pair.draw_keys(0, 1000)
     offer_count = 0
@@ -288,4 +287,19 @@ def test_offer_on_a_slow_line_is_not_repeated_while_no_message_is_lost(pair):
             pair.ends[0].handle_payload(heartbeat, now)
         if (payload := pair.ends[0].build_payload(30, now)) is not None:
             offer_count += len(msgspec.msgpack.decode(payload, type=LinkMessage).offers)
-    assert offer_count <= 2
+    assert offer_count == 1
+
+
+def test_offer_is_not_repeated_while_the_peer_fetches_its_keys(pair, monkeypatch):
+    offers = []
+
+    def record_offers(payload):
+        offers.extend(msgspec.msgpack.decode(payload, type=LinkMessage).offers)
+        return payload
+
+    pair.draw_keys(0, 10)
+    monkeypatch.setattr(pair, "fetch_copies", lambda side: None)
+    for pair.now in range(30):
+        pair.ends[0].handle_message_loss()
+        pair.exchange_messages(record_offers)
+    assert len(offers) == 1

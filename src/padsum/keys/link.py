@@ -33,7 +33,8 @@ MAX_OFFER_KEY_COUNT = 1024
 # Bounds the keys that stay unfetched in the device if the peer stops.
 MAX_PENDING_OFFER_COUNT = 4
 MAX_KNOWN_OFFER_COUNT = 4096
-FIRST_RETRANSMISSION_TIMEOUT_S = 1.5
+# Without a receipt after this long, the peer is asked whether the offer has arrived. The time doubles per question.
+FIRST_RECEIPT_TIMEOUT_S = 1.5
 HEARTBEAT_INTERVAL_S = 5.0
 PEER_TIMEOUT_S = 3 * HEARTBEAT_INTERVAL_S
 # Covers a message's delay in the relay, or a stock report's interval.
@@ -97,9 +98,19 @@ class LinkState(Struct, frozen=True, array_like=True):
 
 
 class LinkMessage(Struct, frozen=True, array_like=True):
+    """An offer is repeated only once it is known to be lost, because its copies would fill a slow line.
+
+    Its sender has then seen its `sequence_number` or a later one return, without a receipt or a running fetch.
+    """
+
     state: LinkState
     offers: list[Offer]
     receipts: list[Receipt]
+    sequence_number: int = 0
+    peer_sequence_number: int = 0
+    # The first index of each offer that has arrived, and has no receipt yet.
+    fetching_indexes: list[Index] = []
+    needs_reply: bool = False
 
 
 class ReceivedOffer(NamedTuple):
@@ -110,9 +121,12 @@ class ReceivedOffer(NamedTuple):
 
 @dataclass(slots=True)
 class _PendingOffer:
+    """`sequence_number` is that of the message with its last copy, and None if it is new or lost."""
+
     offer: Offer
-    send_at: float = -math.inf
-    timeout_s: float = FIRST_RETRANSMISSION_TIMEOUT_S
+    sequence_number: int | None = None
+    due_at: float = -math.inf
+    timeout_s: float = FIRST_RECEIPT_TIMEOUT_S
 
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -131,7 +145,7 @@ class BufferedLink:
         self._own_lifetime_s, self._min_drawn_bytes = lifetime_s, min_drawn_bytes
         self._stream_id, self.copies_id = _generate_id(), _generate_id()
         self._outgoing, self._incoming = KeyBuffer(), KeyBuffer()
-        self._next_index = self._connection_count = 0
+        self._next_index = self._connection_count = self._sequence_number = self._peer_sequence_number = 0
         self._pending_offers: dict[int, _PendingOffer] = {}
         # By round ID: the first index of its pad, and when the peer may destroy its copy at the latest.
         self._reservations: dict[int, tuple[int, float]] = {}
@@ -290,30 +304,43 @@ class BufferedLink:
             self._peer.connection_count,
             self._own_lifetime_s,
         )
-        offers = []
-        if self._peer.is_accepting and now < self._heard_at + PEER_TIMEOUT_S:
-            for pending in self._pending_offers.values():
-                if now >= pending.send_at:
-                    pending.send_at = now + pending.timeout_s
-                    pending.timeout_s = min(2 * pending.timeout_s, HEARTBEAT_INTERVAL_S)
-                    offers.append(pending.offer)
-                    break
+        offers, needs_reply = self._poll_offers(now)
         is_state_due = state != self._sent_state or now >= self._sent_at + HEARTBEAT_INTERVAL_S
-        if not (is_state_due or offers or self._unsent_receipts):
+        if not (is_state_due or offers or needs_reply or self._unsent_receipts):
             return None
         receipts, self._unsent_receipts = list(self._unsent_receipts.values()), {}
         self._sent_state, self._sent_at = state, now
-        return _encode(LinkMessage(state, offers, receipts))
+        self._sequence_number += 1
+        fetching_indexes = [index for index, (_, receipt) in self._known_offers.items() if receipt is None]
+        sequence_numbers = self._sequence_number, self._peer_sequence_number
+        return _encode(LinkMessage(state, offers, receipts, *sequence_numbers, fetching_indexes, needs_reply))
 
     def handle_message_loss(self) -> None:
-        """Have both ends repeat their state and their pending offers with their next messages."""
+        """Have both ends repeat their state, and ask about their pending offers, with their next messages."""
         self._connection_count += 1
         self._schedule_retransmission()
+
+    def _poll_offers(self, now: float) -> tuple[list[Offer], bool]:
+        """Return the offer for the next message, if any, and whether the receipt of another one is overdue."""
+        offers: list[Offer] = []
+        needs_reply = False
+        if self._peer.is_accepting and now < self._heard_at + PEER_TIMEOUT_S:
+            for pending in self._pending_offers.values():
+                if now < pending.due_at or (offers and pending.sequence_number is None):
+                    continue
+                if pending.sequence_number is None:
+                    offers.append(pending.offer)
+                    pending.sequence_number = self._sequence_number + 1
+                else:
+                    needs_reply = True
+                pending.due_at = now + pending.timeout_s
+                pending.timeout_s = min(2 * pending.timeout_s, HEARTBEAT_INTERVAL_S)
+        return offers, needs_reply
 
     def _schedule_retransmission(self) -> None:
         self._sent_state = None
         for pending in self._pending_offers.values():
-            pending.send_at = -math.inf
+            pending.due_at = -math.inf
 
     def handle_payload(self, payload: bytes, now: float) -> None:
         """Ignore a malformed `payload`."""
@@ -322,11 +349,14 @@ class BufferedLink:
         except (msgspec.DecodeError, ValueError, RecursionError):
             return
         self._handle_state(message.state)
-        self._heard_at = now
+        self._heard_at, self._peer_sequence_number = now, message.sequence_number
+        if message.needs_reply:
+            self._sent_state = None
         if message.state.peer_stream_id == self._stream_id:
             self._known_since = min(self._known_since, now)
             for receipt in message.receipts:
                 self._handle_receipt(receipt, now)
+            self._detect_lost_offers(message)
         for offer in message.offers:
             self._handle_offer(offer, now)
 
@@ -362,6 +392,15 @@ class BufferedLink:
                 self._backoff_s = min(2 * self._backoff_s, MAX_BACKOFF_S)
             else:
                 self._backoff_s = FIRST_BACKOFF_S
+
+    def _detect_lost_offers(self, message: LinkMessage) -> None:
+        """The offer or its receipt is lost. One that the peer has refused in its last message waits for `due_at`."""
+        for index, pending in self._pending_offers.items():
+            if (number := pending.sequence_number) is not None and index not in message.fetching_indexes:
+                if number <= message.peer_sequence_number:
+                    pending.sequence_number = None
+                if number < message.peer_sequence_number:
+                    pending.due_at = -math.inf
 
     def _handle_offer(self, offer: Offer, now: float) -> None:
         if offer.first_index in self._known_offers:
