@@ -14,6 +14,10 @@ and other compressed DICOM syntaxes rely on their decoders.
 
 **Test.** `test_jpeg_with_a_zeroed_block_is_refused` in `tests/datasets/test_misread_input.py`.
 
-**Still open.** An independent test of the fix, by a model, found that the strict mode also refuses intact pixels behind a nonstandard
-header: an unknown JFIF version, or zeroed scan parameters. The decoder stops at its first warning, so accepting those would hide later
-damage. A refusal by name is the lesser fault (`test_jpeg_with_an_unknown_jfif_version_is_read`).
+**A regression.** An independent test of the fix, by a model, found that the strict mode also refused intact pixels behind an unknown
+JFIF version or zeroed scan parameters. The decoder stops at its first warning, so ignoring those two would hide later damage. Both fields
+are now set to their standard values in every stream, since no pixel depends on them. The first attempt did that only for the check of a
+DICOM file, and GDCM then aborted the process on the original stream; it now gets the same stream.
+
+**Still open.** Padding before the end marker is refused. Damage that makes the decoder finish early leaves the same unread bytes, so no
+decoder can tell the two apart (`test_jpeg_with_padding_before_its_end_marker_is_read`).

@@ -4,6 +4,3 @@ This journal had admitted it, and a model that read the journal listed it as a b
 text, with only a note. A column that is named after one of the 14 NIH findings or a source of the label map is now read, and its first invalid cell stops the import.
 `--label` selects the other columns. A column with any other name cannot be told from free text, and still gets the note.
 Test: `test_column_of_a_known_finding_is_not_dropped_for_its_invalid_cells`.
-
-The same list says that sites' views and label maps are never compared. That is open: a label map names a site's own findings, and a job has no field for views
-(`test_hospital_with_other_views_refuses_the_job`, an expected failure).

@@ -1,3 +1,4 @@
+import tomllib
 from dataclasses import replace
 
 import msgspec
@@ -8,6 +9,7 @@ from padsum.datasets.label_table import open_label_table
 from padsum.datasets.labels import read_labels
 from padsum.datasets.policy import Selection
 from padsum.datasets.source import SourceOptions
+from padsum.datasets.summary import describe_dataset
 from padsum.learning.admission import JobRefusedError, check_compatibility
 from padsum.learning.job import JobSpec
 from padsum.learning.settings import LearningSettings
@@ -22,9 +24,30 @@ def test_column_of_a_known_finding_is_not_dropped_for_its_invalid_cells(tmp_path
     assert read_labels(table, SourceOptions(label_names=("mass",))).names == ("mass",)
 
 
-@pytest.mark.xfail(reason="a job records neither views nor label maps", raises=pytest.fail.Exception, strict=True)
-def test_hospital_with_other_views_refuses_the_job():
-    frontal, lateral = (replace(build_dataset(10), selection=Selection(views=(view,))) for view in ("pa", "lateral"))
-    job = msgspec.convert(msgspec.to_builtins(build_job()) | get_job_fields(frontal), JobSpec)
-    with pytest.raises(JobRefusedError):
-        check_compatibility(job, LearningSettings(), lateral, None)
+def check_selection(selection, job_selection):
+    dataset, job_dataset = (replace(build_dataset(10), selection=item) for item in (selection, job_selection))
+    table = msgspec.to_builtins(build_job())
+    job = msgspec.convert(table | get_job_fields(job_dataset), JobSpec)
+    printed_fields = tomllib.loads(describe_dataset(job_dataset).partition("\n\n")[0])
+    assert msgspec.convert(table | printed_fields, JobSpec) == job
+    check_compatibility(job, LearningSettings(), dataset, None)
+
+
+@pytest.mark.parametrize(("view", "job_view"), [("lateral", "pa"), ("frontal", "lateral"), ("ap", "pa")])
+def test_hospital_with_other_views_refuses_the_job(view, job_view):
+    with pytest.raises(JobRefusedError, match=f"{view}.*job.views.*{job_view}"):
+        check_selection(Selection(views=(view,)), Selection(views=(job_view,)))
+
+
+def test_hospital_whose_label_map_gives_a_finding_another_label_refuses_the_job():
+    label_names = build_dataset(10).label_names
+    with pytest.raises(JobRefusedError, match="lung_opacity"):
+        check_selection(Selection({"lung_opacity": ()}), Selection({"lungopacity": label_names[:1]}))
+
+
+def test_hospital_with_a_common_view_and_its_own_findings_accepts_the_job():
+    label_names = build_dataset(10).label_names[:1]
+    job_selection = Selection({"opacity": label_names, "tube": ("device",)}, ("frontal",))
+    for selection in Selection(), Selection({"infiltrat": label_names, "opacity": label_names, "tube": ()}, ("pa",)):
+        check_selection(selection, job_selection)
+        check_selection(job_selection, selection)

@@ -245,11 +245,23 @@ def test_image_that_nobody_has_read_is_no_negative(read_table, cell):
     assert read_table(f"file,findings\na,mass\nb,{cell}\n", label_names=("mass",)) == [[1], [-1]]
 
 
-@pytest.mark.xfail(reason="the leading directories of a row's path are dropped", strict=True)
-def test_only_row_with_an_images_file_name_does_not_label_it_from_another_directory(read_table, tmp_path):
-    write_images(tmp_path / "other", ["b.png"])
-    with pytest.raises(DataError):
-        read_table("file,mass\nimages/a.png,1\nother/b.png,0\n")
+@pytest.mark.parametrize("prefix", ["", "/moved/", "C:\\"])
+def test_only_row_with_an_images_file_name_does_not_label_it_from_another_directory(read_table, prefix, tmp_path):
+    assert read_table(f"file,mass\n{prefix}images/a.png,1\n{prefix}other/b.png,0\n") == [[1]]
+    with pytest.raises(DataError, match=r"other/b\.png' is outside of images/"):
+        import_dataset(tmp_path / "images", tmp_path / "output", options=create_options())
+
+
+def test_rows_of_a_sibling_directory_do_not_label_images_of_the_same_names(read_table, tmp_path):
+    write_images(tmp_path / "other", ["b.png", "a.png"])
+    assert read_table("file,mass\nother/a.png,1\nb.png,0\n") == [[0]]
+    with pytest.raises(DataError, match=r"other/a\.png, which differs from a\.png"):
+        import_dataset(tmp_path / "images", tmp_path / "output", options=create_options())
+
+
+def test_rows_label_images_that_were_copied_or_moved_from_several_directories(read_table, tmp_path):
+    write_images(tmp_path / "first", ["a.png"])
+    assert read_table("file,mass\nfirst/a.png,1\nsecond/b.png,0\n") == [[1], [0]]
 
 
 def test_column_of_a_pending_review_is_no_label(read_table):
@@ -267,8 +279,19 @@ def test_fill_bytes_in_a_dicom_files_jpeg_stream_change_nothing():
     np.testing.assert_array_equal(*(decode_image(encode_compressed_dicom(each), 96).pixels for each in streams))
 
 
-@pytest.mark.xfail(reason="the strict decoder takes every warning for damage", raises=ImageError, strict=True)
-def test_jpeg_with_an_unknown_jfif_version_is_read():
+@pytest.mark.parametrize("encode_file", [bytes, encode_compressed_dicom])
+@pytest.mark.parametrize("edit", [(b"JFIF\0\1\1", b"JFIF\0\2\1"), (b"\1\1\0\0\x3f\0", b"\1\1\0\0\0\0")])
+def test_jpeg_with_an_unknown_jfif_version_or_zeroed_scan_parameters_is_read_unless_damaged(encode_file, edit):
     stream = encode_image(PIXELS, "JPEG")
-    streams = stream, stream.replace(b"JFIF\0\1\1", b"JFIF\0\2\1", 1)
+    edited_stream = stream.replace(*edit, 1)
+    assert edited_stream != stream
+    np.testing.assert_array_equal(*(decode_image(encode_file(each), 96).pixels for each in (stream, edited_stream)))
+    with pytest.raises(ImageError):
+        decode_image(encode_file(edited_stream[:1000] + edited_stream[2000:]), 96)
+
+
+@pytest.mark.xfail(reason="damage also leaves unread bytes before the end marker", raises=ImageError, strict=True)
+def test_jpeg_with_padding_before_its_end_marker_is_read():
+    stream = encode_image(PIXELS, "JPEG")
+    streams = stream, stream[:-2] + bytes(64) + stream[-2:]
     np.testing.assert_array_equal(*(decode_image(each, 96).pixels for each in streams))

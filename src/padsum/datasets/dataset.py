@@ -141,7 +141,9 @@ def assume_one_image_per_patient(dataset: Dataset) -> Dataset:
 def get_job_fields(dataset: Dataset | DatasetManifest) -> dict[str, Any]:
     """Return the keys of a job table that must match the data set."""
     fields = {"backbone": dataset.backbone, "feature_count": dataset.feature_count, "labels": list(dataset.label_names)}
-    return fields | {"label_policy": msgspec.to_builtins(dataset.label_policy)} if dataset.label_policy else fields
+    selection = dataset.selection
+    optional_fields = {"label_policy": dataset.label_policy, "views": selection.views, "label_map": selection.label_map}
+    return fields | {name: msgspec.to_builtins(value) for name, value in optional_fields.items() if value}
 
 
 def get_array_path(directory: Path, revision: str, split_name: str, array_name: str) -> Path:

@@ -7,16 +7,16 @@ from typing import Any, Final
 
 import numpy as np
 import pydicom
-import simplejpeg
 from numpy.typing import NDArray
 from PIL import Image
-from pydicom.encaps import generate_frames
+from pydicom.encaps import encapsulate, generate_frames
 from pydicom.pixels.decoders.base import get_decoder
 from pydicom.pixels.processing import apply_color_lut
 from pydicom.pixels.utils import _get_jpg_parameters
 from pydicom.uid import JPEG2000TransferSyntaxes, JPEGBaseline8Bit, JPEGLSTransferSyntaxes, JPEGTransferSyntaxes
 
 from padsum.datasets.dicom_elements import complete_pixel_description, get_code, get_number, get_table_item
+from padsum.datasets.jpeg import decode_jpeg, reset_unused_fields
 from padsum.datasets.pixels import (
     GrayTransform,
     ImageError,
@@ -59,7 +59,7 @@ def decode_dicom(content: bytes) -> tuple[NDArray[Any], GrayTransform, ImageMeta
             f'{transfer_syntax.name} needs a decoder: run `pip install ".[dicom]"` in the padsum source directory'
         )
     if transfer_syntax in (*JPEGTransferSyntaxes, *JPEGLSTransferSyntaxes, *JPEG2000TransferSyntaxes):
-        _check_stream(dicom)
+        _prepare_stream(dicom)
     pixels = _read_stored_values(dicom)
     if dicom.PhotometricInterpretation == "PALETTE COLOR":
         pixels = apply_color_lut(pixels, dicom)[..., :3]
@@ -78,7 +78,7 @@ def read_modality(path: Path) -> str:
         return ""
 
 
-def _check_stream(dicom: pydicom.Dataset) -> None:
+def _prepare_stream(dicom: pydicom.Dataset) -> None:
     """pydicom reshapes the decoded bytes by the DICOM header, and its JPEG decoders accept corrupt data."""
     stream = next(generate_frames(dicom.PixelData, number_of_frames=1))
     if dicom.file_meta.TransferSyntaxUID in (JPEGBaseline8Bit, *JPEG2000TransferSyntaxes):
@@ -93,7 +93,8 @@ def _check_stream(dicom: pydicom.Dataset) -> None:
             f"the DICOM file has (Rows, Columns, SamplesPerPixel)={expected_shape}, but its JPEG stream has {shape}"
         )
     if dicom.file_meta.TransferSyntaxUID == JPEGBaseline8Bit:
-        simplejpeg.decode_jpeg(stream, "GRAY", min_height=1, min_width=1, strict=True)
+        decode_jpeg(stream, "GRAY", min_width=1, min_height=1)
+        dicom.PixelData = encapsulate([reset_unused_fields(stream)])  # GDCM aborts the process on some warnings.
 
 
 def _get_modality(dicom: pydicom.Dataset) -> str:

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from padsum.datasets.dataset import SPLIT_NAMES, DataError
 from padsum.datasets.filters import describe_exclusion, normalize_modality, normalize_view
-from padsum.datasets.image_index import AMBIGUOUS, ImageIndex, StudyIndex, are_directories_compatible
+from padsum.datasets.image_index import AMBIGUOUS, DirectoryCheck, ImageIndex, StudyIndex, are_directories_compatible
 from padsum.datasets.images import find_images, is_dicom_file
 from padsum.datasets.label_layouts import Labels, is_chexpert_layout
 from padsum.datasets.label_table import LabelTable, open_label_table
@@ -70,7 +70,7 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
 
     # Per image and reader: the first line number, and the indices of the rows that together are the reading.
     readings: list[dict[str, tuple[int, list[int]]]] = [{} for _ in paths]
-    for row_index, row in enumerate(_iterate_rows(table, paths, options)):
+    for row_index, row in enumerate(_iterate_rows(table, directory, paths, options)):
         if row.problem:
             problems.append(f"{table.path.name} line {row.line_number}: {row.problem}")
         # Without a reader, each complete row is a vote.
@@ -90,7 +90,7 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
     _check_columns_exist([table, *metadata_tables], options)
     for metadata_table in metadata_tables:
         matched_indices = set()
-        for row in _iterate_rows(metadata_table, paths, options):
+        for row in _iterate_rows(metadata_table, directory, paths, options):
             matched_indices.update(row.image_indices)
             for index in row.image_indices:
                 add_attributes(index, row, metadata_table)
@@ -136,7 +136,7 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
     )
 
 
-def _iterate_rows(table: LabelTable, paths: list[str], options: SourceOptions) -> Iterator[_Row]:
+def _iterate_rows(table: LabelTable, directory: Path, paths: list[str], options: SourceOptions) -> Iterator[_Row]:
     def find_columns(option: str | None, default_names: tuple[str, ...]) -> list[int]:
         indices = (table.find_column([name]) for name in ([option] if option else default_names))
         return [index for index in indices if index is not None]
@@ -154,6 +154,12 @@ def _iterate_rows(table: LabelTable, paths: list[str], options: SourceOptions) -
         patient_ids = {normalize_id(get_cell(cells, patient_indices)) for _, cells in table.iterate_rows()}
     else:
         image_index = ImageIndex(paths)
+        names = (cells[table.key_index] for _, cells in table.iterate_rows())
+        indices_by_name = {name: image_index.find_image(name) for name in names}
+        matches = (
+            (name, paths[index]) for name, index in indices_by_name.items() if index is not None and index != AMBIGUOUS
+        )
+        directory_check = DirectoryCheck(directory, table.path, matches)
     names_by_index: dict[int, str] = {}
 
     for line_number, cells in table.iterate_rows():
@@ -166,9 +172,11 @@ def _iterate_rows(table: LabelTable, paths: list[str], options: SourceOptions) -
             else:
                 problem = f"{'more than one' if directories else 'no'} directory matches the study {name!r}"
         else:
-            index = image_index.find_image(name)
+            index = indices_by_name[name]
             if not (image_indices := [] if index is None or index == AMBIGUOUS else [index]):
                 problem = f"{'no image' if index is None else 'more than one image'} matches {name!r}"
+            elif problem := directory_check.describe_conflict(name, paths[image_indices[0]]):
+                image_indices = []
             elif not are_directories_compatible(other_name := names_by_index.setdefault(image_indices[0], name), name):
                 message = (
                     f"{name!r} and {other_name!r} both match {paths[image_indices[0]]}; import the directory above"

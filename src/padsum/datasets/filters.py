@@ -7,10 +7,10 @@ from typing import Final
 
 from padsum.datasets.cache import ItemAttributes
 from padsum.datasets.names import normalize_name
+from padsum.datasets.policy import FRONTAL_VIEWS
 from padsum.datasets.source import SourceOptions
 
 _UNKNOWN_NAMES: Final = ("", "na", "n_a", "nan", "none", "null", "unk", "unknown")
-_FRONTAL_VIEWS: Final = ("pa", "ap")
 # Includes the defined terms of DICOM's ViewPosition (PS3.3 C.8.1.1) and PadChest's projections.
 _VIEWS_BY_NAME: Final = {
     **dict.fromkeys(("pa", "p_a", "posteroanterior", "postero_anterior"), "pa"),
@@ -56,10 +56,10 @@ def describe_filter_problem(view: str, modality: str, options: SourceOptions) ->
 
 def _match_view(view: str, selected_views: Sequence[str]) -> bool | None:
     """Return whether a normalized `view` is selected, or None if it is too unspecific to decide."""
-    if not selected_views or view in selected_views or (view in _FRONTAL_VIEWS and "frontal" in selected_views):
+    if not selected_views or view in selected_views or (view in FRONTAL_VIEWS and "frontal" in selected_views):
         return True
-    if not view or (view == "frontal" and any(selected in _FRONTAL_VIEWS for selected in selected_views)):
-        return True if view and set(_FRONTAL_VIEWS) <= set(selected_views) else None
+    if not view or (view == "frontal" and any(selected in FRONTAL_VIEWS for selected in selected_views)):
+        return True if view and set(FRONTAL_VIEWS) <= set(selected_views) else None
     return False
 
 

@@ -1,10 +1,12 @@
 """Matching of the rows of a table to image files."""
 
+import filecmp
 import os
 import re
 import unicodedata
 from collections import defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
+from pathlib import Path
 from typing import Final
 
 from padsum.datasets.images import IMAGE_SUFFIXES
@@ -49,6 +51,34 @@ class ImageIndex:
                     for variant in {key, os.path.splitext(key)[0] if key.endswith(IMAGE_SUFFIXES) else key}:
                         self._by_partial_path[variant] = AMBIGUOUS if variant in self._by_partial_path else index
         return self._by_partial_path
+
+
+class DirectoryCheck:
+    """Decides whether the directories that a row names above its image can mean `directory`, which may have moved."""
+
+    def __init__(self, directory: Path, table_path: Path, matches: Iterable[tuple[str, str]]) -> None:
+        """`matches` has the name and the image's relative path of each row."""
+        self._directory, self._table_path = Path(os.path.abspath(directory)), table_path
+        self._own_names = {_split_path(f"root/{path.name}")[-1] for path in (self._directory, directory.resolve())}
+        self._is_named = any(self._own_names & set(_list_outer_directories(*match)[-1:]) for match in matches)
+
+    def describe_conflict(self, name: str, relative_path: str) -> str | None:
+        if not (outer_names := _list_outer_directories(name, relative_path)):
+            return None
+        if self._is_named and outer_names[-1] not in self._own_names:
+            return f"{name!r} is outside of {self._directory.name}/, which other rows name"
+        for base in (self._table_path.parent, *self._directory.parents[len(outer_names) - 1 : len(outer_names)]):
+            path = base / name.replace("\\", "/")
+            if os.path.isfile(path) and not filecmp.cmp(path, self._directory / relative_path):
+                return (
+                    f"{name!r} is {path}, which differs from {relative_path}; "
+                    "if that is a converted copy, remove the directories from the table"
+                )
+        return None
+
+
+def _list_outer_directories(name: str, relative_path: str) -> list[str]:
+    return _split_path(name)[: -relative_path.count("/") - 1]
 
 
 def are_directories_compatible(first_name: str, second_name: str) -> bool:

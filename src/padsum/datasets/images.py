@@ -6,10 +6,10 @@ from pathlib import Path
 from typing import Any, Final, NamedTuple
 
 import numpy as np
-import simplejpeg
 from numpy.typing import NDArray
 from PIL import ExifTags, Image, ImageOps, UnidentifiedImageError
 
+from padsum.datasets.jpeg import decode_jpeg
 from padsum.datasets.pixels import REDUCING_GAP, ImageError, ImageMetadata, check_pixel_count, prepare_pixels
 
 # Part of every cache key: increment it when decoding or resizing changes.
@@ -120,7 +120,7 @@ def _decode_jpeg(content: bytes, header: Image.Image, image_size: int) -> Image.
     """Pillow ignores libjpeg's reports of corrupt data, so it supplies only the scale and the orientation."""
     header.draft("L", (image_size * REDUCING_GAP, image_size * REDUCING_GAP))
     mode, color_space, raw_mode = ("CMYK", "CMYK", "CMYK;I") if header.mode == "CMYK" else ("L", "GRAY", "L")
-    pixels = simplejpeg.decode_jpeg(content, color_space, min_height=header.height, min_width=header.width, strict=True)
+    pixels = decode_jpeg(content, color_space, *header.size)
     image = Image.frombytes(mode, (pixels.shape[1], pixels.shape[0]), pixels, "raw", raw_mode)
     image.getexif()[ExifTags.Base.Orientation] = header.getexif().get(ExifTags.Base.Orientation, 1)
     return image

@@ -1,11 +1,17 @@
 """The label policy: the import options that must agree between the sites of one job."""
 
+from collections.abc import Collection
 from typing import Final, Literal, TypeAlias
 
 import msgspec
 
+from padsum.datasets.names import get_name_key
+
 LabelMeaning: TypeAlias = Literal["missing", "negative", "positive"]
 VoteRule: TypeAlias = Literal["none", "majority", "any", "all", "unanimous"]
+
+VIEW_NAMES: Final = ("frontal", "pa", "ap", "lateral")
+FRONTAL_VIEWS: Final = ("pa", "ap")
 
 # Format 1 stores labels after the policy was applied, so no policy can be inferred from them (journal/label-policy.md).
 UNKNOWN_POLICY_MESSAGE: Final = (
@@ -45,6 +51,23 @@ def describe_policy_difference(policy: LabelPolicy | None, job_policy: LabelPoli
         return None
     job_options = format_options({name: job_values[name] for name in values})
     return f"the data set's label policy is {format_options(values)}, but job.label_policy needs {job_options}"
+
+
+def describe_selection_conflict(selection: Selection, job_selection: Selection, labels: Collection[str]) -> str | None:
+    """Return how `selection` contradicts the job's: no view in common, or other `labels` for one source."""
+    views, job_views = (
+        set(item.views) | set(FRONTAL_VIEWS if "frontal" in item.views else ()) for item in (selection, job_selection)
+    )
+    if views and job_views and not views & job_views:
+        return f"the data set has --view {list(selection.views)}, but job.views={list(job_selection.views)}"
+    job_labels_by_key = {get_name_key(source): names for source, names in job_selection.label_map.items()}
+    for source, names in selection.label_map.items():
+        job_names = job_labels_by_key.get(get_name_key(source), names)
+        if set(map(get_name_key, labels)) & (set(map(get_name_key, names)) ^ set(map(get_name_key, job_names))):
+            return (
+                f"the data set's --label-map has {list(names)} for {source!r}, but job.label_map has {list(job_names)}"
+            )
+    return None
 
 
 def format_options(values: dict[str, str]) -> str:

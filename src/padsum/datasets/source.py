@@ -13,13 +13,12 @@ from numpy.typing import NDArray
 
 from padsum.datasets.dataset import MISSING_LABEL
 from padsum.datasets.names import get_name_key, normalize_name
-from padsum.datasets.policy import LabelMeaning, LabelPolicy, VoteRule
+from padsum.datasets.policy import VIEW_NAMES, LabelMeaning, LabelPolicy, VoteRule
 from padsum.errors import ConfigError
 
 SourceItem: TypeAlias = Path | NDArray[Any]
 
 LABEL_VALUES: Final = {"missing": MISSING_LABEL, "negative": 0, "positive": 1}
-VIEW_NAMES: Final = ("frontal", "pa", "ap", "lateral")
 UNASSIGNED_SPLIT: Final = -1
 SPLIT_INDICES: Final = {
     **dict.fromkeys(("train", "training"), 0),

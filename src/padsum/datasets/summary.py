@@ -23,6 +23,11 @@ def describe_dataset(dataset: Dataset) -> str:
             f"feature_count = {dataset.feature_count}",
             f"labels = {json.dumps(dataset.label_names, ensure_ascii=False)}",
             *(f'label_policy.{name} = "{value}"' for name, value in policy.items()),
+            *([f"views = {json.dumps(dataset.selection.views)}"] if dataset.selection.views else []),
+            *(
+                f"label_map.{json.dumps(source, ensure_ascii=False)} = {json.dumps(names, ensure_ascii=False)}"
+                for source, names in dataset.selection.label_map.items()
+            ),
             "",
             describe_labels(dataset.label_names, [examples.labels for examples in dataset.splits.values()]),
             *_describe_properties(dataset),

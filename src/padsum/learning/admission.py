@@ -8,7 +8,7 @@ from cryptography import x509
 from msgspec.structs import replace
 
 from padsum.datasets.dataset import DataError, Dataset, check_patients
-from padsum.datasets.policy import describe_policy_difference
+from padsum.datasets.policy import describe_policy_difference, describe_selection_conflict
 from padsum.errors import PadsumError
 from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel, compute_parameter_digest
@@ -139,6 +139,8 @@ def check_compatibility(
         return
     if job.label_policy and (difference := describe_policy_difference(dataset.label_policy, job.label_policy)):
         raise JobRefusedError(difference)
+    if conflict := describe_selection_conflict(dataset.selection, job.selection, job.labels):
+        raise JobRefusedError(conflict)
     if job.privacy.enabled:
         try:
             check_patients(dataset, "learning.data")

@@ -6,7 +6,7 @@ from typing import Annotated, Final, Literal, get_args
 import msgspec
 
 from padsum.datasets.dataset import MAX_FEATURE_COUNT, MAX_LABEL_COUNT
-from padsum.datasets.policy import LabelPolicy
+from padsum.datasets.policy import VIEW_NAMES, LabelPolicy, Selection
 from padsum.errors import ConfigError, check_range
 
 BUILTIN_TRAINER: Final = "builtin"
@@ -111,6 +111,9 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     privacy: PrivacySettings = PrivacySettings()
     label_policy: LabelPolicy | None = None  # A new job takes the defaults. Only earlier releases left it open.
     tensors: tuple[TensorLayout, ...] = ()  # From the plug-in when the job starts, so that an export runs no code.
+    # The `--view` and `--label-map` of the researcher's data set. A hospital's may differ, but not contradict them.
+    views: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    label_map: dict[str, tuple[str, ...]] | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         check_range("job.rounds", self.rounds, 1, MAX_ROUNDS)
@@ -137,6 +140,8 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         check_range("the length of job.labels", len(self.labels), 1, MAX_LABEL_COUNT)
         if len({label.casefold() for label in self.labels}) < len(self.labels) or not all(self.labels):
             raise ConfigError(f"job.labels={list(self.labels)} has an empty or repeated name")
+        if not set(self.selection.views) <= set(VIEW_NAMES):
+            raise ConfigError(f"job.views={list(self.selection.views)} must be among {', '.join(VIEW_NAMES)}")
 
     def get_clip_norm(self) -> float:
         """Return the bound on a record's gradient if `clips_patients`, or else on a plug-in's whole update."""
@@ -151,6 +156,10 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def has_data(self) -> bool:
         return self.backbone != NO_BACKBONE
+
+    @property
+    def selection(self) -> Selection:
+        return Selection(self.label_map or {}, self.views or ())
 
     @property
     def has_builtin_head(self) -> bool:
