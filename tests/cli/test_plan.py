@@ -136,12 +136,10 @@ def test_stated_number_of_missing_links_is_necessary_and_sufficient(tmp_path, ad
     assert report["schemes"]["striped"]["left_out_hospitals"] == expected_hospitals
 
 
-@pytest.mark.xfail(reason="the plan ignores that the interval raises a round's timeout", strict=True)
 def test_cadence_whose_key_expires_before_the_rounds_timeout_is_not_approved():
     assert "sustain a round every 780 s" not in run_plan("--hospitals", 12, "--rate", "28 B/s", "--cadence", 780)
 
 
-@pytest.mark.xfail(reason="the plan models only training rounds, and statistic rounds are not compressed", strict=True)
 def test_links_that_never_hold_a_centering_round_are_not_approved():
     output = run_plan("--hospitals", 12, "--hubs", 6, "--rate", 8, "--coordinate-fraction", 0.02)
     assert "The links sustain a round" not in output

@@ -2,6 +2,7 @@
 
 import dataclasses
 import math
+from collections.abc import Callable
 from functools import cache
 
 import msgspec
@@ -11,17 +12,20 @@ from msgspec.structs import replace
 from padsum.config.link_table import LinkRates
 from padsum.formatting import MAX_NAMED_COUNT
 from padsum.keys.link import MAC_KEY_BYTES
-from padsum.learning.encoding import build_quantizer, get_training_task, plan_encoding
+from padsum.learning.encoding import STATISTIC_LENGTH, build_quantizer, get_training_task, plan_encoding
 from padsum.learning.job import JobSpec, create_vector_job
 from padsum.learning.privacy.accounting import compute_cost_limit
 from padsum.learning.progress import JobProgress
+from padsum.learning.quantizer import INT8_BOUND
 from padsum.masking.layout import compute_pad_bytes
 from padsum.masking.policy import Policy
 from padsum.masking.task import Task
 from padsum.masking.width import narrow_for_deviation
+from padsum.protocol.leader.timing import Timing
+from padsum.scheduling.availability import AvailabilityTable
 from padsum.scheduling.budget import Budget, Conditions, choose_sparse_degree, compute_budget
 from padsum.scheduling.decisions import PadSizer
-from padsum.scheduling.settings import RoundSettings
+from padsum.scheduling.settings import STOCK_LIFETIME_FACTOR, RoundSettings
 from padsum.scheduling.upgrades import choose_upgrades
 
 COORDINATE_FRACTIONS = (0.5, 0.25, 0.2, 0.1, 0.05, 0.02, 0.01)
@@ -108,9 +112,13 @@ def create_sizer(job: JobSpec, policy: Policy, is_buffered: bool = False) -> Pad
         deviation = build_quantizer(progress, encoding).get_sum_deviation(contributor_count)
         return narrow_for_deviation(get_training_task(vector_job), deviation)
 
+    return _create_task_sizer(narrow_task, is_buffered)
+
+
+def _create_task_sizer(get_task: Callable[[int], Task], is_buffered: bool) -> PadSizer:
     overhead_bytes = BUFFERED_PAD_OVERHEAD_BYTES * is_buffered
     return lambda count, holder_count, stripe_count: (
-        overhead_bytes + compute_pad_bytes(narrow_task(count), count, holder_count, stripe_count)
+        overhead_bytes + compute_pad_bytes(get_task(count), count, holder_count, stripe_count)
     )
 
 
@@ -118,13 +126,15 @@ def _create_progress(job: JobSpec) -> JobProgress:
     return JobProgress(job, "0", compute_cost_limit(job.privacy.epsilon, job.privacy.delta))
 
 
-def _describe_budget(
-    budget: Budget, paced_period_s: float, links: LinkRates, cadence_s: float, usable_lifetime_s: float
-) -> SchemeReport:
-    """`paced_period_s` is the time in which the links generate the key of a round that no earlier dropout misses."""
-    # A round's key must be generated within both the cadence and the key's lifetime.
-    rate_factor = paced_period_s / min(cadence_s, usable_lifetime_s)
-    does_key_expire_first = budget.period_s > usable_lifetime_s
+def _compute_usable_lifetime(job: JobSpec, policy: Policy, interval_s: float, lifetime_s: float) -> float:
+    """Return the age up to which a new leader counts key as stock. The interval and the update raise its timeout."""
+    timing = Timing(RoundSettings(interval_s=interval_s), AvailabilityTable())
+    value_count = max(math.ceil(job.parameter_count / job.block_count), STATISTIC_LENGTH)
+    timing.is_key_expiring = True
+    return lifetime_s - STOCK_LIFETIME_FACTOR * timing.choose_timeout(value_count, policy.min_participants, lifetime_s)
+
+
+def _describe_budget(budget: Budget, links: LinkRates, rate_factor: float, does_key_expire_first: bool) -> SchemeReport:
     limiting_links = [
         LimitingLink((links.names[low], links.names[high]), float(links.rates[low, high]))
         for low, high in budget.limiting_links[:MAX_NAMED_COUNT]
@@ -183,6 +193,15 @@ def build_report(
             links.rates, policy, settings, sizer, dataclasses.replace(conditions, absence_s=absence_s)
         )
 
+    statistic_sizer = _create_task_sizer(lambda _: Task("", STATISTIC_LENGTH, INT8_BOUND), conditions.has_split_pools)
+
+    @cache
+    def simulate_statistic_round(settings: RoundSettings) -> float:
+        budget = compute_budget(
+            links.rates, policy, settings, statistic_sizer, dataclasses.replace(conditions, absence_s=0)
+        )
+        return budget.period_s if budget else math.inf
+
     def describe_scheme(
         settings: RoundSettings, coordinate_fraction: float = job.coordinate_fraction
     ) -> SchemeReport | None:
@@ -191,8 +210,22 @@ def build_report(
         if budget is None:
             return None
         paced = simulate_scheme(settings, coordinate_fraction, 0) if budget.period_s < 2 * absence_s else None
-        usable_lifetime_s = lifetime_s - settings.stock_lifetime_s
-        return _describe_budget(budget, (paced or budget).period_s, links, cadence_s, usable_lifetime_s)
+        # The time in which the links generate the key of a round that no earlier dropout misses.
+        paced_period_s = (paced or budget).period_s
+        # Statistic rounds are rare, but neither compressed nor in the narrow field, so their key may expire first.
+        compressed_job = replace(job, coordinate_fraction=coordinate_fraction)
+        sizer = create_sizer(compressed_job, policy, conditions.has_split_pools)
+        is_statistic_larger = statistic_sizer(count, 0, 1) > sizer(count, 0, 1)
+        statistic_period_s = simulate_statistic_round(settings) if is_statistic_larger else 0.0
+        if math.isinf(statistic_period_s):
+            return None
+        paced_lifetime_s, unpaced_lifetime_s = (
+            _compute_usable_lifetime(compressed_job, policy, interval_s, lifetime_s) for interval_s in (cadence_s, 0)
+        )
+        rate_factor = max(paced_period_s / cadence_s, max(paced_period_s, statistic_period_s) / paced_lifetime_s)
+        return _describe_budget(
+            budget, links, rate_factor, max(budget.period_s, statistic_period_s) > unpaced_lifetime_s
+        )
 
     count = len(links.names)
     degree = choose_sparse_degree(count, policy)

@@ -23,7 +23,7 @@ from padsum.learning.progress import FINAL_KINDS, JobProgress
 from padsum.learning.quantizer import CLIP_SYMBOL_COUNT, INT8_BOUND, Quantizer, get_shared_step, iterate_chunks
 from padsum.masking.task import IntegerVector, Task
 
-_STATISTIC_LENGTH: Final = 16_384
+STATISTIC_LENGTH: Final = 16_384
 _MIN_REPEAT_COUNT: Final = 4
 _STATISTIC_LIMIT: Final = 50  # Below the quantizer's limit for every number of honest participants.
 _TARGET_CLIPPED_FRACTIONS: Final = {8: 0.001, 4: 0.01, 2: 0.1}
@@ -219,7 +219,7 @@ class StatisticLayout:
 
     @property
     def repeat_count(self) -> int:
-        return max(_STATISTIC_LENGTH // self.value_count, _MIN_REPEAT_COUNT)
+        return max(STATISTIC_LENGTH // self.value_count, _MIN_REPEAT_COUNT)
 
     def spread_values(self, values: NDArray[np.floating]) -> NDArray[np.floating]:
         return np.tile(values / math.sqrt(self.repeat_count), self.repeat_count)
