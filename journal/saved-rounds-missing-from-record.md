@@ -5,7 +5,8 @@ unrecorded. Reading the code gave three causes:
 
 - After a restart, the site remembered only its last upload. It now reads its recent ones from the end of the record.
 - A row that could not be written was dropped. It is now written with the next message that finds room.
-- A `Welcome` with a snapshot names only the last saved round that lists the site. If two overlapping rounds are saved while the site is down, the first has no row.
-  That stays open, because the leader's state keeps no more; `test_every_round_that_was_saved_while_the_site_was_down_is_recorded` is an expected failure.
+- A `Welcome` with a snapshot named only the last saved round that lists the site. If two overlapping rounds were saved while the site was down, the first had no row.
+  The log's state and the `Welcome` now have each hospital's last three, which is as many as can be active at once.
 
-Tests: `test_saved_round_is_recorded_after_a_restart_during_overlapping_rounds` and `test_saved_round_is_recorded_once_the_disk_has_room`.
+Tests: `test_every_round_that_was_saved_while_the_site_was_down_is_recorded`, `test_welcome_names_as_many_saved_rounds_as_can_overlap`,
+`test_saved_round_is_recorded_after_a_restart_during_overlapping_rounds` and `test_saved_round_is_recorded_once_the_disk_has_room`.

@@ -2,6 +2,7 @@ import dataclasses
 import shutil
 from unittest import mock
 
+import msgspec
 import pytest
 
 from padsum.config.nodes import load_hospital_config
@@ -161,14 +162,12 @@ def test_saved_round_is_recorded_once_the_disk_has_room(config):
     assert list_saved_ids(config) == [1]
 
 
-@pytest.mark.xfail(
-    reason="a Welcome names only the last saved round that lists the site", raises=AssertionError, strict=True
-)
 def test_every_round_that_was_saved_while_the_site_was_down_is_recorded(config):
-    send_updates(Site(config), 1, 2)
-    # The leader has saved both rounds with this site.
-    Site(config).record_inclusion(0, build_welcome(2))
-    assert list_saved_ids(config) == [1, 2]
+    send_updates(Site(config), 2, 3, 4)
+    # Round 1 was sent from a disk that has been replaced, and round 3 was saved without this site.
+    welcome = msgspec.structs.replace(build_welcome(4), earlier_included_round_ids=(1, 2))
+    Site(config).record_inclusion(0, welcome)
+    assert list_saved_ids(config) == [2, 4]
 
 
 def test_doctor_refuses_a_data_set_without_a_label_policy(config):

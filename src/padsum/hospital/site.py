@@ -137,12 +137,15 @@ class Site:
             check_writable(self._config.data_directory)
 
     def record_inclusion(self, coordinator_id: int, message: CoordinatorMessage) -> None:
-        """Record the saved round that `message` lists this hospital in, if there is one."""
-        round_id = message.included_round_id if isinstance(message, Welcome) else 0
-        if isinstance(message, Publish) and isinstance(body := message.entry.body, RoundSaved):
-            round_id = body.round_id if self._config.hospital_id in body.participant_ids else 0
-        if round_id > self._totals.saved_round_id and round_id in self._uploaded_round_ids:
-            self._unrecorded_inclusions.setdefault(round_id, coordinator_id)
+        """Record the saved rounds that `message` lists this hospital in."""
+        round_ids: tuple[int, ...] = ()
+        if isinstance(message, Welcome):
+            round_ids = (*message.earlier_included_round_ids, message.included_round_id)
+        elif isinstance(message, Publish) and isinstance(body := message.entry.body, RoundSaved):
+            round_ids = (body.round_id,) if self._config.hospital_id in body.participant_ids else ()
+        for round_id in round_ids:
+            if round_id > self._totals.saved_round_id and round_id in self._uploaded_round_ids:
+                self._unrecorded_inclusions.setdefault(round_id, coordinator_id)
         for round_id in sorted(self._unrecorded_inclusions):
             if not self._append_record("saved", round_id, self._unrecorded_inclusions[round_id], b""):
                 return

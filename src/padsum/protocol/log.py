@@ -188,6 +188,8 @@ class LogState(msgspec.Struct, frozen=True):
     used_key_bytes: int = 0
     drawn_key_bytes: int = 0
     last_included_round_ids: dict[int, int] = {}
+    # Per hospital, the saved rounds before that one which may have been active with it.
+    earlier_included_round_ids: dict[int, tuple[int, ...]] = {}
     # The terms of the latest LogRecovered entry and of the latest forced one.
     recovery_term: int = 0
     forced_recovery_term: int = 0
@@ -202,6 +204,11 @@ class LogState(msgspec.Struct, frozen=True):
     later_closed_entries: tuple[Entry, ...] = ()
     # The highest round ID that a leader may have opened.
     reserved_round_id: int = 0
+
+    def list_included_rounds(self, hospital_id: int) -> tuple[int, ...]:
+        """Return the last MAX_ACTIVE_ROUND_COUNT saved rounds that list the hospital, oldest first."""
+        last_id = self.last_included_round_ids.get(hospital_id)
+        return () if last_id is None else (*self.earlier_included_round_ids.get(hospital_id, ()), last_id)
 
     @property
     def closed_entries(self) -> tuple[Entry, ...]:
@@ -376,8 +383,10 @@ def _apply_saved_round(state: LogState, entry: Entry, body: RoundSaved) -> LogSt
     if not isinstance(closed, RoundClosed) or closed.participant_ids != body.participant_ids:
         raise LogError(f"round_id={body.round_id} was not closed with these participant_ids")
     version = ModelVersion(body.round_id, entry.index, body.model_digest)
+    earlier_ids = {key: state.list_included_rounds(key)[1 - MAX_ACTIVE_ROUND_COUNT :] for key in body.participant_ids}
     return replace(
         _end_round(state),
+        earlier_included_round_ids=state.earlier_included_round_ids | earlier_ids,
         version=version,
         version_entry=entry,
         checkpoint=version if body.has_checkpoint else state.checkpoint,

@@ -171,6 +171,7 @@ class Welcome(BaseMessage, frozen=True):
     heartbeat_interval_s: Seconds = MIN_HEARTBEAT_INTERVAL_S
     attachment_digest: Digest = b""
     is_job_paused: bool = False
+    earlier_included_round_ids: tuple[int, ...] = ()
 
 
 class StockLifetime(BaseMessage, frozen=True):

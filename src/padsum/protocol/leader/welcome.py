@@ -34,6 +34,7 @@ def build_welcome(
         ended_round_id=state.ended_round_id,
         closed_round_count=state.job_closed_round_count,
         included_round_id=state.last_included_round_ids.get(hospital_id, 0),
+        earlier_included_round_ids=state.earlier_included_round_ids.get(hospital_id, ()),
         report_interval_s=sessions.report_interval_s,
         stock_lifetime_s=sessions.stock_lifetime_s,
         witness_entry=witness_entry,
