@@ -13,4 +13,8 @@ of the request's keys. The same command finds it, changes nothing and publishes.
 **A first attempt** had no file, and took a request with the key in use for a repetition. It would also have reported
 success for an old request, sent by mistake to replace a stolen key.
 
+**Concurrent additions.** A second `member add` without a name took the first one's file for an interrupted command, and returned
+the same hospital. This was a lead of a model's test, and reproduced in a unit test. An addition now locks the authority's directory
+until it has finished, so the second one is refused. Revocations do not take that lock.
+
 **Test.** `tests/cli/test_member.py`.

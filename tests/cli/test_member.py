@@ -5,7 +5,7 @@ from typer.testing import CliRunner
 
 from padsum.cli.member import app
 from padsum.config.federation import Federation
-from padsum.errors import ConfigError
+from padsum.errors import ConfigError, PadsumError
 from padsum.operations import rosters
 from padsum.operations.authority import load_authority
 from padsum.operations.enrolment import create_request
@@ -66,3 +66,18 @@ def test_finished_command_is_not_taken_for_an_interrupted_one(publisher, tmp_pat
     publisher.run_command(*arguments)
     with pytest.raises(ConfigError, match="the key that is being replaced"):
         publisher.run_command(*arguments)
+
+
+@pytest.mark.parametrize("command", ["add", "add --aggregator"])
+def test_running_addition_is_not_taken_for_an_interrupted_one(publisher, monkeypatch, command):
+    def publish_roster(directory, report):
+        monkeypatch.setattr(rosters, "publish_roster", original)
+        with pytest.raises(PadsumError, match="in use by another process"):
+            publisher.run_command(*command.split())
+        original(directory, report)
+
+    original = rosters.publish_roster
+    monkeypatch.setattr(rosters, "publish_roster", publish_roster)
+    for _ in range(2):
+        publisher.run_command(*command.split())
+    assert publisher.committed.roster.version == 3

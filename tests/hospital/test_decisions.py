@@ -72,6 +72,33 @@ def test_running_site_is_paused_until_it_resumes_if_both_files_vanish(config):
     assert read_abstention(site) is None
 
 
+@pytest.mark.parametrize("decision", ["paused", "refused", "left"])
+def test_stopped_site_that_loses_both_files_does_not_start_until_it_decides_again(config, decision):
+    accept_limits(config)
+    record_decision(config, decision)
+    for name in (CONSENT_FILE_NAME, DECISIONS_FILE_NAME):
+        (config.bundle_directory / name).unlink()
+    pin_limits(config)
+    assert read_site_status(config).abstention == "paused"
+    with pytest.raises(ConfigError, match="has vanished"):
+        Site(config)
+    record_decision(config, "refused")
+    assert read_abstention(Site(config)) == "paused"
+    set_state(config, "active")
+    assert read_abstention(Site(config)) == "refused"
+
+
+def test_only_an_explicit_value_turns_the_approval_setting_off(config):
+    accept_limits(config)
+    change_settings(config.bundle_directory, require_approval=True)
+    site = Site(config)
+    (path := config.bundle_directory / SETTINGS_FILE_NAME).write_text("metrics_port = 0")
+    pin_limits(config)
+    assert read_abstention(site) == read_abstention(Site(config)) == "awaiting approval"
+    path.write_text("require_approval = false")
+    assert read_abstention(site) is None
+
+
 def test_running_site_keeps_an_edited_approval_setting_that_vanishes(config):
     site = Site(config)
     (path := config.bundle_directory / SETTINGS_FILE_NAME).write_text("require_approval = true")

@@ -1,7 +1,14 @@
 import json
 import sys
 
+import pytest
+
+from padsum.config.federation import Federation
+from padsum.config.site import read_decisions
 from padsum.launcher.process import ProcessManager
+from padsum.operations.authority import load_authority
+from padsum.operations.membership import replace_key
+from padsum.operations.provision import provision_federation
 from tests.support.waiting import wait_until
 
 DAEMON_SCRIPT = """
@@ -17,6 +24,23 @@ async def serve():
         logging.getLogger("test").info("cleaned up")
 run_daemon("hospital-7", serve)
 """
+NODE_SCRIPT = """
+import asyncio, pathlib, sys
+from padsum.config.nodes import load_hospital_config
+from padsum.launcher import daemon
+daemon.BUNDLE_POLL_INTERVAL_S = 0.05
+daemon.run_node(load_hospital_config(pathlib.Path(sys.argv[1])), lambda: asyncio.Event().wait())
+"""
+
+
+@pytest.fixture
+def hospital(tmp_path):
+    provision_federation(Federation(hospital_count=12), tmp_path / "federation")
+    with ProcessManager() as manager:
+        command = [sys.executable, "-c", NODE_SCRIPT, str(tmp_path / "federation" / "hospital-0")]
+        (node := manager.create_process("node", command, tmp_path / "log")).start()
+        wait_until(lambda: "starting" in node.read_log_tail(), "the daemon serves")
+        yield node
 
 
 def test_daemon_logs_json_lines_and_stops_cleanly(tmp_path):
@@ -29,3 +53,16 @@ def test_daemon_logs_json_lines_and_stops_cleanly(tmp_path):
     assert node.exit_code == 0
     assert [record["message"] for record in records] == ["starting", "two\nlines", "cleaned up", "stopped"]
     assert (records[1]["node"], records[1]["level"], records[1]["loop"]) == ("hospital-7", "warning", "uvloop")
+
+
+def test_daemon_exits_instead_of_using_a_new_tls_key_with_its_old_signing_key(hospital, tmp_path):
+    replace_key(load_authority(tmp_path / "federation"), "hospital-0")
+    wait_until(lambda: not hospital.is_running, "the daemon exits")
+    assert hospital.exit_code == 1 and "have been replaced" in hospital.read_log_tail()
+
+
+def test_approval_setting_that_is_edited_while_the_daemon_runs_is_copied(hospital, tmp_path):
+    (bundle_directory := tmp_path / "federation" / "hospital-0").joinpath("site.toml").write_text(
+        "require_approval = true"
+    )
+    assert wait_until(lambda: read_decisions(bundle_directory), "the copy exists").requires_approval

@@ -45,7 +45,7 @@ def add_member(
     from padsum.config.toml import build_table, convert_table, keep_site_paths, merge_tables, parse_overrides
     from padsum.operations.membership import add_aggregator, add_hospital
     from padsum.operations.rosters import open_authority
-    from padsum.operations.unfinished import find_addition, finish_addition
+    from padsum.operations.unfinished import find_addition, run_addition
 
     if is_aggregator and (name or data_path):
         raise ConfigError("--name and --data apply to a hospital, not to --aggregator")
@@ -56,7 +56,6 @@ def add_member(
     if is_aggregator:
         table = build_table({"address": address, "request": request_path})
         spec = convert_table(table | overrides, AggregatorSpec, "member add")
-        config = find_addition(authority, spec) or add_aggregator(authority, spec)
     else:
         # `convert_table` makes only strings absolute. A relative path in node.toml would start at the bundle.
         learning = build_table(authority.federation.learning) | ({"data": str(data_path)} if data_path else {})
@@ -64,17 +63,20 @@ def add_member(
         learning["former_hospital_ids"] = sorted(authority.read_roster().roster.removed_ids)
         table = {"name": name, "request": request_path, "learning": learning}
         spec = convert_table(keep_site_paths(merge_tables(table, overrides)), HospitalSpec, "member add")
-        config = find_addition(authority, spec) or add_hospital(authority, spec)
-    print(f"Added {config.name} in roster version {config.roster.version}. Its bundle is {directory / config.name}.")
-    if isinstance(spec, HospitalSpec) and spec.learning and spec.learning.former_hospital_ids:
-        print(
-            f"Its lifetime privacy budget is charged for the removed IDs {list(spec.learning.former_hospital_ids)}. "
-            "Delete those that were other sites from learning.former_hospital_ids in its node.toml."
+    with run_addition(authority):
+        config = find_addition(authority, spec) or (
+            add_hospital(authority, spec) if isinstance(spec, HospitalSpec) else add_aggregator(authority, spec)
         )
-    _print_fingerprints(config, spec.request)
-    if not offline:
-        publish_members(directory)
-    finish_addition(authority)
+        bundle_directory = directory / config.name
+        print(f"Added {config.name} in roster version {config.roster.version}. Its bundle is {bundle_directory}.")
+        if isinstance(spec, HospitalSpec) and spec.learning and (former_ids := spec.learning.former_hospital_ids):
+            print(
+                f"Its lifetime privacy budget is charged for the removed IDs {list(former_ids)}. "
+                "Delete those that were other sites from learning.former_hospital_ids in its node.toml."
+            )
+        _print_fingerprints(config, spec.request)
+        if not offline:
+            publish_members(directory)
 
 
 @app.command("add-operator")
@@ -90,20 +92,20 @@ def add_operator(
     from padsum.config.toml import convert_table
     from padsum.operations import membership
     from padsum.operations.rosters import UnpublishedRosterError, open_authority
-    from padsum.operations.unfinished import find_addition, finish_addition
+    from padsum.operations.unfinished import find_addition, run_addition
 
     spec = convert_table({"name": name, "read_only": read_only, "request": request_path}, OperatorSpec, "the operator")
     authority = open_authority(directory, is_offline=offline, needs_majority=False)
-    config = find_addition(authority, spec) or membership.add_operator(authority, spec)
-    print(f"Added {config.name}. Its bundle is {directory / config.name}.")
-    _print_fingerprints(config, request_path)
-    try:
-        if not offline:
-            publish_members(directory)
-    except UnpublishedRosterError as error:
-        # The new operator may be the only one that can publish.
-        typer.echo(f"The bundle is valid, but {error}.", err=True)
-    finish_addition(authority)
+    with run_addition(authority):
+        config = find_addition(authority, spec) or membership.add_operator(authority, spec)
+        print(f"Added {config.name}. Its bundle is {directory / config.name}.")
+        _print_fingerprints(config, request_path)
+        try:
+            if not offline:
+                publish_members(directory)
+        except UnpublishedRosterError as error:
+            # The new operator may be the only one that can publish.
+            typer.echo(f"The bundle is valid, but {error}.", err=True)
 
 
 @app.command("remove")

@@ -15,7 +15,13 @@ from padsum.transport.proxy import Proxy, parse_proxy, select_proxy
 SETTINGS_FILE_NAME = "site.toml"
 CONSENT_FILE_NAME = "consent.json"
 DECISIONS_FILE_NAME = "decisions.json"
+# An empty file that tells a site whose decisions have vanished from one that has never made any.
+DECISIONS_MARKER_NAME = "has-decisions"
 FORMAT_VERSION = 1
+
+
+class VanishedDecisionsError(ConfigError):
+    """Both files of the decisions are missing."""
 
 
 class SiteSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -90,8 +96,14 @@ def read_decisions(bundle_directory: Path) -> Decisions | None:
 
 def read_consent(bundle_directory: Path) -> Consent:
     """Either file stands in for the other if that is missing. Raise ConfigError if one is damaged or they differ."""
+    has_decisions = (bundle_directory / DECISIONS_MARKER_NAME).exists()
     consent = read_versioned_file(path := bundle_directory / CONSENT_FILE_NAME, Consent)
     if (decisions := read_decisions(bundle_directory)) is None:
+        if consent is None and has_decisions:
+            raise VanishedDecisionsError(
+                f"{path} has vanished, and so has {DECISIONS_FILE_NAME}; restore either, or repeat any "
+                "`padsum site refuse` and then run `padsum site resume`, `pause` or `leave`"
+            )
         return consent or Consent()
     if consent not in (None, decisions.consent):
         raise ConfigError(
@@ -102,10 +114,12 @@ def read_consent(bundle_directory: Path) -> Consent:
 
 
 def read_site_settings(bundle_directory: Path) -> SiteSettings:
-    if not (path := bundle_directory / SETTINGS_FILE_NAME).exists():
-        return SiteSettings(require_approval=(read_decisions(bundle_directory) or Decisions()).requires_approval)
-    if not (table := read_table(path)):
+    """A missing `require_approval` has the value of its checksummed copy, so only an explicit value turns it off."""
+    table = {}
+    if (path := bundle_directory / SETTINGS_FILE_NAME).exists() and not (table := read_table(path)):
         raise ConfigError(f"{path} is empty, and may have lost require_approval; restore or delete it")
+    if "require_approval" not in table:
+        table["require_approval"] = (read_decisions(bundle_directory) or Decisions()).requires_approval
     try:
         return convert_table(table, SiteSettings, path)
     except ConfigError as error:

@@ -1,6 +1,7 @@
 """The process-wide set-up of a daemon: event loop, signals, resource limits and structured logs."""
 
 import asyncio
+import contextlib
 import ctypes
 import gc
 import logging
@@ -9,21 +10,29 @@ import platform
 import resource
 import signal
 from collections.abc import Callable, Coroutine
-from typing import Any
+from typing import Any, cast
 
 import uvloop
 
-from padsum.config.nodes import HospitalConfig, NodeConfig, check_secret_permissions, read_latest_roster
+from padsum.config.nodes import (
+    SIGNING_KEY_FILE_NAME,
+    HospitalConfig,
+    NodeConfig,
+    check_secret_permissions,
+    read_latest_roster,
+)
 from padsum.errors import ConfigError, PadsumError
 from padsum.launcher.audit_retention import delete_old_audit_files
 from padsum.launcher.logs import configure_logging
 from padsum.operations.limits import check_limits, pin_limits
 from padsum.operations.renewal import ValidityPeriodError, check_credentials
+from padsum.operations.site import pin_decisions
 from padsum.transport.pem import describe_expiry
 from padsum.transport.sessions import revoke_keys
 
 OPEN_FILE_LIMIT = 65536
 MAINTENANCE_INTERVAL_S = 3600.0
+BUNDLE_POLL_INTERVAL_S = 2.0
 HEAP_TRIM_INTERVAL_S = 60.0
 # The option numbers of glibc's mallopt, each with the highest value that glibc would choose by itself.
 _MALLOC_OPTIONS = {"M_TRIM_THRESHOLD": (-1, 64 * 2**20), "M_MMAP_THRESHOLD": (-3, 32 * 2**20)}
@@ -83,17 +92,47 @@ def run_node(config: NodeConfig, serve: Callable[[], Coroutine[Any, Any, object]
         limits_warning = check_limits(config)
         pin_limits(config)
     revoke_keys(read_latest_roster(config).roster.revoked_keys or ())
+    signing_key = _read_signing_key(config)
 
     async def serve_and_watch() -> None:
         if limits_warning:
             logger.warning(limits_warning)
-        watcher = asyncio.create_task(_maintain_bundle(config))
+        stop = cast(asyncio.Task[None], asyncio.current_task()).cancel
+        watchers = list(map(asyncio.create_task, (_maintain_bundle(config), _watch_bundle(config, signing_key, stop))))
         try:
             await serve()
         finally:
-            watcher.cancel()
+            for watcher in watchers:
+                watcher.cancel()
 
     run_daemon(config.name, serve_and_watch, log_level)
+    if _is_key_replaced(config, signing_key):
+        raise PadsumError(f"the keys of {config.name} have been replaced; start it again to use the new ones")
+
+
+def _read_signing_key(config: NodeConfig) -> bytes | None:
+    """Return None for a node without one, and while the bundle is unavailable."""
+    with contextlib.suppress(OSError):
+        return (config.bundle_directory / SIGNING_KEY_FILE_NAME).read_bytes()
+    return None
+
+
+def _is_key_replaced(config: NodeConfig, signing_key: bytes | None) -> bool:
+    return _read_signing_key(config) not in (None, signing_key)
+
+
+async def _watch_bundle(config: NodeConfig, signing_key: bytes | None, stop: Callable[[], object]) -> None:
+    """Copy an edited `require_approval`, and call `stop` after a key replacement.
+
+    New connections load the new TLS key, and would then carry signatures and MACs of the revoked `signing_key`.
+    """
+    while not await asyncio.to_thread(_is_key_replaced, config, signing_key):
+        if isinstance(config, HospitalConfig):
+            # The site reports unreadable decisions itself, and a failed write is repeated.
+            with contextlib.suppress(OSError, PadsumError):
+                await asyncio.to_thread(pin_decisions, config.bundle_directory)
+        await asyncio.sleep(BUNDLE_POLL_INTERVAL_S)
+    stop()
 
 
 async def _maintain_bundle(config: NodeConfig) -> None:

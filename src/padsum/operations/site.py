@@ -15,11 +15,13 @@ from padsum.config.nodes import HospitalConfig
 from padsum.config.site import (
     CONSENT_FILE_NAME,
     DECISIONS_FILE_NAME,
+    DECISIONS_MARKER_NAME,
     SETTINGS_FILE_NAME,
     Consent,
     Decisions,
     JobDecision,
     SiteSettings,
+    VanishedDecisionsError,
     read_consent,
     read_decisions,
     read_site_settings,
@@ -92,7 +94,10 @@ def change_settings(bundle_directory: Path, **changes: Any) -> None:
 
 
 def write_consent(transaction: Transaction, bundle_directory: Path, change: Callable[[Consent], Consent]) -> None:
-    decisions = _collect_decisions(bundle_directory)
+    try:
+        decisions = _collect_decisions(bundle_directory)
+    except VanishedDecisionsError:
+        decisions = Decisions(Consent("paused"), read_site_settings(bundle_directory).require_approval)
     _write_decisions(transaction, bundle_directory, replace(decisions, consent=change(decisions.consent)))
 
 
@@ -112,6 +117,7 @@ def _write_decisions(transaction: Transaction, bundle_directory: Path, decisions
     if read_versioned_file(path := bundle_directory / CONSENT_FILE_NAME, Consent) != decisions.consent:
         transaction.write_file(path, msgspec.json.encode(decisions.consent))
     transaction.write_file(bundle_directory / DECISIONS_FILE_NAME, encode_with_checksum(decisions, msgspec.json))
+    transaction.write_file(bundle_directory / DECISIONS_MARKER_NAME, b"")
 
 
 def set_state(config: HospitalConfig, state: Literal["active", "paused", "left"], *, rejoins: bool = False) -> None:

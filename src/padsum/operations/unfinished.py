@@ -1,5 +1,7 @@
 """The last addition of a member or key, until its command has finished. A repetition must not add it twice."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
@@ -13,7 +15,7 @@ from padsum.operations.bundles import build_node_config
 from padsum.operations.enrolment import read_request
 from padsum.operations.transaction import Transaction
 from padsum.protocol.signing import compute_digest
-from padsum.storage import decode_with_checksum, encode_with_checksum, sync_directory
+from padsum.storage import decode_with_checksum, encode_with_checksum, hold_lock, sync_directory
 from padsum.transport.tls import parse_identity
 
 ADDITION_FILE_NAME = "unfinished-addition.json"
@@ -53,6 +55,14 @@ def find_addition(authority: Authority, spec: MemberSpec) -> NodeConfig | None:
     if addition.spec_digest != _compute_spec_digest(spec) or key is None or key.key_digest != addition.key_digest:
         return None
     return build_node_config(authority, signed_roster, parse_identity(addition.node_name))
+
+
+@contextmanager
+def run_addition(authority: Authority) -> Iterator[None]:
+    """Finish the addition unless the block raises. The lock refuses a concurrent one, which looks like a repetition."""
+    with hold_lock(authority.directory):
+        yield
+        finish_addition(authority)
 
 
 def finish_addition(authority: Authority) -> None:
