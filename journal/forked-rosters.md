@@ -30,7 +30,7 @@ lists removals by name, and a merge revokes the present key. And the old copy di
 which is now derived from the recorded key.
 
 **Cost.** About 55 bytes of roster per added or replaced key, and a new log format. `add-operator` raises the roster
-version. Keys added under 0.3.0 or earlier are not in the record, so a copy from before them still cannot revoke them (an expected failure).
+version. Keys that 0.3.0 or earlier has issued are not in the record: see [revocation by name](operator-unknown-to-an-old-copy.md).
 
 **Tests.** `tests/operations/test_authority_copies.py`, `test_restored_authority_revokes_an_operator_that_was_added_since`,
 `test_neither_a_fork_nor_another_certified_key_restores_access`.
@@ -46,9 +46,10 @@ The rule: a revocation holds at every node that can act on it, the node that dec
 | Leader (`datapath/dispatcher.py`) | A relayed session | ID and key, also after each roster change | ID only |
 | Key server | A hospital's call | ID and key, per call | Any unrevoked key |
 | Coordinator | An aggregator node or peer | Handshake, and the latest roster's aggregators | The log's roster |
-| Coordinator | An operator's request | Revocation and access per request, after the hospitals' offers | No offers without a leader |
+| Coordinator | An operator's request | Revoked key or name, recorded key and access per request, after the hospitals' offers | No offers without a leader |
+| Coordinator | A forced recovery | Also a connected hospital, or the authority's signature of the key | Nothing more |
 | etcd | A coordinator's etcd certificate | Revocation list; a member older than a revocation is replaced | New incoming connections only |
-| Hospital | A job's signature | Issuer, access and revocation, again after each roster; expiry, for a new statement | No expiry |
+| Hospital | A job's signature | Issuer, access and revoked key or name, again after each roster; expiry, for a new statement | No expiry |
 | Operator's client | A server's certificate | Its bundle's revocations | Held; the bundle may be old |
 | Coordinator (`rosters.py`) | A roster from an operator, hospital, peer or the log | `check_successor`; the log's prevails | Version only |
 | Leader | A roster to commit | `check_successor` | Version only |

@@ -19,11 +19,17 @@ too, once a server has lagged for 1 s (`tests/hospital/test_roster_exchange.py`)
 The same exchange covers a removed *coordinator* that still runs. On real processes, two coordinators restored from
 a backup before its removal never listed it as reachable while the hospitals ran. With a later backup, that held without them.
 
-**What remains.** A restored coordinator that reaches no hospital and no other server cannot know of the revocation.
-Refusing to serve it would also lock out the valid operator, in the one situation where that operator is needed.
+**Without any other node,** a coordinator cannot know of the revocation, and the revoked key could still run `recover`. That request
+now needs a connected hospital, whose offer is awaited for 0.5 s, or the authority's signature of the operator's key. The command adds
+the signature by itself if the authority's directory is beside the bundle, and its roster does not revoke the key.
+
+**What remains.** Such a coordinator still answers the revoked key's other requests. It has received exactly the bytes of a
+federation without the revocation, so it could refuse that key only by refusing every operator who lacks the authority's key. That
+would end exports and backups during an outage. What it can show was committed before the revocation, so that operator could already
+read it. With a leader, which takes a majority of old disks, the key can also stop the job or prune that old log.
 The second test below has this case as an expected failure.
 
-**Cost.** Up to 8 s for a command right after a coordinator's start.
+**Cost.** Up to 8 s for a command right after a coordinator's start. While all hospitals are down, `recover` needs the authority.
 
 **Tests.** `test_coordinator_that_missed_a_revocation_learns_it_from_the_hospitals`,
-`test_request_after_a_start_waits_for_the_rosters_of_the_hospitals`.
+`test_request_after_a_start_waits_for_the_rosters_of_the_hospitals`, `test_forced_recovery_needs_a_hospital_or_the_authority`.

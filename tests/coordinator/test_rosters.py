@@ -1,3 +1,4 @@
+import asyncio
 import contextlib
 import errno
 import shutil
@@ -7,11 +8,12 @@ import pytest
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from padsum.config.federation import Federation, HospitalSpec, OperatorSpec
-from padsum.config.nodes import load_coordinator_config, read_latest_roster
-from padsum.coordinator import operator, requests
+from padsum.config.nodes import load_coordinator_config, load_operator_config, read_latest_roster
+from padsum.coordinator import maintenance_requests, operator, requests
 from padsum.coordinator.rosters import LatestRoster
+from padsum.errors import PadsumError
 from padsum.operations import membership
-from padsum.operations.authority import load_authority
+from padsum.operations.authority import load_authority, sign_operator_key
 from padsum.operations.provision import provision_federation
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.log import LogState
@@ -118,3 +120,59 @@ async def test_request_after_a_start_waits_for_the_rosters_of_the_hospitals(conf
 
     with pytest.raises(AccessDeniedError, match="revoked"):
         await service.serve_operator(mock.Mock(get_peer_certificate=lambda: certificate.public_bytes(Encoding.DER)))
+
+
+async def test_key_that_the_roster_does_not_record_can_only_deliver_a_roster(config, monkeypatch):
+    async def serve_requests(connection, request_type, handle_request):
+        with pytest.raises(AccessDeniedError, match="another key"):
+            await handle_request(requests.GetPeerExpiryTimes())
+        await handle_request(requests.OfferRoster(authority.read_roster()))
+        await handle_request(requests.GetPeerExpiryTimes())
+
+    authority = load_authority(config.bundle_directory.parent)
+    monkeypatch.setattr(operator, "serve_requests", serve_requests)
+    service = operator.OperatorService(config, mock.Mock(state=LogState()), mock.Mock(), lambda: None)
+    service.rosters.offer_roster(membership.replace_key(authority, "operator-admin").signed_roster)
+    certificate = read_certificate(membership.replace_key(authority, "operator-admin").credentials.certificate_path)
+
+    await service.serve_operator(mock.Mock(get_peer_certificate=lambda: certificate.public_bytes(Encoding.DER)))
+
+
+@pytest.mark.parametrize(
+    ("name", "hospital_count", "signed_name", "expected_message"),
+    [
+        ("zoe", 0, "zoe", "may have missed a revocation"),
+        ("zoe", 0, "admin", "signature of the roster authority is invalid"),
+        ("zoe", 1, None, "revoked"),
+        ("admin", 0, None, "may have missed a revocation"),
+        ("admin", 0, "admin", None),
+        ("admin", 1, None, None),
+    ],
+)
+async def test_forced_recovery_needs_a_hospital_or_the_authority(
+    config, monkeypatch, name, hospital_count, signed_name, expected_message
+):
+    def count_hospitals():
+        if hospital_count:
+            asyncio.get_running_loop().call_soon(service.rosters.offer_roster, authority.read_roster())
+        return hospital_count
+
+    async def serve_requests(connection, request_type, handle_request):
+        signature = sign_operator_key(operators[signed_name]) if signed_name else b""
+        await handle_request(maintenance_requests.ForceRecovery(None, signature))
+
+    authority = load_authority(directory := config.bundle_directory.parent)
+    operators = {"admin": load_operator_config(directory)}
+    operators["zoe"] = membership.add_operator(authority, OperatorSpec(name="zoe"))
+    membership.remove_member(authority, "operator-zoe")
+    monkeypatch.setattr(operator, "serve_requests", serve_requests)
+    monkeypatch.setattr(operator, "ROSTER_OFFER_TIMEOUT_S", 0)
+    replica = mock.Mock(state=LogState())
+    service = operator.OperatorService(config, replica, mock.Mock(), lambda: None, count_hospitals=count_hospitals)
+    monkeypatch.setattr(service, "handle_request", mock.AsyncMock())
+    certificate = read_certificate(operators[name].credentials.certificate_path).public_bytes(Encoding.DER)
+
+    with pytest.raises(PadsumError, match=expected_message) if expected_message else contextlib.nullcontext():
+        await service.serve_operator(mock.Mock(get_peer_certificate=lambda: certificate))
+
+    assert service.handle_request.called == (expected_message is None)

@@ -15,12 +15,13 @@ from padsum.errors import ConfigError, PadsumError
 from padsum.operations import membership, renewal, rosters
 from padsum.operations.authority import load_authority
 from padsum.operations.bundles import build_operator_config, create_node_keys, write_bundle
+from padsum.operations.enrolment import create_request
 from padsum.operations.membership import UnknownMemberError
 from padsum.operations.provision import provision_federation
 from padsum.operations.reconciliation import reconcile_rosters
 from padsum.operations.replacement import move_coordinator
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.operators import compute_key_digest, is_read_only
+from padsum.protocol.operators import compute_key_digest, is_read_only, verify_operator_signature
 from padsum.protocol.roster import Roster, check_successor, find_conflict, verify_roster
 from padsum.transport.pem import read_certificate
 
@@ -178,17 +179,62 @@ def test_restored_copy_revokes_keys_and_serial_numbers_that_it_has_not_issued(la
     assert "hospital-12" in renewal.renew_certificates(restored)
 
 
-@pytest.mark.xfail(reason="no roster records an operator that 0.3.0 has added", raises=UnknownMemberError, strict=True)
+def certify_unrecorded_operator(authority, name):
+    """Add an operator, or replace its key, as releases up to 0.3.0 did."""
+    with authority.open_transaction() as transaction:
+        roster, issued = authority.read_roster().roster, authority.read_issued("tls", f"operator-{name}")
+        if issued:
+            revoked_keys = (compute_key_digest(issued[0]),)
+            authority.sign_roster(transaction, replace(roster, version=roster.version + 1, revoked_keys=revoked_keys))
+        config = build_operator_config(authority, authority.read_roster(), name)
+        write_bundle(transaction, authority, config, create_node_keys())
+    return config
+
+
+def assert_revoked(config, signed_roster):
+    assert config.is_revoked(signed_roster.roster)
+    signature = config.load_signer().sign("job", b"")
+    with pytest.raises(ProtocolError, match="revoked"):
+        verify_operator_signature(signature, "job", b"", config.load_authority_certificate(), signed_roster.roster)
+
+
 def test_restored_copy_revokes_an_operator_that_an_earlier_release_has_added(latest, restored):
-    with latest.open_transaction() as transaction:
-        # Releases up to 0.3.0 wrote the bundle and signed no roster.
-        config = build_operator_config(latest, latest.read_roster(), "eve")
-        write_bundle(transaction, latest, config, create_node_keys())
+    config = certify_unrecorded_operator(latest, "eve")
+    reconcile_rosters(restored, [latest.read_roster()] * 3)
+    with pytest.raises(UnknownMemberError, match="--by-name"):
+        membership.remove_member(restored, "operator-eve")
+
+    membership.remove_member(restored, "operator-eve", is_by_name=True)
+
+    assert_revoked(config, restored.read_roster())
+    reconcile_rosters(latest, [restored.read_roster()] * 3)
+    assert "operator-eve" not in renewal.list_member_names(latest)
+    with pytest.raises(ConfigError, match="every key of operator-eve"):
+        membership.replace_key(latest, "operator-eve")
+    with pytest.raises(ConfigError, match="every key of operator-eve"):
+        CHANGES["add-operator"](restored)
+
+
+@pytest.mark.parametrize("command", ["remove", "remove --offline", "replace-key"])
+def test_restored_copy_revokes_an_operator_whose_key_an_earlier_release_has_replaced(latest, restored, command):
+    certify_unrecorded_operator(latest, "eve")
+    shutil.copytree(latest.directory, restored.directory, dirs_exist_ok=True)
+    config = certify_unrecorded_operator(latest, "eve")
+    if command == "remove --offline":
+        membership.remove_member(restored, "operator-eve")
     reconcile_rosters(restored, [latest.read_roster()] * 3)
 
-    membership.remove_member(restored, "operator-eve")
+    (membership.replace_key if command == "replace-key" else membership.remove_member)(restored, "operator-eve")
 
-    assert config.is_revoked(restored.read_roster().roster)
+    assert restored.read_roster().refuses_key(config.name, get_key_digest(latest, config.name))
+    if command != "replace-key":
+        assert_revoked(config, restored.read_roster())
+
+
+def test_operator_whose_key_was_replaced_by_request_is_not_chosen(latest, tmp_path):
+    membership.add_operator(latest, OperatorSpec(name="ada"))
+    membership.replace_key(latest, "operator-ada", create_request(tmp_path / "laptop"))
+    assert load_operator_config(latest.directory.parent).operator_name == "admin"
 
 
 def test_addition_needs_a_majority_that_confirms_the_copy(latest, restored, monkeypatch):

@@ -109,14 +109,21 @@ def add_operator(
 
 
 @app.command("remove")
-def remove_member(directory: FederationArgument, member: MemberArgument, offline: OfflineOption = False) -> None:
+def remove_member(
+    directory: FederationArgument,
+    member: MemberArgument,
+    offline: OfflineOption = False,
+    is_by_name: Annotated[
+        bool, typer.Option("--by-name", help="Permanently revoke every key of this operator, also unknown ones.")
+    ] = False,
+) -> None:
     """Remove a hospital, or revoke a server or operator, and send the roster to the cluster."""
     from padsum.operations import membership
     from padsum.operations.rosters import fetch_rosters, open_latest_authority, publish_roster
 
     authority = open_latest_authority(directory, print, is_offline=offline)
     try:
-        removed_name = str(membership.remove_member(authority, member))
+        removed_name = str(membership.remove_member(authority, member, is_by_name=is_by_name))
     except membership.UnknownMemberError:
         # The cluster may not have received an earlier removal, or may have lost it in a restore.
         held_rosters, removed_name = [] if offline else fetch_rosters(directory), member

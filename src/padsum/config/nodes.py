@@ -1,7 +1,9 @@
 """The configuration of one node, and the layout of its bundle directory."""
 
+import contextlib
 import logging
 import os
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated, ClassVar, TypeVar
 
@@ -100,7 +102,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         return read_certificate(self.credentials.authority_path)
 
     def is_revoked(self, roster: Roster) -> bool:
-        return roster.is_revoked(compute_key_digest(read_certificate(self.credentials.certificate_path)))
+        return roster.is_revoked(compute_key_digest(read_certificate(self.credentials.certificate_path)), self.name)
 
     def _load_member_signer(self, members: tuple[Member, ...]) -> Signer:
         path = self.bundle_directory / SIGNING_KEY_FILE_NAME
@@ -399,11 +401,15 @@ def load_operator_config(directory: Path) -> OperatorConfig:
     return max(configs, key=_rank_operator, default=None) or load_node_config(directory, OperatorConfig)
 
 
-def _rank_operator(config: OperatorConfig) -> tuple[bool, bool, bool]:
-    certificate = read_certificate(config.credentials.certificate_path)
+def _rank_operator(config: OperatorConfig) -> tuple[bool, ...]:
+    """After a key replacement by request, the bundle holds the new certificate and the revoked private key."""
+    certificate, has_key = read_certificate(config.credentials.certificate_path), False
+    with contextlib.suppress(ConfigError):
+        has_key = read_private_key(config.credentials.private_key_path).public_key() == certificate.public_key()
     return (
-        config.credentials.private_key_path.exists(),
-        not config.is_revoked(config.roster),
+        has_key,
+        not config.signed_roster.refuses_key(config.name, compute_key_digest(certificate)),
+        datetime.now(UTC) <= certificate.not_valid_after_utc,
         not is_read_only(certificate),
     )
 

@@ -38,10 +38,12 @@ class HandOverLeadership(Request, frozen=True):
 class ForceRecovery(Request, frozen=True):
     """Permits the receiver, for a short time, to start a generation that may lack committed entries.
 
-    The receiver refuses if that would not do what `permit` says.
+    The receiver refuses if that would not do what `permit` says. Without a connected hospital it also needs
+    `authority_signature`, of the digest of the operator's key.
     """
 
     permit: ForcePermit
+    authority_signature: bytes = b""
 
 
 RetentionRequest = PruneAggregates | FreeDiskSpace

@@ -25,8 +25,9 @@ from padsum.errors import PadsumError
 from padsum.learning.model import GlobalModel, load_model
 from padsum.masking.layout import choose_round_field
 from padsum.protocol.log import JobChanged, RosterChanged
-from padsum.protocol.operators import compute_key_digest, is_read_only
+from padsum.protocol.operators import compute_key_digest, get_common_name, is_read_only
 from padsum.protocol.roster import SignedRoster, check_successor, verify_roster
+from padsum.protocol.signing import verify_signature
 from padsum.replication import messages
 from padsum.replication.errors import LeadershipLostError, ReplicationError, StorageUnavailableError
 from padsum.storage import FileWriter, write_durably
@@ -66,13 +67,10 @@ ReadRequest = (
     | messages.FetchRecords
     | messages.FetchBlob
 )
+RosterRequest = requests.GetLatestRoster | requests.OfferRoster
 # What a coordinator answers before the hospitals can have offered their rosters. It reads no model and changes no log.
 ImmediateRequest = (
-    requests.GetStatus
-    | requests.GetPeerExpiryTimes
-    | requests.GetLatestRoster
-    | requests.OfferRoster
-    | maintenance_requests.GetReplicationStatus
+    requests.GetStatus | requests.GetPeerExpiryTimes | RosterRequest | maintenance_requests.GetReplicationStatus
 )
 
 
@@ -133,15 +131,36 @@ class OperatorService:
                 self._roster_known_at = min(self._roster_known_at, now + ROSTER_OFFER_DELAY_S)
             await asyncio.sleep(ROSTER_OFFER_DELAY_S / 5)
 
+    async def _require_current_roster(self, authority_signature: bytes, key_digest: bytes) -> None:
+        """A forced recovery discards rounds, so a coordinator that may have missed a revocation must not permit it."""
+        if authority_signature:
+            public_key = self._config.authority_public_key
+            verify_signature(public_key, "operator", key_digest, authority_signature, "the roster authority")
+        elif self._count_hospitals():
+            await asyncio.sleep(ROSTER_OFFER_DELAY_S)
+        else:
+            raise ReplicationError(
+                f"no hospital is connected to {self._config.name}, so it may have missed a revocation; start the "
+                "hospitals, or run this command on the directory that holds the authority"
+            )
+
     async def serve_operator(self, connection: Connection) -> None:
         certificate = x509.load_der_x509_certificate(connection.get_peer_certificate())
-        key_digest = compute_key_digest(certificate)
+        name, key_digest = get_common_name(certificate), compute_key_digest(certificate)
 
         async def handle_authorized(request: OperatorRequest) -> object:
             if not isinstance(request, ImmediateRequest):
                 await self._wait_for_roster_offers()
-            if (roster := self.rosters.signed_roster.roster).is_revoked(key_digest):
-                raise AccessDeniedError(f"the key of {connection.peer} is revoked in roster version={roster.version}")
+            if isinstance(request, maintenance_requests.ForceRecovery):
+                await self._require_current_roster(request.authority_signature, key_digest)
+            if (roster := self.rosters.signed_roster.roster).is_revoked(key_digest, name):
+                raise AccessDeniedError(f"the key of {name} is revoked in roster version={roster.version}")
+            # An operator's new key must be able to deliver the roster that records it.
+            if self.rosters.signed_roster.refuses_key(name, key_digest) and not isinstance(request, RosterRequest):
+                raise AccessDeniedError(
+                    f"{name} has another key in roster version={roster.version}; "
+                    "if this key is the newer one, run `padsum member publish`"
+                )
             if is_read_only(certificate) and not isinstance(request, ReadRequest):
                 raise AccessDeniedError(f"{connection.peer} is read-only, so {type(request).__name__} is refused")
             return await self.handle_request(request, lambda: connection.close_reason is None)

@@ -1,5 +1,6 @@
 """The federation's authority: the keys that certify nodes and sign the roster. No daemon reads its directory."""
 
+import os
 import secrets
 from collections.abc import Iterable
 from contextlib import AbstractContextManager
@@ -20,6 +21,7 @@ from padsum.config.nodes import (
     SIGNING_KEY_FILE_NAME,
     TLS_DIRECTORY_NAME,
     TLS_DIRECTORY_NAMES,
+    OperatorConfig,
     get_credentials,
     read_roster,
     read_signer,
@@ -205,6 +207,18 @@ def create_authority(transaction: Transaction, federation_directory: Path, feder
     transaction.write_file(directory / DASHBOARD_TOKEN_FILE_NAME, authority.dashboard_token.encode())
     authority.write_federation(transaction, federation)
     return authority
+
+
+def sign_operator_key(config: OperatorConfig) -> bytes:
+    """Return the signature by which an authority beside the bundle vouches for its key, or b"" if there is none."""
+    directory = config.bundle_directory.parent / AUTHORITY_DIRECTORY_NAME
+    if not os.access(directory / SIGNING_KEY_FILE_NAME, os.R_OK):
+        return b""
+    signer = read_signer(directory / SIGNING_KEY_FILE_NAME)
+    key_digest = compute_key_digest(read_certificate(config.credentials.certificate_path))
+    if read_roster(directory / ROSTER_FILE_NAME, signer.public_key).refuses_key(config.name, key_digest):
+        return b""
+    return signer.sign("operator", key_digest)
 
 
 def load_authority(federation_directory: Path) -> Authority:

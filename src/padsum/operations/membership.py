@@ -41,8 +41,8 @@ from padsum.operations.enrolment import PENDING_DIRECTORY_NAME, REQUEST_FILE_NAM
 from padsum.operations.ports import PortAllocator
 from padsum.operations.transaction import Transaction
 from padsum.operations.unfinished import MemberSpec, ReplacementSpec, find_addition, record_addition
-from padsum.protocol.operators import compute_key_digest, compute_public_key_digest
-from padsum.protocol.roster import IssuedKey, Member, Roster
+from padsum.protocol.operators import OPERATOR_NAME_PREFIX, compute_key_digest, compute_public_key_digest
+from padsum.protocol.roster import IssuedKey, Member, Roster, compute_name_digest
 from padsum.transport.tls import Identity, parse_identity
 
 
@@ -98,6 +98,7 @@ def add_operator(authority: Authority, spec: OperatorSpec) -> OperatorConfig:
         authority, roster, name = authority.reload_federation(), authority.read_roster().roster, f"operator-{spec.name}"
         if name in authority.list_issued_names():
             raise ConfigError(f"{name} has been certified before; `padsum member replace-key` gives it a new key")
+        _require_unrevoked_name(roster, name)
         keys = _create_unrevoked_keys(roster, spec.request)
         signed_roster = authority.sign_next_roster(transaction, roster, _describe_key(name, keys, spec.read_only))
         config = build_operator_config(authority, signed_roster, spec.name)
@@ -105,19 +106,38 @@ def add_operator(authority: Authority, spec: OperatorSpec) -> OperatorConfig:
     return config
 
 
-def remove_member(authority: Authority, reference: str) -> Identity:
-    """Sign a roster that drops a hospital, or that revokes the keys of a server or operator."""
+def remove_member(authority: Authority, reference: str, *, is_by_name: bool = False) -> Identity:
+    """Sign a roster that drops a hospital, or that revokes the keys of a server or operator.
+
+    `is_by_name` revokes every key of an operator's name, also one that only another copy of the authority knows.
+    """
+    if is_by_name and not reference.startswith(OPERATOR_NAME_PREFIX):
+        raise ConfigError(f"member={reference!r} cannot be removed by name: expected {OPERATOR_NAME_PREFIX}NAME")
     with authority.open_transaction() as transaction:
         roster = authority.read_roster().roster
         number = re.fullmatch(r"(?:hospital-)?([0-9]{1,6})", reference.casefold())
         try:
             identity = find_member(authority, roster, reference)
-        except UnknownMemberError:
-            if number is None or int(number[1]) >= roster.next_hospital_id:
+        except UnknownMemberError as error:
+            if reference.startswith(OPERATOR_NAME_PREFIX):
+                if not is_by_name:
+                    raise UnknownMemberError(
+                        f"{error}; if another copy of the authority has added it under release 0.3.0 or earlier, "
+                        "check its exact spelling and pass --by-name"
+                    ) from None
+                identity = parse_identity(reference)
+            elif number is not None and int(number[1]) < roster.next_hospital_id:
+                # A repeated removal changes nothing, and lets the caller send the roster again.
+                identity = Identity("hospital", str(int(number[1])))
+            else:
                 raise
-            # A repeated removal changes nothing, and lets the caller send the roster again.
-            identity = Identity("hospital", str(int(number[1])))
         changed = _revoke_member(authority, roster, identity)
+        # If all known keys are revoked without a recorded removal, another copy may have replaced them.
+        may_have_other_key = changed == roster and str(identity) not in dict(authority.read_roster().removals)
+        if identity.role == "operator" and (is_by_name or may_have_other_key or changed != roster):
+            # The second name is nobody's. It makes this roster conflict with a key replacement of release 0.3.0.
+            digest = compute_name_digest(str(identity) if is_by_name or may_have_other_key else f"removed {identity}")
+            changed = replace(changed, revoked_keys=tuple(sorted({*(changed.revoked_keys or ()), digest})))
         if identity.role == "hospital":
             # Its ID is never valid again, and with a handshake it learns why it is refused.
             changed = replace(changed, revoked_keys=roster.revoked_keys)
@@ -142,6 +162,7 @@ def replace_key(authority: Authority, reference: str, request_path: Path | None 
             raise ConfigError(
                 f"another copy of {authority.directory} has added {identity}: use that copy, or remove it"
             )
+        _require_unrevoked_name(previous, str(identity))
         # Without a request, a repetition replaces the key once more.
         replacement = None if request_path is None else ReplacementSpec(str(identity), request_path)
         if replacement is not None and (unfinished := find_addition(authority, replacement)):
@@ -213,6 +234,11 @@ def _require_other_operator(authority: Authority, identity: Identity) -> None:
             f"{identity} is the last operator that can publish a roster; "
             "run `padsum member add-operator` first, or use `padsum member replace-key`"
         )
+
+
+def _require_unrevoked_name(roster: Roster, name: str) -> None:
+    if roster.is_revoked(compute_name_digest(name)):
+        raise ConfigError(f"every key of {name} is revoked; run `padsum member add-operator` with another name")
 
 
 def _revoke_member(authority: Authority, roster: Roster, identity: Identity) -> Roster:

@@ -7,7 +7,8 @@ from msgspec.structs import replace
 
 from padsum.operations.addresses import add_former_addresses
 from padsum.operations.authority import Authority
-from padsum.protocol.roster import SignedRoster, find_conflict, sign_roster
+from padsum.protocol.operators import OPERATOR_NAME_PREFIX
+from padsum.protocol.roster import SignedRoster, compute_name_digest, find_conflict, sign_roster
 from padsum.protocol.signing import Signer
 from padsum.replication.machine.recovery import get_majority
 
@@ -37,6 +38,9 @@ def merge_rosters(base: SignedRoster, fork: SignedRoster, signer: Signer) -> Sig
     void_keys = [key for name, key in fork.keys_by_name.items() if base.keys_by_name.get(name) != key]
     void_keys += [key for name, key in base.keys_by_name.items() if name in removed_names]
     digests = {*(kept.revoked_keys or ()), *(other.revoked_keys or ()), *(key.key_digest for key in void_keys)}
+    # No record shows a key that a release up to 0.3.0 has replaced.
+    unrecorded_names = removed_names - base.keys_by_name.keys()
+    digests.update(compute_name_digest(name) for name in unrecorded_names if name.startswith(OPERATOR_NAME_PREFIX))
     serials = {*(kept.revoked_etcd_serials or ()), *(other.revoked_etcd_serials or ())}
     serials.update(*(key.etcd_serials for key in void_keys))
     other_coordinator_ids = {member.member_id for member in other.coordinators}

@@ -11,6 +11,7 @@ from padsum.coordinator.lineage import build_milestone
 from padsum.coordinator.maintenance_requests import ForceRecovery
 from padsum.coordinator.requests import LogSummary
 from padsum.formatting import format_ids, format_wall_time, replace_control_characters
+from padsum.operations.authority import sign_operator_key
 from padsum.operations.client import (
     REQUEST_TIMEOUT_S,
     OperatorClient,
@@ -112,15 +113,15 @@ async def force_recovery(client: OperatorClient, plan: RecoveryPlan) -> bool:
 
 
 async def _send_permit(client: OperatorClient, plan: RecoveryPlan) -> None:
+    request = ForceRecovery(plan.permit, sign_operator_key(client.config))
+
     async def find_refusal(replica_id: int) -> str | None:
         """A request without a reply may have been accepted."""
         deadline = get_monotonic_time() + REFUSAL_TIMEOUT_S
         while True:
             try:
                 with contextlib.suppress(RpcUnavailableError):
-                    await client.coordinators[replica_id].call(
-                        ForceRecovery(plan.permit), type(None), REQUEST_TIMEOUT_S
-                    )
+                    await client.coordinators[replica_id].call(request, type(None), REQUEST_TIMEOUT_S)
                 return None
             except RemoteError as error:
                 if get_monotonic_time() > deadline:

@@ -80,7 +80,7 @@ def verify_operator_signature(
         raise ProtocolError(f"the {purpose} is signed by {signer_name}, which is not an operator")
     if is_read_only(certificate):
         raise ProtocolError(f"the {purpose} is signed by {signer_name}, which is read-only")
-    if roster.is_revoked(compute_key_digest(certificate)):
+    if roster.is_revoked(compute_key_digest(certificate), signer_name):
         raise ProtocolError(
             f"the {purpose} is signed by {signer_name}, whose key is revoked in roster version={roster.version}"
         )

@@ -8,7 +8,7 @@ import msgspec
 
 from padsum.errors import check_format_version
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.signing import Signer, verify_signature
+from padsum.protocol.signing import Signer, compute_digest, verify_signature
 
 ROSTER_FORMAT_VERSION = 2  # Version 1 has no endpoints.
 
@@ -35,7 +35,8 @@ class Endpoint(msgspec.Struct, frozen=True):
 class Roster(msgspec.Struct, frozen=True, dict=True):
     """Hospital IDs are never reused: `next_hospital_id` exceeds every ID that any version has held.
 
-    `revoked_keys` holds digests of TLS keys, and only grows. A field that is UNSET is not part of the signed bytes.
+    `revoked_keys` holds digests of TLS keys and of operators' names, and only grows. A field that is UNSET is not part
+    of the signed bytes.
     """
 
     federation_name: str
@@ -57,8 +58,10 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
     def aggregator_ids(self) -> frozenset[int]:
         return frozenset(endpoint.node_id for endpoint in self.list_endpoints("aggregator"))
 
-    def is_revoked(self, key_digest: bytes) -> bool:
-        return self.revoked_keys is not msgspec.UNSET and key_digest in self.revoked_keys
+    def is_revoked(self, key_digest: bytes, name: str = "") -> bool:
+        """Return whether this key is revoked, or every key of the common name `name`."""
+        revoked_keys = self.revoked_keys or ()
+        return key_digest in revoked_keys or (bool(name) and compute_name_digest(name) in revoked_keys)
 
     @cached_property
     def hospitals_by_id(self) -> dict[int, Member]:
@@ -75,7 +78,7 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
     def excludes_key(self, key: "IssuedKey") -> bool:
         """Return whether `key` is revoked, or belongs to a removed hospital."""
         role, _, number = key.name.partition("-")
-        return self.is_revoked(key.key_digest) or (role == "hospital" and int(number) in self.removed_ids)
+        return self.is_revoked(key.key_digest, key.name) or (role == "hospital" and int(number) in self.removed_ids)
 
 
 class IssuedKey(msgspec.Struct, frozen=True):
@@ -88,6 +91,11 @@ class IssuedKey(msgspec.Struct, frozen=True):
     @property
     def etcd_serials(self) -> set[str]:
         return {f"{derive_etcd_serial(self.key_digest):x}"} if self.name.startswith("coordinator-") else set()
+
+
+def compute_name_digest(name: str) -> bytes:
+    """Return what revokes every key of an operator, for an authority that does not know the one in use."""
+    return compute_digest(b"padsum revoked name\0" + name.encode())
 
 
 def derive_etcd_serial(key_digest: bytes) -> int:
@@ -123,12 +131,17 @@ class SignedRoster(msgspec.Struct, frozen=True, dict=True):
     def removals(self) -> set[tuple[str, int]]:
         return set(self.key_record.removals if self.key_record else ())
 
+    def refuses_key(self, name: str, key_digest: bytes) -> bool:
+        """Return whether the key is revoked, or another one is recorded for the common name `name`."""
+        issued = self.keys_by_name.get(name)
+        return self.roster.is_revoked(key_digest, name) or (issued is not None and issued.key_digest != key_digest)
+
     def find_refusal(self, hospital_id: int, key_digest: bytes) -> str | None:
         """Return why the holder of the TLS key `key_digest` may not act as that hospital, or None."""
-        roster, issued = self.roster, self.keys_by_name.get(f"hospital-{hospital_id}")
+        roster = self.roster
         if hospital_id not in roster.hospital_ids:
             return f"hospital_id={hospital_id} is not in roster version={roster.version}"
-        if roster.is_revoked(key_digest) or (issued is not None and issued.key_digest != key_digest):
+        if self.refuses_key(f"hospital-{hospital_id}", key_digest):
             return f"hospital_id={hospital_id} has another key in roster version={roster.version}"
         return None
 
