@@ -13,4 +13,4 @@ For entries of earlier releases, the index loads the job's last model. A job's n
 **Cost.** Two fields per saved round, and log format 3. The chart of rounds from earlier releases has points only at checkpoints and at the end.
 The chart includes the cost of an abandoned round from the next saved one on, and the status at once.
 
-**Tests.** `tests/coordinator/test_archive.py`, and `test_rejected_sums_do_not_change_the_model`.
+**Tests.** `tests/cluster/test_job_agreement.py` compares all views of one job. Also `tests/coordinator/test_archive.py`, and `test_rejected_sums_do_not_change_the_model`.
