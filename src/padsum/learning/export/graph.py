@@ -44,18 +44,20 @@ class GraphBuilder:
         self._opset_versions |= {opset.domain: opset.version for opset in model.opset_import}
         self._ir_version = max(self._ir_version, model.ir_version)
         self._functions += model.functions
-        self._initializers += model.graph.initializer
         weight_names = {tensor.name for tensor in model.graph.initializer}
         (model_input,) = (value for value in model.graph.input if value.name not in weight_names)
         nodes = [*model.graph.node, helper.make_node("Flatten", [model.graph.output[0].name], [output])]
         batch_size = model_input.type.tensor_type.shape.dim[0].dim_value
         if batch_size <= 0 and not may_mix_rows:
+            self._initializers += model.graph.initializer
             self._nodes += [helper.make_node("Identity", [operand], [model_input.name]), *nodes]
             return output
         # As in an import, each row fills a batch of its own.
         batches = self.add_node("Reshape", operand, [-1, 1, *row_shape])
         batches = self.add_node("Tile", batches, [1, max(batch_size, 1), *[1] * len(row_shape)])
-        body = helper.make_graph(nodes, "row", [model_input], [describe_tensor(output, (None, None))])
+        # onnxruntime chooses its quantized kernels only if the weights are in the same graph as their nodes.
+        outputs = [describe_tensor(output, (None, None))]
+        body = helper.make_graph(nodes, "row", [model_input], outputs, model.graph.initializer)
         return self.add_node("Gather", self.add_node("Scan", batches, body=body, num_scan_inputs=1), 0, axis=1)
 
     def add_mean(self, rows: str, row_length: int) -> str:
