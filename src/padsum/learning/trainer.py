@@ -73,6 +73,7 @@ class Trainer(Protocol):
         """Train locally, starting from `parameters`, and return the new parameters (not their difference).
 
         `seed` is in [0, 2**32) and differs between calls. Labels equal to MISSING_LABEL must not enter the loss.
+        A write to the arrays of `examples` lasts for this call only.
         """
 
     def predict(self, parameters: FloatArray, features: FloatArray) -> NDArray[np.floating]:

@@ -105,3 +105,24 @@ IsolatedTrainer({IMPORT_PATH!r}, {create_context(tmp_path)!r}, 600).train(np.zer
 def test_wrong_import_path_is_named(tmp_path, import_path, message):
     with pytest.raises(TrainerError, match=f"{import_path}' failed in loading: .*{message}"):
         IsolatedTrainer(import_path, create_context(tmp_path), 60).get_initial_parameters()
+
+
+def test_plugin_may_overwrite_its_arrays_for_one_call(tmp_path):
+    (tmp_path / "plugin.py").write_text(
+        "from tests.support.faulty_trainer import FaultyTrainer\n"
+        "class OverwritingTrainer(FaultyTrainer):\n"
+        "    def train(self, parameters, examples, seed):\n"
+        "        examples.features[:] *= 2\n"
+        "        examples.labels[:] += 1\n"
+        "        return examples.features[0] + examples.labels[0]\n"
+        "    def predict(self, parameters, features):\n"
+        "        features /= 4\n"
+        "        return features[:, :1]\n"
+    )
+    save_dataset(tmp_path / "data", Dataset("any", ("mass",), EXAMPLES, EXAMPLES, EXAMPLES))
+    mapped = load_dataset(tmp_path / "data").train
+    with closing(IsolatedTrainer(f"{tmp_path}/plugin.py:OverwritingTrainer", create_context(tmp_path), 60)) as trainer:
+        for _ in range(2):
+            assert trainer.train(PARAMETERS, mapped, 0).tolist() == [4, 6, 8]
+            assert trainer.predict(PARAMETERS, mapped.features).tolist() == [[0.25], [0]]
+    np.testing.assert_array_equal(mapped.features, EXAMPLES.features)

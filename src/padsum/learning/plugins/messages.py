@@ -75,6 +75,13 @@ def clear_cached_arrays() -> None:
 Array: TypeAlias = InlineArray | MappedArray | RandomArray
 
 
+def decode_private_array(array: Array) -> NDArray[Any]:
+    """Return an array that a plug-in may overwrite, without an effect on the file or on a later call."""
+    if isinstance(array, MappedArray):
+        return np.lib.format.open_memmap(array.path, mode="c")
+    return array.decode().copy() if isinstance(array, RandomArray) else array.decode()
+
+
 class LoadRequest(msgspec.Struct, frozen=True, tag=True):
     import_path: str
     context: TrainerContext

@@ -37,6 +37,7 @@ from padsum.learning.plugins.messages import (
     TrainRequest,
     clear_cached_arrays,
     copy_array,
+    decode_private_array,
     receive_payload,
     send_message,
 )
@@ -99,7 +100,7 @@ class RequestHandler:
             case InitialParametersRequest():
                 return self._trainer.get_initial_parameters()
             case TrainRequest(parameters, features, labels, seed):
-                examples = Examples(features.decode(), labels.decode())
+                examples = Examples(decode_private_array(features), decode_private_array(labels))
                 return cast(Trainer, self._trainer).train(parameters.decode(), examples, seed)
             case TrainingTimeRequest():
                 return self._time_training(request)
@@ -109,7 +110,7 @@ class RequestHandler:
             case ForkedPredictRequest():
                 return self._predict_forked(request)
             case PredictRequest(parameters, features):
-                return self._trainer.predict(parameters.decode(), features.decode())
+                return self._trainer.predict(parameters.decode(), decode_private_array(features))
             case LogitsRequest(parameters, inputs):
                 return cast(GradientTrainer, self._trainer).compute_logits(parameters.decode(), inputs.decode())
             case DescriptionRequest():
