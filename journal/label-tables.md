@@ -42,3 +42,6 @@ deletable cache holds hashes, of DICOM IDs. A patient's rows are adjacent, so th
 
 Format 1 stored neither patients nor file names, so no table can be joined to it afterwards. Treating its rows as patients would
 silently multiply epsilon. Its patients are therefore unknown until a new import or an explicit declaration.
+
+A row with fewer cells than the header is padded with blanks, because spreadsheets omit trailing empty cells. A file that was cut off
+still fails, since its later images have no row.

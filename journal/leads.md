@@ -47,9 +47,7 @@ issue yet. Remove a lead when it has been tried.
 
 **Import and models**
 
-- Short CSV rows are padded with blanks. `--label normal` beside PadChest's per-sentence column is now refused.
 - A module without any gradient finishes its job. `nn.Unflatten` before a transformer layer fails the ONNX export with a traceback.
-- A plug-in that is edited during a job, or that writes to `examples.features`. A GPU plug-in that is slow on real records sends noise at first.
-- With several BLAS threads, features seem to depend on their batch in the last bits.
+- A plug-in that is edited during a job. A GPU plug-in that is slow on real records sends noise at first.
 
 **Not covered by any recorded history:** partitions that drop packets silently, exhausted inodes, and 100 hospitals or more.

@@ -128,6 +128,11 @@ def test_second_column_of_findings_is_not_dropped(read_table):
     assert read_table(table.format("fever")) == [[0, 1], [1, 0]]
 
 
+def test_normal_in_a_second_column_contradicts_no_finding(read_table):
+    table = "file,labels,by sentence\na,mass,mass|normal\nb,normal,normal\n"
+    assert read_table(table, label_names=("mass", "normal")) == [[1, 0], [0, 1]]
+
+
 def test_rows_of_another_directory_label_no_image(read_table):
     with pytest.raises(DataError, match=r"'test/a\.png' and 'train/a\.png' both match"):
         read_table("file,finding\ntrain/a.png,mass\ntrain/b.png,edema\ntest/a.png,edema\n")

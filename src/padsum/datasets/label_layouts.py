@@ -31,7 +31,7 @@ from padsum.datasets.source import LABEL_VALUES, NIH_LABEL_NAMES, SourceOptions
 from padsum.datasets.voting import apply_vote, merge_findings
 from padsum.formatting import format_names
 
-_NO_FINDING_NAMES: Final = frozenset({"no_finding", "no_findings", "nofinding", "normal", "none"})
+NO_FINDING_NAMES: Final = frozenset({"no_finding", "no_findings", "nofinding", "normal", "none"})
 # A longer phrase may assert the finding, as "non-COVID pneumonia" and "no change in effusion" do.
 _NEGATION_PREFIXES: Final = ("no_", "non_", "not_", "no_evidence_of_", "no_sign_of_", "no_signs_of_")
 _SIGN_PATTERN: Final = re.compile(r"^[-\u2010-\u2015\u2212!~#]|[-\u2010-\u2015\u2212\u00b1]\)?$")
@@ -117,7 +117,7 @@ def read_label_columns(table: LabelTable, columns: list[str], label_map: LabelMa
 
 def read_finding_lists(table: LabelTable, column_index: int, label_map: LabelMap, options: SourceOptions) -> Labels:
     is_nih = is_nih_layout(table)
-    nih_names = {*NIH_LABEL_NAMES, *_NO_FINDING_NAMES, *options.label_names, *label_map.labels_by_source}
+    nih_names = {*NIH_LABEL_NAMES, *NO_FINDING_NAMES, *options.label_names, *label_map.labels_by_source}
     indices_by_cell: dict[str, int] = {}
     parsed_cells: list[tuple[dict[str, int], int]] = []
     cell_indices, spellings = [], dict(label_map.spellings)
@@ -136,7 +136,7 @@ def read_finding_lists(table: LabelTable, column_index: int, label_map: LabelMap
     if len(findings) > _MAX_FINDING_COUNT:
         raise DataError(f"{table.path} names {len(findings)} findings; the limit is {_MAX_FINDING_COUNT}")
     selected_names = options.label_names or (NIH_LABEL_NAMES if is_nih and not label_map.labels_by_source else ())
-    findings -= {name for name in _NO_FINDING_NAMES if name not in selected_names and not label_map.find_source(name)}
+    findings -= {name for name in NO_FINDING_NAMES if name not in selected_names and not label_map.find_source(name)}
     notes: list[str] = []
     sources_by_name = _select_sources(table, selected_names, sorted(findings), findings, label_map, options, notes)
     _check_unused_findings(table, findings, sources_by_name, label_map, notes)
@@ -155,7 +155,7 @@ def read_finding_lists(table: LabelTable, column_index: int, label_map: LabelMap
     values, policy = cell_values[cell_indices], options.create_policy("missing")
     _apply_policy(values, policy, notes)
     has_lists = is_nih or any(is_list_literal(cell) or len(split_findings(cell)) > 1 for cell in indices_by_cell)
-    is_normal = np.array([codes.keys() == _NO_FINDING_NAMES for codes, _ in parsed_cells], bool)[cell_indices]
+    is_normal = np.array([codes.keys() == NO_FINDING_NAMES for codes, _ in parsed_cells], bool)[cell_indices]
     return Labels(tuple(sources_by_name), values, policy, notes, None if has_lists else is_normal)
 
 
@@ -181,11 +181,11 @@ def _parse_findings(cell: str, spellings: dict[str, str]) -> tuple[dict[str, int
         codes[name] = UNCERTAIN if "?" in text and codes.get(name) != POSITIVE else POSITIVE
     if not codes and not is_list_literal(cell):
         return {}, BLANK
-    if findings := {name: code for name, code in codes.items() if name not in _NO_FINDING_NAMES}:
+    if findings := {name: code for name, code in codes.items() if name not in NO_FINDING_NAMES}:
         return findings, NEGATIVE
     # An image that may be abnormal rules out no finding.
     code = min(codes.values(), default=POSITIVE)
-    return dict.fromkeys(_NO_FINDING_NAMES, code), NEGATIVE if code == POSITIVE else UNKNOWN
+    return dict.fromkeys(NO_FINDING_NAMES, code), NEGATIVE if code == POSITIVE else UNKNOWN
 
 
 def _select_sources(
@@ -236,7 +236,7 @@ def _check_unused_findings(
     used_names = set(sources_by_name).union(*sources_by_name.values())
     undecided = {name for name in findings if not label_map.find_source(name)}
     if unused := undecided - used_names:
-        _check_spelling(table, sorted(used_names - _NO_FINDING_NAMES), sorted(unused))
+        _check_spelling(table, sorted(used_names - NO_FINDING_NAMES), sorted(unused))
         notes.append(f"These findings are not among the labels: {_format_list(unused)}.")
 
 

@@ -6,7 +6,14 @@ from typing import Final
 
 from padsum.datasets.dataset import DataError
 from padsum.datasets.label_cells import NEGATIVE, POSITIVE, is_list_literal, parse_code, split_findings
-from padsum.datasets.label_layouts import Labels, group_sources, is_nih_layout, read_finding_lists, read_label_columns
+from padsum.datasets.label_layouts import (
+    NO_FINDING_NAMES,
+    Labels,
+    group_sources,
+    is_nih_layout,
+    read_finding_lists,
+    read_label_columns,
+)
 from padsum.datasets.label_map import LabelMap, read_label_map
 from padsum.datasets.label_table import FILE_COLUMNS, STUDY_COLUMNS, LabelTable
 from padsum.datasets.names import get_name_key
@@ -74,8 +81,10 @@ def read_labels(table: LabelTable, options: SourceOptions) -> Labels:
 
 
 def _check_other_columns(table: LabelTable, columns: list[str], labels: Labels, label_map: LabelMap) -> None:
-    """A second column of findings, such as a secondary diagnosis, would be dropped."""
-    label_indices = {get_name_key(name): index for index, name in enumerate(labels.names)}
+    """A second column of findings, such as a secondary diagnosis, would be dropped. "Normal" there adds no finding."""
+    label_indices = {
+        get_name_key(name): index for index, name in enumerate(labels.names) if name not in NO_FINDING_NAMES
+    }
     column_indices = {column: table.columns.index(column) for column in columns}
 
     @lru_cache(maxsize=4096)
