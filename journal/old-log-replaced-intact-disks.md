@@ -20,8 +20,7 @@ Designs that were dropped before they were built:
 
 The first version let a restored log replace a disk that had only a roster change more. Hospitals that connected later vetoed, and no disk had their entry any more.
 An independent test of the new recovery, by a model, found that. Closed rounds and rosters now order logs with the same work.
-A follow-up test, by a model, found what is left: if the restored log has meanwhile committed a higher roster version, it still wins, and the hospitals veto
-until `padsum recover`. No round is lost. The `later roster` case in `tests/simulation/test_old_disks.py` is an expected failure.
+A follow-up test, by a model, found that [two roster entries](roster-entry-vetoed-a-log.md) still stopped the rounds.
 
 **Cost.** Reports carry about 200 more bytes. The log's state has two more fields, which earlier releases ignore. One returning disk with
 work of its own now stops the rounds, where it was overwritten.

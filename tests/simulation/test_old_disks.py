@@ -70,18 +70,17 @@ def test_rounds_resume_from_the_newest_log_without_a_further_recovery(run_faults
     assert disks.recovery_count == recovery_count
 
 
+def find_leader(simulation):
+    return next(machine for machine in simulation.coordinators if machine.term)
+
+
 def commit_roster(simulation, leader, version=2):
     signed_roster = sign_roster(replace(simulation.signed_roster.roster, version=version), Signer(AUTHORITY_KEY))
     leader.process.start(leader.term.commit_change(RosterChanged(signed_roster)), may_return=True)
     run_until(simulation, lambda: leader.coordinator.replica.state.signed_roster == signed_roster)
 
 
-LATER_ROSTER_XFAIL = pytest.mark.xfail(reason="the higher roster version wins", strict=True, raises=AssertionError)
-
-
-@pytest.mark.parametrize(
-    "change", ["roster", "repeated roster", "closed round", pytest.param("later roster", marks=LATER_ROSTER_XFAIL)]
-)
+@pytest.mark.parametrize("change", ["roster", "repeated roster", "closed round"])
 def test_disk_with_no_later_version_prevails_if_hospitals_hold_its_other_entries(change):
     def run_faults(disks):
         simulation, coordinators = disks.simulation, disks.simulation.coordinators
@@ -102,8 +101,8 @@ def test_disk_with_no_later_version_prevails_if_hospitals_hold_its_other_entries
         for machine in coordinators:
             disks.mount_disk(machine, backup)
         disks.start_machines(coordinators, 8)
-        if version := {"repeated roster": 2, "later roster": 3}.get(change):
-            commit_roster(simulation, next(machine for machine in coordinators if machine.term), version)
+        if change == "repeated roster":
+            commit_roster(simulation, find_leader(simulation))
         leader.stop()
         disks.mount_disk(leader, intact_disk)
         disks.start_machines([leader], 15)
@@ -115,6 +114,39 @@ def test_disk_with_no_later_version_prevails_if_hospitals_hold_its_other_entries
     disks = OldDisks(create_simulations("striped", 1)[0])
     disks.run(run_faults)
     assert disks.recovery_count == 0
+
+
+@pytest.mark.parametrize("has_later_rounds", [False, True])
+def test_roster_change_on_a_restored_log_needs_no_recovery(has_later_rounds):
+    """Either log can lose its roster entry. One hospital, which had been absent, connects to the restored log."""
+
+    def run_faults(disks):
+        simulation, coordinators = disks.simulation, disks.simulation.coordinators
+        (leader, *_), newcomer = run_until_healthy(simulation), simulation.hospitals[0]
+        resume_rounds = leader.hold_rounds()
+        disks.wait(5)
+        backup = disks.back_up_log()
+        newcomer.stop()
+        commit_roster(simulation, leader)
+        if has_later_rounds:
+            resume_rounds()
+        disks.wait(10)
+        disks.stop_machines(coordinators)
+        intact_disk, version = dict(leader.disk.files), leader.coordinator.replica.state.version
+        for machine in coordinators:
+            disks.mount_disk(machine, backup)
+        disks.start_machines([*coordinators, newcomer], 8)
+        commit_roster(simulation, find_leader(simulation), 3)
+        disks.wait(5)
+        leader.stop()
+        disks.mount_disk(leader, intact_disk)
+        disks.start_machines([leader], 15)
+        assert all(machine.coordinator.replica.state.version == version for machine in coordinators)
+
+    disks = OldDisks(Simulation(0, hospital_count=12))
+    disks.run(run_faults)
+    assert disks.recovery_count == 0
+    assert disks.simulation.coordinators[0].coordinator.replica.state.signed_roster.roster.version == 3
 
 
 @pytest.mark.xfail(

@@ -8,7 +8,7 @@ from padsum.events import VersionAdopted, VersionShown
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.history import MAX_STEP_COUNT, apply_step
 from padsum.protocol.hospital.effects import DurableState, Effect, Persist, Record
-from padsum.protocol.log import Entry, ModelVersion, RoundSaved
+from padsum.protocol.log import Entry, ModelVersion, RosterChanged, RoundSaved
 from padsum.protocol.messages import Publish, Snapshot, Welcome
 from padsum.protocol.model import Model
 
@@ -73,7 +73,9 @@ class Versions:
         self._update_durable(self.durable.version, entry)
 
     def persist_witness(self, entry: Entry) -> Persist:
-        self.note_witness(entry)
+        """A roster needs no veto: a hospital offers it to a leader that lacks it, which commits it again."""
+        if not isinstance(entry.body, RosterChanged):
+            self.note_witness(entry)
         return Persist(self.durable, ())
 
     def _install(self, model: Model, version: ModelVersion, entry: Entry | None, is_shown: bool) -> list[Effect]:
