@@ -1,5 +1,6 @@
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -23,8 +24,9 @@ from padsum.protocol.log import (
     RoundSaved,
 )
 from padsum.protocol.roster import Member, Roster, sign_roster
-from padsum.protocol.signing import Signer
+from padsum.protocol.signing import Signer, compute_digest
 from padsum.replication.errors import BlobUnavailableError
+from tests.support.aggregates import build_aggregate
 
 
 class MemoryLog:
@@ -53,6 +55,8 @@ class MemoryLog:
         return self.entries[first_index - 1 :][:count]
 
     async def read_blob(self, digest):
+        if digest not in self.blobs:
+            raise BlobUnavailableError(digest.hex())
         return self.blobs[digest]
 
 
@@ -71,6 +75,7 @@ async def test_saved_index_avoids_a_scan_and_keeps_the_names_of_pruned_jobs(tmp_
     assert [(job.name, job.round_count, job.last_round_id) for job in jobs[:2]] == [("a", 100, 300), ("b", 100, 600)]
     assert log.read_count == 1
     assert (await archive.get_progress(2)).job_id == jobs[1].job_id
+    del log.blobs[jobs[0].version_digest]
     with pytest.raises(PrunedError, match="job 1"):
         await archive.get_model(job_number=await find_job_number(archive, "a"))
     with pytest.raises(ConfigError, match=f"matches several jobs.*{jobs[1].job_id}.*{jobs[2].job_id}"):
@@ -197,20 +202,54 @@ async def test_report_names_the_hospitals_of_the_roster_under_which_the_job_ran(
     assert [item.round_count for item in participation.list_hospitals()] == [0, 1, 0]
 
 
-@pytest.mark.xfail(reason="a prune must archive each earlier job's model", raises=BlobUnavailableError, strict=True)
-async def test_prune_passes_an_earlier_job_whose_last_model_is_lost_everywhere(tmp_path):
-    log, bodies = MemoryLog("a", "b"), []
-    archive = Archive(log, tmp_path)
-    first_job, second_job = await archive.list_jobs()
-
-    async def read_blob(digest):
-        if digest == log.entries[first_job.version_index - 1].body.model_digest:
-            raise BlobUnavailableError(digest)
-        return log.blobs[digest]
+async def prune_earlier_jobs(log, archive):
+    """Commit a prune up to the last entry, and delete the blobs that it releases."""
 
     async def commit(body, blobs=()):
-        bodies.append(body)
+        log.append_entry(body)
+        log.blobs |= {compute_digest(blob): blob for blob in blobs}
+        log.state.index += 1
 
-    log.read_blob, log.get_round_leadership = read_blob, lambda: SimpleNamespace(commit=commit)
-    await retention._commit_prune(log, archive, prune := AggregatesPruned(second_job.version_index, 601))
-    assert prune in bodies
+    log.get_round_leadership = lambda: SimpleNamespace(commit=commit)
+    kept_digests = {log.entries[-1].body.model_digest}
+    await retention._commit_prune(log, archive, prune := AggregatesPruned(log.state.index, 9))
+    assert log.entries[-1].body == prune
+    log.state.pruned_index = prune.checkpoint_index
+    kept_digests |= {entry.body.model_digest for entry in log.entries if isinstance(entry.body, JobArchived)}
+    log.blobs = {digest: log.blobs[digest] for digest in kept_digests}
+
+
+async def test_prune_passes_an_earlier_job_whose_last_model_is_lost_everywhere(tmp_path):
+    archive = Archive(log := MemoryLog(), tmp_path)
+    earlier_model = append_checkpoint(log, start_job(log, "a"), 1, round_count=1, last_round_id=1)
+    last_model = append_checkpoint(log, earlier_model, 2, round_count=2, last_round_id=2)
+    next_model = start_job(log, "b")
+    del log.blobs[last_model.digest]
+
+    await prune_earlier_jobs(log, archive)
+
+    with pytest.raises(PrunedError, match=r"last model of job 1 cannot be rebuilt.*--round 1$"):
+        await archive.get_model(job_number=1)
+    assert (await archive.get_model(round_id=1)).model == earlier_model.serialize()
+    with pytest.raises(PrunedError, match="round_id=2"):
+        await archive.get_model(round_id=2)
+    # A coordinator that was absent returns with the blob.
+    log.blobs[last_model.digest] = last_model.serialize()
+    append_checkpoint(log, next_model, 3, round_count=1)
+    await prune_earlier_jobs(log, archive)
+    assert (await archive.get_model(job_number=1)).model == last_model.serialize()
+
+
+async def test_lost_checkpoint_of_an_earlier_job_is_rebuilt_from_its_aggregates(tmp_path):
+    archive = Archive(log := MemoryLog(), tmp_path)
+    model = start_job(log, "a")
+    aggregate = build_aggregate(total := np.zeros(model.task.length, np.int32), 1, (1,))
+    saved = RoundSaved(1, (1,), 1, compute_digest(aggregate), b"", False)
+    model, log.blobs[saved.aggregate_digest] = model.apply_aggregate(total, saved.summary), aggregate
+    log.append_entry(replace(saved, model_digest=model.digest))
+    log.append_entry(JobChanged("stopped", model.digest, False))
+    start_job(log, "b")
+
+    assert (await archive.get_model(job_number=1)).model == model.serialize()
+    await prune_earlier_jobs(log, archive)
+    assert (await archive.get_model(job_number=1)).model == model.serialize()

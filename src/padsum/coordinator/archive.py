@@ -1,17 +1,20 @@
 """Earlier jobs, rounds, models and aggregates, from a replica or from a backup."""
 
+import contextlib
 from functools import partial
 from pathlib import Path
 
 from padsum.coordinator.job_index import JobIndex
 from padsum.coordinator.log_reader import LogReader, bisect_saved_rounds, iterate_entries_backwards
-from padsum.coordinator.models import ModelLoader, load_checkpoint, replay_entries
+from padsum.coordinator.models import ModelLoader, find_remaining_model, load_checkpoint, replay_entries
 from padsum.coordinator.requests import JobInfo, NoJobError, PrunedError, RoundInfo, StoredAggregate, StoredModel
 from padsum.errors import PadsumError
 from padsum.learning.model import load_model
 from padsum.learning.progress import JobProgress
-from padsum.protocol.log import Entry, JobChanged, RosterChanged, RoundAbandoned, RoundSaved
+from padsum.protocol.log import Entry, JobArchived, JobChanged, RosterChanged, RoundAbandoned, RoundSaved
+from padsum.protocol.model import Model
 from padsum.protocol.roster import Roster
+from padsum.replication.errors import BlobUnavailableError
 from padsum.storage import FileWriter, write_durably
 
 _PRUNED_HINT = "has been pruned; give this command a backup directory as DIR"
@@ -52,11 +55,33 @@ class Archive:
         """Return the model after `round_id`, or else the last one of a job, by default of the latest job."""
         if round_id is not None:
             entry, _ = await self._find_saved_round(round_id)
-            return StoredModel(round_id, await self._rebuild_model(entry.index, f"round_id={round_id}"))
+            return StoredModel(round_id, await self._read_round_model(entry.index, round_id))
         job = await self._find_job(job_number)
         if job.archived_digest:
             return StoredModel(job.last_round_id or 0, await self._log.read_blob(job.archived_digest))
-        return StoredModel(job.last_round_id or 0, await self._rebuild_model(job.version_index, f"job {job.number}"))
+        try:
+            return StoredModel(job.last_round_id or 0, await self.rebuild_last_model(job))
+        except BlobUnavailableError as error:
+            if job.checkpoint_index >= self._log.state.pruned_index:
+                raise
+            if (earlier := await self._read_earlier_archive(job)) is None:
+                raise PrunedError(f"the model of job {job.number} {_PRUNED_HINT}") from None
+            raise PrunedError(
+                f"the last model of job {job.number} cannot be rebuilt: {error}; give this command a backup directory "
+                f"as DIR, or export the earlier model that remains with --round {earlier.round_id}"
+            ) from None
+
+    async def rebuild_last_model(self, job: JobInfo) -> bytes:
+        """Replicas keep the blobs from the job's last checkpoint on until that model is archived, also past a prune."""
+        try:
+            return await self._rebuild_model(job.checkpoint_index, job.version_index)
+        except BlobUnavailableError:
+            if (model := await self.find_remaining_model(job)) is None or model.digest != job.version_digest:
+                raise
+            return model.serialize()
+
+    async def find_remaining_model(self, job: JobInfo) -> Model | None:
+        return await find_remaining_model(self._log, self._load_model, job.version_index)
 
     async def get_progress(self, job_number: int | None = None) -> JobProgress:
         return load_model((await self.get_model(job_number=job_number)).model).progress
@@ -87,13 +112,30 @@ class Archive:
             raise PadsumError(f"round_id={round_id} is not a saved round")
         return found
 
-    async def _rebuild_model(self, index: int, description: str) -> bytes:
-        """Return the serialized model after entry `index`."""
-        async for entry in iterate_entries_backwards(self._log, max(self._log.state.pruned_index, 1), index):
+    async def _read_round_model(self, index: int, round_id: int) -> bytes:
+        with contextlib.suppress(PrunedError):
+            return await self._rebuild_model(self._log.state.pruned_index, index)
+        job = next((job for job in await self.list_jobs() if job.version_index >= index), None)
+        earlier = None if job is None or job.archived_digest else await self._read_earlier_archive(job)
+        if earlier is None or earlier.round_id != round_id:
+            raise PrunedError(f"the model of round_id={round_id} {_PRUNED_HINT}")
+        return earlier.model
+
+    async def _read_earlier_archive(self, job: JobInfo) -> StoredModel | None:
+        """Return the model that a prune has archived because the job's last one was unavailable."""
+        async for entry in iterate_entries_backwards(self._log, job.version_index, self._log.state.index):
+            if isinstance(body := entry.body, JobArchived) and body.job_number == job.number:
+                progress = load_model(data := await self._log.read_blob(body.model_digest)).progress
+                return StoredModel(progress.last_round_id, data) if progress.last_round_id else None
+        return None
+
+    async def _rebuild_model(self, min_index: int, index: int) -> bytes:
+        """Return the serialized model after entry `index`, from a checkpoint at or after `min_index`."""
+        async for entry in iterate_entries_backwards(self._log, max(min_index, 1), index):
             body = entry.body
             if isinstance(body, JobChanged) or (isinstance(body, RoundSaved) and body.has_checkpoint):
                 history = await load_checkpoint(self._log, body.model_digest, self._load_model)
                 return (
                     await replay_entries(self._log, history, entry.index + 1, index, self._load_model)
                 ).model.serialize()
-        raise PrunedError(f"the model of {description} {_PRUNED_HINT}")
+        raise PrunedError(f"the model after index={index} {_PRUNED_HINT}")

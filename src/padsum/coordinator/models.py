@@ -87,9 +87,9 @@ async def replay_entries(
     return history
 
 
-async def find_remaining_model(log: LogReader, load_model: ModelLoader) -> Model | None:
-    """Return the last model of the latest job that the available blobs give, if there is one."""
-    last_index = log.state.index
+async def find_remaining_model(log: LogReader, load_model: ModelLoader, last_index: int | None = None) -> Model | None:
+    """Return the last model that the available blobs give, of the job at `last_index` or else of the latest one."""
+    last_index = last_index or log.state.index
     async for entry in iterate_entries_backwards(log, max(log.state.pruned_index, 1), last_index):
         body, history = entry.body, None
         if isinstance(body, JobChanged) or (isinstance(body, RoundSaved) and body.has_checkpoint):

@@ -7,9 +7,11 @@ import logging
 from padsum.coordinator.archive import Archive
 from padsum.coordinator.log_reader import iterate_entries, iterate_entries_backwards
 from padsum.coordinator.replica import RoundReplica
+from padsum.coordinator.requests import JobInfo
 from padsum.errors import PadsumError
 from padsum.protocol.log import AggregatesPruned, JobArchived, RoundSaved
 from padsum.protocol.signing import compute_digest
+from padsum.replication.errors import BlobUnavailableError
 
 COMPLETION_INTERVAL_S = 5.0
 
@@ -63,9 +65,19 @@ async def _commit_prune(replica: RoundReplica, archive: Archive, prune: Aggregat
     """First archive the last model of each job that ends before the checkpoint."""
     leadership = replica.get_round_leadership()
     for job in await archive.list_jobs():
-        if not job.archived_digest and replica.state.pruned_index <= job.version_index < prune.checkpoint_index:
-            model = (await archive.get_model(job_number=job.number)).model
+        is_due = not job.archived_digest and job.version_index < prune.checkpoint_index
+        if is_due and (model := await _select_archived_model(archive, job)) is not None:
             await leadership.commit(JobArchived(job.number, compute_digest(model)), [model])
     # A concurrent request may have pruned further.
     if prune.checkpoint_index > replica.state.pruned_index:
         await leadership.commit(prune)
+
+
+async def _select_archived_model(archive: Archive, job: JobInfo) -> bytes | None:
+    """If the last model is unavailable, return the last one that this prune would delete. Later prunes try again."""
+    try:
+        return await archive.rebuild_last_model(job)
+    except BlobUnavailableError as error:
+        logger.warning("cannot archive the last model of job %d: %s", job.number, error)
+        model = await archive.find_remaining_model(job)
+        return None if model is None else model.serialize()
