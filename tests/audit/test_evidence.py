@@ -10,8 +10,12 @@ import pytest
 from padsum import events
 from padsum.audit.checker import verify_history
 from padsum.audit.log import AuditLog
+from padsum.audit.summaries import verify_summaries, write_summary
 from padsum.errors import ConfigError
-from padsum.protocol.log import AggregatesPruned
+from padsum.protocol.log import AggregatesPruned, JobChanged, LogRecovered, TermStarted
+from padsum.replication.records import LogPosition
+from padsum.replication.segments import FORMAT_VERSION, encode_frame
+from padsum.replication.store import Progress
 from tests.audit.histories import create_key_id
 
 
@@ -298,19 +302,57 @@ def test_replicas_that_were_copied_within_overlapping_rounds_give_no_violation(h
     assert verify_history(history.directory).violations == []
 
 
-@pytest.mark.xfail(reason="a prune is known only from the log, which is copied before the blobs", strict=True)
-def test_prune_between_the_copies_of_log_and_blobs_gives_no_violation(history):
+def verify_deployment(history):
+    """Return the result for P3, which the summary of the same files must give too."""
+    result = verify_history(history.directory).promises["P3"]
+    write_summary(summary_path := history.directory / "summary", history.directory)
+    assert verify_summaries([summary_path]).promises["P3"] == result
+    return result
+
+
+def write_deployment(history):
+    write_audit_logs(history)
+    history.write_replicas(history.directory)
+
+
+@pytest.mark.parametrize(
+    ("checkpoint", "released_index", "expected_status"),
+    [
+        (b"model3", None, "incomplete"),
+        (b"a later model", None, "incomplete"),
+        (b"model3", 3, "incomplete"),
+        (b"model3", 2, "violated"),
+        (b"model1", None, "violated"),
+        (None, None, "violated"),
+    ],
+)
+def test_prune_between_the_copies_of_log_and_blobs_gives_no_violation(
+    history, checkpoint, released_index, expected_status
+):
+    """Without `released_index`, the copy has no `progress`."""
     for blobs in history.blobs.values():
         del blobs[1], blobs[2]
-    write_audit_logs(history)
-    history.write_replicas(history.directory)
-    assert verify_history(history.directory).violations == []
+        blobs |= {0: (checkpoint, b"")} if checkpoint else {}
+    write_deployment(history)
+    for directory in history.directory.glob("*/data/replica") if released_index else ():
+        progress = Progress(FORMAT_VERSION, checkpoint=LogPosition(released_index))
+        (directory / "progress").write_bytes(encode_frame(progress))
+    assert verify_deployment(history).status == expected_status
 
 
-@pytest.mark.xfail(reason="a forced recovery excuses no lost round", raises=AssertionError, strict=True)
-def test_round_that_a_forced_recovery_gave_up_is_no_violation(history):
-    for bodies in history.log_bodies.values():
-        bodies[-1] = {"type": "LogRecovered", "is_forced": True, "round_id_floor": 100_000}
-    write_audit_logs(history)
-    history.write_replicas(history.directory)
-    assert verify_history(history.directory).violations == []
+@pytest.mark.parametrize("absent_ids", [(), (2,)])
+def test_round_that_a_forced_recovery_gave_up_is_no_violation(history, absent_ids):
+    for coordinator_id in history.log_bodies.keys() - absent_ids:
+        history.log_bodies[coordinator_id][-2:] = [TermStarted(), LogRecovered(100_000, is_forced=True)]
+    write_deployment(history)
+    result = verify_deployment(history)
+    assert (result.status, result.checked_count) == ("held", 3) and "gave up 2 saved rounds" in result.limits[0]
+
+
+@pytest.mark.parametrize(("model_digest", "expected_status"), [(b"model3", "held"), (b"model4", "violated")])
+def test_forced_recovery_excuses_only_the_rounds_after_its_model(history, model_digest, expected_status):
+    for coordinator_id, bodies in history.log_bodies.items():
+        bodies += [LogRecovered(100_000, is_forced=True), JobChanged("paused", model_digest, False)]
+        del history.blobs[coordinator_id][4]
+    write_deployment(history)
+    assert verify_deployment(history).status == expected_status

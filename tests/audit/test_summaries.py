@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from padsum import events
 from padsum.audit.summaries import verify_summaries, write_summary
 from padsum.errors import ConfigError
+from tests.audit.histories import create_key_id
 
 
 def test_summaries_of_a_correct_history_show_as_much_as_the_whole(history):
@@ -38,11 +39,23 @@ def test_key_that_no_server_delivered_is_missing_evidence(history):
     assert "hospital-0's mask in round_id=1 are not exactly those delivered" in gap
 
 
+def test_key_id_that_servers_on_two_machines_have_delivered_is_a_violation(history):
+    log = history.events["key-server-0"]
+    history.events["key-server-0"] = [event for event in log if event.round_id < 3]
+    history.events["key-server-1"] = [event for event in log if event.round_id >= 3]
+    # The two links share no hospital's machine.
+    history.replace_key_id(create_key_id(3, 2, 5), create_key_id(1, 0, 1), list(history.events))
+    history.write()
+    [violation] = history.verify_summaries().violations
+    assert violation.startswith("P2: 1 key IDs were delivered twice")
+
+
 def test_node_in_two_summaries_is_missing_evidence(history, tmp_path):
     history.write()
     paths = history.write_summaries()
     write_summary(tmp_path / "copy", tmp_path / "history" / "key-server-0")
-    assert "key-server-0 are split" in verify_summaries([*paths, tmp_path / "copy"]).gaps[0]
+    verification = verify_summaries([*paths, tmp_path / "copy"])
+    assert "key-server-0 are split" in verification.gaps[0] and not verification.violations
 
 
 @pytest.mark.parametrize("content", [b"", b"{}", None])

@@ -2,7 +2,8 @@
 
 Each machine joins its own key IDs exactly. That shows that a key server delivers no key twice, and that a hospital
 uses none twice. It remains to show that each used key was delivered for that link and round, and had not expired. For
-that, one total per hospital, round and operation leaves the machine, instead of one row per key.
+that, one total per hospital, round and operation leaves the machine, instead of one row per key. Only the key
+servers' machines add a hash per key, which shows a key that two of them have delivered.
 """
 
 import math
@@ -13,7 +14,7 @@ import msgspec
 import numpy as np
 
 from padsum.audit.findings import Findings
-from padsum.audit.key_usage import KEY_ID_SIZE, UNKNOWN_ROUND_ID, KeyLedger, Step
+from padsum.audit.key_usage import KEY_ID_SIZE, UNKNOWN_ROUND_ID, KeyLedger, Rows, Step, hash_keys
 
 _MULTIPLIER = np.uint64(0xD6E8FEB86659FD93)
 
@@ -74,7 +75,16 @@ class KeyTotals:
                 findings.add_violation("P2", f"one of {name} was used after expiry, {use.max_s} s after its request")
             elif use.max_s > delivery.min_s:
                 findings.add_gap("P2", f"expiry is not shown for {name}; check the whole logs together")
-        findings.add_limit("P2", "summaries do not show a key ID that key servers on two machines have both delivered")
+
+
+def check_delivered_keys(machine_hashes: Sequence[bytes | None], findings: Findings) -> None:
+    """Compare the `delivered_key_hashes` of all machines. Among 10**8 keys, two collide with probability 0.0003."""
+    hashes = np.sort(np.frombuffer(b"".join(filter(None, machine_hashes)), "<u8"))
+    if count := int(np.count_nonzero(hashes[:-1] == hashes[1:])):
+        message = f"{count} key IDs were delivered twice, by key servers on two machines"
+        findings.add_violation("P2", f"{message}; check the whole logs together", count)
+    if None in machine_hashes:
+        findings.add_limit("P2", "summaries of earlier releases do not show a key ID from servers on two machines")
 
 
 class TotalingLedger(KeyLedger):
@@ -83,6 +93,8 @@ class TotalingLedger(KeyLedger):
     def __init__(self, partition_count: int, stack: ExitStack) -> None:
         super().__init__(partition_count, stack)
         self._totals = KeyTotals()
+        # After `check_rows`: 64 bits for each distinct key ID that this machine's key servers have delivered.
+        self.delivered_key_hashes = bytearray()
 
     def add_receipt(
         self, step: Step, hospital_id: int, round_id: int, peer_ids: Sequence[int], key_ids: Sequence[bytes]
@@ -109,6 +121,10 @@ class TotalingLedger(KeyLedger):
             total.fingerprint = _compute_fingerprint(peer_ids, key_ids)
             total.min_s = math.floor(1000 * min(max(min(seconds), -1), 1e9)) / 1000
         self._totals.add_total(total)
+
+    def _check_partition(self, rows: Rows, findings: Findings) -> None:
+        super()._check_partition(rows, findings)
+        self.delivered_key_hashes += np.unique(hash_keys(rows[rows["step"] % 2 == 0])).astype("<u8").tobytes()
 
     def list_totals(self) -> list[KeyTotal]:
         """Call this after `check_rows`. If that has found the delivery of every use, the uses are left out."""

@@ -101,7 +101,7 @@ class KeyLedger:
         if len(keys) != len(rows):
             rows = np.repeat(rows, [len(key_id) // KEY_ID_SIZE for key_id in self._key_ids])
         rows["key"] = keys
-        partitions = ((_hash_keys(rows) >> np.uint64(40)) % np.uint64(len(self._files))).astype(np.uint8)
+        partitions = ((hash_keys(rows) >> np.uint64(40)) % np.uint64(len(self._files))).astype(np.uint8)
         ordered_rows = rows.take(np.argsort(partitions, kind="stable"))
         ends = np.cumsum(np.bincount(partitions, minlength=len(self._files)))
         for file, part in zip(self._files, np.split(ordered_rows, ends[:-1]), strict=True):
@@ -178,7 +178,7 @@ def _check_round_ids(pairs: _RowPairs) -> None:
     pairs.report_conflicts(is_other_step & is_other_round, "appears in two rounds")
 
 
-def _hash_keys(rows: Rows) -> NDArray[np.uint64]:
+def hash_keys(rows: Rows) -> NDArray[np.uint64]:
     hashes: NDArray[np.uint64] = (rows["key"][:, 0] * _HASH_MULTIPLIER + rows["key"][:, 1]) * _HASH_MULTIPLIER
     return hashes
 
@@ -190,7 +190,7 @@ def _compare_keys(left: Rows, right: Rows) -> NDArray[np.bool_]:
 
 def _sort_rows(rows: Rows) -> Rows:
     """Make the rows of each key adjacent, in the order of their steps."""
-    hashes = _hash_keys(rows) >> np.uint64(2)
+    hashes = hash_keys(rows) >> np.uint64(2)
     order = np.argsort(hashes << np.uint64(2) | rows["step"])
     rows, hashes = rows.take(order), hashes[order]
     if np.any((hashes[:-1] == hashes[1:]) & ~_compare_keys(rows[:-1], rows[1:])):

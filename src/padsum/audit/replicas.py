@@ -1,7 +1,9 @@
 """Reads a replica's round log and aggregates, with decoders that share no code, and so no bug, with the writer."""
 
+import contextlib
 import hashlib
 import struct
+import sys
 import zlib
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -57,6 +59,15 @@ class _Record(msgspec.Struct):
     commit_index: int
 
 
+class _Position(msgspec.Struct):
+    index: int = 0
+
+
+class _Progress(msgspec.Struct):
+    pruned_index: int = 0
+    checkpoint: _Position = msgspec.field(default_factory=_Position)
+
+
 class _SegmentHeader(msgspec.Struct):
     format_version: int
 
@@ -73,6 +84,8 @@ class Replica:
     saves: dict[SavedRound, int] = field(default_factory=dict)  # -> entry index
     pruned_round_id: int = 0
     reissued_round_ids: set[int] = field(default_factory=set)
+    # A forced recovery has given up the rounds whose IDs lie strictly between the two of a pair.
+    lost_round_bounds: list[tuple[int, int]] = field(default_factory=list)
 
     def read_blob(self, digest: bytes) -> bytes | None:
         """Return None if the file is missing or its content has another digest."""
@@ -109,9 +122,15 @@ def _read_records(path: Path) -> Iterator[tuple[_Record, _Entry]]:
         raise ConfigError(f"{path} is not a round log: {error}") from None
 
 
+def _list_segments(directory: Path) -> list[Path]:
+    return sorted(directory.glob("log/[0-9]*.log"))
+
+
 def read_replica(directory: Path) -> Replica:
     replica = Replica(directory)
-    for path in sorted(directory.glob("log/[0-9]*.log")):
+    # The last saved round: at present, and when each model was the current one.
+    saved_round_id, saved_round_ids = 0, dict[bytes, int]()
+    for path in _list_segments(directory):
         for record, entry in _read_records(path):
             replica.commit_index = max(replica.commit_index, record.commit_index)
             replica.entry_checksums[entry.index] = zlib.crc32(memoryview(record.entry))
@@ -121,11 +140,35 @@ def read_replica(directory: Path) -> Replica:
             if body.type == "RoundSaved":
                 save = SavedRound(body.round_id, tuple(body.participant_ids), body.aggregate_digest, body.model_digest)
                 replica.saves[save] = entry.index
+                saved_round_id = saved_round_ids[body.model_digest] = body.round_id
+            elif body.type == "JobChanged":
+                earlier_round_id = saved_round_ids.setdefault(body.model_digest, saved_round_id)
+                if replica.lost_round_bounds and earlier_round_id < saved_round_id < replica.lost_round_bounds[-1][1]:
+                    # The recovery has returned to an earlier model, because the later ones had lost a blob.
+                    replica.lost_round_bounds.append((earlier_round_id, saved_round_id + 1))
             elif body.type == "AggregatesPruned":
                 replica.pruned_round_id = max(replica.pruned_round_id, body.checkpoint_round_id)
             elif body.type == "LogRecovered" and body.is_forced:
                 replica.reissued_round_ids.add(body.round_id_floor)
+                replica.lost_round_bounds.append((saved_round_id, body.round_id_floor))
     return replica
+
+
+def read_released_index(directory: Path) -> int:
+    """Return the entry before which a prune may have deleted blobs, also one that the log's files do not have yet.
+
+    A replica records that in `progress` before it deletes. Without that file, the bound is the last checkpoint in
+    `blobs/`, since a prune keeps its own. A blob that the log does not name may be a later checkpoint.
+    """
+    with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+        for payload in _split_frames((directory / "progress").read_bytes()):
+            progress = msgspec.msgpack.decode(payload, type=_Progress)
+            return max(progress.pruned_index, progress.checkpoint.index)
+    indexes: dict[str, int] = {}
+    for path in _list_segments(directory):
+        for _, entry in _read_records(path):
+            indexes |= {entry.body.aggregate_digest.hex(): 0, entry.body.model_digest.hex(): entry.index}
+    return max((indexes.get(path.name, sys.maxsize) for path in directory.glob("blobs/*/*")), default=0)
 
 
 def parse_aggregate(data: bytes) -> NDArray[np.signedinteger[Any]] | None:

@@ -17,6 +17,11 @@ MIN_REPLICA_COUNT = 3
 CAUGHT_UP_STATES = frozenset({"follower", "leader"})
 
 
+def _is_replaced(replica: Replica, other: Replica) -> bool:
+    """Return whether `replica` has missed a later forced recovery of `other`, and so keeps a log that was given up."""
+    return max(other.reissued_round_ids, default=0) > max([replica.last_round_id, *replica.reissued_round_ids])
+
+
 class SavedRoundChecker:
     """The constructor adds to `facts` the saved rounds whose leader died before it could record them."""
 
@@ -31,7 +36,8 @@ class SavedRoundChecker:
         self._replica_count = history.replica_count or max(MIN_REPLICA_COUNT, len(known_ids))
         self._majority = self._replica_count // 2 + 1
         self._pruned_round_id = max((replica.pruned_round_id for replica in self._replicas.values()), default=0)
-        self._summed_count = 0
+        self._lost_bounds = {bounds for replica in self._replicas.values() for bounds in replica.lost_round_bounds}
+        self._summed_count = self._lost_count = 0
         for coordinator_id, replica in self._replicas.items():
             self._add_logged_saves(coordinator_id, replica)
 
@@ -56,17 +62,25 @@ class SavedRoundChecker:
             if round_facts.saves and round_facts.is_abandoned:
                 self._findings.add_violation("P3", f"round_id={round_id} was both saved and abandoned")
             for save in round_facts.saves:
-                saved_count += 1
                 self._check_acknowledgements(save)
                 copy_ids = self._files.find_copies(save)
-                self._check_copies(save, copy_ids)
+                if self._is_given_up(round_id):
+                    self._lost_count += 1
+                else:
+                    saved_count += 1
+                    self._check_copies(save, copy_ids)
                 self._check_aggregate(save, has_copy=bool(copy_ids))
         self._findings.set_checked("P3", saved_count, "saved rounds")
         self._findings.set_checked("P4", self._facts.version_count, "versions at hospitals")
         self._findings.set_checked("P5", self._summed_count, "aggregates")
         self._report_limits()
 
+    def _is_given_up(self, round_id: int) -> bool:
+        return any(low_id < round_id < high_id for low_id, high_id in self._lost_bounds)
+
     def _report_limits(self) -> None:
+        if self._lost_count:
+            self._findings.add_limit("P3", f"an operator gave up {self._lost_count} saved rounds with `padsum recover`")
         if not self._history.is_recorded:
             self._findings.add_limit("P5", "audit logs hold no updates; only `padsum bench` records them")
         if self._pruned_round_id:
@@ -90,6 +104,8 @@ class SavedRoundChecker:
 
     def _compare_logs(self) -> None:
         for (first_id, first), (second_id, second) in combinations(self._replicas.items(), 2):
+            if _is_replaced(first, second) or _is_replaced(second, first):
+                continue
             commit_index = min(first.commit_index, second.commit_index)
             for index, checksum in first.entry_checksums.items():
                 if index <= commit_index and second.entry_checksums.get(index, checksum) != checksum:
@@ -107,7 +123,7 @@ class SavedRoundChecker:
         names = " and ".join(f"hospital-{hospital_id}" for hospital_id in round_facts.shown_digests.values())
         if len(digests) > 1:
             self._findings.add_violation("P4", f"round_id={round_id}, shown by {names}, has {len(digests)} models")
-        if not round_facts.saves:
+        if not round_facts.saves and not self._is_given_up(round_id):
             self._findings.add_absence(
                 "P3",
                 f"{names} showed round_id={round_id}, which no coordinator's events or files record as saved",
@@ -144,15 +160,23 @@ class SavedRoundChecker:
         # Copies that were lost with a disk count until the repair ends, while another copy is left to repair from.
         count = (holders | former_holders & repairing).bit_count() if holders else 0
         if count < self._majority:
-            unknown_count = self._replica_count - self._count_current_replicas(save.round_id, writers | holders)
+            pruning_ids = [key for key in self._replicas if key not in copy_ids and self._may_have_pruned(key, save)]
+            current_count = self._count_current_replicas(save.round_id, writers | holders, pruning_ids)
             self._findings.add_absence(
                 "P3",
                 f"the saved round_id={save.round_id} is on disk only at coordinator_ids={list_ids(holders)}, "
                 f"of {self._replica_count} replicas",
-                is_proven=count + unknown_count < self._majority,
+                is_proven=count + self._replica_count - current_count < self._majority,
             )
 
-    def _count_current_replicas(self, round_id: int, witnesses: int) -> int:
+    def _may_have_pruned(self, coordinator_id: int, save: SavedRound) -> bool:
+        """A live replica's blobs are read, or were copied, after its log, which may so lack a prune."""
+        index = self._replicas[coordinator_id].saves.get(save)
+        if self._history.is_recorded or index is None or save.round_id <= self._pruned_round_id:
+            return False
+        return self._files.is_released(coordinator_id, index)
+
+    def _count_current_replicas(self, round_id: int, witnesses: int, excluded_ids: Collection[int] = ()) -> int:
         """Count the replicas whose files were read after the round. Those in `witnesses` have evidence of the round.
 
         A live deployment's replicas are read, or were copied, at different times.
@@ -160,6 +184,7 @@ class SavedRoundChecker:
         return sum(
             self._history.is_recorded or replica.last_round_id > round_id or bool(witnesses >> node_id & 1)
             for node_id, replica in self._replicas.items()
+            if node_id not in excluded_ids
         )
 
     def _is_repairing(self, coordinator_id: int, save: SavedRound) -> bool:

@@ -1,6 +1,7 @@
 """Checks a history that is spread over machines: each one writes a summary, and one process merges the summaries.
 
-A summary is xz-compressed JSON of about 120 bytes per update. It has fingerprints in place of key IDs and vectors.
+A summary is xz-compressed JSON of about 120 bytes per update, and 8 per key that its key servers have delivered. It
+has fingerprints in place of key IDs and vectors.
 """
 
 import hashlib
@@ -21,9 +22,9 @@ from padsum.audit.facts import Facts, FactsSummary
 from padsum.audit.files import AggregateShape, LocalFiles, measure_aggregate
 from padsum.audit.findings import Findings, FindingsSummary, Verification
 from padsum.audit.history import History, Node, NodeLog, find_history
-from padsum.audit.key_totals import KeyTotal, KeyTotals, TotalingLedger
+from padsum.audit.key_totals import KeyTotal, KeyTotals, TotalingLedger, check_delivered_keys
 from padsum.audit.key_usage import report_key_uses
-from padsum.audit.replicas import Replica, SavedRound
+from padsum.audit.replicas import Replica, SavedRound, read_released_index
 from padsum.audit.scanning import scan_logs
 from padsum.audit.updates import read_update
 from padsum.errors import ConfigError, check_format_version
@@ -56,6 +57,7 @@ class _Replica(msgspec.Struct):
     entry_checksums: dict[int, int]
     pruned_round_id: int
     reissued_round_ids: set[int]
+    lost_round_bounds: list[tuple[int, int]] = []
 
 
 class _Versioned(msgspec.Struct):
@@ -74,6 +76,9 @@ class _Summary(_Versioned):
     replicas: dict[int, _Replica]
     aggregates: list[_Aggregate]
     updates: list[_Update]
+    # Releases up to 0.3.0 have written neither. The first is by coordinator ID.
+    released_indexes: dict[int, int] = {}
+    delivered_key_hashes: bytes | None = None
 
 
 @lru_cache(maxsize=4)
@@ -127,6 +132,8 @@ def write_summary(path: Path, *directories: Path) -> None:
             for round_id, locations in files.updates.items()
             for hospital_id, location in locations.items()
         ],
+        {key: read_released_index(replica.directory) for key, replica in files.replicas.items()},
+        bytes(ledger.delivered_key_hashes),
     )
     path.write_bytes(lzma.compress(msgspec.json.encode(summary), preset=2))
 
@@ -147,7 +154,9 @@ class _SummarizedFiles:
         self._aggregates: dict[bytes, _Aggregate] = {}
         self._copies: defaultdict[bytes, set[int]] = defaultdict(set)
         self._updates: defaultdict[int, dict[int, _Update]] = defaultdict(dict)
+        self._released_indexes: dict[int, int] = {}
         for path, summary in summaries.items():
+            self._released_indexes |= summary.released_indexes
             for key, replica in summary.replicas.items():
                 if key in self.replicas:
                     raise ConfigError(f"{path} and an earlier summary both have the replica of coordinator-{key}")
@@ -166,6 +175,9 @@ class _SummarizedFiles:
 
     def find_copies(self, save: SavedRound) -> Collection[int]:
         return self._copies[save.aggregate_digest]
+
+    def is_released(self, coordinator_id: int, index: int) -> bool:
+        return index < self._released_indexes.get(coordinator_id, 0)
 
     def get_shape(self, save: SavedRound) -> AggregateShape | None:
         return self._aggregates[save.aggregate_digest].shape
@@ -194,6 +206,9 @@ def verify_summaries(paths: Sequence[Path]) -> Verification:
             key_totals.add_total(total)
     history.logs = [NodeLog(node, path, []) for node, path in sources.items()]
     key_totals.check(findings)
+    # Logs that are split may overlap.
+    whole = [item for path, item in summaries.items() if all(sources[node] == path for node in item.nodes)]
+    check_delivered_keys([summary.delivered_key_hashes for summary in whole], findings)
     report_key_uses(sum(summary.key_use_count for summary in summaries.values()), findings)
     findings.add_limit("P5", "summaries compare 64-bit linear fingerprints of the vectors")
     return check_rounds(history, facts, _SummarizedFiles(summaries, findings), findings)
