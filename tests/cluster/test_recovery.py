@@ -79,7 +79,7 @@ def test_recovery_lists_the_lost_job_and_leaves_the_stopped_one_paused(tmp_path)
         start_job(cluster, "next")
         cluster.wait_for_inclusion(1)
         assert list_jobs(directory) == [(1, "job"), (3, "next")]
-        assert list_jobs(directory / "hospital-1") == [(1, "job"), (2, "lost"), (3, "next")]
+        assert list_jobs(directory / "hospital-1") == [(None, "job.replaced"), (1, "job"), (2, "lost"), (3, "next")]
         run_padsum("export", directory / "hospital-1", "--job", lost_job_id, "-o", model_path, "--overwrite")
         assert load_weights(model_path).job.name == "lost"
 
