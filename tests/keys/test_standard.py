@@ -471,7 +471,6 @@ async def test_device_that_hangs_about_its_first_peer_serves_the_others(device, 
     await wait_until_async(lambda: source.endpoint.send_request("/api/v1/keys/hospital-1/status", None, 1000))
 
 
-@pytest.mark.xfail(reason="the timeout of a key request assumes a fast line", raises=AssertionError, strict=True)
 async def test_reply_whose_bytes_keep_arriving_does_not_time_out(device, network, monkeypatch):
     monkeypatch.setattr(endpoint, "MAX_TIMEOUT_S", 0.5)
     device.intercept = lambda call, request: web.Response(body=stream_chunks(40, 0.05)) if call == "enc_keys" else None

@@ -13,9 +13,10 @@ import pytest
 from padsum.config.federation import Federation
 from padsum.config.nodes import load_coordinator_config
 from padsum.operations.provision import provision_federation
-from padsum.transport.connection import connect
+from padsum.transport.connection import Connection, connect
 from padsum.transport.listener import listen
 from padsum.transport.tls import Address, Identity, create_client_context, create_server_context
+from tests.support.proxy import use_tunnel
 from tests.support.waiting import WAIT_TIMEOUT_S, wait_until_async
 
 SERVER_IDENTITY = Identity("coordinator", "0")
@@ -137,3 +138,21 @@ async def test_wildcard_address_listens_on_both_families(config, wildcard):
     async with listen(address, create_server_context(config.credentials), asyncio.Protocol) as port:
         for host in ("127.0.0.1", "::1"):
             (await connect(Address(host, port), context, SERVER_IDENTITY)).abort()
+
+
+async def test_bytes_of_an_incomplete_tls_record_count_as_received(config):
+    frame, accepted = bytes(15_000), asyncio.Queue()
+    context = create_server_context(config.credentials)
+    async with (
+        listen(Address("127.0.0.1", 0), context, lambda: Connection(on_open=accepted.put_nowait)) as port,
+        use_tunnel() as line,
+    ):
+        client = await connect(Address("127.0.0.1", port), create_client_context(config.credentials), SERVER_IDENTITY)
+        server = await accepted.get()
+        line.packet_bytes, line.packet_interval_s = 100, 0.02
+        received_bytes = server.received_bytes
+        client.send(frame)
+        await wait_until_async(lambda: server.received_bytes > received_bytes + 500)
+        assert not server.framing.frames
+        client.abort()
+        server.abort()

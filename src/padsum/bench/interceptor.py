@@ -200,6 +200,10 @@ class InterceptedChannel:
     def framing(self) -> Framing:
         return self._channel.framing
 
+    @property
+    def received_bytes(self) -> int:
+        return self._channel.received_bytes
+
     def send(self, frame: bytes, is_urgent: bool = False, check: SendCheck | None = None) -> None:
         if not self._is_aborted and (filtered_frame := self._interceptor.filter_outgoing(frame)) is not None:
             self._channel.send(filtered_frame, is_urgent, check)

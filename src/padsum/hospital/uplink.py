@@ -127,7 +127,7 @@ class Uplink:
             self._report_routes()
             await asyncio.sleep(TICK_S)
             for name, channel in self._channels.items():
-                self._routes.measure_silence(name, channel.framing.received_bytes, TICK_S)
+                self._routes.measure_silence(name, channel.received_bytes, TICK_S)
 
     async def _serve_channel(self, peer: Identity, channel: Channel) -> None:
         name = str(peer)

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from padsum.clock import get_monotonic_time
-from padsum.keys.endpoint import Endpoint, Reply, is_task_running
+from padsum.keys.endpoint import MAX_TIMEOUT_S, MAX_TRANSFER_S, Endpoint, Reply, is_task_running
 from padsum.keys.health import QUARANTINE_S, HealthTests
 from padsum.keys.link_failures import LinkFailures
 from padsum.keys.source import Stock
@@ -32,6 +32,8 @@ from padsum.protocol.key_messages import KeyProblemCause
 
 # Larger draws are sent as consecutive requests, which bounds the temporary copies at both ends.
 TARGET_BATCH_BYTES = 2 << 20
+# A draw that takes more of its round's timeout leaves no time for the upload, so the round does without its links.
+DRAW_TIMEOUT_FRACTION = 0.25
 # A quarantined link returns once two keys of this size pass the health tests. No round has their round ID.
 RETEST_KEY_BYTES = 4096
 RETEST_ROUND_ID = 0
@@ -85,7 +87,7 @@ class BatchSource:
                 key_ids=b"".join([references[peer_id] for peer_id in batch]),
             )
             # A single missing copy may be the sender's fault, so only a failed request counts against the links.
-            fetched_pads = await self._request_pads("fetch", request, size_bytes)
+            fetched_pads = await self._request_pads("fetch", request, size_bytes, MAX_TRANSFER_S)
             self._record_results("fetch", fetched_pads or (), batch if fetched_pads is None else ())
             pads |= fetched_pads or {}
         return pads
@@ -100,7 +102,7 @@ class BatchSource:
         request = StockRequest(
             peer_ids=list(peer_ids), void_round_ids=self._take_void_round_ids(), min_lifetime_s=float(min_lifetime_s)
         )
-        if (reply := await self._send_request("stock", request, 0)) is None:
+        if (reply := await self._send_request("stock", request, 0, MAX_TIMEOUT_S)) is None:
             return None
         try:
             message = _decode_stock(reply.body)
@@ -165,6 +167,7 @@ class BatchSource:
         self, round_id: int, peer_ids: Sequence[int], size_bytes: int, min_lifetime_s: float, void_after_s: float
     ) -> dict[int, Pad]:
         pads: dict[int, Pad] = {}
+        deadline = get_monotonic_time() + DRAW_TIMEOUT_FRACTION * void_after_s
         for batch in _split_batches(peer_ids, size_bytes):
             request = DrawRequest(
                 peer_ids=batch,
@@ -174,7 +177,7 @@ class BatchSource:
                 min_lifetime_s=float(min_lifetime_s),
                 void_after_s=float(void_after_s),
             )
-            pads |= await self._request_pads("draw", request, size_bytes) or {}
+            pads |= await self._request_pads("draw", request, size_bytes, deadline - get_monotonic_time()) or {}
         return pads
 
     def _take_void_round_ids(self) -> list[int]:
@@ -185,10 +188,14 @@ class BatchSource:
     def _report_error(self, call: str, detail: str) -> None:
         self._problems.report_problem(KeyProblemCause.ERROR_REPLIES, detail, call=call)
 
-    async def _send_request(self, call: str, request: BatchRequest, key_bytes: int) -> Reply | None:
+    async def _send_request(
+        self, call: str, request: BatchRequest, key_bytes: int, max_transfer_s: float
+    ) -> Reply | None:
         self._requested_at = get_monotonic_time()
         max_reply_bytes = get_max_reply_bytes(len(request.peer_ids), key_bytes)
-        reply = await self.endpoint.send_request(f"{EXTENSION_PREFIX}/{call}", _encode(request), max_reply_bytes)
+        reply = await self.endpoint.send_request(
+            f"{EXTENSION_PREFIX}/{call}", _encode(request), max_reply_bytes, max_transfer_s
+        )
         if reply is not None and reply.status != 200:
             self.endpoint.log_error_reply(reply)
             self._report_error(call, f"{call} returned status={reply.status}")
@@ -196,11 +203,11 @@ class BatchSource:
         return reply
 
     async def _request_pads(
-        self, call: str, request: DrawRequest | FetchRequest, pad_bytes: int
+        self, call: str, request: DrawRequest | FetchRequest, pad_bytes: int, max_transfer_s: float
     ) -> dict[int, Pad] | None:
         """Return None without a valid reply."""
         key_bytes = request.size_bytes
-        if (reply := await self._send_request(call, request, key_bytes)) is None:
+        if (reply := await self._send_request(call, request, key_bytes, max_transfer_s)) is None:
             return None
         try:
             header = decode_delivery_header(reply.body, key_bytes)

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import socket
 import ssl
 from collections import deque
 from collections.abc import Coroutine
@@ -16,15 +17,18 @@ from padsum.keys.wire import ROSTER_VERSION_HEADER, zero_buffer
 from padsum.protocol.key_messages import KeyProblemCause
 from padsum.transport.http_client import create_connector
 from padsum.transport.proxy import find_proxy
+from padsum.transport.tcp_counters import read_received_bytes
 from padsum.transport.tls import Address
 
 logger = logging.getLogger(__name__)
 
 MAX_CONNECTIONS = 8
-# A caller waits for MIN_TIMEOUT_S plus twice the recent peak latency, up to MAX_TIMEOUT_S, plus the transfer time.
+# A caller waits for MIN_TIMEOUT_S plus twice the recent peak latency, up to MAX_TIMEOUT_S, plus the time in which a
+# server prepares the reply. That wait is repeated while bytes of the reply arrive, by default for MAX_TRANSFER_S.
 MIN_TIMEOUT_S = 1.5
 MAX_TIMEOUT_S = 6.0
-MIN_TRANSFER_BYTES_PER_S = 2e6
+MIN_SERVER_BYTES_PER_S = 2e6
+MAX_TRANSFER_S = 60.0
 LATENCY_HALF_LIFE_S = 30.0
 # A request outlives its caller's timeout by this long. Cancelling it would close its connection, and new TLS
 # handshakes would add load to a server that is already slow.
@@ -44,6 +48,22 @@ class Reply(NamedTuple):
     body: bytearray
     # Remaining lifetimes in the reply count from here.
     sent_at: float
+
+
+class Transfer:
+    """The progress of one reply, on the connection that carries it."""
+
+    def __init__(self) -> None:
+        self._socket: socket.socket | None = None
+        self._received_bytes = 0
+
+    def set_socket(self, tcp_socket: socket.socket | None) -> None:
+        self._socket, self._received_bytes = tcp_socket, read_received_bytes(tcp_socket)
+
+    def poll_progress(self) -> bool:
+        """Return whether a byte has arrived since the last call."""
+        previous_bytes, self._received_bytes = self._received_bytes, read_received_bytes(self._socket)
+        return self._received_bytes > previous_bytes
 
 
 def is_task_running(task: asyncio.Task[Any] | None) -> bool:
@@ -86,7 +106,9 @@ class Endpoint:
         """Whether a recent reply had status 429."""
         return get_monotonic_time() < self._paused_until + MAX_RETRY_AFTER_S
 
-    async def send_request(self, path: str, body: bytes | None, max_reply_bytes: int) -> Reply | None:
+    async def send_request(
+        self, path: str, body: bytes | None, max_reply_bytes: int, max_transfer_s: float = MAX_TRANSFER_S
+    ) -> Reply | None:
         """POST `body`, or GET if it is None. Return None without a reply, and at once while the server is silent."""
         async with self._slots:
             while (now := get_monotonic_time()) < self._paused_until:
@@ -95,12 +117,19 @@ class Endpoint:
                 self.start_probe()
                 return None
             timeout_s = min(MIN_TIMEOUT_S + 2 * self._get_peak_latency(now), MAX_TIMEOUT_S)
-            timeout_s += max_reply_bytes / MIN_TRANSFER_BYTES_PER_S
+            timeout_s += max_reply_bytes / MIN_SERVER_BYTES_PER_S
+            transfer, limit_s = Transfer(), max(timeout_s, max_transfer_s) + LATE_REPLY_TIMEOUT_S
             task: asyncio.Task[Reply | None] = self.start_task(
-                self._await_reply(path, body, max_reply_bytes, timeout_s + LATE_REPLY_TIMEOUT_S)
+                self._await_reply(path, body, max_reply_bytes, limit_s, transfer)
             )
             try:
                 await asyncio.wait([task], timeout=timeout_s)
+                while (
+                    not task.done()
+                    and (remaining_s := now + max_transfer_s - get_monotonic_time()) > 0
+                    and transfer.poll_progress()
+                ):
+                    await asyncio.wait([task], timeout=min(timeout_s, remaining_s))
                 if not task.done():
                     # If this process was paused, the timer fired with the reply already in the socket buffer.
                     await asyncio.wait([task], timeout=0.05)
@@ -109,7 +138,8 @@ class Endpoint:
                 raise
             if not task.done():
                 task.add_done_callback(_discard_reply)
-                self._handle_timeout(timeout_s)
+                asyncio.get_running_loop().call_later(LATE_REPLY_TIMEOUT_S, task.cancel)
+                self._handle_timeout(get_monotonic_time() - now, transfer.poll_progress())
                 return None
             return None if task.cancelled() else task.result()
 
@@ -141,9 +171,10 @@ class Endpoint:
     def _get_peak_latency(self, now: float) -> float:
         return self._peak_latency_s * float(0.5 ** ((now - self._peak_latency_time) / LATENCY_HALF_LIFE_S))
 
-    def _handle_timeout(self, timeout_s: float) -> None:
+    def _handle_timeout(self, timeout_s: float, is_arriving: bool) -> None:
         self._is_unresponsive = True
-        self._report_unreachable(f"no reply within timeout_s={timeout_s:.1f}")
+        cause = "the line is too slow for a whole reply" if is_arriving else "no reply"
+        self._report_unreachable(f"{cause} within timeout_s={timeout_s:.1f}")
         self.start_probe()
 
     def _report_unreachable(self, detail: str) -> None:
@@ -152,18 +183,20 @@ class Endpoint:
 
     async def _probe_server(self) -> None:
         timeout_s = PROBE_TIMEOUT_S if self._is_unresponsive else MAX_TIMEOUT_S + LATE_REPLY_TIMEOUT_S
-        while await self._await_reply(self.probe_paths[0], None, MAX_ERROR_BYTES, timeout_s) is None:
+        while await self._await_reply(self.probe_paths[0], None, MAX_ERROR_BYTES, timeout_s, Transfer()) is None:
             self.probe_paths.rotate(-1)
             if not self._is_unresponsive:
                 return
             # Longer timeouts admit a handshake with an overloaded server.
             timeout_s = min(timeout_s + 0.5, MAX_TIMEOUT_S)
 
-    async def _await_reply(self, path: str, body: bytes | None, max_reply_bytes: int, timeout_s: float) -> Reply | None:
+    async def _await_reply(
+        self, path: str, body: bytes | None, max_reply_bytes: int, timeout_s: float, transfer: Transfer
+    ) -> Reply | None:
         sent_at = get_monotonic_time()
         try:
             async with asyncio.timeout(timeout_s):
-                status, reply_body = await self._transfer_bytes(path, body, max_reply_bytes)
+                status, reply_body = await self._transfer_bytes(path, body, max_reply_bytes, transfer)
         except TimeoutError:
             return None
         except (aiohttp.ClientError, OSError, ValueError) as error:
@@ -181,10 +214,14 @@ class Endpoint:
         self._peak_latency_time = now
         return Reply(status, reply_body, sent_at)
 
-    async def _transfer_bytes(self, path: str, body: bytes | None, max_reply_bytes: int) -> tuple[int, bytearray]:
+    async def _transfer_bytes(
+        self, path: str, body: bytes | None, max_reply_bytes: int, transfer: Transfer
+    ) -> tuple[int, bytearray]:
         """Return the reply's status and body."""
         method = "GET" if body is None else "POST"
         async with self._session.request(method, path, data=body, allow_redirects=False) as response:
+            if response.connection is not None and response.connection.transport is not None:
+                transfer.set_socket(response.connection.transport.get_extra_info("socket"))
             reply_body = await _read_body(response, max(max_reply_bytes, MAX_ERROR_BYTES))
         if (roster_version := response.headers.get(ROSTER_VERSION_HEADER)) is not None:
             self.roster_version = int(roster_version)

@@ -5,7 +5,7 @@ import ssl
 import aiohttp
 
 from padsum.clock import get_monotonic_time
-from padsum.keys.endpoint import KEEPALIVE_TIMEOUT_S, Endpoint
+from padsum.keys.endpoint import KEEPALIVE_TIMEOUT_S, Endpoint, Transfer
 from padsum.keys.wire import (
     HEALTH_PATH,
     MAX_BATCH_BYTES,
@@ -29,9 +29,11 @@ class SocketEndpoint(Endpoint):
         # With the time of their last use, the most recent one last.
         self._idle_sockets: list[tuple[aiohttp.ClientWebSocketResponse, float]] = []
 
-    async def _transfer_bytes(self, path: str, body: bytes | None, max_reply_bytes: int) -> tuple[int, bytearray]:
+    async def _transfer_bytes(
+        self, path: str, body: bytes | None, max_reply_bytes: int, transfer: Transfer
+    ) -> tuple[int, bytearray]:
         if body is None or path not in SOCKET_CALL_PATHS:
-            return await super()._transfer_bytes(path, body, max_reply_bytes)
+            return await super()._transfer_bytes(path, body, max_reply_bytes, transfer)
         request = bytes([SOCKET_CALL_PATHS.index(path)]) + body
         while self._idle_sockets:
             socket, used_at = self._idle_sockets.pop()
@@ -39,7 +41,7 @@ class SocketEndpoint(Endpoint):
                 self.start_task(socket.close())
                 continue
             try:
-                return await self._send_call(socket, request)
+                return await self._send_call(socket, request, transfer)
             except ConnectionResetError:
                 pass  # The server has closed the idle socket. If it did read the call, only that call's key is lost.
         try:
@@ -50,9 +52,12 @@ class SocketEndpoint(Endpoint):
             raise ConnectionError(
                 f"{SOCKET_PATH} returned status={error.status}: the server is standard-only or of an older release"
             ) from None
-        return await self._send_call(socket, request)
+        return await self._send_call(socket, request, transfer)
 
-    async def _send_call(self, socket: aiohttp.ClientWebSocketResponse, request: bytes) -> tuple[int, bytearray]:
+    async def _send_call(
+        self, socket: aiohttp.ClientWebSocketResponse, request: bytes, transfer: Transfer
+    ) -> tuple[int, bytearray]:
+        transfer.set_socket(socket.get_extra_info("socket"))
         try:
             await socket.send_bytes(request)
             message = await socket.receive()
@@ -65,8 +70,8 @@ class SocketEndpoint(Endpoint):
         status, self.roster_version = SOCKET_TRAILER.unpack(message.data[-SOCKET_TRAILER.size :])
         return status, bytearray(memoryview(message.data)[: -SOCKET_TRAILER.size])
 
-    def _handle_timeout(self, timeout_s: float) -> None:
+    def _handle_timeout(self, timeout_s: float, is_arriving: bool) -> None:
         """The idle sockets may be dead too, and each would cost another timeout."""
         while self._idle_sockets:
             self.start_task(self._idle_sockets.pop()[0].close())
-        super()._handle_timeout(timeout_s)
+        super()._handle_timeout(timeout_s, is_arriving)

@@ -15,6 +15,7 @@ from padsum.transport.framing import CHUNK_BYTES, HEADER, FrameWithdrawnError, F
 from padsum.transport.proxy import find_proxy, open_tunnel
 from padsum.transport.resolver import resolve_address
 from padsum.transport.sessions import record_peer_protocol_version
+from padsum.transport.tcp_counters import read_received_bytes
 from padsum.transport.tls import Address, Identity, IdentityError, get_peer_identity
 
 # A model of 32 million parameters with its optimizer state and best version takes 640 MB.
@@ -48,6 +49,9 @@ class Channel(Protocol):
     @property
     def framing(self) -> Framing: ...
 
+    @property
+    def received_bytes(self) -> int: ...
+
     def send(self, frame: bytes, is_urgent: bool = False, check: SendCheck | None = None) -> None: ...
 
     async def receive(self) -> bytes: ...
@@ -77,11 +81,12 @@ class Connection(asyncio.Protocol):
         self._is_writing_paused = False
         self._max_frame_bytes = 0
         self._peer_certificate = b""
+        self._tls_socket: socket.socket | None = None
 
     @property
     def received_bytes(self) -> int:
-        """Includes the bytes of incomplete frames."""
-        return self.framing.received_bytes
+        """Rises with every packet, also within a frame or a TLS record. Only its changes have a meaning."""
+        return self.framing.received_bytes + read_received_bytes(self._tls_socket)
 
     @property
     def is_receiving(self) -> bool:
@@ -146,7 +151,7 @@ class Connection(asyncio.Protocol):
             with contextlib.suppress(OSError):
                 tcp_socket.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, 2 * CHUNK_BYTES)
         if isinstance(ssl_object := transport.get_extra_info("ssl_object"), ssl.SSLObject):
-            self._peer_certificate = ssl_object.getpeercert(True) or b""
+            self._peer_certificate, self._tls_socket = ssl_object.getpeercert(True) or b"", tcp_socket
         try:
             self.peer = get_peer_identity(transport.get_extra_info("peercert"))
         except IdentityError as error:
@@ -200,7 +205,7 @@ class Connection(asyncio.Protocol):
         self.close(reason)
 
     def _set_closed(self, reason: str) -> None:
-        self.close_reason = self.close_reason or reason
+        self.close_reason, self._tls_socket = self.close_reason or reason, None
         self.framing.end_stream()
         self._readable.set()
 
@@ -209,9 +214,9 @@ async def abort_when_silent(channel: Channel, timeout_s: float) -> None:
     """Count checks instead of seconds, so that a pause of this process is not taken for the peer's silence."""
     silent_check_count = 0
     while silent_check_count < SILENCE_CHECK_COUNT:
-        received_bytes = channel.framing.received_bytes
+        received_bytes = channel.received_bytes
         await asyncio.sleep(timeout_s / SILENCE_CHECK_COUNT)
-        silent_check_count = silent_check_count + 1 if channel.framing.received_bytes == received_bytes else 0
+        silent_check_count = silent_check_count + 1 if channel.received_bytes == received_bytes else 0
     channel.abort()
 
 
