@@ -69,6 +69,7 @@ def _build_replacements(simulation):
         "datapath.aggregator.RoundUploads": create_faulty_uploads_type(timeline),
         # Small parts, so that a connection can end within a blob.
         "datapath.blobs.PART_BYTES": 64,
+        "datapath.resumption.PART_BYTES": 64,
         "protocol.signing.Ed25519PrivateKey": SimpleNamespace(from_private_bytes=HashKey),
         "protocol.signing.VerifyKey": HashKey,
         "protocol.signing._agree_on_secret": lambda private_key, peer_public_key: b"",

@@ -1,8 +1,10 @@
 """A site whose line breaks during uploads, holders that never answer a new leader, and a leader far from all sites."""
 
 import itertools
+from collections import Counter
 
 import pytest
+from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from tests.simulation.federation import Simulation
@@ -22,14 +24,20 @@ def wait(simulation, duration_s):
     simulation.timeline.run_until(simulation.timeline.now + duration_s)
 
 
-def break_uploads(simulation, machine, monkeypatch):
-    """Reset each connection of `machine` that carries a whole upload. Smaller frames pass."""
-    write_parts = Endpoint.writelines
+def break_uploads(simulation, monkeypatch, is_affected, part_count=0, is_reset=True):
+    """Cut each connection that `is_affected` at a whole upload, or after `part_count` parts. Other frames pass."""
+    write_parts, part_counts, cut_endpoints = Endpoint.writelines, Counter(), set()
 
     def write_unless_upload(endpoint, parts):
-        if endpoint.process.machine is machine and b"Upload" in parts[1][:24]:
-            simulation.network.reset_connection(endpoint)
-        else:
+        if endpoint.process.machine.role == "hospital" and is_affected(endpoint) and endpoint not in cut_endpoints:
+            part_counts[endpoint] += b"BlobPart" in parts[1][:24]
+            if b"Upload" in parts[1][:24] or part_counts[endpoint] > part_count:
+                cut_endpoints.add(endpoint)
+                # The checker must know every masked message, and the parts before the cut must arrive.
+                simulation.network.observe_frame(endpoint.process, endpoint.peer.process, parts[1])
+                if is_reset:
+                    endpoint.close()
+        if endpoint not in cut_endpoints:
             write_parts(endpoint, parts)
 
     monkeypatch.setattr(Endpoint, "writelines", write_unless_upload)
@@ -42,7 +50,7 @@ def test_leader_counts_a_site_that_keeps_reconnecting_as_reachable(simulation, m
         leader, *_ = run_until_healthy(simulation)
         run_until_sent(simulation, "Publish")
         hospitals, site = leader.coordinator.hospitals, simulation.hospitals[-1]
-        break_uploads(simulation, site, monkeypatch)
+        break_uploads(simulation, monkeypatch, lambda endpoint: endpoint.process.machine is site)
         run_until(simulation, lambda: hospitals.service.aggregator.session_count < len(simulation.hospitals))
         for link in hospitals.links.values():
             link.hospital_ids -= {site.node_id}
@@ -52,13 +60,16 @@ def test_leader_counts_a_site_that_keeps_reconnecting_as_reachable(simulation, m
     simulation.run(run_faults)
 
 
-@pytest.mark.xfail(reason="an interrupted upload starts again from its first byte", strict=True, raises=AssertionError)
 def test_site_contributes_although_no_connection_carries_a_whole_upload(simulation, monkeypatch):
     def run_faults(simulation):
         run_until_healthy(simulation)
         run_until_sent(simulation, "Publish")
-        break_uploads(simulation, simulation.hospitals[-1], monkeypatch)
+        site = simulation.hospitals[-1]
+        break_uploads(simulation, monkeypatch, lambda endpoint: endpoint.process.machine is site, part_count=3)
         run_until_saved(simulation, 3)
+        assert (
+            len(encode(simulation.checker.rounds[max(simulation.checker.saved_rounds)].uploads[site.node_id])) > 6 * 64
+        )
         monkeypatch.undo()
 
     simulation.run(run_faults)
@@ -110,23 +121,14 @@ def test_rounds_keep_most_of_their_rate_if_only_the_leader_is_far(simulation):
     simulation.run(run_faults)
 
 
-@pytest.mark.xfail(reason="broken uploads cause no handover and no other route", strict=True, raises=AssertionError)
-def test_rounds_go_on_if_only_the_route_to_the_leader_breaks_uploads(simulation, monkeypatch):
-    write_parts = Endpoint.writelines
-
+@pytest.mark.parametrize(("is_reset", "timeout_s"), [(True, 30), (False, 150)], ids=["reset", "stalled"])
+def test_rounds_go_on_if_only_the_route_to_the_leader_breaks_uploads(simulation, monkeypatch, is_reset, timeout_s):
     def run_faults(simulation):
         leader, *_ = run_until_healthy(simulation)
         wait(simulation, 12)
-
-        def write_unless_upload(endpoint, parts):
-            is_from_site = endpoint.process.machine.role == "hospital"
-            if is_from_site and b"Upload" in parts[1][:24] and endpoint.peer.process is leader.process:
-                simulation.network.reset_connection(endpoint)
-            else:
-                write_parts(endpoint, parts)
-
-        monkeypatch.setattr(Endpoint, "writelines", write_unless_upload)
-        run_until_saved(simulation, 3)
+        break_uploads(simulation, monkeypatch, lambda endpoint: endpoint.peer.process is leader.process, 0, is_reset)
+        expected_count = len(simulation.checker.saved_rounds) + 3
+        run_until(simulation, lambda: len(simulation.checker.saved_rounds) >= expected_count, timeout_s)
         monkeypatch.undo()
 
     simulation.run(run_faults)

@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 
-from padsum.datapath.routes import LARGE_ROSTER_SIZE, get_near_limit
+from padsum.datapath.routes import FIRST_AVOIDANCE_S, LARGE_ROSTER_SIZE, MAX_AVOIDANCE_S, get_near_limit
 
 # A measurement must hold for this long before hospitals move because of it.
 PERSISTENCE_S = 3.0
@@ -18,8 +18,6 @@ PRIOR_LINK_BYTES_PER_S = 125e6
 # An aggregator is slow if its uploads take this multiple of the median of the other aggregators, plus a margin.
 SLOW_FACTOR = 2.0
 SLOW_MARGIN_S = 0.25
-FIRST_AVOIDANCE_S = 60.0
-MAX_AVOIDANCE_S = 3600.0
 # Loads that differ by this share of the mean count as equal, and a far aggregator counts as this much more loaded.
 LOAD_TOLERANCE = 0.05
 REPLICATION_LOAD = 2

@@ -47,12 +47,12 @@ class Blob(NamedTuple):
     frames: list[BlobFrame]
 
 
-def _split_blob(digest: bytes, content: bytes | memoryview) -> Blob:
+def split_blob(digest: bytes, content: bytes | memoryview, part_bytes: int) -> Blob:
     view, frames = memoryview(content), []
-    for offset in range(0, len(view), PART_BYTES):
-        frame = encode_message(BlobPart(digest, len(view), offset, view[offset : offset + PART_BYTES]))
+    for offset in range(0, len(view), part_bytes):
+        frame = encode_message(BlobPart(digest, len(view), offset, view[offset : offset + part_bytes]))
         # `data` is the last field. This view of it does not keep `content` alive.
-        data = memoryview(frame)[-min(PART_BYTES, len(view) - offset) :]
+        data = memoryview(frame)[-min(part_bytes, len(view) - offset) :]
         frames.append(BlobFrame(BlobPart(digest, len(view), offset, data), frame))
     return Blob(digest, len(view), frames)
 
@@ -87,7 +87,7 @@ class BlobCache:
 
     def _get_blob(self, digest: bytes, content: bytes | memoryview) -> Blob:
         if digest not in self._blobs:
-            self._blobs[digest] = _split_blob(digest, content)
+            self._blobs[digest] = split_blob(digest, content, PART_BYTES)
             sizes = [blob.size_bytes for blob in self._blobs.values()]
             while sum(sizes) > CACHE_BYTES + 2 * max(sizes) or len(sizes) > MAX_PENDING_BLOB_COUNT:
                 del sizes[0]
@@ -97,9 +97,10 @@ class BlobCache:
 
 
 class BlobReceiver:
-    """A hospital's blobs. The protocol checks their digests when it applies them."""
+    """The latest `max_count` blobs from one sender. The protocol checks their content when it applies them."""
 
-    def __init__(self) -> None:
+    def __init__(self, max_count: int = MAX_PENDING_BLOB_COUNT) -> None:
+        self._max_count = max_count
         self._blobs: dict[bytes, tuple[int, io.BytesIO]] = {}
 
     @property
@@ -114,8 +115,13 @@ class BlobReceiver:
         _, content = self._blobs.setdefault(part.digest, (part.size_bytes, io.BytesIO()))
         if part.offset == content.tell():
             content.write(part.data)
-        while len(self._blobs) > MAX_PENDING_BLOB_COUNT or sum(self.get_offsets().values()) > 2 * MAX_BLOB_BYTES:
+        while len(self._blobs) > self._max_count or sum(self.get_offsets().values()) > 2 * MAX_BLOB_BYTES:
             del self._blobs[next(iter(self._blobs))]
+
+    def pop_complete_blob(self, digest: bytes) -> bytes | None:
+        if digest not in self._blobs or self._blobs[digest][1].tell() < self._blobs[digest][0]:
+            return None
+        return self._blobs.pop(digest)[1].getvalue()
 
     def attach_blob(self, message: CoordinatorMessage, is_welcomed: bool) -> CoordinatorMessage:
         """Undo `detach_blob`. The blobs of a catch-up are kept until its Welcome."""

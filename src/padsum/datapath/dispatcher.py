@@ -9,11 +9,15 @@ from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from padsum.datapath import messages
+from padsum.datapath.aggregator import BASE_FRAME_LIMIT_BYTES
 from padsum.datapath.balancer import Balancer
 from padsum.datapath.blobs import Blob, BlobCache
 from padsum.datapath.messages import Link
 from padsum.datapath.moves import Moves
+from padsum.datapath.resumption import MessageAssembler
 from padsum.datapath.silence import SilenceMeter
 from padsum.datapath.status import AggregatorStatus
 from padsum.protocol.errors import ProtocolError
@@ -21,6 +25,7 @@ from padsum.protocol.key_messages import KeyReport
 from padsum.protocol.leader.machine import Leader
 from padsum.protocol.manifests import get_max_message_bytes
 from padsum.protocol.messages import (
+    BlobPart,
     CoordinatorMessage,
     Hello,
     HospitalMessage,
@@ -105,6 +110,7 @@ class Dispatcher:
         self._balancer = Balancer(own_name, aggregator_count)
         self._moves = Moves(self._balancer, now)
         self._blobs = BlobCache(self._drop_blob)
+        self._assembler = MessageAssembler()
         self._attachments: dict[AggregatorLink, _Attachment] = {}
         self._aggregator_ids = itertools.count()
         self._sessions: dict[int, _Session] = {}
@@ -166,7 +172,7 @@ class Dispatcher:
 
     def handle_tick(self, session_timeout_s: float, now: float) -> None:
         """Call this every `traffic_interval_s`. The sessions of a silent aggregator are at least as silent."""
-        leader, silences_s, sending_ids = self._leader, {}, set[int]()
+        leader, silences_s, sending_ids = self._leader, {}, self._assembler.get_sending_ids(now)
         for aggregator, attachment in self._attachments.items():
             hospital_ids, traffic = attachment.hospital_ids, attachment.traffic
             link_silence_s = aggregator.meter.silence_s
@@ -196,6 +202,8 @@ class Dispatcher:
                     self._end_session(hospital_id, now, reason)
         for round_id in [key for key in self._upload_times if not self._leader.needs_uploads(key)]:
             self._end_round(round_id, now)
+        if not self._leader.rounds:
+            self._assembler.clear_parts()
         if self.holds_rounds:
             responsive_ids = self._sessions.keys() - self._leader.timing.silent_ids
             leader = self._leader
@@ -205,13 +213,16 @@ class Dispatcher:
             if moves:
                 logger.info("hospitals move to other aggregators: %s", dict(Counter(moves.values())))
 
-    def send_message(self, hospital_ids: Iterable[int], message: CoordinatorMessage) -> None:
+    def send_message(self, hospital_ids: Collection[int], message: CoordinatorMessage) -> None:
         """Each aggregator gets the message once. Hospitals without a session get nothing."""
         if isinstance(message, Open) and message.plan.round_id not in self._upload_times:
             self._start_round(message.plan.round_id)
         sessions = [self._sessions[key] for key in hospital_ids if key in self._sessions]
         if not sessions:
             return
+        if isinstance(message, Welcome):
+            [hospital_id] = hospital_ids
+            message = replace(message, blob_offsets=self._assembler.get_offsets(hospital_id))
         message, blob = self._blobs.detach_blob(message)
         if blob is not None:
             self._send_blob(sessions, blob)
@@ -328,6 +339,8 @@ class Dispatcher:
         session.attachment.traffic.silences_s.pop(session.connection_id, None)
         if isinstance(message, KeyReport):
             self._handle_key_report(hospital_id, message)
+        elif isinstance(message, BlobPart):
+            self._handle_part(hospital_id, message, now)
         elif isinstance(message, RouteReport):
             self._moves.is_outdated |= self._balancer.round_trips_s.get(hospital_id) != message.round_trips_s
             self._balancer.round_trips_s[hospital_id] = message.round_trips_s
@@ -335,6 +348,16 @@ class Dispatcher:
             if isinstance(message, Upload) and message.round_id in self._upload_times:
                 self._upload_times[message.round_id].setdefault(hospital_id, now)
             self._leader.handle_message(hospital_id, message, now, aggregator_id)
+
+    def _handle_part(self, hospital_id: int, part: BlobPart, now: float) -> None:
+        try:
+            message = self._assembler.add_part(hospital_id, part, BASE_FRAME_LIMIT_BYTES + self.upload_limit_bytes, now)
+        except ProtocolError as error:
+            session = self._sessions[hospital_id]
+            session.attachment.aggregator.link.send(messages.Refuse(session.connection_id, truncate_text(error)))
+            return
+        if message is not None:
+            self._handle_message(hospital_id, message, now, None)
 
     def _update_aggregator(self, attachment: _Attachment, now: float) -> None:
         """The leader's own aggregator hands the uploads over whole, since both are one process."""

@@ -26,6 +26,10 @@ SURVEY_INTERVAL_S = 0.5
 PROBE_INTERVAL_S = 5.0
 NEAR_MARGIN_S = 0.01
 NEAR_FACTOR = 1.5
+# A route that breaks in this many transfers in a row is avoided, for a time that doubles while it carries no round.
+INTERRUPTION_LIMIT = 3
+FIRST_AVOIDANCE_S = 60.0
+MAX_AVOIDANCE_S = 3600.0
 
 
 def get_near_limit(round_trips_s: Iterable[float]) -> float:
@@ -46,6 +50,9 @@ class _Route:
     round_trip_s: float = math.inf
     probe_count: int = 0
     probed_at: float = -math.inf
+    interruption_count: int = 0
+    avoided_until: float = -math.inf
+    avoidance_s: float = FIRST_AVOIDANCE_S
 
 
 class Routes:
@@ -87,6 +94,19 @@ class Routes:
             self._routes[name].beacon = None
         if name == self.current_name:
             self.current_name = None
+
+    def record_interruption(self, name: str, now: float) -> None:
+        """The route has broken during an upload or a catch-up. Beacons and probes may pass it all the same."""
+        if (route := self._routes.get(name)) is not None:
+            route.interruption_count += 1
+            if route.interruption_count >= INTERRUPTION_LIMIT and now >= route.avoided_until:
+                route.avoided_until, route.usable_at = now + route.avoidance_s, -math.inf
+                route.avoidance_s = min(2 * route.avoidance_s, MAX_AVOIDANCE_S)
+
+    def record_delivery(self, name: str) -> None:
+        """One connection has carried an upload, and the saved round that lists it."""
+        if (route := self._routes.get(name)) is not None:
+            route.interruption_count, route.avoided_until, route.avoidance_s = 0, -math.inf, FIRST_AVOIDANCE_S
 
     def handle_beacon(self, name: str, beacon: Beacon) -> bool:
         """Return whether it differs from the last one."""
@@ -130,9 +150,14 @@ class Routes:
     def poll(self, now: float) -> None:
         """Update `current_name` and `dialed_names`."""
         terms = {name: term for name, route in self._routes.items() if (term := self._get_term(name, route))}
+        avoided_names = {name for name, route in self._routes.items() if now < route.avoided_until}
         for name, route in self._routes.items():
-            if name in terms or name not in self.dialed_names:
+            if (name in terms or name not in self.dialed_names) and name not in avoided_names:
                 route.usable_at = now
+        if avoided_names and any(
+            term == max(terms.values()) for name, term in terms.items() if name not in avoided_names
+        ):
+            terms = {name: term for name, term in terms.items() if name not in avoided_names}
         self._choose_route(terms, now)
         if self.current_name in terms and self.beacon is not None:
             self._last_session, self._session_at = (self.current_name, self.beacon), now

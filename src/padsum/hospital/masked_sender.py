@@ -45,11 +45,10 @@ class MaskedSender:
             self._decline_round(send, UNRECORDED_REASON)
 
     def _send_frame(self, send: Send, frame: bytes) -> None:
-        """On a slow line, the messages of earlier rounds must not queue behind an upload."""
         if reason := self._find_refusal(send):
             self._decline_round(send, reason)
         else:
-            self._uplink.send(frame, not isinstance(send.message, Upload), partial(self._find_refusal, send))
+            self._uplink.send_masked(cast(Upload | Response, send.message), frame, partial(self._find_refusal, send))
 
     def _decline_round(self, send: Send, reason: str) -> None:
         is_holding = isinstance(send.message, Upload) and reason != UNRECORDED_REASON

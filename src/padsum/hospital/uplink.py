@@ -10,10 +10,12 @@ from msgspec.structs import replace
 
 from padsum.clock import get_monotonic_time
 from padsum.datapath.blobs import BlobReceiver
+from padsum.datapath.resumption import MessageSplitter
 from padsum.datapath.routes import Routes, get_near_limit
 from padsum.hospital.roster_exchange import RosterExchange
 from padsum.hospital.status import CoordinatorConnection
 from padsum.protocol.errors import ProtocolError
+from padsum.protocol.log import Entry, RoundSaved
 from padsum.protocol.messages import (
     Beacon,
     BlobPart,
@@ -21,6 +23,7 @@ from padsum.protocol.messages import (
     Hello,
     HospitalMessage,
     Probe,
+    Publish,
     Redirect,
     Refusal,
     RosterOffer,
@@ -31,6 +34,7 @@ from padsum.protocol.messages import (
     encode_message,
 )
 from padsum.protocol.roster import SignedRoster
+from padsum.protocol.round_messages import Abandon, Response, Upload
 from padsum.transport.connection import Channel, Connector
 from padsum.transport.dialer import Dialer
 from padsum.transport.framing import SendCheck
@@ -71,9 +75,11 @@ class Uplink:
     ) -> None:
         self.sent_at = -math.inf
         self.rosters = RosterExchange()
+        self._hospital_id = hospital_id
         self._session = session
         self._routes = Routes(hospital_id)
         self._blobs = BlobReceiver()
+        self._splitter = MessageSplitter()
         self._dialer = Dialer(context, connect, self._serve_channel, tasks)
         self._peers: dict[str, tuple[Identity, Address]] = {}
         self._channels: dict[str, Channel] = {}
@@ -81,6 +87,10 @@ class Uplink:
         self._name: str | None = None
         self._leader_id: int | None = None
         self._sent_report: RouteReport | None = None
+        # The active rounds in which this session has carried a masked message, and the time of the last one until a
+        # later probe has returned. A round also ends if the route has stalled at that message.
+        self._masked_round_ids: set[int] = set()
+        self._masked_sent_at = math.inf
 
     @property
     def is_receiving(self) -> bool:
@@ -118,6 +128,14 @@ class Uplink:
             self.sent_at = get_monotonic_time()
             self._channels[self._name].send(frame, is_urgent, check)
 
+    def send_masked(self, message: Upload | Response, frame: bytes, check: SendCheck) -> None:
+        """On a slow line, the messages of earlier rounds must not queue behind an upload."""
+        if self._name in self._channels:
+            self._masked_round_ids.add(message.round_id)
+            self._masked_sent_at = get_monotonic_time()
+            for item in self._splitter.build_frames(message, frame):
+                self.send(item, isinstance(message, Response), check)
+
     async def run(self) -> None:
         while True:
             self._follow_route()
@@ -140,6 +158,9 @@ class Uplink:
                 self._handle_frame(name, await channel.receive())
         finally:
             if self._channels.get(name) is channel:
+                is_uploading = bool(self._masked_round_ids) or self._masked_sent_at < math.inf
+                if name == self._name and (is_uploading or not self._session.is_welcomed):
+                    self._routes.record_interruption(name, get_monotonic_time())
                 self._remove_channel(name)
 
     def _remove_channel(self, name: str) -> None:
@@ -150,6 +171,7 @@ class Uplink:
 
     def _end_session(self) -> None:
         leader_id, self._name, self._leader_id = self._leader_id, None, None
+        self._masked_round_ids, self._masked_sent_at = set(), math.inf
         if leader_id is not None:
             self._session.handle_disconnect(leader_id)
 
@@ -164,6 +186,8 @@ class Uplink:
                 self._handle_beacon(name, message)
             case Probe(sent_at):
                 self._routes.record_round_trip(name, get_monotonic_time() - sent_at)
+                if name == self._name and sent_at > self._masked_sent_at:
+                    self._masked_sent_at = math.inf
             case Refusal(reason):
                 self._session.handle_refusal(name, reason)
             case RosterOffer(signed_roster):
@@ -185,10 +209,22 @@ class Uplink:
             self._session.refuse_frame(name, error)
             self._remove_channel(name)
             return
+        match message:
+            case Publish(Entry(body=RoundSaved(round_id, participant_ids))):
+                if round_id in self._masked_round_ids and self._hospital_id in participant_ids:
+                    self._masked_sent_at = math.inf
+                    self._routes.record_delivery(name)
+                self._end_round(round_id)
+            case Abandon(round_id):
+                self._end_round(round_id)
         self._session.handle_message(leader_id, message)
         if isinstance(message, Welcome):
-            self._sent_report = None
+            self._splitter.blob_offsets, self._sent_report = message.blob_offsets, None
             self._report_routes()
+
+    def _end_round(self, round_id: int) -> None:
+        self._masked_round_ids.discard(round_id)
+        self._splitter.end_rounds(round_id)
 
     def _handle_beacon(self, name: str, beacon: Beacon) -> None:
         if offer := self.rosters.answer_beacon(name, beacon, self._session.is_welcomed, get_monotonic_time()):

@@ -33,6 +33,7 @@ MAX_BLOB_BYTES = 2**30
 MAX_PENDING_BLOB_COUNT = 40
 Digest = Annotated[bytes, msgspec.Meta(max_length=32)]
 Offset = Annotated[int, msgspec.Meta(ge=0)]
+BlobOffsets = Annotated[dict[Digest, Offset], msgspec.Meta(max_length=MAX_PENDING_BLOB_COUNT)]
 Seconds = Annotated[float, msgspec.Meta(gt=0, le=2 * MAX_ROUND_TIMEOUT_S)]
 Duration = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
 MAX_UNLOGGED_JOB_COUNT = 16
@@ -76,7 +77,10 @@ class Redirect(BaseMessage, frozen=True):
 
 
 class BlobPart(BaseMessage, frozen=True):
-    """The parts of a blob precede the Publish, Snapshot or Welcome that refers to its digest."""
+    """The parts of a blob precede the Publish, Snapshot or Welcome that refers to its digest.
+
+    From a hospital, the blob is an encoded Upload or Response whose earlier copies were interrupted.
+    """
 
     digest: Digest
     size_bytes: Annotated[int, msgspec.Meta(gt=0, le=MAX_BLOB_BYTES)]
@@ -118,9 +122,7 @@ class Hello(BaseMessage, frozen=True):
     round_ids: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_ACTIVE_ROUND_COUNT)] = ()
     key_lifetime_s: Duration = 900.0
     ready_task_id: Text = ""
-    blob_offsets: Annotated[dict[Digest, Offset], msgspec.Meta(max_length=MAX_PENDING_BLOB_COUNT)] = msgspec.field(
-        default_factory=dict
-    )
+    blob_offsets: BlobOffsets = msgspec.field(default_factory=dict)
     witness_position: tuple[int, int] = (0, 0)
 
 
@@ -152,6 +154,7 @@ class Welcome(BaseMessage, frozen=True):
 
     `included_round_id` is the last saved round that lists this hospital. The hospital stores `witness_entry`, so that
     no later recovery from an older log issues the same terms and round IDs again, or readmits a removed hospital.
+    `blob_offsets` says how much the leader has of each message that this hospital has sent in parts.
     """
 
     version: ModelVersion
@@ -172,6 +175,7 @@ class Welcome(BaseMessage, frozen=True):
     attachment_digest: Digest = b""
     is_job_paused: bool = False
     earlier_included_round_ids: tuple[int, ...] = ()
+    blob_offsets: BlobOffsets = msgspec.field(default_factory=dict)
 
 
 class StockLifetime(BaseMessage, frozen=True):
@@ -247,7 +251,7 @@ class Refusal(BaseMessage, frozen=True):
 
 
 SessionMessage = Heartbeat | Status | StockReport | HospitalRoundMessage
-HospitalMessage = Probe | RouteReport | Witness | Hello | RosterOffer | KeyReport | SessionMessage
+HospitalMessage = Probe | RouteReport | Witness | Hello | RosterOffer | KeyReport | BlobPart | SessionMessage
 LeaderMessage = Snapshot | Welcome | StockLifetime | Open | Resend | Publish | Abandon | LeaderRoundMessage
 CoordinatorMessage = Beacon | Probe | Redirect | BlobPart | Refusal | RosterOffer | KeyForward | LeaderMessage
 
