@@ -12,7 +12,9 @@ If the job has no such model, it refuses.
 
 Cutting the log at that model was rejected: a replica would give up committed entries for a blob that an absent peer may hold. The first version of the test left the remaining log complete.
 The coordinators then started a generation without force, and the fallback never ran, which exposed a fault in how empty disks promise.
-If every copy of a blob is lost although the log is complete, rounds wait, and the status now names the blob and says to copy it from a backup. `recover` does not act then.
+If every copy of a blob is lost although the log is complete, rounds wait, and the status names the blob. `recover` at first did not act then, because there was a leader, so only a backup helped.
+A leader that cannot rebuild its model now reports itself as blocked, and the operator's permit then forces a generation although no entry is missing. A plain job change was rejected:
+only a forced recovery makes the hospitals report the costs of the lost rounds, and lets a backup accept the lost blobs.
 
 An independent test of the recovery, by a model, reached the same state through a slow catch-up. It also saw the job listed without a name, and the first `recover` fail:
 the copy's last entry was unconfirmed and had no blob, so it was dropped after the listing. Entries that the source has pruned now count as committed.

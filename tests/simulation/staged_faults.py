@@ -81,7 +81,7 @@ class StagedFaults(Faults):
         machines = [machine for machine in self._simulation.coordinators if machine.is_serving]
         reports = [machine.replica_machine.view.own for machine in machines]
         refusals = [machine.replica_machine.permit_force(build_permit(reports)) for machine in machines]
-        if all(refusals) and not any(report.is_leader and not report.local.lineage.missing for report in reports):
+        if all(refusals) and not any(report.is_usable_leader for report in reports):
             self._timeline.schedule(self._timeline.now + RETRY_INTERVAL_S, None, self.request_recovery)
 
     def follow_clock_advice(self):

@@ -68,10 +68,10 @@ def test_status_names_a_blob_that_is_lost_everywhere_and_one_copy_resumes_the_ro
     simulation.run(run_faults)
 
 
-@pytest.mark.xfail(reason="a complete log has a leader, so no recovery is forced", strict=True, raises=AssertionError)
 def test_recovery_returns_to_an_earlier_model_if_the_log_is_complete():
     def run_faults(simulation):
-        lose_checkpoint_everywhere(simulation)
+        digest, *_ = lose_checkpoint_everywhere(simulation)
+        assert digest.hex() in simulation.faults.get_recovery_advice()
         simulation.faults.request_recovery()
         run_until(simulation, lambda: any(machine.term for machine in simulation.coordinators))
 

@@ -137,7 +137,7 @@ class Coordinator:
             state = self.replica.state
             try:
                 await self._models.get_history(state)
-                index, self.operators.status_builder.model_problem = state.index, None
+                index, self.replica.model_problem = state.index, None
             except PadsumError as error:
                 logger.warning("cannot rebuild the current model yet: %s", error)
                 self._report_missing_blob(error)
@@ -145,13 +145,14 @@ class Coordinator:
 
     def _report_missing_blob(self, error: PadsumError) -> None:
         if isinstance(error, BlobUnavailableError):
-            self.operators.status_builder.model_problem = (
+            self.replica.model_problem = (
                 f"the current model cannot be rebuilt: {error}; start a coordinator that has that file, or copy it "
-                "from a backup's blobs/ to data/replica/blobs/"
+                "from a backup's blobs/ to data/replica/blobs/; `padsum recover` returns to an earlier model instead"
             )
 
     async def _lead_term(self, leadership: RoundLeadership) -> None:
         self._observer.record(LeadershipGained(leadership.term))
+        self.replica.model_problem = None
         while not leadership.is_lost:
             try:
                 leader = await leadership.run_in_term(self._create_leader(leadership))
@@ -162,7 +163,7 @@ class Coordinator:
                 self._report_missing_blob(error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
                 continue
-            self.operators.status_builder.model_problem = None
+            self.replica.model_problem = None
             term = LeaderTerm(
                 leader,
                 leadership,

@@ -116,6 +116,8 @@ class RoundReplica(Replica[Entry, LogState]):
         self._witnesses = Witnesses(config, self._store, self._is_unstored)
         self.min_client_count = config.policy.min_participants
         self.memory = LeaderMemory(self._peers)
+        # Why this coordinator cannot rebuild the current model.
+        self.model_problem: str | None = None
         self._term: RoundLeadership | None = None
         self._restart_requested = asyncio.Event()
         # What precedes an operator's restart. A coordinator also drains its aggregator.
@@ -232,13 +234,17 @@ class RoundReplica(Replica[Entry, LogState]):
 
     def _get_lineage(self) -> Lineage:
         # A follower only lags, and a leader is vetoed only once it has confirmed its term.
-        missing = self._witnesses.get_missing() if self.leader_id is None or self._get_conflict() else None
-        return build_lineage(self.state, self._store.head_state, missing, self._config.job is not None)
+        missing = self._witnesses.get_missing() if self.leader_id is None or self._get_veto() else None
+        lineage = build_lineage(self.state, self._store.head_state, missing, self._config.job is not None)
+        return replace(lineage, is_blocked=self.model_problem is not None)
 
     async def _collect_evidence(self, since: float) -> Evidence:
         return await self._witnesses.collect_evidence(since, self._environment.get_wall_time())
 
     def _get_conflict(self) -> str | None:
+        return self._get_veto() or self.model_problem
+
+    def _get_veto(self) -> str | None:
         return None if self._term is None or self._term.is_lost else self._term.conflict
 
     def _is_commit_expected(self) -> bool:

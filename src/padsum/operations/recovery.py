@@ -23,7 +23,7 @@ from padsum.operations.maintenance import POLL_INTERVAL_S, REJOIN_TIMEOUT_S
 from padsum.protocol.log import JobChanged, RoundClosed, RoundSaved
 from padsum.replication.errors import ReplicationError
 from padsum.replication.machine.ordering import lacks_entry
-from padsum.replication.machine.recovery import get_majority
+from padsum.replication.machine.recovery import build_permit, get_majority
 from padsum.replication.machine.replica import FORCE_DURATION_S
 from padsum.replication.messages import ForcePermit
 from padsum.transport.rpc import RemoteError, RpcUnavailableError
@@ -40,8 +40,7 @@ class RecoveryPlan(Struct, frozen=True):
 
     @property
     def permit(self) -> ForcePermit:
-        listed = tuple(summary.report.local.lineage.work.position for summary in self.summaries)
-        return ForcePermit(self.kept.report.local.lineage.last_work, listed)
+        return build_permit(self.kept.report, [summary.report for summary in self.summaries])
 
 
 async def plan_recovery(client: OperatorClient) -> RecoveryPlan:

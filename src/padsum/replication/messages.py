@@ -88,13 +88,19 @@ class Lineage(Struct, frozen=True, kw_only=True, omit_defaults=True):
     saved_id: int = 0
     # The latest entry that a witness holds and the log lacks. A leader commits no work meanwhile.
     missing: Milestone | None = None
+    # Its application cannot continue from the log for another reason, which a forced recovery removes.
+    is_blocked: bool = False
 
 
 class ForcePermit(Struct, frozen=True):
-    """An operator accepts a log whose `last_work` is `kept`, and the loss of those whose `work` is in `listed`."""
+    """An operator accepts a log whose `last_work` is `kept`, and the loss of those whose `work` is in `listed`.
+
+    With `is_required`, the generation is forced even if that log is complete.
+    """
 
     kept: LogPosition
     listed: tuple[LogPosition, ...]
+    is_required: bool = False
 
 
 class LocalState(Struct, frozen=True, kw_only=True):
@@ -166,6 +172,10 @@ class Report(Struct, frozen=True, kw_only=True, omit_defaults=True):
     @property
     def is_leader(self) -> bool:
         return self.leader_id == self.replica_id
+
+    @property
+    def is_usable_leader(self) -> bool:
+        return self.is_leader and self.local.lineage.missing is None and not self.local.lineage.is_blocked
 
     @property
     def admission_key(self) -> tuple[Incarnation, LogPosition]:

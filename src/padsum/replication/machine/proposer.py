@@ -72,6 +72,8 @@ class Proposer:
             return None
         self.evidence = None
         decision = decide_recovery(view.replica_ids, fenced, evidence, is_forced=is_forced)
+        if decision == "quorum" and permit is not None and permit.is_required:
+            decision = "forced"
         if isinstance(decision, RecoveryWait):
             self.wait = decision
         elif permit is not None and (problem := find_force_problem(view.replica_ids, fenced, permit)):

@@ -132,6 +132,12 @@ def decide_recovery(
     return RecoveryWait(f"waiting for {absent}, because a restarted coordinator may have an old disk; {FORCE_HINT}")
 
 
+def build_permit(kept: Report, reports: Sequence[Report]) -> ForcePermit:
+    listed = tuple(report.local.lineage.work.position for report in reports)
+    is_required = any(report.is_leader and report.local.lineage.is_blocked for report in reports)
+    return ForcePermit(kept.local.lineage.last_work, listed, is_required)
+
+
 def find_force_problem(replica_ids: frozenset[int], reports: Sequence[Report], permit: ForcePermit) -> str | None:
     """Return why a forced generation of `reports` is impossible, or would not do what the operator was shown."""
     if isinstance(decision := decide_recovery(replica_ids, reports, is_forced=True), RecoveryWait):

@@ -168,7 +168,7 @@ class ReplicaMachine:
 
     def _find_unvetoed_leader(self, view: View) -> Report | None:
         leader = self.find_leader(view.reports)
-        return leader if leader is not None and leader.local.lineage.missing is None else None
+        return leader if leader is not None and leader.is_usable_leader else None
 
     def _observe_term(self, generation_number: int, term: int) -> None:
         if self._generation is not None and generation_number == self._generation.number and term > self._term:
