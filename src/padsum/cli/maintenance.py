@@ -132,6 +132,8 @@ def move_coordinator(
     print(
         f"3. Stop the old machine permanently, and start {directory / f'coordinator-{coordinator_id}'} on the new one."
     )
+    print("A node that holds its own keys takes each of these files with `padsum join BUNDLE RETURNED` instead.")
+    print("The new machine needs that node's BUNDLE without data/, or else a new key from `padsum member replace-key`.")
 
 
 def recover_log(directory: OperatorArgument, yes: YesOption = False) -> None:

@@ -43,7 +43,10 @@ def join_federation(
     accepts_limits: bool = False,
     site_settings: dict[str, Any] | None = None,
 ) -> NodeConfig:
-    """Check the received files, and copy those that a node needs. A site that has joined before keeps its node.toml."""
+    """Check the received files, and copy those that a node needs.
+
+    A site that has joined before keeps its node.toml, apart from the addresses of coordinators that have moved.
+    """
     bundle_directory = bundle_directory.absolute()
     received = load_node_config(received_directory, NodeConfig)
     fingerprint = get_authority_fingerprint(received)
@@ -55,7 +58,10 @@ def join_federation(
     with open_transaction(bundle_directory) as transaction:
         write_settings(transaction, bundle_directory, site_settings or {})
         if (bundle_directory / CONFIG_FILE_NAME).exists():
-            _check_replacement(load_node_config(bundle_directory, NodeConfig), received, data_directory)
+            current = load_node_config(bundle_directory, NodeConfig)
+            _check_replacement(current, received, data_directory)
+            if (moved := _apply_moves(current, received)) != current:
+                transaction.write_file(bundle_directory / CONFIG_FILE_NAME, encode_node_config(moved))
         else:
             config = replace(received, data_directory=Path("data"), audit_directory=Path("audit"))
             if isinstance(config, HospitalConfig):
@@ -124,6 +130,25 @@ def _check_replacement(current: NodeConfig, received: NodeConfig, data_directory
         )
     if isinstance(current, HospitalConfig) and data_directory and data_directory.absolute() != current.learning.data:
         raise ConfigError(f"{current.name} has already joined; set learning.data in its {CONFIG_FILE_NAME}")
+
+
+def _apply_moves(current: NodeConfig, received: NodeConfig) -> NodeConfig:
+    """Replace the addresses that a coordinator has left. Any other address is the site's own choice."""
+    if not isinstance(current, CoordinatorConfig) or not isinstance(received, CoordinatorConfig):
+        return current
+    endpoints = [item for item in received.roster.endpoints or () if item.role == "coordinator"]
+    former_addresses = {(item.node_id, address) for item in endpoints for address in item.former_addresses}
+    moved_ids = {
+        peer.coordinator_id for peer in current.peers if (peer.coordinator_id, str(peer.address)) in former_addresses
+    }
+    moved_peers = {peer.coordinator_id: peer for peer in received.peers if peer.coordinator_id in moved_ids}
+    config = replace(current, peers=tuple(moved_peers.get(peer.coordinator_id, peer) for peer in current.peers))
+    if current.coordinator_id not in moved_ids:
+        return config
+    etcd = replace(received.etcd, binary=current.etcd.binary)
+    return replace(
+        config, etcd=etcd, listen_address=received.listen_address, dashboard_address=received.dashboard_address
+    )
 
 
 def _record_limits(

@@ -1,0 +1,37 @@
+from msgspec.structs import replace
+
+from padsum.config.address import Address
+from padsum.config.federation import CoordinatorSpec, Federation, KeyServerSpec
+from padsum.config.nodes import load_coordinator_config
+from padsum.operations.authority import load_authority
+from padsum.operations.enrolment import create_request
+from padsum.operations.joining import join_federation
+from padsum.operations.provision import provision_federation
+from padsum.operations.replacement import move_coordinator
+
+
+def test_join_gives_enrolled_coordinators_the_new_addresses_and_keeps_their_settings(tmp_path):
+    sites, directory = [tmp_path / f"site-{key}" for key in range(3)], tmp_path / "federation"
+    specs = [
+        CoordinatorSpec(address=Address(f"{site.name}.example.org", 7400), request=create_request(site))
+        for site in sites
+    ]
+    key_servers = (KeyServerSpec(address=Address("keys.example.org", 7443)),)
+    provision_federation(Federation(hospital_count=12, coordinators=tuple(specs), key_servers=key_servers), directory)
+    for key, site in enumerate(sites):
+        join_federation(site, directory / f"coordinator-{key}")
+        path = site / "node.toml"
+        path.write_text(path.read_text().replace("interval_s = 180.0", "interval_s = 60.0").replace(":7403", ":8403"))
+
+    move_coordinator(load_authority(directory), 2, Address("new.example.org", 7500))
+    for key, site in enumerate(sites):
+        config = join_federation(site, directory / f"coordinator-{key}")
+        expected = load_coordinator_config(directory / f"coordinator-{key}")
+        assert (config.peers, config.listen_address, config.etcd) == (
+            expected.peers,
+            expected.listen_address,
+            expected.etcd,
+        )
+        assert config.peers[2].address == Address("new.example.org", 7500)
+        assert config.dashboard_address.port == (7503 if key == 2 else 8403)
+        assert config.rounds == replace(expected.rounds, interval_s=60.0)
