@@ -89,12 +89,21 @@ class Script:
         self._append_entry(log.JobChanged("running", self.model_type().digest, is_new_job=True))
         self.replace_leader()
 
-    def replace_leader(self):
+    def replace_leader(self, clock_offset_s=0.0):
         """Start the next term. Everything in transit is lost."""
         history = self.leader.history if self.leader else ModelHistory(self.model_type())
         self.term += 1
         self._in_transit.clear()
-        self.leader = Leader(self.term, self.state, history, self.masked_sums, self.policy, self.settings, self.now)
+        self.leader = Leader(
+            self.term,
+            self.state,
+            history,
+            self.masked_sums,
+            self.policy,
+            self.settings,
+            self.now,
+            wall_time=self.now + clock_offset_s,
+        )
         for hospital_id in sorted(self.connected_ids):
             self.connect_hospital(hospital_id)
 

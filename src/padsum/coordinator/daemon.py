@@ -201,4 +201,5 @@ class Coordinator:
                     logger.warning("the masked sum of round_id=%d is unavailable: %s", closed.round_id, error)
         history = await self._models.take_history(state)
         now, period = get_monotonic_time(), self._environment.checkpoint_period
-        return Leader(leadership.term, state, history, masked_sums, config.policy, config.rounds, now, period)
+        wall_time = self._environment.get_wall_time()
+        return Leader(leadership.term, state, history, masked_sums, config.policy, config.rounds, now, period, wall_time)

@@ -52,6 +52,8 @@ class HospitalStatus(msgspec.Struct, frozen=True):
     problem: str
     is_faulty: bool = False
     remaining_epsilon: float | None = None
+    # The saved rounds since `last_included_round_id`.
+    missed_round_count: int = 0
 
     @property
     def is_available(self) -> bool:

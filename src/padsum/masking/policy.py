@@ -32,6 +32,13 @@ class Policy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def min_honest_participants(self) -> int:
         return self.min_participants - self.collusion_threshold
 
+    def find_shortfall(self, required: "Policy") -> str | None:
+        """Return why a hospital with the policy `required` refuses a plan with this one, or None."""
+        for name in self.__struct_fields__:
+            if getattr(self, name) < getattr(required, name):
+                return f"the plan's {name}={getattr(self, name)} is below this hospital's {getattr(required, name)}"
+        return None
+
 
 def create_policy(
     hospital_count: int, collusion_threshold: int | None = None, min_participants: int | None = None

@@ -48,6 +48,7 @@ class RoundSaved(BaseBody, frozen=True):
 
     `used_key_bytes` counts the pads of the listed hospitals, and `drawn_key_bytes` those of all contributors.
     `job_round_count` and `job_spent_cost` are the new model's `round_count` and `spent_cost`, and unset up to 0.3.0.
+    `lost_key_bytes` is the key of earlier leaders' rounds that have no entry, if hospitals have reported any.
     """
 
     round_id: int
@@ -62,6 +63,7 @@ class RoundSaved(BaseBody, frozen=True):
     job_round_count: int | msgspec.UnsetType = msgspec.UNSET
     abandoned_round_count: int | msgspec.UnsetType = msgspec.UNSET
     job_spent_cost: float | msgspec.UnsetType = msgspec.UNSET
+    lost_key_bytes: int | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def summary(self) -> RoundSummary:
@@ -204,11 +206,23 @@ class LogState(msgspec.Struct, frozen=True):
     later_closed_entries: tuple[Entry, ...] = ()
     # The highest round ID that a leader may have opened.
     reserved_round_id: int = 0
+    # The last RoundAbandoned entry's round, the last RoundSaved entry's time, and `saved_round_count` after each
+    # hospital's last round. Releases up to 0.3.0 have stored none of them.
+    abandoned_round_id: int = 0
+    saved_wall_time: float | None = None
+    included_round_counts: dict[int, int] = {}
 
     def list_included_rounds(self, hospital_id: int) -> tuple[int, ...]:
         """Return the last MAX_ACTIVE_ROUND_COUNT saved rounds that list the hospital, oldest first."""
         last_id = self.last_included_round_ids.get(hospital_id)
         return () if last_id is None else (*self.earlier_included_round_ids.get(hospital_id, ()), last_id)
+
+    def count_missed_rounds(self, hospital_id: int) -> int:
+        """Return the saved rounds since the last one that lists the hospital. For an older log, count round IDs."""
+        if hospital_id in self.included_round_counts or hospital_id not in self.last_included_round_ids:
+            return self.saved_round_count - self.included_round_counts.get(hospital_id, 0)
+        id_count = max(self.last_included_round_ids.values()) - self.last_included_round_ids[hospital_id]
+        return min(id_count, self.saved_round_count - 1)
 
     @property
     def closed_entries(self) -> tuple[Entry, ...]:
@@ -291,7 +305,8 @@ def apply_body(state: LogState, entry: Entry) -> LogState:
                 state = _use_reserved_round_id(state, body.round_id)
             else:
                 _require_round(state, body.round_id)
-            return replace(_abandon_round(state), drawn_key_bytes=state.drawn_key_bytes + body.drawn_key_bytes)
+            drawn_key_bytes = state.drawn_key_bytes + body.drawn_key_bytes
+            return replace(_abandon_round(state), drawn_key_bytes=drawn_key_bytes, abandoned_round_id=body.round_id)
         case JobChanged():
             _require_no_round(state, body)
             version = ModelVersion(state.version.round_id, entry.index, body.model_digest)
@@ -393,7 +408,10 @@ def _apply_saved_round(state: LogState, entry: Entry, body: RoundSaved) -> LogSt
         saved_round_count=state.saved_round_count + 1,
         update_count=state.update_count + len(body.participant_ids),
         used_key_bytes=state.used_key_bytes + body.used_key_bytes,
-        drawn_key_bytes=state.drawn_key_bytes + body.drawn_key_bytes,
+        drawn_key_bytes=state.drawn_key_bytes + body.drawn_key_bytes + (body.lost_key_bytes or 0),
+        saved_wall_time=entry.wall_time,
+        included_round_counts=state.included_round_counts
+        | dict.fromkeys(body.participant_ids, state.saved_round_count + 1),
         last_included_round_ids=state.last_included_round_ids | dict.fromkeys(body.participant_ids, body.round_id),
     )
 

@@ -6,6 +6,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from padsum.errors import ConfigError
+from padsum.masking.policy import Policy
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.key_messages import KeyForward, KeyReport
 from padsum.protocol.log import Entry, ModelVersion
@@ -33,6 +34,7 @@ MAX_BLOB_BYTES = 2**30
 MAX_PENDING_BLOB_COUNT = 40
 Digest = Annotated[bytes, msgspec.Meta(max_length=32)]
 Offset = Annotated[int, msgspec.Meta(ge=0)]
+KeyBytes = Annotated[int, msgspec.Meta(ge=0, le=2**48)]
 BlobOffsets = Annotated[dict[Digest, Offset], msgspec.Meta(max_length=MAX_PENDING_BLOB_COUNT)]
 Seconds = Annotated[float, msgspec.Meta(gt=0, le=2 * MAX_ROUND_TIMEOUT_S)]
 Duration = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
@@ -111,6 +113,7 @@ class Hello(BaseMessage, frozen=True):
     `key_lifetime_s` is the longest time that its key can have left on delivery. With `ready_task_id`, it has an
     unclaimed update, so the leader need not wait a round trip for its Status. `blob_offsets` says how much it has of
     each blob of an interrupted catch-up. `witness_position` is the term and index of the entry on its disk.
+    `planned_key_bytes` is the key of its latest plans by round ID, since a round can be lost before its first entry.
     """
 
     term: int
@@ -124,6 +127,10 @@ class Hello(BaseMessage, frozen=True):
     ready_task_id: Text = ""
     blob_offsets: BlobOffsets = msgspec.field(default_factory=dict)
     witness_position: tuple[int, int] = (0, 0)
+    policy: Policy | None = None
+    planned_key_bytes: Annotated[dict[int, KeyBytes], msgspec.Meta(max_length=MAX_ACTIVE_ROUND_COUNT)] = msgspec.field(
+        default_factory=dict
+    )
 
 
 class RosterOffer(BaseMessage, frozen=True):

@@ -16,7 +16,7 @@ SAMPLE_COUNT = 10
 class HospitalState(IntEnum):
     """From ABSTAINING on, a hospital can hold pads."""
 
-    REMOVED = 0  # not in the roster, or has left
+    REMOVED = 0  # not in the roster, has left, or would refuse the plan's policy
     ABSENT = 1  # disconnected or silent
     BUSY = 2  # connected, but catching up or still sending an earlier upload
     ABSTAINING = 3  # will send no update

@@ -51,11 +51,12 @@ def _describe_hospital(member: Member, leader: Leader, is_live: bool, delta: flo
     report = None if session is None else session.status
     penalty = leader.health.hospital_penalties.get(member.member_id)
     abstention = leader.sessions.abstentions.get(member.member_id)
+    shortfall = leader.sessions.policy_shortfalls.get(member.member_id)
     if abstention == "left":
         state = "left"
     elif session is None:
         state = "disconnected"
-    elif penalty is not None and now < penalty.ends_at:
+    elif shortfall or (penalty is not None and now < penalty.ends_at):
         state = "left out"
     elif now - leader.timing.silent_since.get(member.member_id, now) >= MIN_REPORTED_SILENCE_S:
         state = "silent"
@@ -68,7 +69,11 @@ def _describe_hospital(member: Member, leader: Leader, is_live: bool, delta: flo
     else:
         is_finished = leader.history is None or leader.history.model.is_finished
         state = "idle" if is_finished or leader.state.job_status != "running" or report.problem else "training"
-    problems = [penalty and penalty.reason, report and report.problem]
+    problems = [
+        shortfall and f"its policy is stricter: {shortfall}",
+        penalty and penalty.reason,
+        report and report.problem,
+    ]
     if report is not None and not can_afford_limit(report.weight, leader.planner.weight_limit):
         problems.append("it has spent too much of this job's privacy budget to send a useful update")
     lag_count = 0 if report is None else leader.state.ended_round_id - report.ended_round_id
@@ -90,6 +95,7 @@ def _describe_hospital(member: Member, leader: Leader, is_live: bool, delta: flo
         leader.state.last_included_round_ids.get(member.member_id),
         "; ".join(str(problem) for problem in problems if problem),
         is_faulty=penalty is not None and now < penalty.reported_until,
+        missed_round_count=leader.state.count_missed_rounds(member.member_id),
         remaining_epsilon=None if report is None else interpolate_epsilon(report.remaining_cost, delta),
     )
 

@@ -14,11 +14,8 @@ from padsum.scheduling.settings import MAX_ROUND_TIMEOUT_S
 
 def check_plan(plan: RoundPlan, policy: Policy, roster: Roster, model: Model) -> None:
     """The scheme's constructor checks the rest: duplicate holders, and the stripe count that it derives itself."""
-    for name in ("collusion_threshold", "min_participants"):
-        if getattr(plan.policy, name) < getattr(policy, name):
-            raise ProtocolError(
-                f"the plan's {name}={getattr(plan.policy, name)} is below this hospital's {getattr(policy, name)}"
-            )
+    if shortfall := plan.policy.find_shortfall(policy):
+        raise ProtocolError(shortfall)
     layout = plan.layout
     if plan.roster_version != roster.version:
         raise ProtocolError(f"the plan's roster_version={plan.roster_version} is not this hospital's {roster.version}")

@@ -5,6 +5,7 @@ returned effects in order.
 """
 
 import math
+from collections import deque
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field, replace
 from operator import attrgetter
@@ -13,6 +14,7 @@ import msgspec
 
 from padsum.errors import PadsumError
 from padsum.events import MessageRefused, PlanAccepted, UpdateMasked
+from padsum.masking.layout import build_scheme
 from padsum.masking.pad import Pad
 from padsum.masking.policy import Policy
 from padsum.protocol.errors import ProtocolError
@@ -121,6 +123,7 @@ class Hospital:
         # By ascending round ID.
         self._rounds: dict[int, _ActiveRound] = {}
         self._last_plan_round_id = 0
+        self._recent_plans: deque[RoundPlan] = deque(maxlen=MAX_ACTIVE_ROUND_COUNT)
         # These follow the current leader and only inform its scheduling.
         self._seen_plan_round_id = self._drawn_round_id = self._ended_round_id = 0
         self._sent_status: Status | None = None
@@ -240,6 +243,12 @@ class Hospital:
                 key_lifetime_s=self._identity.key_lifetime_s,
                 ready_task_id=ready_task_id,
                 witness_position=(witness.entry.term, witness.entry.index) if witness.entry else (0, 0),
+                policy=self._identity.policy,
+                planned_key_bytes={
+                    plan.round_id: plan.count_key_bytes(build_scheme(plan.layout, plan.task, plan.policy))
+                    for plan in self._recent_plans
+                    if plan.round_id > self._versions.durable.version.round_id
+                },
             )
             self._effects.append(Send(hello, coordinator_id))
 
@@ -321,6 +330,7 @@ class Hospital:
         is_contributor = identity.hospital_id in plan.layout.contributor_ids
         request = round_.request_pads(invitation.skipped_ids) if is_contributor else None
         self._rounds[plan.round_id], self._last_plan_round_id = _ActiveRound(round_), plan.round_id
+        self._recent_plans.append(plan)
         self._discard_rounds(list(self._rounds)[:-MAX_ACTIVE_ROUND_COUNT])
         # A leader opens a round only after the uploads of the previous one.
         self._drawn_round_id = plan.round_id - 1

@@ -5,18 +5,20 @@ from collections.abc import Iterable, Set
 
 from padsum.protocol.leader.sessions import Sessions
 from padsum.protocol.leader.timing import Timing
-from padsum.scheduling.availability import AvailabilityTable, HospitalState
+from padsum.scheduling.availability import HospitalState
+from padsum.scheduling.scheduler import Scheduler
 
 
 class Liveness:
     """Only hospitals that are marked as changed are looked at, so a poll costs nothing for the others."""
 
-    def __init__(self, sessions: Sessions, timing: Timing, availability: AvailabilityTable) -> None:
+    def __init__(self, sessions: Sessions, timing: Timing, scheduler: Scheduler) -> None:
         # The hospitals that can hold pads.
         self.live_ids: set[int] = set()
         self._sessions = sessions
         self._timing = timing
-        self._availability = availability
+        self._scheduler = scheduler
+        self._availability = scheduler.availability
         self._changed_ids: set[int] = set()
         self._overdue_ids: Set[int] = frozenset()
 
@@ -34,6 +36,7 @@ class Liveness:
         self._overdue_ids = overdue_ids
 
     def update_states(self, task_id: str, now: float) -> None:
+        self._compare_policies()
         ids_by_state: defaultdict[HospitalState, list[int]] = defaultdict(list)
         for hospital_id in self._changed_ids & self._sessions.roster.hospital_ids:
             ids_by_state[self._get_state(hospital_id, task_id)].append(hospital_id)
@@ -45,9 +48,20 @@ class Liveness:
             else:
                 self.live_ids.difference_update(hospital_ids)
 
+    def _compare_policies(self) -> None:
+        """A plan's minimum grows with its contributors, so a site's higher one may be met while enough others are."""
+        sessions, shortfalls = self._sessions, {}
+        if sessions.stricter_policies:
+            policy = self._scheduler.get_strictest_policy(len(sessions))
+            for hospital_id, required in sessions.stricter_policies.items():
+                if shortfall := policy.find_shortfall(required):
+                    shortfalls[hospital_id] = shortfall
+        self._changed_ids.update(shortfalls.keys() ^ sessions.policy_shortfalls.keys())
+        sessions.policy_shortfalls = shortfalls
+
     def _get_state(self, hospital_id: int, task_id: str) -> HospitalState:
         session = self._sessions.get_session(hospital_id)
-        if self._sessions.abstentions.get(hospital_id) == "left":
+        if self._sessions.abstentions.get(hospital_id) == "left" or hospital_id in self._sessions.policy_shortfalls:
             return HospitalState.REMOVED
         if session is None or hospital_id in self._timing.silent_since:
             return HospitalState.ABSENT

@@ -6,6 +6,7 @@ from collections import deque
 from collections.abc import Container, Iterable
 from dataclasses import dataclass
 
+from padsum.masking.policy import Policy
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.leader.latency import MIN_SLACK_S
 from padsum.protocol.log import LogState
@@ -58,11 +59,15 @@ class Session:
 
 
 class Sessions:
-    def __init__(self, state: LogState, settings: RoundSettings) -> None:
+    def __init__(self, state: LogState, policy: Policy, settings: RoundSettings) -> None:
         self.expired_key_bytes = 0
         self.stock_lifetime_s = settings.stock_lifetime_s
         # What each hospital last reported, also after its session has ended.
         self.abstentions: dict[int, Abstention | None] = {}
+        # The policy of each connected hospital that is stricter than the federation, and why it would refuse a plan.
+        self.stricter_policies: dict[int, Policy] = {}
+        self.policy_shortfalls: dict[int, str] = {}
+        self._policy = policy
         self._settings = settings
         self._sessions: dict[int, Session] = {}
         # By hospital ID: the boot nonce of the process that reported last, and its count of expired bytes.
@@ -75,6 +80,9 @@ class Sessions:
 
     def __contains__(self, hospital_id: object) -> bool:
         return hospital_id in self._sessions
+
+    def __len__(self) -> int:
+        return len(self._sessions)
 
     def set_roster(self, state: LogState) -> None:
         if state.signed_roster is None:
@@ -105,6 +113,8 @@ class Sessions:
     def add_session(self, hospital_id: int, hello: Hello, now: float) -> None:
         self._sessions[hospital_id] = Session(hello, now, hello.model_digest, hello.roster_version, {*hello.round_ids})
         self._unwelcomed_hellos[hospital_id] = hello
+        if hello.policy is not None and self._policy.find_shortfall(hello.policy):
+            self.stricter_policies[hospital_id] = hello.policy
         if self._key_lifetime_s is not None:
             self._key_lifetime_s = min(self._key_lifetime_s, hello.key_lifetime_s)
 
@@ -121,6 +131,7 @@ class Sessions:
 
     def remove_session(self, hospital_id: int) -> bool:
         self._unwelcomed_hellos.pop(hospital_id, None)
+        self.stricter_policies.pop(hospital_id, None)
         self._receiving_until.pop(hospital_id, None)
         self._key_lifetime_s = None
         return self._sessions.pop(hospital_id, None) is not None
