@@ -44,8 +44,6 @@ class StatusBuilder:
         # The links behind the last status, or None if that was a follower's.
         self.links: LinkAnalysis | None = None
         self.recent_rounds = RecentRounds(replica)
-        # Why this coordinator lacks the current model, without which no leader can start.
-        self.model_problem: str | None = None
         self._cached: tuple[object, float, FederationStatus] | None = None
         self._config = config
         self._list_aggregators = list_aggregators
@@ -104,9 +102,7 @@ class StatusBuilder:
             drawn_key_bytes=state.drawn_key_bytes,
             job_status=state.job_status,
             waiting_cause="replication" if replication.waiting_for else "leader",
-            waiting_for=replication.waiting_for
-            or self.model_problem
-            or f"{config.name} does not lead, and no leader has answered",
+            waiting_for=replication.waiting_for or f"{config.name} does not lead, and no leader has answered",
             certificate_expires_at=read_certificate(config.credentials.certificate_path).not_valid_after_utc,
             version_age_s=None if state.version_entry is None else max(now - state.version_entry.wall_time, 0),
             model_age_s=None if model_wall_time is None else max(now - model_wall_time, 0),
