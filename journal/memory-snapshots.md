@@ -1,19 +1,41 @@
-# A resumed snapshot of a hospital's memory repeats its pads
+# A resumed snapshot of a hospital's memory repeated its pads
 
-**Found** by an independent reading of the documents, by a model. **Open; no fix is possible inside the process.**
+**Found** by an independent reading of the documents, by a model, and then shown on real processes. CRIU checkpointed a hospital with
+buffered key, which went on for two rounds and was then restored with its disk. 110 keys masked two updates each, without any error.
 
-A snapshot holds the boot nonce, the highest round ID, the pads of open rounds and, with devices, the buffered key. Two runs from it
-can mask different updates with one pad.
+**Cause.** A snapshot holds the buffers, and nothing in the process shows that another run has used them.
 
-Take a snapshot after a defence's last check and before the masking. Both runs have then passed that check, whatever it asked of the
-clock, the disk, the kernel's generation ID or a peer. So a check can only shorten the window. With key servers it already lasts
-only from a round's draw to its end. With devices it lasts as long as buffered key lives, and the monotonic clock does not count the
-time before the resumption. Only hardware that masks and counts outside the snapshot would close it.
+**A first analysis** called this unfixable: both runs have passed whatever check precedes the snapshot. That is true only of a
+snapshot between a plan's arrival and its masking. Every later pad needs a new plan, and the resumed process cannot receive one on a
+connection that the other run has continued.
 
-`test_resumed_memory_snapshot_repeats_no_pad` shows it with a fork, as an expected failure. Restore a hospital's disk, never its memory.
+**Fix.** At each `Welcome`, a hospital destroys the key that it has requested so far. The copies of open rounds stay. If the peer has
+heard of more keys than the hospital has numbered, the link starts a new stream. Key servers buffer nothing, and need neither.
+With the fix, the same script found no reuse in three runs, and the restored hospital took part again.
+
+| Rejected | Why |
+|---|---|
+| Ask the peer which keys are used | It may never have heard of the other run's last upload. |
+| Keep the key if the leader has opened no round meanwhile | A new leader cannot know, and a lying one would say so. |
+| The clock or the disk | A virtual machine's snapshot restores both. |
+
+**What remains.** A snapshot in the milliseconds between the arrival of a plan, or of a key server's reply, and the masking. Both runs
+then mask the same update for the same round, with different noise. The second upload leaves only if the round is still open and the
+leader asks for it again. Only hardware that masks outside the snapshot would close that. A resumed process also has the privacy
+ledger of its snapshot.
+
+**Cost.** With devices, every reconnection, move between aggregators and change of leader loses the buffer: 1.1 pads and 10 s of use
+per link. A site whose sessions are shorter than a refill from its device does not contribute. Each link message has one more integer.
+
+**Tests.** `test_resumed_memory_snapshot_repeats_no_pad`, whose case without a new session is an expected failure, and
+`test_job_trains_on_standard_only_key_servers`.
 
 ## Swap
 
-The systemd unit and the Compose file forbid swap. A daemon that is started by other means may swap pads out.
-`mlockall` was tried for that case: as an ordinary user with the usual limit of 8 MiB it fails with ENOMEM right after the imports.
-Locking single pads would miss their copies in the TLS and HTTP buffers.
+The systemd unit and the Compose file forbid swap. Elsewhere, a hospital or key server now calls `mlockall` if the machine has swap.
+Locked pages are not trimmed from inside the heap. The test checks the lock, on a machine without swap.
+
+That stays open for an ordinary user with the usual limit of 8 MiB: the call fails with ENOMEM right after the imports, and the daemon
+warns. Locking single pads would miss their copies in the TLS and HTTP buffers. Refusing to start would also refuse encrypted swap.
+
+**Test.** `test_hospital_locks_its_memory_against_swap_or_warns`.

@@ -1,3 +1,6 @@
+import json
+
+from padsum.clock import get_monotonic_time
 from padsum.operations.ports import PortAllocator
 from tests.support.cluster import run_padsum, start_cluster
 
@@ -5,6 +8,17 @@ from tests.support.cluster import run_padsum, start_cluster
 def test_job_trains_on_standard_only_key_servers(tmp_path):
     with start_cluster(tmp_path, {"key": {"standard_only": True}}) as cluster:
         cluster.wait_for_rounds(3)
+        session_started_after = get_monotonic_time()
+        run_padsum("handover", cluster.directory)
+        round_id = cluster.wait_for_rounds().version_round_id
+        cluster.wait_for_rounds()
+    # A snapshot of a hospital's memory holds its buffered key, so none of that may outlast a session.
+    lines = [
+        line for path in cluster.directory.glob("hospital-*/audit/*.jsonl") for line in path.read_text().splitlines()
+    ]
+    events = [json.loads(line)["event"] for line in lines if "enc_keys" in line]
+    request_times = [each for event in events if event["round_id"] >= round_id for each in event["pad_requested_at"]]
+    assert min(request_times) > session_started_after
     assert list((cluster.directory / "hospital-0" / "data" / "seen-key-ids").glob("*.ids"))
     run_padsum("verify", cluster.directory)
 

@@ -116,8 +116,30 @@ def test_shifted_replay_is_found_in_every_segment_that_the_history_keeps(monkeyp
         assert tests.find_failures(bytearray(blocks[-3][5:69]), 64, 32)
 
 
-@pytest.mark.xfail(reason="the history holds only the first 16 bytes of each stored key", strict=True)
-def test_replay_of_less_than_one_stored_key_is_found():
-    stream, tests = generate_bytes(640), HealthTests(retention_s=900)
-    assert not tests.find_failures(bytearray(stream[:320]), 320, 32)
-    assert tests.find_failures(bytearray(stream[310:630]), 320, 32)
+@pytest.mark.parametrize("has_full_history", [False, True])
+def test_replay_of_less_than_one_stored_key_is_found(monkeypatch, has_full_history):
+    monkeypatch.setattr(health._FingerprintHistory, "is_full", has_full_history)
+    for overlap_bytes in range(8, 48):
+        stream, tests = generate_bytes(640), HealthTests(retention_s=900)
+        assert not tests.find_failures(bytearray(stream[:320]), 320, 32)
+        assert tests.find_failures(bytearray(stream[320 - overlap_bytes :][:320]), 320, 32)
+
+
+def test_shortest_delivery_is_found_anywhere_in_earlier_ones():
+    for start in range(600 - 32):
+        stream, tests = generate_bytes(600), HealthTests(retention_s=900)
+        assert not any(find_failures(part, tests=tests) for part in (stream[:300], stream[300:]))
+        assert find_failures(stream[start : start + 32], tests=tests)
+
+
+def test_history_that_is_full_of_live_key_stores_only_the_ends_and_the_starts_of_keys(monkeypatch):
+    monkeypatch.setattr(health, "get_monotonic_time", clock := ManualClock())
+    monkeypatch.setattr(health, "HISTORY_SEGMENT_LENGTH", 1000)
+    monkeypatch.setattr(health, "MIN_DEVICE_SEGMENT_COUNT", 2)
+    tests = HealthTests(retention_s=900)
+    for seed in range(20):
+        assert not find_failures(generate_bytes(16_000, seed), tests=tests)
+    assert len(tests._history._full_segments) == 2
+    clock.now += 901
+    assert not find_failures(material := generate_bytes(16_000, 20), tests=tests)
+    assert find_failures(material[5000:5032], tests=tests)

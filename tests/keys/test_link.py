@@ -1,5 +1,6 @@
 import os
 import random
+from copy import deepcopy
 
 import msgspec
 import pytest
@@ -252,20 +253,46 @@ def test_reconnection_of_either_end_repeats_a_lost_offer_without_a_timeout(pair,
     assert [end.get_stock_bytes(30, pair.now) for end in pair.ends] == [(5 * KEY_BYTES, 0), (0, 5 * KEY_BYTES)]
 
 
-@pytest.mark.xfail(reason="a process cannot notice that it was resumed from a snapshot of its memory", strict=True)
-def test_resumed_memory_snapshot_repeats_no_pad():
-    pair = LinkPair()
+def copy_memory(link):
+    """Return the link as a snapshot of its process holds it."""
+    blocks = [*link._outgoing._blocks, *link._incoming._blocks]
+    return deepcopy(link, {id(block.material): memoryview(bytearray(block.material)) for block in blocks})
+
+
+@pytest.mark.parametrize(
+    "has_new_session",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(reason="a plan that has arrived needs no new session", strict=True)
+        ),
+    ],
+)
+def test_resumed_memory_snapshot_repeats_no_pad(pair, has_new_session):
     pair.fill_buffers()
-    read_descriptor, write_descriptor = os.pipe()
-    if not (process_id := os.fork()):
-        try:
-            os.write(write_descriptor, read_material(pair.draw_pad(0, round_id=1)))
-        finally:
-            os._exit(0)
-    os.waitpid(process_id, 0)
-    os.close(write_descriptor)
-    with open(read_descriptor, "rb") as pipe:
-        assert pipe.read() != read_material(pair.draw_pad(0, round_id=2))
+    snapshot = copy_memory(pair.ends[0])
+    material = read_material(pair.draw_pad(0))
+    pair.fill_buffers()
+    pair.ends[0] = snapshot
+    if has_new_session:
+        pair.ends[0].start_session(pair.now)
+        pair.exchange_messages()
+        pair.fill_buffers()
+    pad = pair.draw_pad(0, round_id=2)
+    assert read_material(pad) != material
+    assert read_material(pair.ends[1].fetch_pad(pad.reference, PAD_BYTES)) == read_material(pad)
+
+
+def test_new_session_keeps_the_copy_of_an_open_round_and_no_key_that_was_requested_before(pair):
+    pair.fill_buffers()
+    pad = pair.draw_pad(0)
+    pair.ends[0].start_session(pair.now + 1)
+    pair.draw_keys(0, 10)
+    pair.now += 1
+    pair.exchange_messages()
+    assert [end.get_stock_bytes(30, pair.now) for end in pair.ends] == [(0, 320), (320, 0)]
+    assert pair.ends[0].is_new_to_peer(pair.now) and not pair.ends[0].is_new_to_peer(pair.now + 1)
+    assert read_material(pair.ends[1].fetch_pad(pad.reference, PAD_BYTES)) == read_material(pad)
 
 
 def test_key_that_the_end_with_the_shorter_lifetime_has_destroyed_is_no_stock(pair):

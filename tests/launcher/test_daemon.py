@@ -1,5 +1,7 @@
 import json
+import re
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -29,17 +31,26 @@ import asyncio, pathlib, sys
 from padsum.config.nodes import load_hospital_config
 from padsum.launcher import daemon
 daemon.BUNDLE_POLL_INTERVAL_S = 0.05
-daemon.run_node(load_hospital_config(pathlib.Path(sys.argv[1])), lambda: asyncio.Event().wait())
+daemon._may_swap = lambda: sys.argv[2] == "True"
+async def serve():
+    print("serving", flush=True)
+    await asyncio.Event().wait()
+daemon.run_node(load_hospital_config(pathlib.Path(sys.argv[1])), serve)
 """
 
 
 @pytest.fixture
-def hospital(tmp_path):
+def has_swap():
+    return False
+
+
+@pytest.fixture
+def hospital(tmp_path, has_swap):
     provision_federation(Federation(hospital_count=12), tmp_path / "federation")
     with ProcessManager() as manager:
-        command = [sys.executable, "-c", NODE_SCRIPT, str(tmp_path / "federation" / "hospital-0")]
+        command = [sys.executable, "-c", NODE_SCRIPT, str(tmp_path / "federation" / "hospital-0"), str(has_swap)]
         (node := manager.create_process("node", command, tmp_path / "log")).start()
-        wait_until(lambda: "starting" in node.read_log_tail(), "the daemon serves")
+        wait_until(lambda: "serving" in node.read_log_tail(), "the daemon serves")
         yield node
 
 
@@ -66,3 +77,10 @@ def test_approval_setting_that_is_edited_while_the_daemon_runs_is_copied(hospita
         "require_approval = true"
     )
     assert wait_until(lambda: read_decisions(bundle_directory), "the copy exists").requires_approval
+
+
+@pytest.mark.parametrize("has_swap", [False, True])
+def test_hospital_locks_its_memory_against_swap_or_warns(hospital, has_swap):
+    """The lock needs CAP_IPC_LOCK or an unlimited RLIMIT_MEMLOCK, so the outcome depends on who runs the test."""
+    is_locked = bool(re.search(r"VmLck:\s+[1-9]", Path(f"/proc/{hospital.pid}/status").read_text()))
+    assert is_locked + ("pads may reach swap" in hospital.read_log_tail()) == has_swap

@@ -63,6 +63,9 @@ class KeyClient:
     def set_roster(self, roster):
         pass
 
+    def start_session(self):
+        pass
+
     async def run(self, send, is_connected):
         pass
 

@@ -131,6 +131,15 @@ class KeyClient:
                         had_problems = bool(problems)
             await asyncio.sleep(self._get_poll_interval())
 
+    def start_session(self) -> None:
+        """Call before the first plan of each session with a leader, so that no pad comes from key that predates it.
+
+        A process that is resumed from a snapshot cannot continue a session that an earlier run has continued.
+        """
+        for _, source in self._sources:
+            if isinstance(source, StandardSource):
+                source.start_session()
+
     def handle_forward(self, message: KeyForward) -> None:
         """Take the leader's reply to the reports."""
         self._demand.pad_bytes = min(message.pad_bytes, MAX_BUFFER_BYTES)

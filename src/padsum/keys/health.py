@@ -22,6 +22,8 @@ PROPORTION_CUTOFF = 27
 # In less key, one of the 64 bit positions of its words is constant too often by chance.
 MIN_BIAS_TEST_BYTES = 8 * (FALSE_ALARM_BITS + 7)
 SAMPLE_BYTES = 16
+# A shorter overlap of two deliveries is too likely by chance.
+MIN_OVERLAP_BYTES = 8
 # The history holds the start of every key, and about this many further samples of each tested material.
 HISTORY_SAMPLE_COUNT = 8
 HISTORY_SEGMENT_LENGTH = 32_768
@@ -81,7 +83,7 @@ class HealthTests:
             self._recorded.clear()
 
     def _compute_fingerprints(self, data: Bytes, offsets: Indexes) -> Words:
-        words = np.ndarray(len(data) - 7, np.uint64, data.data, strides=(1,))
+        words = _view_words(data)
         fingerprints: Words = words[offsets] * self._multipliers[0] + words[offsets + 8] * self._multipliers[1]
         return fingerprints
 
@@ -93,7 +95,8 @@ class HealthTests:
         Samples at `pair_offsets` follow the content, so they find a repeat at any shift. Those at `window_offsets`
         find a period that is too short to contain a pair.
         """
-        offsets = np.sort(np.concatenate([np.arange(0, len(data), key_bytes), pair_offsets, window_offsets]))
+        stride_bytes = SAMPLE_BYTES if self._has_device and not self._history.is_full else key_bytes
+        offsets = np.sort(np.concatenate([np.arange(0, len(data), stride_bytes), pair_offsets, window_offsets]))
         is_kept = offsets % row_bytes <= row_bytes - SAMPLE_BYTES
         is_kept[1:] &= offsets[1:] != offsets[:-1]
         offsets = offsets[is_kept]
@@ -104,18 +107,38 @@ class HealthTests:
         # One byte in 256 starts a pair. Selection by fingerprint picks the same pairs when the content returns.
         threshold = 2**32 * 256 * HISTORY_SAMPLE_COUNT // row_bytes
         is_stored = (data[offsets] == data[offsets + 1]) & (fingerprints & np.uint64(2**32 - 1) < threshold)
-        is_stored |= offsets % key_bytes == 0
+        is_stored |= offsets % stride_bytes == 0
         self._store_recorded_keys()
         replayed_offsets = self._find_replayed_offsets(data)
         is_repeated[is_stored] |= self._history.add_fingerprints(fingerprints[is_stored])
+        self._store_end(data)
         return list((np.append(offsets[is_repeated], replayed_offsets) // row_bytes).tolist())
 
     def _find_replayed_offsets(self, data: Bytes) -> Indexes:
-        """A restored device may cut its key anew, so the start of an earlier key can be at any offset."""
+        """A restored device may cut its key anew, so an earlier sample can be at any offset."""
         if not self._has_device:
             return np.empty(0, np.intp)
         fingerprints = self._compute_fingerprints(data, np.arange(len(data) - SAMPLE_BYTES + 1))
-        return np.flatnonzero(self._history.match_fingerprints(fingerprints))
+        short_fingerprints = self._compute_short_fingerprints(data[: SAMPLE_BYTES - 1])
+        return np.concatenate(
+            [np.flatnonzero(self._history.match_fingerprints(each)) for each in (fingerprints, short_fingerprints)]
+        )
+
+    def _store_end(self, data: Bytes) -> None:
+        """A replay runs up to the end of the last delivery, so a short one holds little else."""
+        if self._has_device:
+            end = self._compute_fingerprints(data, np.array([len(data) - SAMPLE_BYTES]))
+            self._history.add_fingerprints(np.append(end, self._compute_short_fingerprints(data[-MIN_OVERLAP_BYTES:])))
+
+    def _compute_short_fingerprints(self, data: Bytes) -> Words:
+        """Return one fingerprint for each MIN_OVERLAP_BYTES of `data`, at every offset."""
+        fingerprints: Words = _view_words(data) * self._multipliers[0]
+        return fingerprints
+
+
+def _view_words(data: Bytes) -> Words:
+    """Return the 8 bytes at every offset."""
+    return np.ndarray(len(data) - 7, np.uint64, data.data, strides=(1,))
 
 
 class _BloomFilter:
@@ -150,6 +173,12 @@ class _FingerprintHistory:
         # With devices only. The last filter covers the latest `_filtered_count` full segments, and the other the rest.
         self._filters = deque([_BloomFilter()] if retention_s else [], maxlen=2)
         self._filtered_count = 0
+
+    @property
+    def is_full(self) -> bool:
+        """Whether further segments would add to the memory, because none of the latest ones may be dropped yet."""
+        segments, count = self._full_segments, self._min_segment_count
+        return len(segments) >= count and segments[-count][1] > get_monotonic_time() - self._retention_s
 
     def match_fingerprints(self, fingerprints: Words) -> Mask:
         """Return which fingerprints are present. The filters spare nearly all others the search."""

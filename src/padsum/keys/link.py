@@ -111,6 +111,8 @@ class LinkMessage(Struct, frozen=True, array_like=True):
     # The first index of each offer that has arrived, and has no receipt yet.
     fetching_indexes: list[Index] = []
     needs_reply: bool = False
+    # The end of the recipient's keys that this end has heard of.
+    peer_end_index: int = 0
 
 
 class ReceivedOffer(NamedTuple):
@@ -151,9 +153,9 @@ class BufferedLink:
         self._reservations: dict[int, tuple[int, float]] = {}
         self._draw_allowed_at, self._backoff_s = -math.inf, FIRST_BACKOFF_S
         self._peer = LinkState()
-        self._peer_usable_index = 0
-        self._heard_at = -math.inf
-        # When the peer first named this process's stream, and so had destroyed the key of an earlier process.
+        self._peer_usable_index = self._peer_end_index = 0
+        self._heard_at = self._session_started_at = -math.inf
+        # When the peer first answered in this session, and so had destroyed its copies of this end's earlier key.
         self._known_since = math.inf
         # By first index: the end index of each of the peer's offers, and its receipt once it is fetched.
         self._known_offers: dict[int, tuple[int, Receipt | None]] = {}
@@ -208,7 +210,7 @@ class BufferedLink:
         return now > self._heard_at + HEARTBEAT_INTERVAL_S + REPORT_DELAY_S
 
     def is_new_to_peer(self, now: float) -> bool:
-        """Whether the peer's last stock report may still show the key of this end's previous process."""
+        """Whether the peer's last stock report may still show the key of this end's previous session or process."""
         return now < self._known_since + REPORT_DELAY_S
 
     def get_total_rate(self) -> float:
@@ -218,6 +220,9 @@ class BufferedLink:
 
     def add_drawn_keys(self, block: Block, key_id_texts: list[str]) -> None:
         """Give the keys of `block` the next indexes, and offer them to the peer."""
+        if block.requested_at < self._session_started_at:
+            destroy_blocks([block])
+            return
         offer = Offer(self._next_index, key_id_texts)
         self._outgoing.add_block(Block(offer.first_index, block.key_ids, block.material, block.requested_at))
         self._pending_offers[offer.first_index] = _PendingOffer(offer)
@@ -274,9 +279,17 @@ class BufferedLink:
 
     def destroy_keys(self) -> None:
         """Destroy all key of both directions. The next message makes the peer do the same."""
-        self._outgoing.destroy_range(0, INDEX_LIMIT)
-        self._pending_offers.clear()
+        self._destroy_outgoing_keys()
         self._destroy_copies()
+
+    def start_session(self, now: float) -> None:
+        """Destroy the key that this end has requested so far. The pads of open rounds keep their copies.
+
+        This process may have been resumed from a snapshot of its memory, and an earlier run may have used that key.
+        """
+        self._destroy_outgoing_keys()
+        self._session_started_at, self._heard_at, self._known_since = now, -math.inf, math.inf
+        self.handle_message_loss()
 
     def expire_keys(self, now: float) -> int:
         """Destroy the expired keys, and return the bytes of those that this end drew."""
@@ -313,7 +326,9 @@ class BufferedLink:
         self._sequence_number += 1
         fetching_indexes = [index for index, (_, receipt) in self._known_offers.items() if receipt is None]
         sequence_numbers = self._sequence_number, self._peer_sequence_number
-        return _encode(LinkMessage(state, offers, receipts, *sequence_numbers, fetching_indexes, needs_reply))
+        return _encode(
+            LinkMessage(state, offers, receipts, *sequence_numbers, fetching_indexes, needs_reply, self._peer_end_index)
+        )
 
     def handle_message_loss(self) -> None:
         """Have both ends repeat their state, and ask about their pending offers, with their next messages."""
@@ -352,8 +367,13 @@ class BufferedLink:
         self._heard_at, self._peer_sequence_number = now, message.sequence_number
         if message.needs_reply:
             self._sent_state = None
+        if message.state.peer_stream_id == self._stream_id and message.peer_end_index > self._next_index:
+            # Another run from a snapshot has numbered other keys with the next indexes.
+            self._stream_id, self._known_since = _generate_id(), math.inf
+            self.destroy_keys()
         if message.state.peer_stream_id == self._stream_id:
-            self._known_since = min(self._known_since, now)
+            if not self.is_peer_state_stale:
+                self._known_since = min(self._known_since, now)
             for receipt in message.receipts:
                 self._handle_receipt(receipt, now)
             self._detect_lost_offers(message)
@@ -364,7 +384,7 @@ class BufferedLink:
         previous, self._peer = self._peer, state
         if state.stream_id != previous.stream_id:
             self._destroy_copies()
-            self._peer_usable_index = 0
+            self._peer_usable_index = self._peer_end_index = 0
         if state.copies_id != previous.copies_id:
             # The peer can still fetch the pending offers, but has lost every other copy.
             first_index = 0
@@ -403,6 +423,7 @@ class BufferedLink:
                     pending.due_at = -math.inf
 
     def _handle_offer(self, offer: Offer, now: float) -> None:
+        self._peer_end_index = max(self._peer_end_index, offer.end_index)
         if offer.first_index in self._known_offers:
             if (receipt := self._known_offers[offer.first_index][1]) is not None:
                 self._unsent_receipts[offer.first_index] = receipt
@@ -420,6 +441,10 @@ class BufferedLink:
 
     def _find_usable_index(self, min_lifetime_s: float, now: float) -> int:
         return self._outgoing.find_first_index(now + min_lifetime_s - self.lifetime_s, self._next_index)
+
+    def _destroy_outgoing_keys(self) -> None:
+        self._outgoing.destroy_range(0, INDEX_LIMIT)
+        self._pending_offers.clear()
 
     def _destroy_copies(self) -> None:
         self._incoming.destroy_range(0, INDEX_LIMIT)

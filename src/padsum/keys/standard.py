@@ -199,6 +199,12 @@ class StandardSource:
             ):
                 peer.draw_task = self.endpoint.start_task(self._refill_buffer(peer))
 
+    def start_session(self) -> None:
+        now = get_monotonic_time()
+        for peer in self._peers.values():
+            peer.link.start_session(now)
+            peer.timer.restart_ramp(now)
+
     def start_fetch(self, peer_id: int) -> None:
         """Fetch the copies of the keys that the peer has offered."""
         peer = self._peers[peer_id]

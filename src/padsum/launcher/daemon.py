@@ -10,6 +10,7 @@ import platform
 import resource
 import signal
 from collections.abc import Callable, Coroutine
+from pathlib import Path
 from typing import Any, cast
 
 import uvloop
@@ -17,6 +18,7 @@ import uvloop
 from padsum.config.nodes import (
     SIGNING_KEY_FILE_NAME,
     HospitalConfig,
+    KeyServerConfig,
     NodeConfig,
     check_secret_permissions,
     read_latest_roster,
@@ -37,6 +39,10 @@ HEAP_TRIM_INTERVAL_S = 60.0
 # The option numbers of glibc's mallopt, each with the highest value that glibc would choose by itself.
 _MALLOC_OPTIONS = {"M_TRIM_THRESHOLD": (-1, 64 * 2**20), "M_MMAP_THRESHOLD": (-3, 32 * 2**20)}
 
+SWAPS_PATH = Path("/proc/swaps")
+# MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT. The last one leaves untouched pages unallocated.
+_LOCK_FLAGS = 1 | 2 | 4
+
 logger = logging.getLogger(__name__)
 
 
@@ -53,6 +59,28 @@ def configure_allocator() -> None:
     if platform.libc_ver()[0] == "glibc":
         for option, value in _MALLOC_OPTIONS.values():
             ctypes.CDLL(None).mallopt(option, value)
+
+
+def lock_memory() -> bool:
+    """Keep all present and future pages out of swap. Return False without CAP_IPC_LOCK or an unlimited RLIMIT_MEMLOCK.
+
+    Under a finite limit, a lock would make later allocations fail. With the soft limit 0, it needs the capability.
+    """
+    _, hard_limit = limits = resource.getrlimit(resource.RLIMIT_MEMLOCK)
+    resource.setrlimit(resource.RLIMIT_MEMLOCK, (hard_limit if hard_limit == resource.RLIM_INFINITY else 0, hard_limit))
+    if ctypes.CDLL(None).mlockall(_LOCK_FLAGS):
+        resource.setrlimit(resource.RLIMIT_MEMLOCK, limits)
+        return False
+    return True
+
+
+def _may_swap() -> bool:
+    """Return whether the machine has swap, and this process's cgroup does not forbid it."""
+    with contextlib.suppress(OSError):
+        cgroup_name = Path("/proc/self/cgroup").read_text().partition("::/")[2].strip()
+        if Path("/sys/fs/cgroup", cgroup_name, "memory.swap.max").read_text().strip() == "0":
+            return False
+    return SWAPS_PATH.exists() and len(SWAPS_PATH.read_text().splitlines()) > 1
 
 
 async def _trim_heap() -> None:
@@ -97,6 +125,8 @@ def run_node(config: NodeConfig, serve: Callable[[], Coroutine[Any, Any, object]
     async def serve_and_watch() -> None:
         if limits_warning:
             logger.warning(limits_warning)
+        if isinstance(config, HospitalConfig | KeyServerConfig) and _may_swap() and not lock_memory():
+            logger.warning("pads may reach swap: use `padsum install-service`, or allow `ulimit -l unlimited`")
         stop = cast(asyncio.Task[None], asyncio.current_task()).cancel
         watchers = list(map(asyncio.create_task, (_maintain_bundle(config), _watch_bundle(config, signing_key, stop))))
         try:
