@@ -1,14 +1,39 @@
-# Costs that only a hospital's own ledger has
+# Costs that only a hospital's own ledger had
 
-**Found by** an independent test of the budget fixes, by a model. All are open, and no fix has been tried.
+**Found by** an independent test of the budget fixes, by a model. Each case needs a lost ledger and one more event.
 
-| Trigger | Cause | A possible fix |
+| Other event | Result | Cause |
 |---|---|---|
-| After an import has [merged the splits](reimport-moves-patients.md), the ledger is deleted, or a copy with the earlier import takes over. Patients exceed the job's epsilon. | The model restores each split by itself. | Record the merge in `patient-splits.msgpack`; a copy would need it from the log. |
-| A recovery loses an update that raised epsilon, and its rounds. After the next job's start, an empty disk is charged too little. | The next job signs at most the surviving revision's budget, so that a leader cannot inflate it. | Have hospitals hand over the lost signed statement as proof of the higher budget. |
-| A recovery loses a job, and `job update` extends the one before. An empty disk then spent 11.5 of a lifetime epsilon of 10. | Only `job start` signs the costs of lost jobs. | Sign them in an update too. |
-| `job start` follows a recovery while the hospitals are down. An empty disk then spent 11.9. | The earlier job is signed with its recovered cost, and summaries omit every job that the log names. | Report a cost that exceeds the signed one. |
+| An import had [merged the splits](reimport-moves-patients.md); or a copy with the earlier import takes over | Epsilon 8.85 of 8 | The model restores each split by itself. |
+| A recovery loses an update that raised epsilon | 11.4 of a lifetime epsilon of 10 | Every cost was clamped to the surviving budget. |
+| A recovery loses a job, and the one before is extended | 11.5 | Only `job start` signed the costs of lost jobs. |
+| `job start` follows a recovery while the hospitals are down | 11.9 | Summaries omitted every job that the log named. |
+| Any recovery | The site showed too low an epsilon until the job resumed | Only an operator's command moved costs into the model. |
 
-**Tests.** `test_merged_splits_survive_a_lost_ledger`, `test_next_job_signs_what_was_spent_under_a_lost_higher_epsilon`,
-`test_job_update_signs_the_cost_of_a_job_that_only_ledgers_know` and `test_ledger_reports_an_earlier_job_that_was_signed_with_too_low_a_cost`
-are expected failures.
+**The rule.** Whatever decides a site's cost must be in the log before a round depends on it. What the log cannot confirm, the site does not read.
+
+**Recoveries.** Each ledger also records the federation's cost of every job, and reports any that exceeds the model's. The leader opens no round until it has committed those as `lost_costs`, whoever returns and whenever,
+and later jobs inherit them. Before, hospitals reported their own costs. These are no bound: after 500 rounds with dropouts, every ledger is below the log's total although 50 rounds are lost.
+
+- `lost_costs` has no signature. Beyond the signed budgets it counts only while the model claims it, so a lying leader cannot spend a lifetime budget for good. Before, the next job signed it on the leader's word.
+- Beyond the current job's budget, two hospitals must agree within a factor of 2.
+- Once the job runs again, a late report cannot be told from the new rounds' cost. So `job resume` needs enough hospitals to include two participants of any lost round: 28 of 40. With 12, any round does.
+
+**Imports.** Nothing is merged any more: a site refuses a job unless it can trace its data set to one that the job has read. The entry that closes a round names each new data set by its random revision, before any unmasking.
+
+| Option | Verdict |
+|---|---|
+| Store the merge beside the ledger | A copy lacks it too. |
+| Merge whenever a ledger is restored | An empty disk would lose its final rounds, and two merges do not cover a patient who moved twice. |
+| Compare the import's time with the job's start, as before | A job in the federation file is signed before any import. An old backup has an old import, which need not be the one that was read. |
+| Log a hash of the splits | It would depend on the patients. |
+| Charge an empty ledger every signed budget | The site would leave the job, and an old disk does not look empty. |
+
+These were reasoned, not built.
+
+**Cost.** A site that replaces its images during a job, or loses both `data/` and its data set, waits for the next job. After a recovery every site is charged for all lost rounds, a large federation resumes only with most of its sites,
+and there is one more model in the log. One field each in the model, `RoundClosed`, `Hello` and the manifest, and two each in the log's state, `Welcome` and the ledger.
+
+**What remains.** If the log and all ledgers but one lose a job, nothing can restore it. A recovery also loses the names of imports that only the lost rounds read. [Lying coordinators](spent-budget.md#lying-coordinators) can hide either.
+
+**Tests.** `tests/learning/privacy/test_lost_costs.py`, `test_patients.py`, `tests/protocol/test_closed_lists.py`, `tests/cluster/test_spent_budget.py`.

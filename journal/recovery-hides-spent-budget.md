@@ -8,8 +8,8 @@
 the next job signs, and in the model of the next job change. `job start` skips the reported numbers.
 
 An independent check of the spent epsilon, by a model, found two gaps. A hospital whose disk was already empty reported no cost and was believed, so every hospital is now charged the whole increase. A lost job was forgotten at the next empty disk, so
-hospitals also report the jobs that the current statement lacks, and the next job signs their costs if two agree.
+hospitals also report the jobs that the current statement lacks, and the next job signed their costs if two agreed. That left [more gaps](costs-lost-with-a-ledger.md), so the leader now commits the reported costs by itself.
 
 **Cost.** About 70 bytes per status message. After a recovery, a faulty hospital can overstate the job's cost up to its budget, and skip up to 1,000 job numbers. A job that had finished before the recovery keeps the report of its last surviving version.
 
-**Tests.** `tests/cluster/test_spent_budget.py`, `tests/cluster/test_recovery.py`, `test_lost_rounds_that_ledgers_report_are_restored_for_every_hospital`, `test_next_job_signs_the_cost_of_a_job_that_only_ledgers_know`.
+**Tests.** `tests/cluster/test_spent_budget.py`, `tests/cluster/test_recovery.py`, `tests/learning/privacy/test_lost_costs.py`.

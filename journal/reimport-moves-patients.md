@@ -12,15 +12,16 @@
 | **Recognize rows by a digest of their features** | Chosen. |
 
 **Fix.** `patient-splits.msgpack` has each row's digest, split and patient number. If a known row has another split, or known rows are grouped into other patients, the hospital refuses the job until
-the earlier import is repeated. If a new patient could be a removed one in another split, or the file is damaged, each split of every job is charged that job's highest cost. The lifetime cost is the sum of those highest costs.
+the earlier import is repeated. So it does if a new patient could be a removed one in another split. The lifetime cost is the sum of each job's most expensive split.
 
-The first version did that for any removed row. An independent test of the clients, by a model, showed that two of 12 sites that each removed one image left the whole test round almost no weight.
+At first such an import merged the splits instead: each was charged the job's highest cost. The first version did that for any removed row. An independent test of the clients, by a model, showed that two of 12 sites that each removed one image left the whole test round almost no weight.
 Removed rows are now remembered for the job. The manifest also records the fractions if IDs alone have decided the splits, and equal fractions move nobody.
 
 That went too far, as an independent check of the spent epsilon, by a model, showed. Images without IDs change their split when they are converted to JPEG, and so do images with new pseudonyms.
-Equal fractions now count only if every image has an ID and most known rows remain. The same check lost the record with the disk. Without a record, a hospital that the job lists now merges the splits if its import is newer than the job's signed start.
+Equal fractions now count only if every image has an ID and most known rows remain. The same check lost the record with the disk. Comparing the import's time with the job's start helped only in part, and a merge was
+lost with the ledger, so [the log now names the imports](costs-lost-with-a-ledger.md). It names none for the rounds of an earlier release, so a site that those list refuses a data set that this release has imported.
 
-**Cost.** 13 bytes per image, and one pass over the features after a start. The first start after an upgrade trusts the data set that it finds. A few patients whose IDs and images all change count as new ones. The comparison of times rests on two machines' clocks, and a copied data set counts as a new import. A job of an earlier release has no start time.
-After a merge the site may spend its whole budget, slightly more than the federation's status shows.
+**Cost.** 13 bytes per image, and one pass over the features after a start. The first start after an upgrade trusts a data set of an earlier release. A few patients whose IDs and images all change count as new ones:
+nothing tells them from new patients, and a refusal of every import that both removes and adds patients would exclude a site for one withdrawn consent.
 
 **Tests.** `tests/learning/privacy/test_patients.py`, `test_lifetime_cost_adds_up_each_jobs_most_expensive_split`.

@@ -38,21 +38,23 @@ The rule: a ledger never undercounts, a patient keeps one identity and one split
 | Reloaded error feedback | No longer possible with privacy | | Not restored |
 | A control variate | Nothing: it follows from noisy uploads | | Held |
 | A round that is open at a restart | The earlier process | The next versions | Missed |
-| A standby or second copy | Its own ledger | The first saved round that lists it | Missed |
+| A standby or second copy | Its own ledger | The first closed round that lists it | Missed |
 | Earlier jobs | Their own entries | The signed `earlier_costs` | Could lack the last round |
 | A site under a former ID | Its own ledger | `learning.former_hospital_ids` | Held |
-| Rounds lost by `padsum recover` | `charge_upload` | [The other ledgers](recovery-hides-spent-budget.md), at the next job change | Missed |
+| Rounds lost by `padsum recover` | `charge_upload` | [The other ledgers](costs-lost-with-a-ledger.md), before the next round | Missed |
+| Jobs and raised epsilons lost by `padsum recover` | `charge_upload` | The same | Missed |
+| Repeated attempts across restarts | `charge_upload`, at falling weights | Up to six rounds per version; a restart counts on from the closed rounds | Missed |
 | A revision with another epsilon | One entry for all revisions | | [Could go back](lost-revision.md) |
-| A patient in two splits of one job | [Refused, or charged in all](reimport-moves-patients.md) | | Missed |
+| A patient in two splits of one job | [Refused](reimport-moves-patients.md) | The imports that the log names | Missed |
 | A patient in different splits of two jobs | The sum of each job's most expensive split | | Missed |
 | A flipped bit in the ledger or a patient index | [Checksums](damaged-ledger.md) | | Missed |
 
 An independent check by a model computed each patient's epsilon from what the sites sent. It found gaps after [imports](reimport-moves-patients.md) and [recoveries](recovery-hides-spent-budget.md), and two more.
-A lost ledger was not restored while the job's signer was revoked; a ledger that has accepted no job now takes the costs from such a job, and still refuses it. And `job update` accepted an epsilon that an abandoned round had
+A lost ledger was not restored while the job's signer was revoked; any ledger now counts such a job's costs until a valid signature replaces them, and still refuses it. And `job update` accepted an epsilon that an abandoned round had
 already exceeded; the leader now counts those rounds. The tests are in the same file.
 
-[Two more gaps](costs-lost-with-a-ledger.md) are open, and so are these. A copy that uploads only in abandoned rounds is not noticed by the running process. What a recovery has lost reaches an empty disk only with the next job change or job, so that site's status is too low
-while no round can run; that is an expected failure.
+A later test found [gaps after a lost ledger](costs-lost-with-a-ledger.md), and left two leads that unit tests confirmed. A copy that uploaded only in abandoned rounds was not noticed, so a Welcome now names the last closed round
+that lists the hospital. And each restart gave three more attempts at full weight, although the log charges six per version.
 
 ## Lying coordinators
 

@@ -58,10 +58,10 @@ def get_site_epsilon(bundle_directory):
     ]
 
 
-@pytest.mark.xfail(reason="lost rounds reach the model only with the next job change", raises=AssertionError)
 def test_empty_disk_shows_the_lost_rounds_while_the_recovered_job_is_paused(recovery):
     cluster, _, _ = recovery
-    assert get_site_epsilon(cluster.directory / "hospital-11") >= cluster.get_status().epsilon * (1 - 1e-6)
+    epsilon = cluster.get_status().epsilon * (1 - 1e-6)
+    wait_until(lambda: get_site_epsilon(cluster.directory / "hospital-11") >= epsilon, "the lost rounds are shown")
 
 
 def test_lost_rounds_and_a_lost_revision_stay_in_force(recovery):

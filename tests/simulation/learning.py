@@ -68,6 +68,8 @@ def load_model(data):
 class Contributor:
     """A fifth of the updates are zero, which shows a missing mask, and a fifth are at the bound."""
 
+    import_id = ""
+
     def __init__(self, generator, checker, process):
         self._generator, self._checker, self._process = generator, checker, process
 

@@ -74,6 +74,11 @@ def advance_model(model, total=None, closed_count=1):
     return model.apply_aggregate(total, RoundSummary(round_id, 14, round_id))
 
 
+def save_round(model, round_id, participant_ids=(0, 1)):
+    summary = RoundSummary(round_id, 14, model.progress.closed_round_count + 1, b"", participant_ids)
+    return model.apply_aggregate(np.zeros(model.task.length, np.int32), summary)
+
+
 def advance_to(model, kind):
     while model.progress.kind != kind:
         model = advance_model(model)

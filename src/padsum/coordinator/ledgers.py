@@ -1,9 +1,23 @@
 """What the hospitals' privacy ledgers know of the rounds, revisions and jobs that a forced recovery has lost."""
 
+import asyncio
+from collections import defaultdict
+from collections.abc import Mapping
+
+import msgspec
+
+from padsum.clock import get_monotonic_time
 from padsum.coordinator.requests import JobStateError
-from padsum.learning.progress import JobProgress
+from padsum.learning.model import GlobalModel
+from padsum.learning.progress import FORMAT_VERSION, SPLITS, JobProgress
+from padsum.learning.signed_job import JobId, Split
 from padsum.protocol.leader.machine import Leader
+from padsum.protocol.log import LogState
 from padsum.protocol.messages import LedgerSummary
+
+# Hospitals dial a coordinator that was down every 2 s.
+REPORT_TIMEOUT_S = 8.0
+_REPORT_POLL_INTERVAL_S = 0.2
 
 
 def collect_summaries(leader: Leader) -> dict[int, LedgerSummary]:
@@ -14,12 +28,60 @@ def collect_summaries(leader: Leader) -> dict[int, LedgerSummary]:
     return {key: item.status.ledger for key, item in sessions.items() if item and item.status and item.status.ledger}
 
 
-def add_lost_costs(leader: Leader, progress: JobProgress) -> JobProgress:
-    """Return `progress` with at least the costs that the hospitals have charged for its job."""
-    costs = {key: item.costs for key, item in collect_summaries(leader).items() if item.job_id == progress.job_id}
+def add_lost_costs(leader: Leader, progress: JobProgress, is_job_included: bool = True) -> JobProgress:
+    """Return `progress` with the costs that hospitals have seen, those of its own job only if `is_job_included`."""
+    reports: dict[str, list[Mapping[str, float]]] = defaultdict(list)
+    for summary in collect_summaries(leader).values():
+        for job_id, costs in (summary.unlogged_costs | {summary.job_id: summary.costs}).items():
+            if is_job_included or job_id != progress.job_id:
+                reports[job_id].append(costs)
+    costs_by_job = {
+        job_id: _choose_costs(items, progress.budget if job_id == progress.job_id else 0.0)
+        for job_id, items in reports.items()
+        if _is_job_id(job_id)
+    }
+    if not costs_by_job:
+        return progress
     settled = progress.charge_unsaved_rounds(leader.state.job_closed_round_count)
-    raised = settled.raise_costs(costs)
+    raised = settled.raise_costs(costs_by_job)
     return progress if raised == settled else raised
+
+
+def is_recovery_recent(state: LogState) -> bool:
+    """Return whether no round has been saved since a forced recovery, which gives the model a higher version."""
+    last_saved_id = max(state.last_included_round_ids.values(), default=0) if state.forced_recovery_term else None
+    return last_saved_id is not None and last_saved_id < state.version.round_id
+
+
+def find_raised_model(leader: Leader) -> GlobalModel | None:
+    """Return the current model with the lost costs that it lacks, if there are any.
+
+    Once rounds run again, a ledger is ahead of the current job's model by the uploads of the active rounds.
+    """
+    model = leader.history.model if leader.history is not None else None
+    if not isinstance(model, GlobalModel) or model.progress.format_version < FORMAT_VERSION:
+        return None
+    progress = add_lost_costs(leader, model.progress, not leader.rounds and is_recovery_recent(leader.state))
+    return None if progress is model.progress else model.replace_progress(progress)
+
+
+async def wait_for_summaries(leader: Leader, progress: JobProgress, min_participants: int) -> None:
+    """Raise JobStateError if the recovered job could go on without two participants of its last lost round.
+
+    One of them may have lost its ledger. A later report could not be told from the costs of the new rounds.
+    """
+    required_count = len(leader.sessions.member_ids) - min_participants + 2
+    if required_count <= min_participants or not progress.job.privacy.enabled or not is_recovery_recent(leader.state):
+        return
+    deadline = get_monotonic_time() + REPORT_TIMEOUT_S
+    while (count := len(collect_summaries(leader))) < required_count:
+        if get_monotonic_time() >= deadline:
+            raise JobStateError(
+                f"only hospitals know what the rounds that the recovery has lost have cost, and {count} of the "
+                f"required {required_count} are connected; start more of them, or export job {progress.job.name!r} "
+                "and start a new one with `padsum job start --weights`"
+            )
+        await asyncio.sleep(_REPORT_POLL_INTERVAL_S)
 
 
 def check_revision(leader: Leader, progress: JobProgress, min_participants: int) -> None:
@@ -33,3 +95,20 @@ def check_revision(leader: Leader, progress: JobProgress, min_participants: int)
             f"hospitals have accepted up to revision={max(revisions)}; first repeat the lost changes, such as a "
             "lowered epsilon, with `padsum job update`"
         )
+
+
+def _choose_costs(reports: list[Mapping[str, float]], trusted_cost: float) -> dict[Split, float]:
+    """Return the highest reported costs. Beyond `trusted_cost`, one hospital can invent none and at most double one."""
+    costs = {}
+    for split in SPLITS:
+        second, highest = sorted([0.0, *(report.get(split, 0.0) for report in reports)])[-2:]
+        costs[split] = min(highest, max(2 * second, trusted_cost))
+    return costs
+
+
+def _is_job_id(text: str) -> bool:
+    try:
+        msgspec.convert(text, JobId)
+    except msgspec.ValidationError:
+        return False
+    return True

@@ -325,6 +325,7 @@ class OperatorService:
         if status is None or (status == "stopped" and request != requests.SetJobStatus("stopped")):
             raise requests.JobStateError(f"job {model.job.name!r} is stopped; start a new one")
         if request == requests.SetJobStatus("running"):
+            await ledgers.wait_for_summaries(term.leader, model.progress, self._config.policy.min_participants)
             ledgers.check_revision(term.leader, model.progress, self._config.policy.min_participants)
         model = model.replace_progress(ledgers.add_lost_costs(term.leader, model.progress))
         if isinstance(request, requests.UpdateJob):

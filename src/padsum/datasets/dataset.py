@@ -65,7 +65,9 @@ class Dataset:
     selection: Selection = field(default_factory=Selection)
     # The validation and test fractions, if they and each patient's ID alone have decided the splits.
     split_fractions: tuple[float, float] | None = None
-    import_wall_time: float = field(default=0.0, compare=False)
+    # Those of the manifest.
+    revision: str = field(default="", compare=False)
+    importer_version: str = field(default="", compare=False)
 
     @property
     def has_patients(self) -> bool:
@@ -104,6 +106,8 @@ class DatasetManifest(_Versioned, frozen=True):
     split_fractions: tuple[float, float] | None = None
     # By split and array, the CRC-32 of the values. Releases up to 0.3.0 wrote none.
     checksums: dict[str, dict[str, int]] = {}
+    # The release that has assigned the splits. It is empty for releases up to 0.3.0, also after `padsum data upgrade`.
+    importer_version: str = ""
 
     def get_array_layouts(self) -> dict[str, tuple[str, tuple[int, ...]]]:
         """Return the dtype and the row shape of each stored field of `Examples`."""
@@ -215,5 +219,6 @@ def load_dataset(directory: Path) -> Dataset:
         manifest.label_policy,
         manifest.selection,
         manifest.split_fractions,
-        find_manifest_path(directory).stat().st_mtime,
+        manifest.revision,
+        manifest.importer_version,
     )

@@ -5,6 +5,7 @@ import tempfile
 from collections.abc import Generator, Iterable, Iterator
 from contextlib import closing
 from dataclasses import dataclass, replace
+from importlib.metadata import version
 from itertools import chain
 from pathlib import Path
 from typing import IO, Final
@@ -123,6 +124,7 @@ def import_dataset(
         template = Dataset(
             identity, source.label_names, no_examples, no_examples, no_examples, source.label_policy, selection
         )
+        template = replace(template, importer_version=version("padsum"))
         if (source.split_indices == UNASSIGNED_SPLIT).all() and not options.one_image_per_patient:
             template = replace(template, split_fractions=(options.validation_fraction, options.test_fraction))
         write_datasets([DatasetStream(output_directory, template, batches_by_split)])

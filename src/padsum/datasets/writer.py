@@ -150,6 +150,7 @@ def _write_revision(stream: DatasetStream, revision: str) -> None:
         label_policy=template.label_policy,
         selection=template.selection,
         split_fractions=template.split_fractions,
+        importer_version=template.importer_version,
     )
     for name in SPLIT_NAMES:
         manifest.example_counts[name] = _write_split(stream.directory, manifest, name, stream.batches_by_split[name])

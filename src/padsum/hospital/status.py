@@ -21,7 +21,6 @@ from padsum.learning.job import JobSpec
 from padsum.learning.privacy.accounting import compute_epsilon
 from padsum.learning.privacy.budget import LEDGER_NAME
 from padsum.learning.privacy.ledger import PrivacyLedger
-from padsum.learning.progress import SPLITS
 from padsum.protocol.key_messages import KeyProblem
 from padsum.protocol.messages import Abstention
 
@@ -126,7 +125,7 @@ def build_site_status(config: HospitalConfig, daemon: DaemonStatus, daemon_state
     totals, ledger = read_totals(config.data_directory), PrivacyLedger(config.data_directory / LEDGER_NAME)
     job, job_epsilon, privacy = daemon.job, None, config.learning.privacy
     if job is not None and job.settings.privacy.enabled:
-        job_cost = max(ledger.get_job_cost(split, job.job_id) for split in SPLITS)
+        job_cost = ledger.list_highest_costs().get(job.job_id, 0.0)
         job_epsilon = compute_epsilon(job_cost, job.settings.privacy.delta)
     fields = msgspec.structs.asdict(daemon)
     fields["sent_bytes"] = max(daemon.sent_bytes, totals.sent_bytes)

@@ -81,6 +81,8 @@ class Contributor:
         self._collusion_threshold = policy.collusion_threshold
         self._hospital_id = hospital_id
         self._dataset = dataset
+        self.import_id = "" if dataset is None else dataset.revision
+        self.logged_import_ids: tuple[str, ...] = ()  # Those of the last Welcome.
         self._given_trainer = trainer
         self._plugin: tuple[tuple[str, TrainerContext, bool], Plugin] | None = None
         self._plugin_stack = ExitStack()
@@ -116,13 +118,15 @@ class Contributor:
 
         With `closed_round_count`, the ledger may lack this hospital's uploads in any of that many rounds of the job.
         """
-        # A lost ledger needs the past costs. Any other is safe from the claims of a revoked key.
-        if not self.ledger.revisions and self._verifier.is_authentic(model.progress):
-            self._budget.synchronize_ledger(model.progress, closed_round_count)
-        self._verifier.verify_model(model)
-        assert model.progress.signed_job is not None
-        if not self._budget.has_accepted(model.progress.signed_job):
-            self._verifier.check_expiry(model.progress.signed_job)
+        try:
+            self._verifier.verify_model(model)
+            assert model.progress.signed_job is not None
+            if not self._budget.has_accepted(model.progress.signed_job):
+                self._verifier.check_expiry(model.progress.signed_job)
+        except JobRefusedError:
+            if closed_round_count is not None and self._verifier.is_authentic(model.progress):
+                self._budget.record_unsigned_costs(model.progress, closed_round_count)
+            raise
         self._budget.synchronize_ledger(model.progress, closed_round_count)
         self._budget.accept_revision(model.progress.signed_job)
         check_model_format(model.progress)
@@ -136,7 +140,7 @@ class Contributor:
         progress = model.progress
         # Whatever can raise comes first, since the time of an error is not hidden.
         if progress.job.privacy.enabled and progress.job.has_data and self._dataset is not None:
-            self._budget.bind_patients(progress, self._dataset)
+            self._budget.bind_patients(progress, self._dataset, self.logged_import_ids)
         trainer = self._open_trainer(progress.job_id, progress.job)
         if progress.kind == "training" and progress.job.has_feedback:
             self._synchronize_feedback(model)

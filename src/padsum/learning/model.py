@@ -2,7 +2,6 @@
 
 import hashlib
 import secrets
-import time
 from collections.abc import Collection, Iterator, Mapping
 from functools import cached_property
 from typing import Final
@@ -20,7 +19,7 @@ from padsum.learning.optimizers import MAX_MAGNITUDE, get_state_names
 from padsum.learning.privacy.accounting import calibrate_budget
 from padsum.learning.progress import FORMAT_VERSION, MAX_PROBED_LIST_COUNT, SPLITS, JobProgress
 from padsum.learning.quantizer import Quantizer
-from padsum.learning.signed_job import JobStatement, SignedJob, Split, sign_statement
+from padsum.learning.signed_job import JobStatement, SignedJob, sign_statement
 from padsum.learning.trainer import FloatArray
 from padsum.masking.policy import MIN_HONEST_PARTICIPANTS
 from padsum.masking.task import IntegerVector, Task
@@ -75,7 +74,7 @@ class GlobalModel:
 
     @property
     def spent_cost(self) -> float:
-        return max(map(self.progress.get_spent_cost, SPLITS))
+        return self.progress.get_job_cost()
 
     @property
     def is_finished(self) -> bool:
@@ -220,12 +219,11 @@ def create_model(
     signer: OperatorSigner | None = None,
     previous: JobProgress | None = None,
     job_number: int = 1,
-    lost_costs: Mapping[str, dict[Split, float]] | None = None,
 ) -> GlobalModel:
     """Return the first version of a new job. `previous` is the federation's last job, if it has had one.
 
     A plug-in job needs `initial_parameters`; a plain vector starts from zeros without them. Without `signer`, only
-    simulated hospitals accept the job. `lost_costs` are those of the jobs that a recovery has lost, by job ID.
+    simulated hospitals accept the job.
     """
     if initial_parameters is None:
         parameters = _create_default_parameters(job)
@@ -237,19 +235,12 @@ def create_model(
         parameters = np.array(initial_parameters, np.float32).ravel()
         if not _is_bounded(parameters):
             raise ConfigError(f"the initial parameters are not all finite and within +-{MAX_MAGNITUDE:g}")
-    statement = JobStatement(
-        secrets.token_hex(8),
-        0,
-        job,
-        compute_parameter_digest(parameters),
-        {},
-        job_number=job_number,
-        start_wall_time=time.time(),
-    )
-    if previous is not None:
-        statement = _add_earlier_jobs(statement, previous)
-    statement = replace(statement, earlier_costs={**(lost_costs or {}), **statement.earlier_costs})
-    return _build_first_version(sign_statement(statement, signer), parameters)
+    digest = compute_parameter_digest(parameters)
+    statement = JobStatement(secrets.token_hex(8), 0, job, digest, {}, job_number=job_number)
+    if previous is None:
+        return _build_first_version(sign_statement(statement, signer), parameters)
+    model = _build_first_version(sign_statement(_add_earlier_jobs(statement, previous), signer), parameters)
+    return model.replace_progress(model.progress.raise_costs(previous.lost_costs))
 
 
 def create_signed_model(signed_job: SignedJob) -> GlobalModel:

@@ -103,6 +103,8 @@ class JobProgress(msgspec.Struct, frozen=True):
     probed_lists: tuple[tuple[int, ...], ...] = ()
     # That of the last charged round's summary.
     abandoned_round_count: Count | None = None
+    # What jobs have cost according to the hospitals' ledgers, where a forced recovery has left the log with less.
+    lost_costs: dict[JobId, dict[Split, Amount]] = {}
 
     @property
     def is_finished(self) -> bool:
@@ -269,23 +271,28 @@ class JobProgress(msgspec.Struct, frozen=True):
             self, spent_costs=spent_costs, participation=participation, closed_round_count=count, unsaved_costs={}
         )
 
-    def raise_costs(self, ledgers: Mapping[int, Mapping[str, float]]) -> "JobProgress":
-        """Cover the costs in `ledgers`, by hospital ID and split. Each hospital may have lost its own, or be absent."""
+    def get_job_cost(self, closed_round_count: int = 0) -> float:
+        """Return the cost of the most expensive split. Only a lost revision with a higher epsilon exceeds `budget`."""
+        cost = min(max(self.get_spent_cost(split, closed_round_count) for split in SPLITS), self.budget)
+        return max([cost, *self.lost_costs.get(self.job_id, {}).values()])
+
+    def list_logged_costs(self) -> dict[str, dict[Split, float]]:
+        """Return the costs of this job and of the earlier ones that its statement names, by job ID."""
+        earlier_costs = {} if self.signed_job is None else self.signed_job.decode_statement().earlier_costs
+        return earlier_costs | {self.job_id: {split: self.get_spent_cost(split) for split in SPLITS}}
+
+    def raise_costs(self, costs_by_job: Mapping[str, Mapping[Split, float]]) -> "JobProgress":
+        """Cover `costs_by_job`. Any hospital may have taken part in the rounds that this version lacks."""
+        logged_costs, lost_costs = self.list_logged_costs(), dict(self.lost_costs)
+        for job_id, costs in sorted(costs_by_job.items()):
+            if excess := select_higher_costs(costs, logged_costs.get(job_id, {}), lost_costs.get(job_id, {})):
+                lost_costs[job_id] = lost_costs.get(job_id, {}) | excess
         spent_costs, participation = dict(self.spent_costs), dict(self.participation)
-        for split in SPLITS:
-            spent_cost = self.spent_costs.get(split, 0.0)
-            highest_cost = max((ledger.get(split, 0.0) for ledger in ledgers.values()), default=0.0)
-            if highest_cost <= spent_cost * (1 + COST_TOLERANCE):
-                continue
-            bounds = participation.get(split) or ParticipationCosts(spent_cost)
-            unlisted_cost = bounds.unlisted_cost + highest_cost - spent_cost
-            listed_costs = bounds.listed_costs | {
-                key: max(bounds.listed_costs.get(key, 0.0), ledgers[key].get(split, 0.0) - unlisted_cost)
-                for key in sorted(ledgers)
-                if ledgers[key].get(split, 0.0) > unlisted_cost
-            }
-            spent_costs[split], participation[split] = highest_cost, ParticipationCosts(unlisted_cost, listed_costs)
-        return replace(self, spent_costs=spent_costs, participation=participation)
+        for split, cost in select_higher_costs(lost_costs.get(self.job_id, {}), self.spent_costs).items():
+            bounds = participation.get(split) or ParticipationCosts(spent_costs.get(split, 0.0))
+            participation[split] = bounds.add_rounds(cost - spent_costs.get(split, 0.0), 1, ())
+            spent_costs[split] = cost
+        return replace(self, spent_costs=spent_costs, participation=participation, lost_costs=lost_costs)
 
     def record_round(self, summary: RoundSummary) -> "JobProgress":
         """Count a saved round, and charge it and every round attempted since the previous one."""
@@ -371,3 +378,12 @@ class JobProgress(msgspec.Struct, frozen=True):
         if self.job.hospital_level == "vector":
             return False
         return not self.centering_update_count and self.centering_count < _CENTERING_ATTEMPT_COUNT
+
+
+def select_higher_costs(costs: Mapping[Split, float], *known_costs: Mapping[Split, float]) -> dict[Split, float]:
+    """Return those of `costs` that exceed each of `known_costs` by more than a rounding error."""
+    return {
+        split: costs[split]
+        for split in SPLITS
+        if all(costs.get(split, 0.0) > item.get(split, 0.0) * (1 + COST_TOLERANCE) for item in known_costs)
+    }

@@ -48,8 +48,6 @@ class JobStatement(msgspec.Struct, frozen=True):
     earlier_participation: dict[JobId, dict[Split, ParticipationCosts]] = {}
     # The job's number in `padsum job list`, which a hospital that has missed earlier jobs cannot count.
     job_number: Annotated[int, msgspec.Meta(ge=1)] | msgspec.UnsetType = msgspec.UNSET
-    # When the first revision was signed. Releases up to 0.3.0 did not record it.
-    start_wall_time: float | None = None
 
 
 class SignedJob(msgspec.Struct, frozen=True):

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-from collections import defaultdict
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
@@ -19,13 +18,11 @@ from padsum.learning.model import GlobalModel, create_model, get_min_rounds, sig
 from padsum.learning.plugins.prediction import open_plugin
 from padsum.learning.plugins.preparation import prepare_job, set_partition_count
 from padsum.learning.privacy.accounting import calibrate_budget, describe_lifetime_shortage
-from padsum.learning.progress import SPLITS, JobProgress
-from padsum.learning.signed_job import Split
+from padsum.learning.progress import JobProgress
 from padsum.learning.trainer import FloatArray
 from padsum.learning.weights import load_weights
 from padsum.operations.client import OperatorClient
 from padsum.protocol.errors import ProtocolError
-from padsum.protocol.messages import LedgerSummary
 from padsum.protocol.operators import verify_operator_signature
 
 MAX_LISTED_HOSPITAL_COUNT = 20
@@ -47,9 +44,7 @@ async def start_job(
         number = jobs[-1].number if jobs else 0
         summaries = await client.get_ledger_summaries()
         number += _count_lost(number, (item.job_number for item in summaries)) + 1
-        model = await asyncio.to_thread(
-            create_model, job, parameters, signer, previous, number, _collect_lost_costs(summaries)
-        )
+        model = await asyncio.to_thread(create_model, job, parameters, signer, previous, number)
         await _check_lifetime_budgets(client, model.progress, report_warning)
         with contextlib.suppress(OutdatedCostsError):
             await client.start_job(model.serialize(), previous)
@@ -95,24 +90,6 @@ async def _read_previous_job(client: OperatorClient) -> JobProgress | None:
         return None
     # The new job's statement repeats the costs in the previous one, so that statement must be authentic.
     return previous if _has_operator_signature(client, previous) else replace(previous, signed_job=None)
-
-
-def _collect_lost_costs(summaries: Iterable[LedgerSummary]) -> dict[str, dict[Split, float]]:
-    """Return the highest costs of jobs that only ledgers know. One hospital can invent none, and at most double one."""
-    reports: dict[str, list[dict[str, float]]] = defaultdict(list)
-    for summary in summaries:
-        for job_id, costs in summary.unlogged_costs.items():
-            reports[job_id].append(costs)
-
-    def choose_cost(costs: list[float]) -> float:
-        second, highest = sorted(costs)[-2:]
-        return min(highest, 2 * second)
-
-    return {
-        job_id: {split: choose_cost([item.get(split, 0.0) for item in items]) for split in SPLITS}
-        for job_id, items in reports.items()
-        if len(items) > 1
-    }
 
 
 def _count_lost(logged_number: int, reported_numbers: Iterable[int]) -> int:

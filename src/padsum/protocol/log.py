@@ -15,6 +15,7 @@ from padsum.protocol.signing import Signer, compute_digest, encode_canonically, 
 from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT
 
 JobStatus = Literal["running", "paused", "stopped"]
+MAX_JOB_IMPORT_COUNT = 16
 
 
 class BaseBody(msgspec.Struct, frozen=True, tag=True):
@@ -34,13 +35,17 @@ class RoundOpened(BaseBody, frozen=True):
 
 
 class RoundClosed(BaseBody, frozen=True):
-    """The blob `masked_sum_digest` is needed only until the round ends. `plan` is unset after a RoundOpened entry."""
+    """The blob `masked_sum_digest` is needed only until the round ends. `plan` is unset after a RoundOpened entry.
+
+    `import_ids` names, by hospital ID, the data sets that the job reads for the first time in this round.
+    """
 
     round_id: int
     plan_hash: bytes
     participant_ids: Ids
     masked_sum_digest: bytes
     plan: RoundPlan | msgspec.UnsetType = msgspec.UNSET
+    import_ids: tuple[tuple[int, str], ...] | msgspec.UnsetType = msgspec.UNSET
 
 
 class RoundSaved(BaseBody, frozen=True):
@@ -211,6 +216,9 @@ class LogState(msgspec.Struct, frozen=True):
     abandoned_round_id: int = 0
     saved_wall_time: float | None = None
     included_round_counts: dict[int, int] = {}
+    # By hospital ID: the last closed round that lists it, and the latest data sets that the job has read there.
+    last_listed_round_ids: dict[int, int] = {}
+    job_import_ids: dict[int, tuple[str, ...]] = {}
 
     def list_included_rounds(self, hospital_id: int) -> tuple[int, ...]:
         """Return the last MAX_ACTIVE_ROUND_COUNT saved rounds that list the hospital, oldest first."""
@@ -318,6 +326,7 @@ def apply_body(state: LogState, entry: Entry) -> LogState:
                 job_status=body.status,
                 first_job_index=entry.index if state.job_status is None else state.first_job_index,
                 job_closed_round_count=0 if body.is_new_job else state.job_closed_round_count,
+                job_import_ids={} if body.is_new_job else state.job_import_ids,
             )
         case RosterChanged(signed_roster):
             _require_no_round(state, body)
@@ -371,7 +380,16 @@ def _use_reserved_round_id(state: LogState, round_id: int) -> LogState:
 def _apply_closed_round(state: LogState, entry: Entry, body: RoundClosed) -> LogState:
     if body.round_id in state.active_round_ids[: len(state.closed_entries)]:
         raise LogError(f"round_id={body.round_id} is already closed")
-    state = replace(state, job_closed_round_count=state.job_closed_round_count + 1)
+    import_ids = {
+        hospital_id: (*state.job_import_ids.get(hospital_id, ()), import_id)[-MAX_JOB_IMPORT_COUNT:]
+        for hospital_id, import_id in body.import_ids or ()
+    }
+    state = replace(
+        state,
+        job_closed_round_count=state.job_closed_round_count + 1,
+        last_listed_round_ids=state.last_listed_round_ids | dict.fromkeys(body.participant_ids, body.round_id),
+        job_import_ids=state.job_import_ids | import_ids if import_ids else state.job_import_ids,
+    )
     if body.plan is msgspec.UNSET or (state.plan is not None and state.closed_entry is None):
         _require_round(state, body.round_id)
         return replace(state, closed_entry=entry)

@@ -114,6 +114,7 @@ class Hello(BaseMessage, frozen=True):
     unclaimed update, so the leader need not wait a round trip for its Status. `blob_offsets` says how much it has of
     each blob of an interrupted catch-up. `witness_position` is the term and index of the entry on its disk.
     `planned_key_bytes` is the key of its latest plans by round ID, since a round can be lost before its first entry.
+    `import_id` is the random revision of its data set.
     """
 
     term: int
@@ -131,6 +132,7 @@ class Hello(BaseMessage, frozen=True):
     planned_key_bytes: Annotated[dict[int, KeyBytes], msgspec.Meta(max_length=MAX_ACTIVE_ROUND_COUNT)] = msgspec.field(
         default_factory=dict
     )
+    import_id: Text = ""
 
 
 class RosterOffer(BaseMessage, frozen=True):
@@ -183,6 +185,9 @@ class Welcome(BaseMessage, frozen=True):
     is_job_paused: bool = False
     earlier_included_round_ids: tuple[int, ...] = ()
     blob_offsets: BlobOffsets = msgspec.field(default_factory=dict)
+    # The last closed round that lists this hospital, and the data sets that the job has read from it.
+    listed_round_id: int = 0
+    import_ids: tuple[Text, ...] = ()
 
 
 class StockLifetime(BaseMessage, frozen=True):
@@ -201,8 +206,8 @@ class Resend(BaseMessage, frozen=True):
 class LedgerSummary(msgspec.Struct, frozen=True, array_like=True):
     """What a hospital's privacy ledger knows, and a forced recovery may have taken from the log.
 
-    `costs` are by split. They and the highest accepted `revision` belong to `job_id`. `job_number` is the highest of
-    any job. `unlogged_costs` are those of other jobs that the statement of `job_id` lacks, by job ID.
+    `costs` are the federation's, by split. They and the highest accepted `revision` belong to `job_id`. `job_number` is
+    the highest of any job. `unlogged_costs` are those of other jobs, by job ID, if they exceed the model's.
     """
 
     job_id: Text = ""

@@ -1,6 +1,7 @@
 """A hospital imports its data again while a job runs."""
 
 import dataclasses
+import itertools
 
 import numpy as np
 import pytest
@@ -12,29 +13,34 @@ from padsum.learning.model import create_model
 from padsum.learning.privacy.budget import LEDGER_NAME
 from padsum.learning.privacy.patients import PATIENTS_NAME
 from padsum.learning.progress import SPLITS
-from padsum.protocol.model import RoundSummary
 from tests.support.learning import (
     advance_model,
     build_contributor,
     build_dataset,
     build_examples,
     build_job,
+    save_round,
     upload_update,
 )
 
 EXAMPLES = dataclasses.replace(build_examples(60), patient_indices=np.arange(60, dtype=np.int32) // 2)
+REVISIONS = map(str, itertools.count())
 
 
 def select_dataset(train=range(20), validation=range(20, 30), test=range(30, 40), patient_indices=None):
     examples = EXAMPLES if patient_indices is None else dataclasses.replace(EXAMPLES, patient_indices=patient_indices)
     splits = (examples.select_rows(np.array(rows)) for rows in (train, validation, test))
-    return dataclasses.replace(build_dataset(1), **dict(zip(SPLITS, splits, strict=True)))
+    fields = dict(zip(SPLITS, splits, strict=True)) | {"revision": next(REVISIONS), "importer_version": "0.4.0"}
+    return dataclasses.replace(build_dataset(1), **fields)
+
+
+FIRST_DATASET = select_dataset()
 
 
 @pytest.fixture
 def model(tmp_path):
     """A job of which the hospital in `tmp_path` has spent some training budget."""
-    model, contributor = create_model(build_job()), build_contributor(tmp_path, dataset=select_dataset())
+    model, contributor = create_model(build_job()), build_contributor(tmp_path, dataset=FIRST_DATASET)
     for _ in range(4):
         upload_update(contributor, model)
         model = advance_model(model)
@@ -42,8 +48,9 @@ def model(tmp_path):
     return model
 
 
-def compute_split_costs(directory, dataset, model):
+def compute_split_costs(directory, dataset, model, logged_import_ids=()):
     contributor = build_contributor(directory, dataset=dataset)
+    contributor.logged_import_ids = logged_import_ids
     contributor.compute(model)
     contributor.close()
     return [build_contributor(directory).ledger.get_job_cost(split, model.progress.job_id) for split in SPLITS]
@@ -69,12 +76,42 @@ def test_new_rows_and_new_patient_numbers_cost_nothing(tmp_path, model):
     assert compute_split_costs(tmp_path, dataset, model)[1:] == [0, 0]
 
 
-@pytest.mark.parametrize("is_damaged", [False, True])
-def test_patient_who_cannot_be_traced_is_charged_in_every_split(tmp_path, model, is_damaged):
-    if is_damaged:
-        (tmp_path / PATIENTS_NAME).write_bytes((tmp_path / PATIENTS_NAME).read_bytes()[:-1] + b"\x07")
-    dataset = select_dataset() if is_damaged else select_dataset(range(18), test=range(30, 42))
-    assert compute_split_costs(tmp_path, dataset, model) == pytest.approx([model.progress.spent_costs["train"]] * 3)
+def is_accepted(*arguments):
+    try:
+        compute_split_costs(*arguments)
+    except JobRefusedError as error:
+        assert "budget could be spent twice" in str(error)
+        return False
+    return True
+
+
+@pytest.mark.parametrize("has_ledger", [False, True])
+def test_job_is_refused_while_a_new_patient_may_be_a_removed_one(tmp_path, model, has_ledger):
+    for _ in range(2):
+        assert not is_accepted(tmp_path, select_dataset(range(18), test=range(30, 42)), model)
+        if not has_ledger:
+            (tmp_path / LEDGER_NAME).unlink(missing_ok=True)
+    assert is_accepted(tmp_path, FIRST_DATASET, model)
+
+
+@pytest.mark.parametrize("record", ["lost", "damaged", "of an earlier job", "of a copy that has sent nothing"])
+def test_site_without_a_record_reads_only_the_import_that_the_log_names(tmp_path, model, record):
+    logged_ids, other_dataset = (FIRST_DATASET.revision,), select_dataset(range(20, 40), range(10), range(10, 20))
+    path = tmp_path / PATIENTS_NAME
+    content = path.read_bytes()
+    path.unlink()
+    if record == "damaged":
+        path.write_bytes(content[:-1] + b"\x07")
+    elif record != "lost":
+        assert is_accepted(tmp_path, other_dataset, create_model(build_job()) if "job" in record else model)
+    assert not is_accepted(tmp_path, other_dataset, model, logged_ids)
+    if "copy" not in record:
+        assert compute_split_costs(tmp_path, FIRST_DATASET, model, logged_ids)[1:] == [0, 0]
+
+
+def test_record_connects_a_new_import_with_the_logged_one(tmp_path, model):
+    for count in (42, 44):
+        assert is_accepted(tmp_path, select_dataset(test=range(30, count)), model, (FIRST_DATASET.revision,))
 
 
 @pytest.mark.parametrize(
@@ -97,37 +134,30 @@ def test_patient_may_return_after_a_removal_unless_the_same_fractions_decide_the
         dataset = dataclasses.replace(select_dataset(**changes), split_fractions=fractions and (0.1, 0.1))
         assert compute_split_costs(tmp_path, dataset, model)[2] == 0
     dataset = dataclasses.replace(select_dataset(range(18), test=range(30, 42)), split_fractions=fractions)
-    assert (compute_split_costs(tmp_path, dataset, model)[2] == 0) == (fractions == (0.1, 0.1))
+    assert is_accepted(tmp_path, dataset, model) == (fractions == (0.1, 0.1))
 
 
 def test_equal_fractions_say_nothing_if_most_images_have_changed(tmp_path, model):
     dataset = dataclasses.replace(select_dataset(), split_fractions=(0.1, 0.1))
     assert compute_split_costs(tmp_path, dataset, model)[2] == 0
     splits = {name: dataclasses.replace(item, features=item.features + 1) for name, item in dataset.splits.items()}
-    assert compute_split_costs(tmp_path, dataclasses.replace(dataset, **splits), model)[2] > 0
+    assert not is_accepted(tmp_path, dataclasses.replace(dataset, **splits), model)
 
 
-@pytest.mark.parametrize("import_delay_s", [-60, 60])
-def test_empty_disk_charges_every_split_if_the_import_is_newer_than_the_job(tmp_path, import_delay_s):
-    model = create_model(build_job())
-    model = model.apply_aggregate(np.zeros(model.task.length, np.int32), RoundSummary(1, 14, 1, b"", (0, 1)))
-    wall_time = model.progress.signed_job.decode_statement().start_wall_time + import_delay_s
-    dataset = dataclasses.replace(select_dataset(), import_wall_time=wall_time)
-    assert (compute_split_costs(tmp_path, dataset, model)[2] > 0) == (import_delay_s > 0)
+@pytest.mark.parametrize(
+    ("importer_version", "participant_ids", "expected"),
+    [("0.4.0", (0, 1), False), ("", (0, 1), True), ("0.4.0", (1,), True)],
+)
+def test_job_of_an_earlier_release_has_not_read_a_later_import(tmp_path, importer_version, participant_ids, expected):
+    dataset = dataclasses.replace(select_dataset(), importer_version=importer_version)
+    assert is_accepted(tmp_path, dataset, save_round(create_model(build_job()), 1, participant_ids)) == expected
 
 
-@pytest.mark.xfail(reason="only the ledger records the merge of the splits", strict=True, raises=AssertionError)
-def test_merged_splits_survive_a_lost_ledger(tmp_path, model):
-    dataset = select_dataset(range(18), test=range(30, 42))
-    expected_costs = compute_split_costs(tmp_path, dataset, model)
-    (tmp_path / LEDGER_NAME).unlink()
-    assert compute_split_costs(tmp_path, dataset, model) == pytest.approx(expected_costs)
-
-
-def test_next_job_accepts_moved_patients_and_a_return_to_the_earlier_one_covers_them(tmp_path, model):
+def test_next_job_accepts_moved_patients_and_a_return_to_the_earlier_one_does_not(tmp_path, model):
     dataset = select_dataset(range(30, 40), test=range(20))
     assert compute_split_costs(tmp_path, dataset, create_model(build_job(), previous=model.progress)) == [0, 0, 0]
-    assert compute_split_costs(tmp_path, dataset, model) == pytest.approx([model.progress.spent_costs["train"]] * 3)
+    assert not is_accepted(tmp_path, dataset, model)
+    assert is_accepted(tmp_path, FIRST_DATASET, model)
 
 
 @pytest.mark.parametrize(("prefix", "has_ids"), [("", True), ("train_", True), ("", False)])
@@ -138,4 +168,5 @@ def test_import_records_the_fractions_only_if_patient_ids_decide_the_splits(tmp_
     options = SourceOptions(one_image_per_patient=not has_ids)
     dataset = import_dataset(tmp_path / "mass.npz", tmp_path / "dataset", options=options, worker_count=1).dataset
     assert dataset.split_fractions == ((0.1, 0.1) if has_ids and not prefix else None)
-    assert dataset.import_wall_time >= (tmp_path / "mass.npz").stat().st_mtime
+    assert dataset.revision
+    assert dataset.importer_version

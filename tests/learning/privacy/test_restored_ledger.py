@@ -2,14 +2,12 @@
 
 from contextlib import suppress
 from types import SimpleNamespace
-from unittest import mock
 
 import numpy as np
 import pytest
 from cryptography import x509
 from msgspec.structs import replace
 
-from padsum.coordinator.requests import NoJobError
 from padsum.errors import ConfigError, PadsumError
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.job import PrivacySettings, create_vector_job
@@ -18,12 +16,11 @@ from padsum.learning.privacy.accounting import compute_epsilon
 from padsum.learning.privacy.budget import LEDGER_NAME
 from padsum.learning.privacy.ledger import PrivacyLedger
 from padsum.masking.policy import create_policy
-from padsum.operations.jobs import start_job, update_job
 from padsum.protocol.hospital.updates import Updates
 from padsum.protocol.model import RoundSummary
 from padsum.protocol.operators import compute_key_digest
 from padsum.protocol.roster import Roster
-from tests.support.learning import ConstantTrainer, advance_model, build_contributor, upload_update
+from tests.support.learning import ConstantTrainer, advance_model, build_contributor, save_round, upload_update
 from tests.support.operators import AUTHORITY, create_operator_signer
 
 JOB = create_vector_job(10, rounds=100)
@@ -37,9 +34,10 @@ class HospitalProcess:
         self._updates = Updates(self._contributor, max_staleness_s=600)
         self.receive_model(model, closed_round_count=closed_round_count)
 
-    def receive_model(self, model, included_round_id=0, active_round_ids=(), closed_round_count=0):
+    def receive_model(self, model, included_round_id=0, active_round_ids=(), closed_round_count=0, listed_round_id=0):
         self._model = model
         self._updates.record_outcome(active_round_ids, included_round_id)
+        self._updates.record_listed_round(listed_round_id)
         self._updates.handle_model(model, True, closed_round_count or model.progress.closed_round_count)
 
     def upload_update(self, round_id):
@@ -55,11 +53,6 @@ class HospitalProcess:
         return round(
             self._contributor.ledger.get_job_cost("train", model.progress.job_id) / model.progress.max_round_cost
         )
-
-
-def save_round(model, round_id, participant_ids=(0, 1)):
-    summary = RoundSummary(round_id, 14, model.progress.closed_round_count + 1, b"", participant_ids)
-    return model.apply_aggregate(np.zeros(model.task.length, np.int32), summary)
 
 
 def run_own_rounds(process, model, round_ids):
@@ -137,37 +130,43 @@ def test_revision_never_goes_back_even_after_a_crash(tmp_path):
     upload_update(contributor, model.update_job(sign_update(model.progress, JOB, None, lost_count=1)))
 
 
-def test_lost_rounds_that_ledgers_report_are_restored_for_every_hospital():
-    progress = save_round(create_model(JOB), 1).progress
-    cost = progress.max_round_cost
-    progress = progress.raise_costs({0: {"train": 30 * cost}, 2: {}})
-    assert progress.get_spent_cost("train") == 30 * cost
-    restored_costs = [progress.participation["train"].get_hospital_cost([key]) for key in range(3)]
-    assert restored_costs == pytest.approx([30 * cost, 30 * cost, 29 * cost])
-
-
-async def test_next_job_signs_the_cost_of_a_job_that_only_ledgers_know():
-    first = create_model(JOB)
-    lost, contributor = create_model(JOB, previous=first.progress), build_contributor(trainer=ConstantTrainer(1))
-    upload_update(contributor, lost)
-    contributor.check_job(first)
-    summary = contributor.summarize_ledger(first)
-    invented = replace(summary, unlogged_costs={"abc": {"train": 9.0}})
-    client = mock.AsyncMock(config=mock.Mock(**{"load_signer.return_value": None}))
-    client.get_progress.side_effect, client.get_remaining_costs.return_value = NoJobError, {}
-    client.list_jobs.return_value, client.get_ledger_summaries.return_value = [], [summary, summary, invented]
-    restarted = build_contributor(trainer=ConstantTrainer(1))
-    restarted.check_job(await start_job(client, JOB, None, print), 0)
-    assert restarted.ledger.get_lifetime_cost() == contributor.ledger.get_lifetime_cost() > 0
-
-
-def test_lost_ledger_is_restored_from_a_job_whose_signer_is_revoked():
-    model, contributor = save_round(create_model(JOB, signer=create_operator_signer()), 1), build_contributor()
+@pytest.mark.parametrize("is_old", [False, True], ids=["lost", "old"])
+def test_ledger_counts_a_job_whose_signer_is_revoked_until_it_is_signed_again(is_old):
+    first_model, contributor = create_model(JOB, signer=create_operator_signer()), build_contributor()
+    model = save_round(first_model, 1)
+    if is_old:
+        with suppress(JobRefusedError):
+            contributor.check_job(first_model, 0)
     key_digest = compute_key_digest(x509.load_der_x509_certificate(model.progress.signed_job.signature.certificate))
     contributor.set_trust(AUTHORITY.certificate, replace(Roster("test", 1, (), (), 0), revoked_keys=(key_digest,)))
     with pytest.raises(JobRefusedError, match="revoked"):
         contributor.check_job(model, 1)
     assert contributor.ledger.get_lifetime_cost() == model.progress.spent_costs["train"]
+    assert contributor.ledger.get_job_cost("train", model.progress.job_id) == 0
+
+
+def test_restarts_do_not_raise_the_cost_of_lost_rounds_above_the_federations(tmp_path):
+    model = save_round(create_model(JOB), 1)
+    uploaded_cost = 0.0
+    for closed_round_count in range(1, 31):
+        contributor = build_contributor(tmp_path, ConstantTrainer(1))
+        # The last process's round is still open.
+        contributor.check_job(model, max(closed_round_count - 1, 1))
+        before = contributor.ledger.get_lifetime_cost()
+        upload_update(contributor, model, model.plan_encoding(10, contributor.get_weight(model)))
+        uploaded_cost += contributor.ledger.get_lifetime_cost() - before
+        contributor.close()
+    assert uploaded_cost <= model.progress.get_spent_cost("train", 31) - model.progress.get_spent_cost("train")
+
+
+@pytest.mark.parametrize("is_own", [False, True])
+def test_process_is_charged_for_a_copy_that_uploaded_only_in_abandoned_rounds(is_own):
+    process = HospitalProcess(model := create_model(JOB))
+    model = run_own_rounds(process, model, range(1, 7))
+    if is_own:
+        process.upload_update(9)
+    process.receive_model(model, included_round_id=6, closed_round_count=9, listed_round_id=9)
+    assert process.count_charged_rounds(model) == (7 if is_own else 9)
 
 
 def test_update_cannot_lower_epsilon_below_what_abandoned_rounds_have_spent():
@@ -192,35 +191,3 @@ def test_lying_coordinators_cannot_spend_a_budget_twice(tmp_path, is_copy):
                 model = advance_model(model)
         spent_cost += contributor.ledger.get_lifetime_cost()
     assert spent_cost <= first_model.progress.budget
-
-
-@pytest.mark.xfail(reason="the next job signs at most the surviving budget", strict=True, raises=AssertionError)
-def test_next_job_signs_what_was_spent_under_a_lost_higher_epsilon():
-    progress = save_round(create_model(replace(JOB, privacy=PrivacySettings(epsilon=3))), 1).progress
-    previous = progress.raise_costs({0: {"train": 2 * progress.budget}})
-    statement = create_model(JOB, previous=previous).progress.signed_job.decode_statement()
-    assert statement.earlier_costs[progress.job_id]["train"] == pytest.approx(2 * progress.budget)
-
-
-@pytest.mark.xfail(reason="only a job's start signs the costs of lost jobs", strict=True, raises=AssertionError)
-async def test_job_update_signs_the_cost_of_a_job_that_only_ledgers_know():
-    first, contributor = create_model(JOB), build_contributor(trainer=ConstantTrainer(1))
-    upload_update(contributor, lost := create_model(JOB, previous=first.progress))
-    contributor.check_job(first)
-    client = mock.AsyncMock(config=mock.Mock(**{"load_signer.return_value": None}))
-    client.get_progress.return_value, client.get_remaining_costs.return_value = first.progress, {}
-    client.get_ledger_summaries.return_value = [contributor.summarize_ledger(first)] * 2
-    await update_job(client, None, ["rounds=200"], print, print)
-    (signed_job,) = client.update_job.call_args.args
-    assert lost.progress.job_id in signed_job.decode_statement().earlier_costs
-
-
-@pytest.mark.xfail(reason="a summary omits every job that the log names", strict=True, raises=AssertionError)
-def test_ledger_reports_an_earlier_job_that_was_signed_with_too_low_a_cost():
-    recovered, contributor = save_round(create_model(JOB), 1), build_contributor(trainer=ConstantTrainer(1))
-    model = recovered
-    for round_id in range(2, 10):
-        upload_update(contributor, model)
-        model = save_round(model, round_id)
-    contributor.check_job(successor := create_model(JOB, previous=recovered.progress))
-    assert recovered.progress.job_id in contributor.summarize_ledger(successor).unlogged_costs

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from functools import lru_cache
 
 from padsum.learning.job import MAX_EPSILON, PrivacySettings
-from padsum.learning.progress import COST_TOLERANCE, SPLITS, JobProgress
+from padsum.learning.progress import COST_TOLERANCE, JobProgress
 from padsum.learning.settings import LearningSettings
 
 # Both cover the terms that rounding adds to epsilon and delta (docs/privacy.md), and COST_TOLERANCE.
@@ -58,8 +58,7 @@ def compute_spent_epsilon(progress: JobProgress, closed_round_count: int = 0) ->
     """
     if not progress.job.privacy.enabled:
         return math.inf
-    cost = max(progress.get_spent_cost(split, closed_round_count) for split in SPLITS)
-    return compute_epsilon(min(cost, progress.budget), progress.job.privacy.delta)
+    return compute_epsilon(progress.get_job_cost(closed_round_count), progress.job.privacy.delta)
 
 
 @lru_cache(maxsize=16)

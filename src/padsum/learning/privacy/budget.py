@@ -4,15 +4,15 @@ import hashlib
 import logging
 import math
 from pathlib import Path
-from typing import Final
+from typing import Final, TypeAlias
 
 from padsum.datasets.dataset import Dataset
 from padsum.errors import PadsumError
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.privacy.accounting import compute_lifetime_limit, describe_lifetime_shortage
 from padsum.learning.privacy.ledger import JobRevision, PrivacyLedger
-from padsum.learning.privacy.patients import PATIENTS_NAME, PatientChange, PatientRecord
-from padsum.learning.progress import COST_TOLERANCE, FULL_WEIGHT_ATTEMPT_COUNT, SPLITS, JobProgress
+from padsum.learning.privacy.patients import PATIENTS_NAME, PatientRecord
+from padsum.learning.progress import COST_TOLERANCE, FULL_WEIGHT_ATTEMPT_COUNT, SPLITS, JobProgress, select_higher_costs
 from padsum.learning.settings import LearningSettings
 from padsum.learning.signed_job import ParticipationCosts, SignedJob, Split
 from padsum.protocol.messages import MAX_UNLOGGED_JOB_COUNT, LedgerSummary
@@ -24,6 +24,14 @@ _MAX_RESERVED_ROUNDS: Final = 32
 _RESERVED_ROUND_SHARE: Final = 0.001
 # On the validation split, a lower weight costs its product with this, or many sums would average out their jitter.
 _MIN_CHARGED_WEIGHT: Final = 0.75
+
+_CHANGE_TEXTS: Final = {
+    "moved": "gives images another split or patient",
+    "unknown": "has new patients who may be removed ones in another split",
+    "kept": "no record shows that its patients have kept their splits",
+}
+
+_JobCosts: TypeAlias = dict[str, dict[Split, float]]
 
 logger = logging.getLogger(__name__)
 
@@ -40,37 +48,48 @@ class HospitalBudget:
         self._data_directory = data_directory
         self.ledger = PrivacyLedger(data_directory and data_directory / LEDGER_NAME)
         self._patients: PatientRecord | None = None
-        # By synchronized job, its own ID and those of its earlier jobs.
-        self._logged_job_ids: dict[str, set[str]] = {}
+        # By the ID of each job that this process has restored, its lost costs at that time.
+        self._synchronized_costs: dict[str, dict[Split, float]] = {}
+        # The last synchronized model's job ID and lost costs, and the costs of its earlier jobs.
+        self._synchronized_model: tuple[str, _JobCosts] = "", {}
+        self._logged_costs: _JobCosts = {}
         self._accepted_job: SignedJob | None = None
         self._attempted_version: tuple[str, int] | None = None
         self._attempt_count = 0
+        self._has_uploaded = False
 
     def synchronize_ledger(self, progress: JobProgress, closed_round_count: int | None) -> None:
         """Charge every earlier round that may have included this hospital, since the ledger may be old or lost.
 
-        Without `closed_round_count`, this covers only the jobs that this process has not seen before.
+        Without `closed_round_count`, this covers only the jobs that this process has not seen, or not with these
+        `lost_costs`.
         """
-        job_id = progress.job_id
-        known_ids = set(self._logged_job_ids) if closed_round_count is None else set()
-        if job_id in known_ids:
+        job_id, lost_costs = progress.job_id, progress.lost_costs
+        for split in SPLITS:
+            self.ledger.raise_federation_cost(split, job_id, progress.get_spent_cost(split), progress.budget)
+        known_ids = set()
+        if closed_round_count is None:
+            known_ids = {key for key, costs in self._synchronized_costs.items() if costs == lost_costs.get(key, {})}
+        elif not self._has_uploaded and (unsaved_count := closed_round_count - progress.closed_round_count) > 0:
+            # An earlier process may have uploaded in each of them, and in one that was still open.
+            self._attempted_version, self._attempt_count = (job_id, progress.round_count), unsaved_count + 1
+        if job_id in known_ids and (job_id, lost_costs) == self._synchronized_model:
             return
-        settled = progress.charge_unsaved_rounds(closed_round_count or 0)
-        spent_costs = {split: settled.get_spent_cost(split) for split in SPLITS}
-        costs_by_job = {job_id: self._limit_costs(spent_costs, settled.participation)}
-        logged_ids = {job_id}
-        if progress.signed_job is not None:
-            statement = progress.signed_job.decode_statement()
-            logged_ids |= statement.earlier_costs.keys()
-            for key in statement.earlier_costs.keys() - known_ids:
-                participation = statement.earlier_participation.get(key, {})
-                costs_by_job[key] = self._limit_costs(statement.earlier_costs[key], participation)
-        for key, costs in costs_by_job.items():
-            if self._data_directory and costs.get("train") and not self.ledger.get_job_cost("train", key):
+        own_costs, unsigned_costs = self._compute_own_costs(progress, closed_round_count or 0)
+        for key in own_costs.keys() - known_ids:
+            if self._data_directory and own_costs[key].get("train") and not self.ledger.get_job_cost("train", key):
                 logger.warning("the privacy ledger lacks job_id=%s; its cost is restored from the model", key)
-            for split, cost in costs.items():
+            for split, cost in own_costs[key].items():
                 self.ledger.raise_job_cost(split, key, cost)
-        self._logged_job_ids[job_id] = logged_ids
+        self.ledger.unsigned_costs = unsigned_costs
+        self._synchronized_costs = self._synchronized_costs | {key: lost_costs.get(key, {}) for key in own_costs}
+        self._synchronized_model, self._logged_costs = (job_id, lost_costs), progress.list_logged_costs()
+
+    def record_unsigned_costs(self, progress: JobProgress, closed_round_count: int) -> None:
+        """Count what `synchronize_ledger` would charge, for a job whose signature is no longer valid."""
+        own_costs, unsigned_costs = self._compute_own_costs(progress, closed_round_count)
+        costs = {key: max(item.values(), default=0.0) for key, item in own_costs.items()}
+        self.ledger.unsigned_costs, self._synchronized_model = costs | unsigned_costs, ("", {})
 
     def has_accepted(self, signed_job: SignedJob) -> bool:
         digest = hashlib.sha256(signed_job.content).hexdigest()
@@ -90,37 +109,48 @@ class HospitalBudget:
         self.ledger.revisions[statement.job_id] = JobRevision(statement.revision, digest, statement.job_number or 0)
         self._accepted_job = signed_job
 
-    def bind_patients(self, progress: JobProgress, dataset: Dataset) -> None:
-        """Raise JobRefusedError if an import has moved a patient whom this job has read."""
+    def bind_patients(self, progress: JobProgress, dataset: Dataset, logged_import_ids: tuple[str, ...]) -> None:
+        """Raise JobRefusedError unless every patient whom this job has read here is known to have kept their split.
+
+        `logged_import_ids` are the revisions of the data sets that it has read according to the log.
+        """
         if self._data_directory is None:
             return
         if self._patients is None:
-            missing_change: PatientChange = "unknown" if self._has_read_other_import(progress, dataset) else "kept"
-            self._patients = PatientRecord(self._data_directory / PATIENTS_NAME, dataset, missing_change)
+            self._patients = PatientRecord(self._data_directory / PATIENTS_NAME, dataset)
         patients, job_id = self._patients, progress.job_id
-        if (change := patients.get_change(job_id)) == "moved":
+        change, traced_ids = patients.get_change(job_id), patients.get_import_ids(job_id)
+        if logged_import_ids:
+            is_traced = not {dataset.revision, *traced_ids}.isdisjoint(logged_import_ids)
+        else:
+            # Releases up to 0.3.0 recorded no data sets, and cannot have read a later release's.
+            is_listed = any(self._hospital_ids & item.listed_costs.keys() for item in progress.participation.values())
+            is_traced = bool(traced_ids) or not is_listed or not dataset.importer_version
+        if change != "kept" or not is_traced:
             raise JobRefusedError(
-                "learning.data was imported again during this job, and gives images another split or patient, so "
-                "their budget would be spent twice; import it with the earlier options and restart the hospital"
+                f"learning.data is another import than this job has read, and {_CHANGE_TEXTS[change]}, so their "
+                "budget could be spent twice; restore the earlier data set and restart the hospital, or await the "
+                "next job"
             )
-        if change == "unknown":
-            self.ledger.merge_splits()
-            self.ledger.store_changes()
         patients.store_rows(job_id)
 
     def summarize_ledger(self, job_id: str) -> LedgerSummary:
         def get_costs(key: str) -> dict[str, float]:
-            return {split: cost for split in SPLITS if (cost := self.ledger.get_job_cost(split, key))}
+            return {split: cost for split in SPLITS if (cost := self.ledger.get_federation_cost(split, key))}
+
+        def is_unlogged(key: str) -> bool:
+            costs = {split: self.ledger.get_federation_cost(split, key) for split in SPLITS}
+            known_costs = self._logged_costs.get(key, {}), self._synchronized_model[1].get(key, {})
+            return key != job_id and bool(select_higher_costs(costs, *known_costs))
 
         revisions = dict(self.ledger.revisions)
-        logged_ids = self._logged_job_ids.get(job_id, {job_id})
-        unlogged_costs = [(key, costs) for key in revisions if key not in logged_ids and (costs := get_costs(key))]
+        unlogged_ids = list(filter(is_unlogged, revisions))[-MAX_UNLOGGED_JOB_COUNT:]
         return LedgerSummary(
             job_id,
             get_costs(job_id),
             revisions[job_id].revision if job_id in revisions else 0,
             max((item.job_number for item in revisions.values()), default=0),
-            dict(unlogged_costs[-MAX_UNLOGGED_JOB_COUNT:]),
+            {key: get_costs(key) for key in unlogged_ids},
         )
 
     def get_remaining_cost(self) -> float:
@@ -180,15 +210,24 @@ class HospitalBudget:
         cost = max(weight * charged_weight * progress.max_round_cost, cost_floor)
         if not self.ledger.charge_cost(progress.split, progress.job_id, cost):
             raise PadsumError(f"round_cost={cost:.3g} is not reserved; the update is computed again")
-        self._attempt_count = self._count_attempts(progress)
+        self._attempt_count, self._has_uploaded = self._count_attempts(progress), True
         self._attempted_version = progress.job_id, progress.round_count
         return weight
 
-    def _has_read_other_import(self, progress: JobProgress, dataset: Dataset) -> bool:
-        """Return whether the job lists this hospital and is older than `dataset`. Neither fact needs its disk."""
-        started_at = progress.signed_job and progress.signed_job.decode_statement().start_wall_time
-        is_listed = any(self._hospital_ids & item.listed_costs.keys() for item in progress.participation.values())
-        return is_listed and isinstance(started_at, float) and started_at < dataset.import_wall_time
+    def _compute_own_costs(self, progress: JobProgress, closed_round_count: int) -> tuple[_JobCosts, dict[str, float]]:
+        """Return this hospital's highest possible costs by job: within the signed budgets, and with the lost costs."""
+        settled = progress.charge_unsaved_rounds(closed_round_count)
+        logged_costs, bounds = settled.list_logged_costs(), {progress.job_id: settled.participation}
+        if progress.signed_job is not None:
+            bounds = progress.signed_job.decode_statement().earlier_participation | bounds
+        own_costs = {key: self._limit_costs(costs, bounds.get(key, {})) for key, costs in logged_costs.items()}
+        unsigned_costs = {}
+        for key, costs in progress.lost_costs.items():
+            own, logged = own_costs.get(key, {}), logged_costs.get(key, {})
+            if excess := select_higher_costs(costs, logged):
+                totals = {split: own.get(split, 0.0) + cost - logged.get(split, 0.0) for split, cost in excess.items()}
+                unsigned_costs[key] = max((own | totals).values())
+        return own_costs, unsigned_costs
 
     def _count_attempts(self, progress: JobProgress) -> int:
         """Return the number of uploads on this version, with the next one."""

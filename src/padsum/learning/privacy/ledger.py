@@ -7,7 +7,6 @@ from typing import Final, TypeAlias
 import msgspec
 
 from padsum.errors import PadsumError, check_format_version
-from padsum.learning.progress import SPLITS
 from padsum.learning.signed_job import Amount, Count, Split
 from padsum.storage import decode_with_checksum, encode_with_checksum, write_durably
 
@@ -31,10 +30,16 @@ class _Versioned(msgspec.Struct):
 class _StoredLedger(_Versioned, forbid_unknown_fields=True):
     costs: dict[Split, dict[str, Amount]] = {}
     revisions: dict[str, JobRevision] = {}
+    federation_costs: dict[Split, dict[str, Amount]] = {}
+    unsigned_costs: dict[str, Amount] = {}
 
 
 class PrivacyLedger:
     """Spent cost by split and job ID. The stored value is a reservation that is never below what was charged.
+
+    A federation cost is the highest that any hospital can have spent, as far as this one has seen. After a forced
+    recovery it replaces what the log has lost. `unsigned_costs` are this hospital's, by job ID, if no valid signature
+    bounds them. They count only while the model claims them, so that no coordinator can spend a lifetime budget.
 
     `reserve_cost`, `store_changes` and `flush` write to disk; the other methods do no I/O. With `path=None` nothing is
     stored, which suits simulations only.
@@ -45,32 +50,48 @@ class PrivacyLedger:
         self._lock = threading.Lock()
         self._write_lock = threading.Lock()
         stored = _read_ledger(path) if path is not None and path.exists() else _StoredLedger(FORMAT_VERSION)
-        self._reserved = {(split, key): cost for split, costs in stored.costs.items() for key, cost in costs.items()}
+        self._reserved = _flatten_costs(stored.costs)
         self._spent = dict(self._reserved)
-        self._stored_revisions = stored.revisions
+        self._federation_costs = _flatten_costs(stored.federation_costs)
+        self._budgets: dict[str, float] = {}
+        self._stored = stored
         self.revisions = dict(stored.revisions)
+        self.unsigned_costs = dict(stored.unsigned_costs)
 
     @property
     def has_unstored_changes(self) -> bool:
-        return bool(self._list_unreserved_costs()) or self.revisions != self._stored_revisions
+        """Federation costs rise with every round, and are stored only together with another change."""
+        stored = self._stored.revisions, self._stored.unsigned_costs
+        return bool(self._list_unreserved_costs()) or (self.revisions, self.unsigned_costs) != stored
 
     def get_job_cost(self, split: Split, job_id: str) -> float:
         return self._spent.get((split, job_id), 0.0)
 
+    def get_federation_cost(self, split: Split, job_id: str) -> float:
+        return max(self._federation_costs.get((split, job_id), 0.0), self.get_job_cost(split, job_id))
+
+    def list_highest_costs(self) -> dict[str, float]:
+        """Return the cost of each job's most expensive split, by job ID."""
+        costs = dict(self.unsigned_costs)
+        with self._lock:
+            for (_, job_id), cost in self._spent.items():
+                costs[job_id] = max(costs.get(job_id, 0.0), cost)
+        return costs
+
     def get_lifetime_cost(self, excluded_job_id: str = "") -> float:
         """Add up each job's most expensive split, since a new import can give a patient another split in each job."""
-        with self._lock:
-            return sum(cost for job_id, cost in self._get_highest_costs().items() if job_id != excluded_job_id)
-
-    def merge_splits(self) -> None:
-        """Raise each split to its job's most expensive one, which covers any patient who changes the split now."""
-        with self._lock:
-            self._spent = {(split, key): cost for key, cost in self._get_highest_costs().items() for split in SPLITS}
+        return sum(cost for job_id, cost in self.list_highest_costs().items() if job_id != excluded_job_id)
 
     def raise_job_cost(self, split: Split, job_id: str, cost: float) -> None:
         """Make the spent cost at least `cost`. The next write stores it."""
         with self._lock:
             self._spent[split, job_id] = max(self.get_job_cost(split, job_id), cost)
+
+    def raise_federation_cost(self, split: Split, job_id: str, cost: float, budget: float) -> None:
+        """This hospital's later uploads raise it further, up to `budget`."""
+        with self._lock:
+            self._federation_costs[split, job_id] = max(self.get_federation_cost(split, job_id), cost)
+            self._budgets[job_id] = budget
 
     def reserve_cost(self, split: Split, job_id: str, required_cost: float, reserved_cost: float) -> None:
         """Unless `required_cost` is reserved already, durably reserve `reserved_cost`. A crash forfeits the rest."""
@@ -84,6 +105,7 @@ class PrivacyLedger:
             spent_cost = self.get_job_cost(split, job_id) + cost
             if spent_cost > self._reserved.get((split, job_id), 0.0):
                 return False
+            self._federation_costs[split, job_id] = self._project_federation_cost(split, job_id, spent_cost)
             self._spent[split, job_id] = spent_cost
             return True
 
@@ -94,14 +116,14 @@ class PrivacyLedger:
     def flush(self) -> None:
         """Release the unused reservations. No `charge_cost` may overlap with this call."""
         with self._write_lock:
-            if self._spent != self._reserved or self.has_unstored_changes:
+            has_new_costs = self._federation_costs != _flatten_costs(self._stored.federation_costs)
+            if self._spent != self._reserved or has_new_costs or self.has_unstored_changes:
                 self._write_file(dict(self._spent))
 
-    def _get_highest_costs(self) -> dict[str, float]:
-        costs: dict[str, float] = {}
-        for (_, job_id), cost in self._spent.items():
-            costs[job_id] = max(costs.get(job_id, 0.0), cost)
-        return costs
+    def _project_federation_cost(self, split: Split, job_id: str, spent_cost: float) -> float:
+        """Return the federation's cost once this hospital's has risen to `spent_cost`."""
+        cost = self.get_federation_cost(split, job_id)
+        return max(cost, min(cost + spent_cost - self.get_job_cost(split, job_id), self._budgets.get(job_id, 0.0)))
 
     def _list_unreserved_costs(self) -> _Costs:
         with self._lock:
@@ -114,12 +136,31 @@ class PrivacyLedger:
                 self._write_file(costs | {key: max(cost, costs.get(key, 0.0)) for key, cost in reservations.items()})
 
     def _write_file(self, costs: _Costs) -> None:
-        stored = _StoredLedger(FORMAT_VERSION, {}, dict(self.revisions))
+        with self._lock:
+            federation_costs = {
+                key: self._project_federation_cost(*key, costs.get(key, 0.0)) for key in self._federation_costs
+            }
+        stored = _StoredLedger(
+            FORMAT_VERSION,
+            _group_costs(costs),
+            dict(self.revisions),
+            _group_costs(federation_costs),
+            dict(self.unsigned_costs),
+        )
         if self._path is not None:
-            for (split, job_id), cost in costs.items():
-                stored.costs.setdefault(split, {})[job_id] = cost
             write_durably(self._path, encode_with_checksum(stored, msgspec.json))
-        self._reserved, self._stored_revisions = costs, stored.revisions
+        self._reserved, self._stored = costs, stored
+
+
+def _flatten_costs(costs: dict[Split, dict[str, float]]) -> _Costs:
+    return {(split, job_id): cost for split, job_costs in costs.items() for job_id, cost in job_costs.items()}
+
+
+def _group_costs(costs: _Costs) -> dict[Split, dict[str, float]]:
+    groups: dict[Split, dict[str, float]] = {}
+    for (split, job_id), cost in costs.items():
+        groups.setdefault(split, {})[job_id] = cost
+    return groups
 
 
 def _read_ledger(path: Path) -> _StoredLedger:

@@ -5,6 +5,7 @@ A data set has no patient IDs, so a row is recognized by a digest of its feature
 """
 
 import hashlib
+from contextlib import suppress
 from pathlib import Path
 from typing import Final, Literal
 
@@ -29,29 +30,30 @@ PatientChange = Literal["kept", "unknown", "moved"]
 
 
 class _StoredPatients(msgspec.Struct, frozen=True):
-    """`rows` also has those that were removed during the job. `split_fractions` have held for all of them."""
+    """`rows` also has those that were removed during the job `job_id`. `split_fractions` have held for all of them.
+
+    `import_ids` are the revisions of the data sets that each job has read, by job ID.
+    """
 
     format_version: Literal[1]
     job_id: str
     rows: bytes
     split_fractions: tuple[float, float] | None = None
+    import_ids: dict[str, tuple[str, ...]] = {}
 
 
 class PatientRecord:
-    """Compares `dataset` with the file at `path`. `missing_change` applies if there is none."""
+    """Compares `dataset` with the file at `path`. A damaged file counts as none."""
 
-    def __init__(self, path: Path, dataset: Dataset, missing_change: PatientChange) -> None:
+    def __init__(self, path: Path, dataset: Dataset) -> None:
         self._path = path
+        self._import_id = dataset.revision
         self._rows = _describe_rows(dataset)
         self._current = _StoredPatients(FORMAT_VERSION, "", self._rows.tobytes(), dataset.split_fractions)
         self._stored, self._removed_rows = self._current, self._rows[:0]
         self._change: PatientChange = "kept"
-        try:
+        with suppress(FileNotFoundError, msgspec.DecodeError):
             self._stored = decode_with_checksum(path.read_bytes(), _StoredPatients, msgspec.msgpack)
-        except FileNotFoundError:
-            self._change = missing_change
-        except msgspec.DecodeError:
-            self._change = "unknown"
         self._has_same_fractions = self._stored.split_fractions == dataset.split_fractions
         if self._stored.rows != self._current.rows:
             old_rows = np.frombuffer(self._stored.rows, _ROW_TYPE)
@@ -63,17 +65,27 @@ class PatientRecord:
         self._bound_job_id: str | None = None
 
     def get_change(self, job_id: str) -> PatientChange:
-        """Only the job that has read the rows counts them as moved. Another job forgets the removed ones."""
+        """Return the change since `job_id` last read the data. Only the latest job's rows can be compared."""
         if job_id == self._stored.job_id:
             return self._change
-        return "unknown" if self._change != "kept" or len(self._removed_rows) else "kept"
+        import_ids = self.get_import_ids(job_id)
+        return "unknown" if import_ids and self._import_id not in import_ids else "kept"
+
+    def get_import_ids(self, job_id: str) -> tuple[str, ...]:
+        return self._stored.import_ids.get(job_id, ())
 
     def store_rows(self, job_id: str) -> None:
-        """Make the data set the one that later imports are compared with. The ledger must cover `get_change`."""
+        """Make the data set the one that later imports are compared with. `get_change` must be "kept"."""
         if job_id == self._bound_job_id:
             return
-        removed_rows = self._removed_rows if self.get_change(job_id) == "kept" else self._rows[:0]
-        stored = replace(self._current, job_id=job_id, rows=self._current.rows + removed_rows.tobytes())
+        removed_rows = self._removed_rows if job_id == self._stored.job_id else self._rows[:0]
+        import_ids = tuple(dict.fromkeys((*self.get_import_ids(job_id), self._import_id)))
+        stored = replace(
+            self._current,
+            job_id=job_id,
+            rows=self._current.rows + removed_rows.tobytes(),
+            import_ids=self._stored.import_ids | {job_id: import_ids},
+        )
         if len(removed_rows) and not self._has_same_fractions:
             stored = replace(stored, split_fractions=None)
         if stored != self._stored:

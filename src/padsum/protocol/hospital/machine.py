@@ -85,6 +85,7 @@ class HospitalIdentity:
     key_lifetime_s: float = 900.0
     # False for a site that is linked only to hubs, which report those links.
     has_higher_peers: bool = True
+    import_id: str = ""
 
 
 @dataclass
@@ -249,6 +250,7 @@ class Hospital:
                     for plan in self._recent_plans
                     if plan.round_id > self._versions.durable.version.round_id
                 },
+                import_id=self._identity.import_id,
             )
             self._effects.append(Send(hello, coordinator_id))
 
@@ -295,6 +297,7 @@ class Hospital:
         self._discard_rounds(self._rounds.keys() - set(welcome.active_round_ids))
         self.following.handle_welcome()
         self._end_rounds(welcome.ended_round_id, welcome.included_round_id)
+        self._updates.record_listed_round(welcome.listed_round_id)
         if (model := self._versions.model) is not None:
             is_descendant = previous_model is not None and (not has_snapshot or previous_model.digest == model.digest)
             self._updates.handle_model(model, is_descendant, welcome.closed_round_count)

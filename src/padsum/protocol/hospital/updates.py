@@ -71,7 +71,7 @@ class _ForeignUploads:
     def __init__(self) -> None:
         self.own_round_ids: deque[int] = deque(maxlen=2 * MAX_ACTIVE_ROUND_COUNT)
         self._own_active_count = 0
-        self._included_round_id = 0
+        self._included_round_id = self._listed_round_id = 0
         self._closed_round_count = -1
         # The current version, and one for each round that the other process may have left active.
         self._remaining_version_count = MAX_ACTIVE_ROUND_COUNT + 1
@@ -86,6 +86,12 @@ class _ForeignUploads:
             self._remaining_version_count = min(self._remaining_version_count, 1)
         else:
             self._remaining_version_count = MAX_ACTIVE_ROUND_COUNT + 1
+
+    def record_listed_round(self, round_id: int) -> None:
+        """`round_id` is the last closed round that lists this hospital. It may have been unmasked, but not saved."""
+        if round_id > max(self._listed_round_id, self._included_round_id) and round_id not in self.own_round_ids:
+            self._remaining_version_count = MAX_ACTIVE_ROUND_COUNT + 1
+        self._listed_round_id = round_id
 
     def count_rounds(self, closed_round_count: int) -> int | None:
         """Return how many of the job's rounds must be charged, or None if this process has charged all uploads."""
@@ -237,6 +243,9 @@ class Updates:
         self._pending_round_id = plan.round_id
         self._foreign_uploads.own_round_ids.append(plan.round_id)
         return update, vector
+
+    def record_listed_round(self, round_id: int) -> None:
+        self._foreign_uploads.record_listed_round(round_id)
 
     def record_outcome(self, active_round_ids: Container[int], included_round_id: int) -> None:
         """Tell the encoder whether the last upload was saved, once its round is no longer active."""

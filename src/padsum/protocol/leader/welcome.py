@@ -42,6 +42,8 @@ def build_welcome(
         roster_version=sessions.roster.version,
         active_round_ids=tuple(active_round_ids),
         heartbeat_interval_s=sessions.heartbeat_interval_s,
+        listed_round_id=state.last_listed_round_ids.get(hospital_id, 0),
+        import_ids=_get_import_ids(state, hospital_id, session.hello.import_id),
     )
     hello = sessions.record_welcome(hospital_id)
     is_nearly_current = snapshot is None and sum(len(step.aggregate) for step in steps) <= MAX_QUICK_CATCH_UP_BYTES
@@ -49,3 +51,10 @@ def build_welcome(
         session.status = Status(state.ended_round_id, hello.ready_task_id, is_ready=True)
     session.model_digest, session.roster_version = state.version.digest, sessions.roster.version
     return [*([] if snapshot is None else [snapshot]), *steps, welcome]
+
+
+def _get_import_ids(state: LogState, hospital_id: int, import_id: str) -> tuple[str, ...]:
+    """A site that has joined again has read its data set `import_id` under a former hospital ID."""
+    if own_ids := state.job_import_ids.get(hospital_id):
+        return own_ids
+    return (import_id,) if any(import_id in ids for ids in state.job_import_ids.values()) else ()

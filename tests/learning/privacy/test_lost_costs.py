@@ -1,0 +1,154 @@
+"""A forced recovery loses rounds, revisions or jobs, and hospital 0 also loses its ledger."""
+
+from contextlib import nullcontext, suppress
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from padsum.coordinator.ledgers import find_raised_model, wait_for_summaries
+from padsum.coordinator.requests import JobStateError
+from padsum.learning.admission import JobRefusedError
+from padsum.learning.job import PrivacySettings, create_vector_job
+from padsum.learning.model import create_model, load_model
+from padsum.learning.privacy.accounting import compute_epsilon, compute_spent_epsilon
+from padsum.protocol.log import LogState, ModelVersion
+from padsum.protocol.messages import LedgerSummary
+from tests.support.learning import ConstantTrainer, build_contributor, save_round, upload_update
+
+JOB = create_vector_job(10, rounds=20)
+LOW_JOB = replace(JOB, privacy=PrivacySettings(epsilon=2))
+
+
+def run_rounds(model, contributors, count):
+    for _ in range(count):
+        for contributor in contributors:
+            upload_update(contributor, model)
+        model = save_round(model, model.round_count + 1)
+    return model
+
+
+def create_leader(model, summaries, last_saved_id=1):
+    """Return a leader after a forced recovery to version 1000."""
+    leader = mock.Mock(rounds={})
+    leader.history.model, leader.sessions.member_ids = model, range(len(summaries))
+    leader.sessions.get_session = lambda key: mock.Mock(**{"status.ledger": summaries[key]})
+    leader.state = LogState(
+        version=ModelVersion(max(1000, last_saved_id)),
+        forced_recovery_term=1,
+        last_included_round_ids={0: last_saved_id},
+        job_closed_round_count=model.progress.closed_round_count,
+    )
+    return leader
+
+
+def collect_lost_costs(model, witnesses):
+    """Return the model that the leader commits once `witnesses` have reported, and need report nothing more."""
+    for _ in range(2):
+        for witness in witnesses:
+            with suppress(JobRefusedError):  # It may have accepted a lost revision.
+                witness.check_job(model)
+        raised = find_raised_model(create_leader(model, [witness.summarize_ledger(model) for witness in witnesses]))
+        model = model if raised is None else load_model(raised.serialize())
+    assert raised is None
+    return model
+
+
+@pytest.fixture
+def witnesses():
+    return [build_contributor(trainer=ConstantTrainer(1)) for _ in range(2)]
+
+
+@pytest.mark.parametrize("has_next_job", [False, True])
+@pytest.mark.parametrize("loss", ["rounds", "raised epsilon", "job", "rounds before an early start"])
+def test_empty_ledger_is_charged_what_the_recovery_has_lost(witnesses, loss, has_next_job):
+    recovered = lost = run_rounds(create_model(LOW_JOB), witnesses, 2)
+    if loss == "raised epsilon":
+        lost = lost.update_job(JOB)
+    elif loss == "job":
+        lost = create_model(JOB, previous=lost.progress)
+    run_rounds(lost, witnesses, 15)
+    expected_cost = witnesses[0].ledger.get_lifetime_cost()
+    if "early start" in loss:
+        recovered = create_model(JOB, previous=recovered.progress)
+    model = collect_lost_costs(recovered, witnesses)
+    if loss == "raised epsilon":
+        assert compute_spent_epsilon(model.progress) == pytest.approx(compute_epsilon(expected_cost, 1e-5))
+    restored = build_contributor(trainer=ConstantTrainer(1))
+    restored.check_job(create_model(JOB, previous=model.progress) if has_next_job else model, 0)
+    assert restored.ledger.get_lifetime_cost() == pytest.approx(expected_cost)
+
+
+def test_lost_job_limits_the_extension_of_the_one_before(witnesses):
+    recovered = run_rounds(create_model(LOW_JOB), witnesses, 2)
+    run_rounds(create_model(JOB, previous=recovered.progress), witnesses, 19)
+    model = collect_lost_costs(recovered, witnesses).update_job(JOB)
+    with pytest.raises(JobRefusedError, match="lifetime_epsilon"):
+        build_contributor(trainer=ConstantTrainer(1), lifetime_epsilon=10).check_job(model, 2)
+
+
+def test_witnesses_report_the_rounds_that_they_have_missed_also_after_a_crash(tmp_path):
+    witness = build_contributor(tmp_path, ConstantTrainer(1))
+    recovered = run_rounds(create_model(JOB), [], 10)
+    lost = run_rounds(run_rounds(recovered, [], 4), [witness], 1)
+    model = collect_lost_costs(recovered, [build_contributor(tmp_path, ConstantTrainer(1))])
+    assert model.spent_cost == pytest.approx(lost.spent_cost, rel=1e-5)
+
+
+def test_running_process_with_an_empty_ledger_is_charged_when_a_witness_returns(witnesses):
+    recovered = run_rounds(create_model(JOB), witnesses, 2)
+    lost = run_rounds(recovered, witnesses, 10)
+    restored = build_contributor(trainer=ConstantTrainer(1))
+    restored.check_job(recovered, 2)
+    restored.check_job(collect_lost_costs(recovered, witnesses))
+    assert restored.ledger.get_job_cost("train", lost.progress.job_id) == pytest.approx(lost.spent_cost)
+
+
+def test_own_uploads_raise_no_federation_cost_above_the_budget():
+    witness, model = build_contributor(trainer=ConstantTrainer(1)), create_model(JOB)
+    for round_id in range(1, 20):
+        model = save_round(model, round_id, (1, 2))
+    for _ in range(5):
+        upload_update(witness, model, model.plan_encoding(10, witness.get_weight(model)))
+    assert witness.summarize_ledger(model).costs == {"train": model.progress.budget}
+
+
+def test_active_rounds_are_not_taken_for_lost_ones(witnesses):
+    model = run_rounds(create_model(JOB), witnesses, 2)
+    upload_update(witnesses[0], model)
+    assert find_raised_model(create_leader(model, [witnesses[0].summarize_ledger(model)], last_saved_id=1001)) is None
+
+
+@pytest.mark.parametrize(
+    ("hospital_count", "connected_count", "last_saved_id", "is_refused"),
+    [(40, 27, 1, True), (40, 28, 1, False), (40, 14, 1001, False), (26, 0, 1, False)],
+)
+async def test_job_resumes_only_if_its_rounds_cannot_avoid_every_witness(
+    monkeypatch, hospital_count, connected_count, last_saved_id, is_refused
+):
+    monkeypatch.setattr("padsum.coordinator.ledgers.REPORT_TIMEOUT_S", 0.0)
+    summaries = [LedgerSummary()] * connected_count + [None] * (hospital_count - connected_count)
+    leader = create_leader(model := create_model(JOB), summaries, last_saved_id)
+    with pytest.raises(JobStateError, match="27 of the required 28") if is_refused else nullcontext():
+        await wait_for_summaries(leader, model.progress, min_participants=14)
+
+
+def test_one_hospital_invents_no_job_and_no_cost_above_the_budget():
+    model = create_model(JOB)
+    job_id, costs = model.progress.job_id, {"train": 1e6}
+    malformed = LedgerSummary(job_id, unlogged_costs={"no ID": costs, "def": {"no split": 1.0}})
+    summaries = [LedgerSummary(job_id, costs, unlogged_costs={"abc": costs}), malformed, malformed]
+    raised = load_model(find_raised_model(create_leader(model, summaries)).serialize())
+    assert raised.progress.lost_costs == {job_id: {"train": model.progress.budget}}
+
+
+def test_forged_lost_costs_count_only_while_the_model_claims_them(tmp_path):
+    model, contributor = create_model(JOB), build_contributor(tmp_path, ConstantTrainer(1))
+    costs = {"abc": {"train": 1e3}, model.progress.job_id: {"test": 1e3}}
+    with pytest.raises(JobRefusedError, match="lifetime_epsilon"):
+        contributor.check_job(model.replace_progress(replace(model.progress, lost_costs=costs)), 0)
+    contributor.close()
+    contributor = build_contributor(tmp_path, ConstantTrainer(1))
+    assert contributor.ledger.get_lifetime_cost() == 2e3
+    contributor.check_job(model, 0)
+    assert contributor.ledger.get_lifetime_cost() == 0
