@@ -114,6 +114,19 @@ def test_search_suspends_the_faulty_hospitals_and_no_other(faulty_ids, fault_pro
     assert rounds[-1] == (set(HOSPITAL_IDS) - faulty_ids, False)
 
 
+@pytest.mark.parametrize("faulty_id", range(0, 24, 4))
+def test_hospital_that_spoils_one_round_in_twenty_is_suspended_after_few_lost_rounds(faulty_id):
+    health, generator, outcomes = Health(), random.Random(faulty_id), []
+
+    def is_wrong(member_ids):
+        outcomes.append(faulty_id in member_ids and generator.random() < 0.05)
+        return outcomes[-1]
+
+    run_search(health, is_wrong, 2500)
+    assert health.hospital_penalties.keys() == {faulty_id}
+    assert sum(outcomes) <= 40
+
+
 @pytest.mark.parametrize("fault_probability", [1.0, 0.3])
 def test_wrong_sums_that_no_hospital_causes_blame_none_and_do_not_stop_training(fault_probability):
     health, generator = Health(), random.Random(0)
@@ -127,6 +140,12 @@ def test_one_wrong_sum_costs_a_few_rounds():
     rounds = run_search(Health(), lambda _: next(outcomes, False), 60)
     assert sum(is_probe for _, is_probe in rounds) <= 6
     assert rounds[-1] == (set(HOSPITAL_IDS), False)
+
+
+def test_exclusions_end_after_two_wrong_sums_without_a_cause():
+    outcomes = iter([True, *[False] * 98, True])
+    rounds = run_search(Health(), lambda _: next(outcomes, False), 300)
+    assert rounds[-50:] == [(set(HOSPITAL_IDS), False)] * 50
 
 
 @pytest.mark.parametrize("faulty_ids", [{0}, {11}, {3, 14}])

@@ -15,10 +15,15 @@ from numpy.typing import NDArray
 
 FALSE_SUSPENSION_PROBABILITY: Final = 1e-4  # Per search, for all healthy hospitals together.
 # The hypotheses: the share of its rounds that a hospital spoils, given that it is listed in 7 of 8.
-_FAULT_RATES: Final = 0.875 * np.array([0, 0.05, 0.3, 0.98])
+_FAULT_RATES: Final = 0.875 * np.array([0, 0.015, 0.05, 0.3, 0.98])
 _INITIAL_FAULTY_COUNT: Final = 0.5  # Expected hospitals per hypothesis when a search starts.
-_ONSET_RATE: Final = 0.004  # Expected hospitals per hypothesis and round that turn faulty.
-_MIN_FAILURE_PROBABILITY: Final = 0.03  # Below it, exclusions would cost more updates than the failures.
+# Both must be far below the lowest fault rate, or they explain a rare fault as well as its hospital does.
+_ONSET_RATE: Final = 1e-4  # Expected hospitals per hypothesis and round that turn faulty.
+_BACKGROUND_FAILURE_RATE: Final = 1e-3
+# Below it, exclusions pause. Once a failure has recurred, they must outlast the gaps between rare faults.
+_MIN_FAILURE_PROBABILITY: Final = 0.03
+_MIN_RECURRING_FAILURE_PROBABILITY: Final = 0.007
+_RECURRING_FAILURE_COUNT: Final = 6
 _MIN_PROBE_FAILURE_PROBABILITY: Final = 0.2
 # A fault that no hospital causes must not stop training.
 _MAX_PASSED_PROBE_COUNT: Final = 40
@@ -50,7 +55,7 @@ class _Search:
         self._beliefs = np.full((id_count, len(_FAULT_RATES)), _INITIAL_FAULTY_COUNT / id_count)
         self._beliefs[:, 0] = 1 - self._beliefs[:, 1:].sum(axis=1)
         self._ratios = np.ones((id_count, len(_FAULT_RATES) - 1))
-        self._passed_probe_count = self._pass_streak = 0
+        self._passed_probe_count = self._pass_streak = self._failure_count = 0
 
     @property
     def is_over(self) -> bool:
@@ -69,7 +74,9 @@ class _Search:
         ids = np.array(sorted(candidate_ids), np.intp)
         probabilities, failure_rates = np.ones(self._id_count), self._beliefs @ _FAULT_RATES
         probabilities[ids] = 0
-        if has_exclusions := bool(max_count > 0 and failure_rates[ids].sum() > _MIN_FAILURE_PROBABILITY):
+        is_recurring = self._failure_count >= _RECURRING_FAILURE_COUNT and not is_statistic_round
+        min_probability = _MIN_RECURRING_FAILURE_PROBABILITY if is_recurring else _MIN_FAILURE_PROBABILITY
+        if has_exclusions := bool(max_count > 0 and failure_rates[ids].sum() > min_probability):
             suspicions = 1 - self._beliefs[:, 0]
             chosen_ids = ids[np.argsort(-(suspicions * priorities)[ids])[:max_count]]
             shares = len(chosen_ids) * suspicions[chosen_ids] / suspicions[chosen_ids].sum()
@@ -85,10 +92,11 @@ class _Search:
     def record_outcome(self, draw: Draw, has_failed: bool) -> list[int]:
         """Return the IDs to suspend. The ratios use the draw, not the list, so that dropouts cannot bias them."""
         self._pass_streak = 0 if has_failed else self._pass_streak + 1
+        self._failure_count += has_failed
         self._passed_probe_count += draw.is_probe and not has_failed
         pass_probabilities = np.where(draw.is_excluded, 1, 1 - self._beliefs @ _FAULT_RATES)
         # The probability of the outcome, by hospital and hypothesis, had that hospital been excluded or included.
-        if_excluded = (0.99 * pass_probabilities.prod() / pass_probabilities)[:, None]
+        if_excluded = ((1 - _BACKGROUND_FAILURE_RATE) * pass_probabilities.prod() / pass_probabilities)[:, None]
         if_included = if_excluded * (1 - _FAULT_RATES)
         if has_failed:
             if_excluded, if_included = 1 - if_excluded, 1 - if_included
@@ -100,7 +108,7 @@ class _Search:
         is_proved = self._ratios.mean(axis=1) >= self._id_count / FALSE_SUSPENSION_PROBABILITY
         if is_proved.any():
             # The beliefs stay, so that a hospital that is still faulty after its suspension is found soon.
-            self._ratios[is_proved], self._passed_probe_count = 1, 0
+            self._ratios[is_proved], self._passed_probe_count, self._failure_count = 1, 0, 0
         faulty_ids: list[int] = np.flatnonzero(is_proved).tolist()
         return faulty_ids
 
