@@ -1,5 +1,7 @@
 """What error feedback and control variates carry across rounds, restarts and job updates."""
 
+from functools import partial
+
 import msgspec
 import numpy as np
 import pytest
@@ -87,3 +89,18 @@ def test_job_update_leaves_the_step_of_a_job_with_control_variates_unchanged():
             contributor.record_round_outcome(included=True)
             steps.append((model.parameters - base.parameters).mean())
     assert steps[30:] == pytest.approx([steps[29]] * 2, rel=0.2)
+
+
+@pytest.mark.parametrize("is_outcome_first", [True, False])
+def test_rejected_sum_leaves_the_hospitals_control_variate_equal_to_the_models(is_outcome_first):
+    job = replace(create_vector_job(200), control_variates=True, privacy=NO_PRIVACY)
+    model, contributor = create_model(job), build_contributor(trainer=ConstantTrainer(0.01), privacy=NO_PRIVACY)
+    for index in range(6):
+        total = 14 * upload_update(contributor, model).astype(np.int32)
+        total[-2] += index in (1, 3, 4)
+        model = advance_model(model, total)
+        actions = partial(contributor.record_round_outcome, included=True), partial(contributor.check_job, model)
+        for action in actions if is_outcome_first else reversed(actions):
+            action()
+    assert model.progress.rejected_sums.count == 3
+    assert 14 * contributor._feedback.values == pytest.approx(model._arrays["control"], rel=1e-4)

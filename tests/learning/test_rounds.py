@@ -3,11 +3,13 @@ from itertools import product
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from padsum.datasets.partition import partition_dataset
 from padsum.learning.encoding import get_weight_limit
-from padsum.learning.job import PrivacySettings
+from padsum.learning.job import PrivacySettings, create_vector_job
 from padsum.learning.model import create_model, load_model
+from padsum.learning.privacy.noise import NoiseSource
 from padsum.learning.quantizer import CLIP_SYMBOL_COUNT
 from padsum.learning.scoring import compute_label_aucs
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
@@ -68,6 +70,31 @@ def test_sum_with_random_bytes_is_not_applied_and_uses_no_round(kind, participan
     )
     assert rejected.progress.spent_costs[model.progress.split] > model.progress.get_spent_cost(model.progress.split)
     assert rejected.progress.rejected_sums.format_problem().endswith("all include hospital-3, hospital-4")
+
+
+@pytest.mark.parametrize(
+    ("job", "participant_count"),
+    [
+        (build_job(control_variates=True), 14),
+        (build_job(privacy=PrivacySettings(hospital_level="off")), 14),
+        (build_job(privacy=NO_PRIVACY), 14),
+        (replace(create_vector_job(1000), privacy=NO_PRIVACY), 14),
+        (build_job(), 400),
+    ],
+    ids=["control variates", "no hospital bound", "no privacy", "whole updates", "large federation"],
+)
+def test_random_bytes_within_the_honest_norm_are_not_applied(job, participant_count):
+    model, generator = advance_to(create_model(job), "training"), np.random.default_rng(0)
+    round_encoding, source = model.plan_encoding(participant_count - 4), NoiseSource(bytes(32))
+    quantizer = model.build_quantizer(round_encoding)
+    summary = RoundSummary(2, participant_count, 2, round_encoding)
+    values = np.pad(np.ones(10), (0, model.task.length - CLIP_SYMBOL_COUNT - 10)) * 0.2
+    total = sum(quantizer.quantize(values, source).astype(np.int32) for _ in range(participant_count - 1))
+    assert model.apply_aggregate(total + quantizer.quantize(values, source), summary).rejected_round_id is None
+    for _ in range(20):
+        rejected = model.apply_aggregate(total + generator.integers(-127, 128, len(total), np.int32), summary)
+        assert rejected.parameters is model.parameters and rejected.progress.rejected_sums.norm_ratio <= 1
+        assert "round_id=2 has unequal values" in rejected.progress.rejected_sums.format_problem()
 
 
 def simulate_random_bytes(hospital_count, faulty_ids, first_faulty_round, seed):

@@ -3,6 +3,7 @@ import pytest
 
 from padsum.learning import step_gain
 from padsum.learning.model import create_model, load_model
+from padsum.learning.quantizer import CLIP_SYMBOL_COUNT
 from padsum.protocol.model import RoundSummary
 from tests.support.learning import advance_to, build_job
 
@@ -19,6 +20,7 @@ def train_on_constant_signal(job, signal_ratio, round_count=8):
         block = signal.ravel()[model.progress.training_count % job.block_count :: job.block_count]
         total = generator.normal(0, deviation, model.task.length)
         total[: len(block)] += block * job.block_count**0.5
+        total[-CLIP_SYMBOL_COUNT:] = 0
         summary = RoundSummary(round_id, 400, round_id, round_encoding)
         model = load_model(model.apply_aggregate(total.round().astype(np.int32), summary).serialize())
     assert model.progress.training_count == round_count

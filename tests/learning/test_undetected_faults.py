@@ -8,34 +8,16 @@ from padsum.learning import encoding
 from padsum.learning.job import PrivacySettings
 from padsum.learning.model import create_model
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
-from padsum.protocol.leader.suspects import SuspectSearch
 from padsum.protocol.model import RoundSummary
 from tests.support.learning import advance_to, build_dataset, build_job
 
 
-@pytest.mark.xfail(reason="an honest sum can have this norm", strict=True, raises=AssertionError)
-@pytest.mark.parametrize(
-    ("fields", "participant_count"),
-    [({"control_variates": True}, 14), ({"privacy": PrivacySettings(hospital_level="off")}, 14), ({}, 400)],
-    ids=["control variates", "no hospital bound", "large federation"],
-)
-def test_training_sum_with_one_hospitals_random_bytes_is_not_applied(fields, participant_count):
-    model, generator = advance_to(create_model(build_job(**fields)), "training"), np.random.default_rng(0)
-    round_encoding = model.plan_encoding(participant_count - 4)
-    deviation = model.build_quantizer(round_encoding).get_sum_deviation(participant_count - 1)
-    total = generator.normal(0, deviation, model.task.length) + generator.integers(-127, 128, model.task.length)
-    summary = RoundSummary(2, participant_count, 2, round_encoding)
-    assert model.apply_aggregate(np.rint(total).astype(np.int32), summary).rejected_round_id == 2
-
-
-@pytest.mark.xfail(reason="the evidence fades between the faults", strict=True, raises=AssertionError)
-def test_hospital_that_spoils_one_round_in_twenty_is_found():
-    search, suspended_ids = SuspectSearch(0), []
-    for round_id in range(1, 601):
-        draw = search.draw_exclusions(round_id, range(40), 28)
-        is_included = draw is None or 3 not in draw.excluded_ids
-        suspended_ids += search.record_outcome(draw, is_included and round_id % 20 == 0)
-    assert suspended_ids == [3]
+@pytest.mark.xfail(reason="an honest sum can have these values", strict=True, raises=AssertionError)
+def test_training_sum_with_random_bytes_in_half_of_one_upload_is_not_applied():
+    model = advance_to(create_model(build_job(privacy=PrivacySettings(hospital_level="off"))), "training")
+    total = np.zeros(model.task.length, np.int32)
+    total[:500] = np.random.default_rng(0).integers(-127, 128, 500)
+    assert model.apply_aggregate(total, RoundSummary(2, 14, 2, model.plan_encoding(10))).rejected_round_id == 2
 
 
 @pytest.mark.xfail(reason="a repeat at full weight would reveal a hospital", strict=True, raises=AssertionError)

@@ -96,6 +96,8 @@ class Contributor:
         self._feedback: Feedback | None = None
         self._feedback_lock = threading.Lock()
         self._pending_actions: dict[bool, Callable[[], None]] = {}
+        # The version of the last upload with a control variate, and the action that takes that upload out of it.
+        self._control_revert: tuple[GlobalModel, Callable[[], None]] | None = None
 
     def set_trust(self, authority_certificate: x509.Certificate, roster: Roster) -> None:
         """Accept only jobs signed by an operator of this authority. Only a simulation omits this call."""
@@ -129,6 +131,7 @@ class Contributor:
             raise
         self._budget.synchronize_ledger(model.progress, closed_round_count)
         self._budget.accept_revision(model.progress.signed_job)
+        self._revert_rejected_upload(model)
         check_model_format(model.progress)
         check_compatibility(model.job, self._settings, self._dataset, self._given_trainer)
         if not model.is_finished and (reason := self._budget.find_shortage(model.progress)):
@@ -227,6 +230,20 @@ class Contributor:
             and not last.is_charged
         )
 
+    def _revert_rejected_upload(self, model: GlobalModel) -> None:
+        """The model's control variate omits a rejected sum, and must remain the sum of the hospitals' own."""
+        with self._feedback_lock:
+            if self._control_revert is None:
+                return
+            base, revert = self._control_revert
+            if model.progress.job_id == base.progress.job_id:
+                if model.progress.closed_round_count <= base.progress.closed_round_count:
+                    return
+                if model.rejected_round_id != base.rejected_round_id:
+                    self._pending_actions = {}
+                    revert()
+            self._control_revert = None
+
     def _open_trainer(self, job_id: str, job: JobSpec) -> Plugin | None:
         """Each job loads the plug-in anew, since its code may have changed."""
         if self._given_trainer or job.has_builtin_head:
@@ -279,7 +296,9 @@ class Contributor:
             if feedback is None or feedback.task_id != _get_feedback_id(model):
                 raise PadsumError(f"the feedback of task_id={model.task.task_id} was replaced by another task's")
             if job.control_variates:
-                symbols = quantize(update, offset=feedback.advance_control(progress.training_count))
+                control = feedback.advance_control(progress.training_count)
+                self._control_revert = model, partial(feedback.restore_control, control.copy(), progress.training_count)
+                symbols = quantize(update, offset=control)
                 sent_values = symbols[: len(update)] * np.float32(quantizer.step)
                 self._pending_actions[True] = partial(feedback.record_sent_values, sent_values)
                 return symbols

@@ -88,6 +88,10 @@ class Feedback:
         self.advance_control(self.training_count + 1)
         self.values += values * np.float32(CONTROL_RATE)
 
+    def restore_control(self, values: FloatArray, training_count: int) -> None:
+        """Return to `values`, a result of `advance_control(training_count)`."""
+        self.values, self.training_count = values, training_count
+
     def serialize(self) -> bytes:
         values = self.values.astype("<f4", copy=False).tobytes()
         stored = _StoredFeedback(

@@ -45,8 +45,8 @@ _SPLITS_BY_KIND: Final[dict[RoundKind, Split]] = {
 class RejectedSums(msgspec.Struct, frozen=True):
     """Saved sums that honest hospitals cannot have produced, and that were not applied.
 
-    `norm_ratio` is the latest one's norm over the largest honest norm. `suspect_ids` are the hospitals that the latest
-    rejected sums have in common.
+    `norm_ratio` is the latest one's norm over the largest honest norm; if it is at most 1, the sum's clip symbols
+    differed. `suspect_ids` are the hospitals that the latest rejected sums have in common.
     """
 
     count: Count
@@ -56,9 +56,13 @@ class RejectedSums(msgspec.Struct, frozen=True):
 
     def format_problem(self) -> str:
         suspects = ", ".join(f"hospital-{hospital_id}" for hospital_id in self.suspect_ids)
-        return (
-            f"{self.count} saved sums were not applied to the model: that of round_id={self.last_round_id} has "
+        defect = (
             f"{self.norm_ratio:.2f} times the largest norm that honest updates can have"
+            if self.norm_ratio > 1
+            else "unequal values where every honest update has equal ones"
+        )
+        return (
+            f"{self.count} saved sums were not applied to the model: that of round_id={self.last_round_id} has {defect}"
             + (f"; the latest ones all include {suspects}" if 0 < len(self.suspect_ids) <= 5 else "")
         )
 

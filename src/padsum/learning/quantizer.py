@@ -51,8 +51,8 @@ class Quantizer:
     """`noise_deviation` is what every sum must contain, in the units of the values; 0 turns the noise off.
 
     `sharing_count` honest participants supply it together, which needs `bound=127`. With `sharing_count=1`, each
-    hospital adds all of it, and the rest is post-processing. With `counts_clipping`, CLIP_SYMBOL_COUNT symbols follow
-    the values. With `counts_clipped_updates`, the last of them instead says whether `values` has norm 1.
+    hospital adds all of it, and the rest is post-processing. With `counts_clipping`, CLIP_SYMBOL_COUNT copies of
+    one symbol follow the values. With `counts_clipped_updates`, the last one instead says whether `values` has norm 1.
     """
 
     step: float
@@ -108,19 +108,29 @@ class Quantizer:
             squared_excess += self._clamp_values(scaled, limit, len(values))
             symbols[chunk] = self._round_values(scaled, noise_steps, source)
         if self.counts_clipping:
-            level = min(math.sqrt(squared_excess / CLIP_SYMBOL_COUNT), self._full_scale)
-            clip_values = np.full(CLIP_SYMBOL_COUNT, level, np.float32)
-            symbols[len(values) :] = self._round_values(clip_values, noise_steps, source)
+            level = np.full(1, min(math.sqrt(squared_excess), self._full_scale), np.float32)
+            symbols[len(values) :] = self._round_values(level, noise_steps, source)
         if self.counts_clipped_updates:
             symbols[-1] = np.einsum("i,i", values, values, dtype=np.float64) > 1 - _NORM_TOLERANCE
         return symbols
 
     def read_clipped_fraction(self, total: IntegerVector, participant_count: int) -> float:
         """Return the share of clamped values: the square of the participants' mean square root of it."""
-        symbols = total[-CLIP_SYMBOL_COUNT : len(total) - self.counts_clipped_updates].tolist()
+        symbols = self._get_clip_symbols(total)
         mean_symbol = int(sum(symbols)) / (len(symbols) * participant_count)
         root = min(max(mean_symbol / self._full_scale, 0.0), 1.0)
         return root * root * _MAX_CLIPPED_FRACTION
+
+    def has_equal_copies(self, total: IntegerVector) -> bool:
+        """Return whether the clip symbols of a sum agree. Unlike the norm, this exposes random bytes of any size.
+
+        The copies are made after the noise, so they reveal nothing, and the test is exact for any number of hospitals.
+        """
+        return not self.counts_clipping or len(set(self._get_clip_symbols(total))) == 1
+
+    def _get_clip_symbols(self, total: IntegerVector) -> list[int]:
+        symbols: list[int] = total[-CLIP_SYMBOL_COUNT : len(total) - self.counts_clipped_updates].tolist()
+        return symbols
 
     @property
     def _full_scale(self) -> int:
@@ -134,7 +144,7 @@ class Quantizer:
         """
         if values.min() >= -limit and values.max() <= limit:
             return 0.0
-        ramp = self._full_scale * math.sqrt(CLIP_SYMBOL_COUNT / (_MAX_CLIPPED_FRACTION * value_count))
+        ramp = self._full_scale / math.sqrt(_MAX_CLIPPED_FRACTION * value_count)
         excess = np.clip(np.abs(values) - limit, 0, ramp)
         np.clip(values, -limit, limit, out=values)
         return float(excess @ excess)

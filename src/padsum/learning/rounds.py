@@ -31,7 +31,8 @@ def apply_round(
     base: JobProgress, arrays: Arrays, total: IntegerVector, summary: RoundSummary, quantizer: Quantizer
 ) -> RoundResult:
     participant_count, weight_limit = summary.participant_count, encoding.get_weight_limit(summary.encoding)
-    if (norm_ratio := encoding.compute_norm_ratio(base, quantizer, total, participant_count, weight_limit)) > 1:
+    norm_ratio = encoding.compute_norm_ratio(base, quantizer, total, participant_count, weight_limit)
+    if norm_ratio > 1 or (base.format_version > 3 and not quantizer.has_equal_copies(total)):
         is_counted = base.format_version < 3
         progress = base.record_round(summary) if is_counted else base.skip_round(summary, weight_limit == PROBE_LIMIT)
         return _reject_sum(progress, summary, norm_ratio), {}

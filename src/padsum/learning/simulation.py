@@ -126,6 +126,8 @@ def simulate_rounds(
         summary = RoundSummary(round_id, len(contributions), round_id, encoding, tuple(contributions))
         next_model = model.apply_aggregate(total, summary)
         is_rejected = next_model.rejected_round_id == round_id
+        for hospital_id in contributions if model.job.control_variates else ():
+            contributors[hospital_id].check_job(next_model)  # As a real hospital does with each version.
         suspended_ids.update(suspects.record_outcome(draw, is_rejected))
         if is_rejected or weight_limit != PROBE_LIMIT:
             yield SavedRound(model, exact_values, total, encoding, next_model)

@@ -1,0 +1,30 @@
+# One hospital's random bytes were applied to the model
+
+**Found** by a model that read this journal, which admitted it. With control variates, with `hospital_level = "off"`, without privacy, or with 1,000 parameters and 400 hospitals,
+a training sum with one upload of random bytes was applied without a warning.
+
+**Cause.** The only test of a training sum was its norm, and honest sums can be that large in those jobs. No tighter bound is sound: with `"off"`, each hospital may have 1,000 patients.
+
+**Fix.** An upload ended with four clip symbols, each with its own noise or rounding. They are now copies of one noised symbol, so they are equal in any honest sum, and a sum in which they differ is
+rejected. Copies of a released value reveal nothing, and one noised symbol reveals less than four did. Random bytes pass with a probability of 255^-3 at 8 bits, or 255^-2 where the last symbol counts a plug-in's
+clipped updates.
+
+A job with control variates could not reject a training sum before. Its hospitals would have added a rejected upload to their own control variates, and the model would not, so they now take it out again.
+
+**Rejected.** A test of the four independent symbols' scatter would miss about a third of the faults at 40 hospitals, by calculation. A checksum over all values must be reduced modulo a number to fit a symbol, and the sum of
+such residues tells more than the sum of the updates. Copies of values throughout the upload would lengthen every round's vector.
+
+| Test AUC; one of 24 hospitals is faulty in every training round | No fault | Random bytes, before | Now | In the first half only, before and now |
+|---|---|---|---|---|
+| `"off"` | 0.976 | 0.967 | 0.976 | 0.971 |
+| Without privacy | 0.976 | 0.976 | 0.977 | 0.976 |
+| Control variates | 0.963 | 0.945 | 0.958 | 0.955 |
+
+These are means of six jobs of 81 rounds on the tests' toy data. With control variates, the search's short lists cost AUC by themselves: nine dropouts per round and no fault gave 0.92.
+
+**Cost.** The measured clamped fraction has twice the noise. Sums of model format 3 and earlier are replayed without the test.
+
+**Still open.** Damage that spares the last four symbols, or gives them one value, meets only the bound on the norm.
+
+**Tests.** `test_random_bytes_within_the_honest_norm_are_not_applied` and `test_rejected_sum_leaves_the_hospitals_control_variate_equal_to_the_models`. The open part is the expected failure
+`test_training_sum_with_random_bytes_in_half_of_one_upload_is_not_applied`.
