@@ -202,4 +202,6 @@ class Coordinator:
         history = await self._models.take_history(state)
         now, period = get_monotonic_time(), self._environment.checkpoint_period
         wall_time = self._environment.get_wall_time()
-        return Leader(leadership.term, state, history, masked_sums, config.policy, config.rounds, now, period, wall_time)
+        return Leader(
+            leadership.term, state, history, masked_sums, config.policy, config.rounds, now, period, wall_time
+        )

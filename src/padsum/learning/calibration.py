@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 OPERATING_POINT_NAMES: Final = ("balanced", "sensitive")
 NEUTRAL_PREVALENCE: Final = 0.5  # At it, a probability's odds are the likelihood ratio.
 # Larger log odds are compressed, which moves a probability by less than 1e-8 and keeps it distinct in float64.
-_MAX_LINEAR_LOG_ODDS: Final = 20.0
+MAX_LINEAR_LOG_ODDS: Final = 20.0
 
 
 class LabelCalibration(msgspec.Struct, frozen=True):
@@ -43,7 +43,7 @@ class LabelCalibration(msgspec.Struct, frozen=True):
     def compute_probabilities(self, logits: NDArray[np.floating]) -> NDArray[np.float64]:
         """The result increases strictly with `logits`, so it has their AUC."""
         log_odds = self.scale * logits.astype(np.float64) + self.offset
-        linear = np.clip(log_odds, -_MAX_LINEAR_LOG_ODDS, _MAX_LINEAR_LOG_ODDS)
+        linear = np.clip(log_odds, -MAX_LINEAR_LOG_ODDS, MAX_LINEAR_LOG_ODDS)
         return np.asarray(np.exp(-np.logaddexp(0, -linear - np.arcsinh(log_odds - linear))), np.float64)
 
 
@@ -59,7 +59,7 @@ def convert_to_logits(scores: NDArray[np.floating]) -> NDArray[np.float64]:
 
 def calibrate_logits(logits: NDArray[np.floating], calibration: Calibration) -> NDArray[np.float64]:
     """Return probabilities in the order of `logits`. A label without calibration gets their sigmoid."""
-    probabilities: NDArray[np.float64] = np.exp(-np.logaddexp(0, -logits.astype(np.float64)))
+    probabilities = NO_CALIBRATION.compute_probabilities(logits)
     for index, item in enumerate(calibration):
         if item is not None:
             probabilities[:, index] = item.compute_probabilities(logits[:, index])

@@ -27,6 +27,7 @@ onnxruntime = pytest.importorskip("onnxruntime")
 
 import onnx  # noqa: E402
 
+from padsum.learning.export import onnx_model  # noqa: E402
 from padsum.learning.export.onnx_model import serialize_onnx_model  # noqa: E402
 
 
@@ -125,11 +126,24 @@ def test_confident_model_gives_one_answer():
     )
 
 
-@pytest.mark.xfail(reason="float32 probabilities tie at 1 above log odds of 17", raises=AssertionError, strict=True)
-def test_confident_probabilities_keep_their_order():
+def create_saturated_case(min_log_odds):
+    """Return weights whose log odds on five images start at `min_log_odds` and span 300, and the images."""
     weights, images, _, logits = create_confident_case(scale=1)
-    weights = replace(weights, calibration=[LabelCalibration(1, 20 - float(logits.min()), (0, 0), 0.5)] * 2)
+    calibration = [LabelCalibration(1, min_log_odds - float(logits.min()), (0, 0), 0.5)] * 2
+    return replace(weights, calibration=calibration), images
+
+
+@pytest.mark.parametrize("min_log_odds", [20, -2000])
+def test_confident_probabilities_keep_their_order(min_log_odds):
+    weights, images = create_saturated_case(min_log_odds)
     assert len(np.unique(run_model(serialize_onnx_model(weights), images)[:, 0])) == len(images)
+
+
+def test_wrong_graph_is_refused_although_all_probabilities_are_near_1(monkeypatch):
+    (weights, _), add_head = create_saturated_case(2000), onnx_model._add_head
+    monkeypatch.setattr(onnx_model, "_add_head", lambda *arguments: arguments[0].add_node("Neg", add_head(*arguments)))
+    with pytest.raises(PadsumError, match="log odds are off"):
+        serialize_onnx_model(weights)
 
 
 def test_timm_backbone():

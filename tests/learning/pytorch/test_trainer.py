@@ -207,6 +207,11 @@ def test_failure_of_the_padding_costs_all_rows_even_in_full_batches():
 
 
 def create_frozen_model(kind, values):
+    if kind == "global array":
+        array = values.numpy()
+        return nn.Sequential(FunctionLayer(lambda rows: rows @ torch.tensor(array)), build_perceptron())
+    if kind == "unregistered parameter":
+        return create_frozen_model("container", nn.Parameter(values))
     if kind in ("container", "global"):
         layer = FunctionLayer(lambda rows: rows @ values)
         layer.projections = {"first": [values]} if kind == "container" else None
@@ -221,16 +226,7 @@ def create_frozen_model(kind, values):
 
 
 @pytest.mark.parametrize(
-    "kind",
-    [
-        *("parameter", "buffer", "attribute", "container"),
-        pytest.param(
-            "global",
-            marks=pytest.mark.xfail(
-                reason="the tensor is outside of the module", raises=pytest.fail.Exception, strict=True
-            ),
-        ),
-    ],
+    "kind", ["parameter", "buffer", "attribute", "container", "global", "global array", "unregistered parameter"]
 )
 def test_frozen_tensors_must_be_the_jobs_apart_from_rounding(kind):
     values = torch.randn(FEATURE_COUNT, FEATURE_COUNT, generator=torch.Generator().manual_seed(1))
@@ -246,20 +242,40 @@ def test_frozen_tensors_must_be_the_jobs_apart_from_rounding(kind):
             ModuleTrainer(lambda _, values=other_values: create_frozen_model(kind, values), context)
 
 
-@pytest.mark.filterwarnings("ignore:There is a performance drop")
-def test_transformer_layer_is_exported():
-    onnxruntime = pytest.importorskip("onnxruntime")
+def test_module_without_frozen_tensors_has_no_fingerprint():
+    layer = FunctionLayer(lambda rows: rows * torch.ones(8) * torch.tensor(2.0) + rows.detach())
+    layouts = ModuleTrainer(lambda _: build_perceptron(layer, nn.Dropout()), CONTEXT).describe_model().tensors
+    assert layouts == remove_fingerprint(layouts)
 
+
+def check_export(trainer, parameters):
+    """Compare the module's graph, as an ONNX file embeds it, with `compute_logits`."""
+    onnxruntime, onnx = pytest.importorskip("onnxruntime"), pytest.importorskip("onnx")
+    from padsum.learning.export.graph import GraphBuilder, describe_tensor
+
+    module, features = onnx.load_from_string(trainer.serialize_onnx(parameters)), build_examples(7, 3).features
+    builder = GraphBuilder([module])
+    result = builder.add_model(module, "inputs", (FEATURE_COUNT,))
+    model = builder.build_model(
+        describe_tensor("inputs", ("batch", FEATURE_COUNT)), result, describe_tensor("logits", ("batch", 3))
+    )
+    (logits,) = onnxruntime.InferenceSession(model.SerializeToString()).run(None, {"inputs": features})
+    np.testing.assert_allclose(logits, trainer.compute_logits(parameters, features), atol=1e-4)
+
+
+@pytest.mark.filterwarnings("ignore:There is a performance drop")
+@pytest.mark.parametrize(
+    "split_tokens",
+    [lambda rows: rows.view(-1, 3, 8), lambda rows: rows.view(len(rows), 3, 8), nn.Unflatten(1, (3, 8))],
+    ids=["view", "len", "Unflatten"],
+)
+def test_transformer_layer_is_exported(split_tokens):
     def create_model(_):
         layer = nn.TransformerEncoderLayer(8, 2, 16, batch_first=True)
-        return nn.Sequential(
-            FunctionLayer(lambda rows: rows.view(-1, 3, 8)), layer, nn.Flatten(), nn.Linear(FEATURE_COUNT, 3)
-        )
+        return nn.Sequential(FunctionLayer(split_tokens), layer, nn.Flatten(), nn.Linear(FEATURE_COUNT, 3))
 
-    trainer, features = ModuleTrainer(create_model, CONTEXT), build_examples(7, 3).features
-    session = onnxruntime.InferenceSession(trainer.serialize_onnx(parameters := trainer.get_initial_parameters()))
-    (logits,) = session.run(None, {session.get_inputs()[0].name: features})
-    np.testing.assert_allclose(logits, trainer.compute_logits(parameters, features), atol=1e-4)
+    trainer = ModuleTrainer(create_model, CONTEXT)
+    check_export(trainer, trainer.get_initial_parameters())
 
 
 def test_confident_module_keeps_its_logits_in_its_process():
@@ -270,12 +286,42 @@ def test_confident_module_keeps_its_logits_in_its_process():
         assert predict(build_examples(20, 3).features).max() > 40
 
 
-@pytest.mark.xfail(reason="the power iteration keeps state between calls", raises=TrainerError, strict=True)
-def test_spectral_norm_is_accepted():
+@pytest.mark.parametrize("spectral_norm", [nn.utils.parametrizations.spectral_norm, nn.utils.spectral_norm])
+def test_spectral_norm_follows_the_trained_weight(spectral_norm):
     def create_model(_):
-        return nn.Sequential(nn.utils.parametrizations.spectral_norm(nn.Linear(FEATURE_COUNT, 8)), nn.Linear(8, 3))
+        return nn.Sequential(spectral_norm(nn.Linear(FEATURE_COUNT, 3, bias=False)))
 
-    assert len(ModuleTrainer(create_model, CONTEXT).get_initial_parameters()) == FEATURE_COUNT + 25 * 8 + 9 * 3
+    trainer, examples = ModuleTrainer(create_model, CONTEXT), build_examples(7, 3)
+    weight = torch.randn(3, FEATURE_COUNT, generator=torch.Generator().manual_seed(1)) * torch.tensor([[1], [2], [4]])
+    scale = trainer.describe_model().tensors[1].scale
+    parameters = np.append(np.zeros(FEATURE_COUNT, np.float32), weight.numpy() / scale)
+    inputs = nn.functional.normalize(torch.tensor(examples.features)) * FEATURE_COUNT**0.5
+    logits = inputs @ weight.requires_grad_().T / torch.linalg.matrix_norm(weight, 2)
+    nn.functional.binary_cross_entropy_with_logits(
+        logits, torch.tensor(examples.labels) * 1.0, reduction="sum"
+    ).backward()
+    gradient = trainer.sum_gradients(
+        parameters, examples.features, examples.labels, np.ones(7, np.float32), ClipSettings(1000)
+    )
+    np.testing.assert_allclose(gradient * -1000 / scale, weight.grad.ravel(), atol=1e-4)
+    np.testing.assert_allclose(trainer.compute_logits(parameters, examples.features), logits.detach(), atol=1e-4)
+    check_export(trainer, parameters)
+
+
+@pytest.mark.parametrize(
+    "model",
+    [
+        TorchModel(nn.Linear(FEATURE_COUNT, 1), nn.CrossEntropyLoss()),
+        nn.Sequential(nn.Linear(FEATURE_COUNT, 1), nn.Softmax(1)),
+        nn.Sequential(nn.Linear(FEATURE_COUNT, 1), FunctionLayer(torch.sign)),
+        nn.Sequential(nn.Linear(FEATURE_COUNT, 1), FunctionLayer(torch.detach)),
+        nn.Sequential(nn.Linear(FEATURE_COUNT, 1), FunctionLayer(lambda rows: rows + (0 * rows).sqrt())),
+    ],
+    ids=["cross-entropy", "softmax", "sign", "detach", "NaN"],
+)
+def test_module_without_a_gradient_is_refused(model):
+    with pytest.raises(TrainerError, match=r"cannot learn|does not require grad"):
+        ModuleTrainer(lambda _: model, TrainerContext(FEATURE_COUNT, ("edema",)))
 
 
 def test_job_that_starts_from_a_model_without_a_fingerprint_gets_one(tmp_path, monkeypatch):

@@ -15,7 +15,7 @@ from padsum.datasets.backbones.loading import load_model_backbone
 from padsum.datasets.pixels import REDUCING_GAP, prepare_pixels
 from padsum.datasets.synthetic import draw_examples
 from padsum.errors import ConfigError, PadsumError
-from padsum.learning.calibration import NO_CALIBRATION, calibrate_logits
+from padsum.learning.calibration import MAX_LINEAR_LOG_ODDS, NO_CALIBRATION, calibrate_logits, convert_to_logits
 from padsum.learning.export.graph import GraphBuilder, describe_tensor
 from padsum.learning.export.tensors import get_named_tensors
 from padsum.learning.plugins.prediction import open_plugin, open_predictor
@@ -25,6 +25,8 @@ from padsum.learning.weights import Weights
 INPUT_NAME: Final = "images"
 OUTPUT_NAME: Final = "probabilities"
 MAX_DIFFERENCE: Final = 1e-4
+_MAX_LOG_ODDS_DIFFERENCE: Final = 0.02
+_MAX_COMPARED_LOG_ODDS: Final = 30.0  # A float64 probability resolves these to 0.002.
 _PROBE_IMAGE_COUNT: Final = 3
 _PREPROCESSING: Final = (
     "Gray float32 with bright bones; resize to {size} x {size} with an antialiased Lanczos filter, as Pillow's "
@@ -85,8 +87,8 @@ def _build_model(
         logits = builder.add_node("Add", logits, [float(item.offset) for item in calibration])
     model = builder.build_model(
         describe_tensor(INPUT_NAME, ("batch", *image_shape)),
-        builder.add_node("Sigmoid", logits),
-        describe_tensor(OUTPUT_NAME, ("batch", len(job.labels))),
+        _add_probabilities(builder, logits),
+        onnx.helper.make_tensor_value_info(OUTPUT_NAME, onnx.TensorProto.DOUBLE, ("batch", len(job.labels))),
     )
     metadata = {"labels": json.dumps(job.labels), "backbone": job.backbone, "job_name": job.name}
     metadata["assumed_prevalences"] = json.dumps([item and item.get_prevalence() for item in weights.calibration])
@@ -118,9 +120,27 @@ def _add_head(builder: GraphBuilder, features: str, weights: Weights) -> str:
     return builder.add_node("ReduceSum", builder.add_node("Mul", hidden, tensors["output.weight"]), [-1], keepdims=0)
 
 
+def _add_probabilities(builder: GraphBuilder, log_odds: str) -> str:
+    """The equivalent of `LabelCalibration.compute_probabilities`. In float32, all log odds above 17 would tie."""
+    linear = builder.add_node("Clip", log_odds, -MAX_LINEAR_LOG_ODDS, MAX_LINEAR_LOG_ODDS)
+    compressed = builder.add_node("Add", linear, builder.add_node("Asinh", builder.add_node("Sub", log_odds, linear)))
+    # ONNX Runtime's own Sigmoid rounds small probabilities to 0.
+    negated, one = (
+        builder.add_node("Cast", item, to=onnx.TensorProto.DOUBLE)
+        for item in (builder.add_node("Neg", compressed), 1.0)
+    )
+    return builder.add_node("Div", one, builder.add_node("Add", one, builder.add_node("Exp", negated)))
+
+
 def _verify_model(content: bytes, images: Inputs, expected: NDArray[np.floating]) -> None:
     """Run the graph against the computation of `padsum predict`; a converter can change a model without an error."""
     session = onnxruntime.InferenceSession(content, providers=["CPUExecutionProvider"])
     (actual,) = session.run(None, {INPUT_NAME: images[:, None].repeat(session.get_inputs()[0].shape[1], axis=1)})
     if not (difference := np.abs(actual - expected).max()) <= MAX_DIFFERENCE:
         raise PadsumError(f"the ONNX graph's probabilities are off by {difference:.2g}; the limit is {MAX_DIFFERENCE}")
+    # Near 0 and 1, probabilities would agree however wrong the graph is.
+    log_odds = np.clip(convert_to_logits(np.stack([actual, expected])), -_MAX_COMPARED_LOG_ODDS, _MAX_COMPARED_LOG_ODDS)
+    if (difference := np.ptp(log_odds, axis=0).max()) > _MAX_LOG_ODDS_DIFFERENCE:
+        raise PadsumError(
+            f"the ONNX graph's log odds are off by {difference:.2g}; the limit is {_MAX_LOG_ODDS_DIFFERENCE}"
+        )

@@ -8,6 +8,7 @@ from typing import Final
 import torch
 from torch import Tensor, nn
 
+from padsum.learning.pytorch.network import Network
 from padsum.learning.trainer import TrainerError
 
 _PARAMETER_DEVIATION: Final = 0.05
@@ -23,23 +24,20 @@ def check_normalization_layers(network: nn.Module) -> None:
             )
 
 
-def check_network(network: nn.Module, run_network: Callable[[Tensor], Tensor], probe: Tensor) -> None:
+def check_network(network: Network, run_network: Callable[[Tensor], Tensor], probe: Tensor) -> None:
     """Check the initial parameters and others nearby, since a gate that starts at 0 hides the layers behind it."""
     _check_row_independence(network, run_network, probe)
     trained = [(item, item.detach().clone()) for item in network.parameters() if item.requires_grad]
-    generator, modes = torch.Generator().manual_seed(0), {layer: layer.training for layer in network.modules()}
+    generator = torch.Generator().manual_seed(0)
     try:
         for parameter, _ in trained:
             parameter.data.add_(torch.randn(parameter.shape, generator=generator), alpha=_PARAMETER_DEVIATION)
         _check_row_independence(network, run_network, probe)
-        network.eval()
-        with torch.no_grad():
+        with torch.no_grad(), network.use_evaluation_mode():
             first, second = (run_network(probe.clone()) for _ in range(2))
     finally:
         for parameter, value in trained:
             parameter.data.copy_(value)
-        for layer, is_training in modes.items():
-            layer.training = is_training
     if not torch.allclose(first, second, 1e-4, 1e-5, equal_nan=True):
         raise TrainerError("the model is random in evaluation mode; pass training=self.training to functional dropout")
 

@@ -2,13 +2,17 @@
 
 import math
 import zlib
-from collections.abc import Iterator
-from typing import Final
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any, Final
 
 import numpy as np
+import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
+from torch.utils import _pytree as pytree
+from torch.utils._python_dispatch import TorchDispatchMode
 
+from padsum.learning.pytorch.network import Network
 from padsum.learning.trainer import TrainerError
 
 _PROJECTION_COUNT: Final = 4
@@ -16,10 +20,50 @@ _PROJECTION_COUNT: Final = 4
 _TOLERANCE: Final = 1e-4
 
 
-def compute_fingerprint(*modules: nn.Module | None) -> tuple[float, ...]:
-    """Return projections of the frozen tensors, also those in containers, on random signs, or () without any."""
-    tensors = _iterate_tensors("", [item for item in modules if item is not None], set())
-    projections = [_project_tensor(name, tensor) for name, tensor in tensors if not tensor.requires_grad]
+class _OperandRecorder(TorchDispatchMode):  # type: ignore[misc, unused-ignore]
+    """Collects the operands that are neither among `known_tensors` nor the result of an earlier operator."""
+
+    def __init__(self, known_tensors: Iterable[Tensor]) -> None:
+        super().__init__()  # type: ignore[no-untyped-call, unused-ignore]
+        self.external_tensors: list[Tensor] = []
+        # Holding the tensors keeps their addresses from being reused.
+        self._known_tensors = {_get_address(tensor): tensor for tensor in known_tensors}
+
+    def __torch_dispatch__(self, operator: Any, _: object, arguments: Any = (), options: Any = None) -> Any:
+        operands = self._add_tensors((arguments, options))
+        # PyTorch's own layers convert Python numbers, and may do so differently in another version.
+        is_conversion = operator is torch.ops.aten.lift_fresh.default
+        self.external_tensors += [item.clone() for item in operands if item.ndim or not is_conversion]
+        result = operator(*arguments, **options or {})
+        self._add_tensors(result)
+        return result
+
+    def _add_tensors(self, values: object) -> list[Tensor]:
+        tensors = {_get_address(item): item for item in pytree.tree_leaves(values) if isinstance(item, Tensor)}
+        new_tensors = {address: item for address, item in tensors.items() if address not in self._known_tensors}
+        self._known_tensors |= new_tensors
+        return list(new_tensors.values())
+
+
+def list_tensors(*modules: nn.Module | None) -> dict[str, Tensor]:
+    """Return the modules' tensors by name, also those in containers."""
+    return dict(_iterate_tensors("", [item for item in modules if item is not None], set()))
+
+
+def compute_fingerprint(network: Network, tensors: Mapping[str, Tensor], probe: Tensor) -> tuple[float, ...]:
+    """Return projections of the frozen tensors on random signs, or () without any.
+
+    They are the untrained ones of `tensors`, and any other that `network` reads for `probe`, such as a global variable.
+    """
+    recorder = _OperandRecorder([*tensors.values(), network.center, *(inputs := [probe.clone(), probe.clone()])])
+    with torch.no_grad(), torch.random.fork_rng(), recorder:
+        network(network.run_stem(inputs[0]))
+        with network.use_evaluation_mode():
+            network(network.run_stem(inputs[1]))
+    trained_ids = {id(item) for item in network.parameters() if item.requires_grad}
+    frozen_tensors = {name: item for name, item in tensors.items() if id(item) not in trained_ids}
+    frozen_tensors |= {f"external.{index}": item for index, item in enumerate(recorder.external_tensors)}
+    projections = [_project_tensor(name, tensor) for name, tensor in frozen_tensors.items()]
     return tuple(np.round(np.sum(projections, axis=0), 7).tolist()) if projections else ()
 
 
@@ -29,6 +73,11 @@ def check_fingerprint(fingerprint: tuple[float, ...], expected: tuple[float, ...
             "the model's frozen tensors differ from those with which the job was started; load the same checkpoint "
             "everywhere, and create random layers inside the factory, where padsum has seeded PyTorch"
         )
+
+
+def _get_address(tensor: Tensor) -> int:
+    """Views of one tensor have the same address."""
+    return int(tensor.untyped_storage().data_ptr()) if tensor.layout == torch.strided else id(tensor)
 
 
 def _iterate_tensors(name: str, value: object, visited_ids: set[int]) -> Iterator[tuple[str, Tensor]]:

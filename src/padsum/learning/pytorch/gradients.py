@@ -4,6 +4,7 @@ The gradient of an nn.Linear weight for one row is an outer product. Such a laye
 are computed per image, which gives the norm, and the clipped sum is one matrix product.
 """
 
+import math
 from collections import Counter
 from collections.abc import Callable, Mapping
 from contextlib import ExitStack
@@ -16,7 +17,7 @@ from torch.func import functional_call, grad, vmap
 
 from padsum.learning.pytorch.centering import compute_mean_product, get_centered_sensitivity
 from padsum.learning.pytorch.network import Network
-from padsum.learning.trainer import MISSING_LABEL
+from padsum.learning.trainer import MISSING_LABEL, TrainerError
 
 Tensors: TypeAlias = dict[str, Tensor]
 
@@ -36,6 +37,7 @@ class GradientClipper:
             for path, layer in network.named_modules()
             for attribute, tensor in layer.named_parameters(path, recurse=False, remove_duplicate=False)
         }
+        self._check_gradients(probe)
         self._choose_factored_layers(probe)
 
     @property
@@ -105,6 +107,26 @@ class GradientClipper:
         gradients, layer_inputs = compute_rows(variables, inputs, labels)
         return {name: rows.reshape(len(inputs), -1) for name, rows in gradients.items()}, layer_inputs
 
+    def _perturb_tensors(self) -> Tensors:
+        """A tensor that starts at zero would hide the gradients of the layers before it."""
+        tensors = {name: self._network.get_parameter(name).detach() for name in self._scales}
+        return {name: value + torch.randn_like(value) * self._scales[name] for name, value in tensors.items()}
+
+    def _check_gradients(self, probe: Tensor) -> None:
+        """Refuse a model that no row of `probe` would change, with either class of any label."""
+        with torch.random.fork_rng():
+            torch.manual_seed(0)
+            tensors, zeros = self._perturb_tensors(), torch.zeros_like(self._network(probe[:1]))
+            for row in torch.split(probe, 1):
+                for labels in (zeros, zeros + 1, zeros + torch.eye(1, zeros.shape[1])):
+                    gradients, _ = self.compute_gradients(tensors, row.clone(), labels)
+                    if 0 < torch.stack([item.norm() for item in gradients.values()]).norm() < math.inf:
+                        return
+        raise TrainerError(
+            "the loss has no finite, nonzero gradient by any trained parameter, so the model cannot learn; check for "
+            "detach(), layers outside of an nn.ModuleList, or a softmax or CrossEntropyLoss over one label"
+        )
+
     def _choose_factored_layers(self, probe: Tensor) -> None:
         """Factor each nn.Linear that gets one row per image, unless its weight is used elsewhere too."""
         layers = {
@@ -122,9 +144,7 @@ class GradientClipper:
                 stack.enter_context(layer.register_forward_pre_hook(count_values))
             labels = torch.ones_like(self._network(probe[:1]))
         with torch.random.fork_rng():
-            # A tensor that starts at zero would hide the gradients of the layers before it.
-            tensors = {name: self._network.get_parameter(name).detach() for name in self._scales}
-            tensors = {name: value + torch.randn_like(value) * self._scales[name] for name, value in tensors.items()}
+            tensors = self._perturb_tensors()
             torch.manual_seed(0)
             expected, _ = self.compute_gradients(tensors, probe[:1].clone(), labels)  # A layer may work in place.
             self._factored_layers = {

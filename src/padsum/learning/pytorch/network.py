@@ -1,7 +1,8 @@
 """A user's modules as one network, and the scale of each trained tensor in the job's flat parameters."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
 from typing import Final
@@ -11,6 +12,7 @@ from torch import Tensor, nn
 from torch.nn import functional
 
 from padsum.learning.job import TensorLayout
+from padsum.learning.pytorch.spectral_norm import remove_spectral_state
 from padsum.learning.trainer import TrainerError
 
 CENTER_NAME: Final = "center"
@@ -61,6 +63,7 @@ class Network(nn.Module):  # type: ignore[misc, unused-ignore]
         self._run_trained_layers = partial(_apply_layers, layers[stem_length:])
         self._has_encoder = model.encoder is not None
         self.register_buffer(CENTER_NAME, torch.zeros(feature_count))
+        remove_spectral_state(self)
 
     def compute_unit_features(self, inputs: Tensor) -> Tensor:
         if self._has_encoder:
@@ -72,6 +75,17 @@ class Network(nn.Module):  # type: ignore[misc, unused-ignore]
         features = functional.normalize(self.compute_unit_features(inputs) - self.center)
         logits: Tensor = self.head(features * math.sqrt(self.center.numel()))
         return logits.unsqueeze(1) if logits.ndim == 1 else logits
+
+    @contextmanager
+    def use_evaluation_mode(self) -> Iterator[None]:
+        """Afterwards each layer has its own mode again, which may differ from its parent's."""
+        modes = {layer: layer.training for layer in self.modules()}
+        self.eval()
+        try:
+            yield
+        finally:
+            for layer, is_training in modes.items():
+                layer.training = is_training
 
     def shrink_linear_head(self) -> None:
         """Scale down a linear head that has PyTorch's default weights: a private job is too short to unlearn them."""

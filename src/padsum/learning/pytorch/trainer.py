@@ -23,7 +23,7 @@ from torch.func import vmap
 from padsum.learning.head import COUNT_WEIGHT, FEATURE_WEIGHT
 from padsum.learning.pytorch.batches import PADDING, RowIndices, assign_batches, compute_batches
 from padsum.learning.pytorch.checks import check_network, check_normalization_layers
-from padsum.learning.pytorch.fingerprint import check_fingerprint, compute_fingerprint
+from padsum.learning.pytorch.fingerprint import check_fingerprint, compute_fingerprint, list_tensors
 from padsum.learning.pytorch.gradients import GradientClipper, Tensors
 from padsum.learning.pytorch.network import Network, TorchModel
 from padsum.learning.pytorch.tracing import trace_function
@@ -62,9 +62,7 @@ class ModuleTrainer:
         model = create_model(context)
         torch.manual_seed(secrets.randbits(63))
         model = model if isinstance(model, TorchModel) else TorchModel(model)
-        fingerprint = compute_fingerprint(model.head, model.encoder)
-        if context.tensors and context.tensors[0].frozen_fingerprint is not UNSET:
-            check_fingerprint(fingerprint, context.tensors[0].frozen_fingerprint)
+        tensors = list_tensors(model.head, model.encoder)  # A call may add attributes.
         self._network = network = Network(model, context.feature_count)
         self._label_count = len(context.label_names)
         check_normalization_layers(network)
@@ -79,6 +77,9 @@ class ModuleTrainer:
                     raise TrainerError(
                         f"the head returns shape={shape}; expected {_PROBE_ROW_COUNT, self._label_count}"
                     )
+            fingerprint = compute_fingerprint(network, tensors, self._probe)
+            if context.tensors and context.tensors[0].frozen_fingerprint is not UNSET:
+                check_fingerprint(fingerprint, context.tensors[0].frozen_fingerprint)
             check_network(network, lambda rows: network(network.run_stem(rows)), self._probe)
             layouts = network.build_layouts(self._label_count)
             if [(item.name, item.shape) for item in context.tensors] == [(item.name, item.shape) for item in layouts]:
@@ -180,16 +181,16 @@ class ModuleTrainer:
         return result
 
     def serialize_onnx(self, parameters: FloatArray) -> bytes:
-        module, probe = _WholeNetwork(self._network), (self._probe,)
+        """Return a graph for one row, as in training. An exporter turns some uses of the batch size into constants."""
+        module, probe = _WholeNetwork(self._network), (self._probe[:1],)
         with self._load_for_inference(parameters), warnings.catch_warnings(action="ignore"), _disable_fused_attention():
             module.eval()
             if importlib.util.find_spec("onnxscript"):
-                program = torch.onnx.export(module, probe, dynamo=True, dynamic_shapes=({0: "batch"},), verbose=False)
+                program = torch.onnx.export(module, probe, dynamo=True, verbose=False)
                 assert program is not None
                 return bytes(program.model_proto.SerializeToString())
             file: Any = io.BytesIO()
-            options: dict[str, Any] = {"input_names": ["inputs"], "dynamic_axes": {"inputs": {0: "batch"}}}
-            torch.onnx.export(module, probe, file, dynamo=False, opset_version=_ONNX_OPSET_VERSION, **options)
+            torch.onnx.export(module, probe, file, dynamo=False, opset_version=_ONNX_OPSET_VERSION)
             return bytes(file.getvalue())
 
     def _restore_tensors(self, parameters: FloatArray) -> Tensors:
@@ -202,14 +203,8 @@ class ModuleTrainer:
     @contextmanager
     def _load_for_inference(self, parameters: FloatArray) -> Iterator[None]:
         self._network.load_state_dict(self._restore_tensors(parameters), strict=False)
-        modes = {layer: layer.training for layer in self._network.modules()}
-        self._network.eval()
-        try:
-            with torch.no_grad():
-                yield
-        finally:
-            for layer, is_training in modes.items():
-                layer.training = is_training
+        with torch.no_grad(), self._network.use_evaluation_mode():
+            yield
 
     def _trace_inference(self, function: Callable[[Tensor], Tensor]) -> Callable[[Tensor], Tensor]:
         """The graph refers to the network's tensors, so it follows `_load_for_inference`."""
