@@ -8,4 +8,13 @@ usual.
 **Fix.** A link counts as failed while its last draw or its peer's last fetch has failed and its buffer holds no whole pad.
 Refills go on, so the first delivery ends that.
 
-**Test.** `test_link_with_a_status_but_no_deliveries_is_failed_until_it_delivers`.
+**Faults without an error.** A later test by a model found three more. Status 429 was retried for a minute, and stopped all rounds for
+about 45 s. Hung `dec_keys` calls gave gaps of 10 to 25 s, and an empty pool at one end only at least 27 s, since the other end kept
+the link's rate. A link without a pad now also counts as failed once a refill has got no key, or an offer no receipt, for 5 s. An empty
+pool is [drawn from](device-without-reported-stock.md), and its refusal is a failed draw. On real processes with a round every 2 s,
+each 9 s of each fault then had at least four rounds.
+
+**Cost.** A site whose device is merely that slow is left out of a round that the others can fill.
+
+**Tests.** `test_link_with_a_status_but_no_deliveries_is_failed_until_it_delivers`,
+`test_link_that_stops_delivering_without_an_error_is_failed`.

@@ -68,6 +68,16 @@ async def test_refused_key_size_is_named(network, monkeypatch, delivered_size, e
     assert expected_text in detail
 
 
+@pytest.mark.parametrize(("has_key", "expected_text"), [(True, "11 of 11 have key"), (False, "the pools are empty")])
+async def test_device_that_reports_no_stock_is_judged_by_a_draw(network, monkeypatch, has_key, expected_text):
+    monkeypatch.setattr(diagnosis, "MEASUREMENT_S", 0.1)
+    config = network.load_config("hospital-0")
+    async with start_mock_device(network.load_config("key-server-0").credentials) as device:
+        device.status["stored_key_count"], device.accepts_request = 0, lambda number, size: has_key
+        keys = replace(config.keys, devices=(device.settings,))
+        assert expected_text in (await diagnosis.check_key_links(replace(config, keys=keys)))[1]
+
+
 async def test_dead_key_server_is_named(network):
     config = network.load_config("hospital-5")
     assert await diagnosis.check_key_links(config) == ("ok", "11 of 11 have key, median stock 1,000,000 B")

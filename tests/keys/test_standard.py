@@ -478,17 +478,30 @@ async def test_reply_whose_bytes_keep_arriving_does_not_time_out(device, network
     assert await source.endpoint.send_request("/api/v1/keys/hospital-0/enc_keys", None, 1000) is not None
 
 
-@pytest.mark.xfail(reason="only what the status counts is drawn", raises=AssertionError, strict=True)
-async def test_device_that_generates_key_on_request_is_drawn_from(device, relay):
+async def test_device_that_generates_key_on_request_supplies_rounds(device, relay, monkeypatch):
+    monkeypatch.setattr(refill_timer, "FIRST_EMPTY_TIMEOUT_S", 0.3)
     device.status["stored_key_count"] = 0
     await device.start_clients()
-    await wait_until_async(lambda: device.call_counts["status"] >= 10 or device.call_counts["enc_keys"])
-    assert device.call_counts["enc_keys"]
+    async with asyncio.timeout(50):
+        for _ in range(2):
+            await relay.run_round()
 
 
-@pytest.mark.xfail(reason="status 429 is retried for a minute before the link counts as failed", strict=True)
-async def test_link_whose_draws_are_all_rate_limited_is_failed(device, relay):
-    device.intercept = lambda call, request: create_error(429) if call == "enc_keys" else None
+@pytest.mark.parametrize("fault", ["rate limit", "late copies", "empty pool"])
+async def test_link_that_stops_delivering_without_an_error_is_failed(device, relay, monkeypatch, fault):
+    async def is_failed():
+        return (await relay.clients[0].get_stock([1], 30)).failed_peer_ids == (1,)
+
+    monkeypatch.setattr(standard, "SUPPLY_TIMEOUT_S", 0.3)
+    monkeypatch.setattr(refill_timer, "FIRST_EMPTY_TIMEOUT_S", 0.3)
+    monkeypatch.setattr(device_module, "RATE_LIMIT_TIMEOUT_S", 1000)
+    failed_call, status = "dec_keys" if fault == "late copies" else "enc_keys", 503 if fault == "empty pool" else 429
+    device.intercept = lambda call, request: create_error(status) if call == failed_call else None
+    device.status["stored_key_count"] = 0 if fault == "empty pool" else 20
     await device.start_clients()
-    await wait_until_async(lambda: device.call_counts["enc_keys"] >= 12)
-    assert (await relay.clients[0].get_stock([1], 30)).failed_peer_ids == (1,)
+    async with asyncio.timeout(50):
+        await wait_until_async(is_failed)
+    assert not relay.clients[0].list_problems()
+    device.intercept, device.status["stored_key_count"] = lambda call, request: None, 20
+    await relay.run_round()
+    assert not await is_failed()

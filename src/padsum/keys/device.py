@@ -77,6 +77,8 @@ class DeviceApi:
     def __init__(self, endpoint: Endpoint, device: KeyDevice) -> None:
         # The requests that one call of this class has in flight.
         self.concurrency = 1
+        # By peer ID: when `enc_keys` last returned a key.
+        self.delivery_times: dict[int, float] = {}
         self._endpoint = endpoint
         self._problems = endpoint.problems
         self._device = device
@@ -187,7 +189,9 @@ class DeviceApi:
         self._refused_requests.pop(peer_id, None)
         if reply is not None and reply.status not in (200, 401, 429):
             self._refused_requests[peer_id] = number, 8 * key_bytes
-        return self._decode_keys(peer_id, "enc_keys", reply, 1, number)
+        if keys := self._decode_keys(peer_id, "enc_keys", reply, 1, number):
+            self.delivery_times[peer_id] = get_monotonic_time()
+        return keys
 
     async def _fetch_once(
         self, peer_id: int, key_ids: Sequence[str], limits: DeviceStatus, arrival_deadline: float

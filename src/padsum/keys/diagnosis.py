@@ -25,6 +25,7 @@ from padsum.keys.seen_ids import MAX_SEGMENT_COUNT, SEGMENT_ID_COUNT, WRITE_INTE
 from padsum.keys.tls import DeviceContexts
 from padsum.masking.layout import compute_pad_bytes
 from padsum.masking.task import Task
+from padsum.protocol.key_messages import KeyProblemCause
 from padsum.scheduling.settings import RoundSettings
 
 MEASUREMENT_S = 2.0
@@ -168,13 +169,19 @@ async def _check_device(
     requests_per_s, _ = await asyncio.gather(
         _measure_request_rate(api, list(first_statuses)), asyncio.sleep(MEASUREMENT_S)
     )
-    statuses, rates = {}, []
+    statuses: dict[int, DeviceStatus] = {}
+    empty_statuses: dict[int, DeviceStatus] = {}
+    rates = []
     for peer_id, (status, read_at) in (await _read_statuses(api, list(first_statuses))).items():
         first_status, first_read_at = first_statuses[peer_id]
-        if status.stock_bytes or first_status.stock_bytes:
-            statuses[peer_id] = status
+        (statuses if status.stock_bytes or first_status.stock_bytes else empty_statuses)[peer_id] = status
         if status.stock_bytes > first_status.stock_bytes and not status.is_full:
             rates.append((status.stock_bytes - first_status.stock_bytes) / (read_at - first_read_at))
+    results = await asyncio.gather(*(_test_empty_pool(api, *item, pad_bytes) for item in empty_statuses.items()))
+    for (peer_id, status), has_key in zip(empty_statuses.items(), results, strict=True):
+        endpoint.problems.clear_problem(KeyProblemCause.ERROR_REPLIES, peer_id, "enc_keys")
+        if has_key:
+            statuses[peer_id] = status
     accepted_limits = await asyncio.gather(*(_test_draw(api, *item, pad_bytes) for item in statuses.items()))
     for peer_id, limits in zip(list(statuses), accepted_limits, strict=True):
         advertised = statuses.pop(peer_id)
@@ -204,6 +211,13 @@ async def _test_draw(api: DeviceApi, peer_id: int, status: DeviceStatus, pad_byt
             break
         limits = await api.read_status(peer_id) if await api.reduce_requests(peer_id) else None
     return limits
+
+
+async def _test_empty_pool(api: DeviceApi, peer_id: int, status: DeviceStatus, pad_bytes: int) -> bool:
+    """Draw and destroy one key. Return whether the device generates key on request."""
+    if (drawn := await api.draw_keys(peer_id, 1, choose_key_bytes(status, pad_bytes), status)) is not None:
+        destroy_blocks([drawn.block])
+    return drawn is not None
 
 
 async def _read_statuses(api: DeviceApi, peer_ids: list[int]) -> dict[int, tuple[DeviceStatus, float]]:

@@ -126,6 +126,7 @@ class _PendingOffer:
     """`sequence_number` is that of the message with its last copy, and None if it is new or lost."""
 
     offer: Offer
+    requested_at: float
     sequence_number: int | None = None
     due_at: float = -math.inf
     timeout_s: float = FIRST_RECEIPT_TIMEOUT_S
@@ -154,7 +155,7 @@ class BufferedLink:
         self._draw_allowed_at, self._backoff_s = -math.inf, FIRST_BACKOFF_S
         self._peer = LinkState()
         self._peer_usable_index = self._peer_end_index = 0
-        self._heard_at = self._session_started_at = -math.inf
+        self._heard_at = self._session_started_at = self._confirmed_at = -math.inf
         # When the peer first answered in this session, and so had destroyed its copies of this end's earlier key.
         self._known_since = math.inf
         # By first index: the end index of each of the peer's offers, and its receipt once it is fetched.
@@ -172,6 +173,12 @@ class BufferedLink:
     def has_failed_offer(self) -> bool:
         """Whether the peer could fetch nothing of the last offer that it has answered."""
         return self._backoff_s > FIRST_BACKOFF_S
+
+    def get_offer_delay_s(self, now: float) -> float:
+        """Return for how long an offer has awaited the receipt of a peer that is heard."""
+        if not self._pending_offers or self.is_peer_silent(now):
+            return 0.0
+        return now - max(next(iter(self._pending_offers.values())).requested_at, self._confirmed_at)
 
     def can_offer(self, now: float) -> bool:
         return (
@@ -225,7 +232,7 @@ class BufferedLink:
             return
         offer = Offer(self._next_index, key_id_texts)
         self._outgoing.add_block(Block(offer.first_index, block.key_ids, block.material, block.requested_at))
-        self._pending_offers[offer.first_index] = _PendingOffer(offer)
+        self._pending_offers[offer.first_index] = _PendingOffer(offer, block.requested_at)
         self._next_index = offer.end_index
 
     def add_copies(self, received: ReceivedOffer, blocks: list[Block]) -> None:
@@ -411,7 +418,7 @@ class BufferedLink:
                 self._draw_allowed_at = now + self._backoff_s
                 self._backoff_s = min(2 * self._backoff_s, MAX_BACKOFF_S)
             else:
-                self._backoff_s = FIRST_BACKOFF_S
+                self._backoff_s, self._confirmed_at = FIRST_BACKOFF_S, now
 
     def _detect_lost_offers(self, message: LinkMessage) -> None:
         """The offer or its receipt is lost. One that the peer has refused in its last message waits for `due_at`."""

@@ -11,6 +11,34 @@ IDLE_STATUS_INTERVAL_S = 30.0
 # An empty buffer is filled in shorter steps: this fraction of the time since it was empty, and at least this fraction
 # of half of DRAW_INTERVAL_S.
 RAMP_FRACTION = 1 / 3
+# A pool that has shown no key for this long, and for the time of four keys, is drawn from. Each refusal doubles it.
+FIRST_EMPTY_TIMEOUT_S = 5.0
+MAX_EMPTY_TIMEOUT_S = 60.0
+
+
+class HiddenStock:
+    """Estimates the keys of a device that reports none, because it generates them on request."""
+
+    def __init__(self) -> None:
+        self._key_count = 0
+        self._empty_since, self._timeout_s = math.inf, FIRST_EMPTY_TIMEOUT_S
+
+    def count_keys(self, status: DeviceStatus, rate_bytes_per_s: float, now: float) -> int:
+        """Return how many keys to request although `status` has none."""
+        if status.stock_bytes:
+            self._key_count, self._empty_since, self._timeout_s = 0, math.inf, FIRST_EMPTY_TIMEOUT_S
+            return 0
+        self._empty_since = min(self._empty_since, now)
+        key_interval_s = status.key_size / 8 / rate_bytes_per_s if rate_bytes_per_s else 0.0
+        timeout_s = min(max(self._timeout_s, 4 * key_interval_s), MAX_EMPTY_TIMEOUT_S)
+        return self._key_count or int(now >= self._empty_since + timeout_s)
+
+    def record_draw(self, key_count: int, is_drawn: bool, now: float) -> None:
+        if is_drawn:
+            self._key_count, self._timeout_s = max(self._key_count, 2 * key_count), FIRST_EMPTY_TIMEOUT_S
+        else:
+            self._key_count, self._empty_since = key_count // 2, now
+            self._timeout_s = min(2 * self._timeout_s, MAX_EMPTY_TIMEOUT_S)
 
 
 class RefillTimer:

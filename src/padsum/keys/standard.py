@@ -21,7 +21,7 @@ from padsum.keys.endpoint import MAX_CONNECTIONS, Endpoint, is_task_running
 from padsum.keys.etsi import DeviceStatus
 from padsum.keys.health import MIN_BIAS_TEST_BYTES, QUARANTINE_S, SAMPLE_BYTES, HealthTests
 from padsum.keys.link import MAC_KEY_BYTES, MAX_OFFER_KEY_COUNT, BufferedLink, UnhealthyKeyError
-from padsum.keys.refill_timer import DRAW_INTERVAL_S, RefillTimer
+from padsum.keys.refill_timer import DRAW_INTERVAL_S, HiddenStock, RefillTimer
 from padsum.keys.repeat_guard import DeliveryCall, RepeatGuard
 from padsum.keys.seen_ids import SeenKeyIds, SeenKeyIdsFullError
 from padsum.keys.source import Demand, Stock
@@ -41,6 +41,8 @@ PROBE_BYTES = 2048
 MAX_UNREPORTED_PAD_COUNT = 2
 # Unpaced rounds count as limited by the device's requests once a refill takes this long.
 MIN_SLOW_REFILL_S = 20.0
+# A link without a pad counts as failed once a refill has got no key, or an offer no receipt, for this long.
+SUPPLY_TIMEOUT_S = 5.0
 
 
 @dataclass(eq=False)
@@ -48,7 +50,9 @@ class _Peer:
     peer_id: int
     link: BufferedLink
     timer: RefillTimer = field(default_factory=RefillTimer)
+    hidden_stock: HiddenStock = field(default_factory=HiddenStock)
     status: DeviceStatus | None = None
+    refill_started_at: float = -math.inf
     has_drawn: bool = False
     has_failed_draw: bool = False
     # The last known `link.copies_id`, which changes when the buffers are lost.
@@ -166,7 +170,9 @@ class StandardSource:
 
     def _is_supply_failing(self, peer: _Peer, now: float) -> bool:
         """The device's status may go on showing a rate, and the leader would await key that never arrives."""
-        if not (peer.has_failed_draw or peer.link.has_failed_offer):
+        progress_at = max(peer.refill_started_at, self._api.delivery_times.get(peer.peer_id, -math.inf))
+        delay_s = max(now - progress_at if is_task_running(peer.draw_task) else 0.0, peer.link.get_offer_delay_s(now))
+        if not (peer.has_failed_draw or peer.link.has_failed_offer or delay_s > SUPPLY_TIMEOUT_S):
             return False
         outgoing_bytes, _ = peer.link.get_stock_bytes(self._demand.min_lifetime_s, now)
         return outgoing_bytes < self._demand.pad_bytes + self._get_overhead_bytes(peer)
@@ -197,7 +203,7 @@ class StandardSource:
                     or (peer.has_drawn and not peer.timer.estimator.has_sample)
                 )
             ):
-                peer.draw_task = self.endpoint.start_task(self._refill_buffer(peer))
+                peer.draw_task, peer.refill_started_at = self.endpoint.start_task(self._refill_buffer(peer)), now
 
     def start_session(self) -> None:
         now = get_monotonic_time()
@@ -284,7 +290,8 @@ class StandardSource:
             started_at = get_monotonic_time()
             key_bytes = choose_key_bytes(status, self._demand.pad_bytes)
             missing_count = -(-self._count_missing_bytes(peer, started_at) // key_bytes)
-            key_count = min(missing_count, status.stock_bytes // key_bytes, MAX_OFFER_KEY_COUNT)
+            hidden_count = peer.hidden_stock.count_keys(status, peer.timer.estimator.rate, started_at)
+            key_count = min(missing_count, hidden_count or status.stock_bytes // key_bytes, MAX_OFFER_KEY_COUNT)
             if key_count > status.max_key_per_request and self._usage_bytes and not peer.timer.is_filling(started_at):
                 whole_count = key_count - key_count % status.max_key_per_request
             else:
@@ -299,6 +306,11 @@ class StandardSource:
                 return
             is_drawn = await self._draw_block(peer, whole_count, key_bytes, status)
             peer.has_failed_draw = not is_drawn
+            if hidden_count:
+                peer.hidden_stock.record_draw(key_count, is_drawn, started_at)
+                has_backlog = key_count < missing_count
+                # A device may refuse to deliver from an empty pool.
+                self._problems.clear_problem(KeyProblemCause.ERROR_REPLIES, peer.peer_id, "enc_keys")
             if not is_drawn:
                 peer.timer.discard_status()
             if not (has_backlog if is_drawn else await self._api.reduce_requests(peer.peer_id)):

@@ -1,0 +1,17 @@
+# A device that reported no stock never supplied a round
+
+**Found** in a [trial of an independent server](standard-only-devices.md#an-independent-server), and listed by a model that read the journal.
+
+**Cause.** A hospital drew only what `stored_key_count` showed. The clients and servers that quote ETSI GS QKD 014 define that as the
+keys that the device can deliver, but a device that generates key on request can report 0.
+
+**Fix.** After 5 s without stock, and the time of four keys at the link's rate, a hospital requests one key anyway. It doubles the
+count after each delivery and halves it after a refusal, which is not reported as an error. `padsum doctor` also tries one key.
+
+**Cost.** A dead link gets a refused request, with its retries, at intervals that grow to a minute.
+
+**That server still cannot supply a federation,** by its source: each `enc_keys` call deletes all unfetched keys of that caller, on
+every link, and those of other callers for the same peer. Serving it would take one request at a time across the whole federation. It
+was not run again.
+
+**Tests.** `test_device_that_generates_key_on_request_supplies_rounds`, `test_device_that_reports_no_stock_is_judged_by_a_draw`.
