@@ -1,16 +1,17 @@
 """What etcd takes from its machine: the environment, the disk, and the time that a new member needs."""
 
 import asyncio
+import contextlib
 import re
 import signal
-import socket
 import time
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from padsum.replication.etcd.client import build_put
-from padsum.replication.etcd.process import ADDRESS_TIMEOUT_MS, UNRESPONSIVE_TIMEOUT_S, choose_election_timeout_ms
+from padsum.replication.etcd.process import UNRESPONSIVE_TIMEOUT_S
 from padsum.transport.tls import Address
 from tests.support.waiting import wait_until_async
 
@@ -80,38 +81,33 @@ async def test_new_member_votes_before_it_answers_clients(cluster, monkeypatch):
     assert etcd.status is None and etcd.voter_id is not None
 
 
-@pytest.mark.parametrize(
-    ("hosts", "expected_timeout_ms"),
-    [([], 500), (["127.0.0.1", "127.0.0.1", "::1"], 500), (["127.0.0.9", "127.0.0.2", "::1"], 2500)],
-)
-async def test_dial_timeout_covers_each_address_of_one_family(monkeypatch, hosts, expected_timeout_ms):
-    async def resolve_name(name, port, **options):
-        if not hosts:
-            raise socket.gaierror
-        return [item for host in hosts for item in socket.getaddrinfo(host, port, **options)]
+async def test_members_dial_names_through_a_relay_that_is_restarted(cluster):
+    def count_connections(process):
+        with contextlib.suppress(psutil.Error):
+            return sum(item.status == "ESTABLISHED" for item in psutil.Process(process.pid).net_connections())
 
-    monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", resolve_name)
-    assert await choose_election_timeout_ms([Address("coordinator.test", 1)]) == expected_timeout_ms
+    await cluster.stop()
+    for index, config in enumerate(cluster.configs):
+        # Go bypasses a proxy only for the lower-case name.
+        peers = [
+            replace(peer, etcd_peer_address=Address("LOCALHOST", peer.etcd_peer_address.port)) for peer in config.peers
+        ]
+        cluster.configs[index] = replace(config, peers=tuple(peers))
+    cluster.start()
+    await cluster.wait_until_healthy()
+    leader_id, follower_id, _ = await cluster.save_rounds(1)
+    relay = cluster.replicas[follower_id]._etcd._relay
+    process = relay._process
+    assert count_connections(process)
 
+    process.kill()
+    await wait_until_async(lambda: relay._process is not process and count_connections(relay._process))
+    await cluster.stop(leader_id)
+    await cluster.save_rounds(1)
 
-@pytest.mark.xfail(reason="etcd cannot join behind more than two dead addresses", raises=AssertionError, strict=True)
-async def test_dial_timeout_covers_the_fifth_address(monkeypatch):
-    async def resolve_name(name, port, **options):
-        return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", (f"127.0.0.{index}", port)) for index in range(1, 6)]
-
-    monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", resolve_name)
-    assert await choose_election_timeout_ms([Address("coordinator.test", 1)]) + 1000 > 4 * ADDRESS_TIMEOUT_MS
-
-
-@pytest.mark.xfail(reason="etcd cannot join while each name lookup takes 5 s", raises=AssertionError, strict=True)
-async def test_dial_timeout_covers_a_slow_lookup(monkeypatch):
-    async def resolve_name(name, port, **options):
-        await asyncio.sleep(5)
-        return socket.getaddrinfo("127.0.0.1", port, **options)
-
-    monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", resolve_name)
-    # etcd's dial includes the lookup, and ends 1 s after the election timeout.
-    assert await choose_election_timeout_ms([Address("coordinator.test", 1)]) + 1000 > 5000
+    process = relay._process
+    await cluster.stop()
+    assert process.poll() is not None
 
 
 @pytest.mark.xfail(

@@ -64,6 +64,7 @@ class EtcdServer:
     """Replaces EtcdProcess. It keeps running while its coordinator is paused."""
 
     version = "3.7.0"
+    validation_timeout_s = 0.0
 
     def __init__(self, simulation, process):
         self._simulation, self._timeline, self.process = simulation, simulation.timeline, process

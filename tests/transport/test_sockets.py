@@ -16,6 +16,7 @@ from padsum.operations.provision import provision_federation
 from padsum.transport.connection import Connection, connect
 from padsum.transport.listener import listen
 from padsum.transport.tls import Address, Identity, create_client_context, create_server_context
+from tests.support.blackhole import create_blackhole, list_candidates
 from tests.support.proxy import use_tunnel
 from tests.support.waiting import WAIT_TIMEOUT_S, wait_until_async
 
@@ -95,17 +96,11 @@ async def test_backlog_is_served_from_the_newest_connection_on_without_the_close
 
 async def test_name_whose_first_address_drops_packets_is_reached(config, monkeypatch):
     async with listen(Address("127.0.0.1", 0), create_server_context(config.credentials), asyncio.Protocol) as port:
-        with contextlib.ExitStack() as stack:
-            # A listener with a full accept queue drops SYN packets.
-            blackhole = stack.enter_context(socket.create_server(("127.0.0.1", 0), backlog=0)).getsockname()
-            for _ in range(3):
-                client = stack.enter_context(socket.socket())
-                client.setblocking(False)
-                client.connect_ex(blackhole)
+        with create_blackhole() as blackhole:
 
             async def resolve_name(*arguments, **options):
-                addresses = (blackhole, ("127.0.0.1", port))
-                return [(socket.AF_INET, socket.SOCK_STREAM, socket.IPPROTO_TCP, "", item) for item in addresses]
+                # At 0.25 s each, these would outlast CONNECT_TIMEOUT_S.
+                return list_candidates(*[blackhole] * 50, ("127.0.0.1", port))
 
             monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", resolve_name)
             context = create_client_context(config.credentials)

@@ -8,9 +8,8 @@ import ssl
 from collections.abc import Awaitable, Callable
 from typing import Protocol, cast
 
-import aiohappyeyeballs
-
 from padsum.errors import PadsumError
+from padsum.transport.candidates import dial_candidates
 from padsum.transport.framing import CHUNK_BYTES, HEADER, FrameWithdrawnError, Framing, FramingError, SendCheck
 from padsum.transport.proxy import find_proxy, open_tunnel
 from padsum.transport.resolver import resolve_address
@@ -24,8 +23,6 @@ MAX_FRAME_BYTES = 2**30
 MAX_UNSENT_BYTES = 256 * 2**20
 MAX_QUEUED_FRAME_COUNT = 64
 CONNECT_TIMEOUT_S = 10.0
-# The delay before the next address of a name is tried in parallel (RFC 8305).
-ADDRESS_DELAY_S = 0.25
 SILENCE_CHECK_COUNT = 6
 # Some builds of Python for Linux lack the constant.
 TCP_NOTSENT_LOWAT: int = getattr(socket, "TCP_NOTSENT_LOWAT", 25)
@@ -222,7 +219,7 @@ async def abort_when_silent(channel: Channel, timeout_s: float) -> None:
 
 async def open_socket(address: Address) -> socket.socket:
     """Connect to the first of the name's addresses that answers, of either family."""
-    return await aiohappyeyeballs.start_connection(await resolve_address(address), happy_eyeballs_delay=ADDRESS_DELAY_S)
+    return await dial_candidates(await resolve_address(address))
 
 
 async def connect(address: Address, context: ssl.SSLContext | None, expected_peer: Identity) -> Connection:

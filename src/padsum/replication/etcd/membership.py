@@ -54,7 +54,8 @@ class EtcdMembership:
         self._requested = Notifier()
         self._task: asyncio.Task[None] | None = None
         self._lock = asyncio.Lock()
-        self._learner_added_at = -LEARNER_TIMEOUT_S
+        self._learner_timeout_s = LEARNER_TIMEOUT_S + etcd.validation_timeout_s
+        self._learner_added_at = -self._learner_timeout_s
 
     def set_generation(self, generation: Generation | None, is_bootstrap: bool) -> None:
         self._etcd.kill()
@@ -188,14 +189,14 @@ class EtcdMembership:
         await etcd.stop()
         peer_urls = await self._peers.by_id[leader_id].call(AddEtcdLearner(generation, name), dict[str, str])
         await etcd.start(name, peer_urls, is_bootstrap=False)
-        deadline = get_monotonic_time() + LEARNER_TIMEOUT_S
+        deadline = get_monotonic_time() + self._learner_timeout_s
         while etcd.is_running and get_monotonic_time() < deadline:
             await asyncio.sleep(self._environment.tick_s)
             if (current_id := self._machine.view.own.leader_id) is not None and current_id in self._peers.by_id:
                 with contextlib.suppress(PadsumError):
                     etcd.mark_promoted(await self._peers.by_id[current_id].call(PromoteEtcdLearner(generation), str))
                     return
-        raise EtcdError(etcd.failure or f"the etcd learner was not promoted in {LEARNER_TIMEOUT_S:g} s")
+        raise EtcdError(etcd.failure or f"the etcd learner was not promoted in {self._learner_timeout_s:g} s")
 
     async def _may_have_quorum(self) -> bool:
         """Return False, without waiting for a transaction's timeout, if most members are known to have ended."""
@@ -213,7 +214,7 @@ class EtcdMembership:
         live_urls = {self._urls[report.replica_id] for report in view.reports}
         members = await client.list_members()
         for member in members:
-            timeout_s = LEARNER_TIMEOUT_S if member.peer_url in running_urls else view.failure_timeout_s
+            timeout_s = self._learner_timeout_s if member.peer_url in running_urls else view.failure_timeout_s
             is_joining = member.is_learner and get_monotonic_time() - self._learner_added_at <= timeout_s
             if is_joining and member.peer_url != replaced_url:
                 return True

@@ -8,28 +8,26 @@ import os
 import re
 import shutil
 import signal
-import socket
 import subprocess
-from collections import Counter
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Mapping
 
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
 from padsum.replication.errors import EtcdError
 from padsum.replication.etcd.client import EtcdClient, EtcdStatus
 from padsum.replication.etcd.installation import find_etcd
+from padsum.replication.etcd.relay import RelayProcess, is_host_name
 from padsum.replication.etcd.versions import get_version_flags, read_etcd_version
 from padsum.storage import write_durably
 from padsum.transport.pem import build_revocation_list
 from padsum.transport.sessions import get_revoked_etcd_serials
-from padsum.transport.tls import Address, create_client_context
+from padsum.transport.tls import create_client_context
 
 # The election timeout is 6 round trips of 80 ms. An etcd election alone does not end the coordinator's term.
 HEARTBEAT_INTERVAL_MS = 50
 ELECTION_TIMEOUT_MS = 500
-ADDRESS_TIMEOUT_MS = 2000
-MAX_ADDRESS_COUNT = 3
-RESOLUTION_TIMEOUT_S = 1.0
+# A joining member looks up its peers' names for up to this long before it starts (ValidateClusterAndAssignIDs).
+VALIDATION_TIMEOUT_S = 30.0
 STATUS_INTERVAL_S = 0.4
 URGENT_STATUS_INTERVAL_S = 0.03
 UNRESPONSIVE_TIMEOUT_S = 30.0
@@ -57,24 +55,6 @@ def build_environment(variables: Mapping[str, str]) -> dict[str, str]:
     return kept | {"GOMAXPROCS": "2"}
 
 
-async def choose_election_timeout_ms(peer_addresses: Iterable[Address]) -> int:
-    """Leave etcd the time to dial a name whose first addresses drop packets.
-
-    It dials the addresses of one family in turn, ADDRESS_TIMEOUT_MS each, and gives up 1 s after the election timeout.
-    """
-
-    async def count_addresses(address: Address) -> int:
-        with contextlib.suppress(OSError):
-            async with asyncio.timeout(RESOLUTION_TIMEOUT_S):
-                candidates = await loop.getaddrinfo(address.host, address.port, type=socket.SOCK_STREAM)
-            return max(Counter(family for family, *_ in set(candidates)).values())
-        return 1
-
-    loop = asyncio.get_running_loop()
-    address_count = min(max(await asyncio.gather(*map(count_addresses, peer_addresses))), MAX_ADDRESS_COUNT)
-    return ELECTION_TIMEOUT_MS + ADDRESS_TIMEOUT_MS * (address_count - 1)
-
-
 class EtcdProcess:
     """`status` is the latest answer of the running member. `voter_id` is its ID once it is no learner."""
 
@@ -84,6 +64,9 @@ class EtcdProcess:
         self.version = read_etcd_version(self._binary)
         self._directory = config.data_directory / "etcd"
         self._process: subprocess.Popen[bytes] | None = None
+        addresses = [str(peer.etcd_peer_address) for peer in config.peers if is_host_name(peer.etcd_peer_address.host)]
+        self._relay = RelayProcess(addresses) if addresses else None
+        self.validation_timeout_s = VALIDATION_TIMEOUT_S if addresses else 0.0
         self._client: EtcdClient | None = None
         self._lock = asyncio.Lock()
         # The sum of the waits since the member's last answer. Unlike the clock, it omits the stalls of this process.
@@ -129,7 +112,6 @@ class EtcdProcess:
 
     async def start(self, name: str, peer_urls: Mapping[str, str], *, is_bootstrap: bool) -> None:
         """Start an empty member: of a new cluster, or else as a learner of a running one. `name` is unique."""
-        election_timeout_ms = await choose_election_timeout_ms(peer.etcd_peer_address for peer in self._config.peers)
         await self.stop()
         async with self._lock:
             self._revoked_serials = get_revoked_etcd_serials()
@@ -145,16 +127,16 @@ class EtcdProcess:
 
             # The signal follows the death of the forking thread, so the fork must happen on the event loop's thread.
             self._process = subprocess.Popen(
-                self._build_command(name, peer_urls, is_bootstrap, election_timeout_ms),
+                self._build_command(name, peer_urls, is_bootstrap),
                 stdin=subprocess.DEVNULL,
                 stderr=subprocess.PIPE,
-                env=build_environment(os.environ),
+                env={**build_environment(os.environ), **(self._relay.start() if self._relay else {})},
                 umask=0o077,
                 preexec_fn=bind_to_parent,
             )
             assert self._process.stderr is not None
             os.set_blocking(self._process.stderr.fileno(), False)
-            self._is_bootstrap, self._unanswered_s = is_bootstrap, 0.0
+            self._is_bootstrap, self._unanswered_s = is_bootstrap, -self.validation_timeout_s
 
     def kill(self) -> None:
         """End the member at once. Its data is never read again, so it needs no clean shutdown."""
@@ -177,7 +159,15 @@ class EtcdProcess:
 
     async def watch_member(self, is_urgent: Callable[[], bool], on_status: Callable[[], None]) -> None:
         """Keep `status` and `is_running` current, and end a member that hangs or predates a revocation."""
+        with contextlib.closing(self._relay) if self._relay else contextlib.nullcontext():
+            await self._poll_member(is_urgent, on_status)
+
+    async def _poll_member(self, is_urgent: Callable[[], bool], on_status: Callable[[], None]) -> None:
         while True:
+            if self._relay is not None:
+                # The next member's start reports a lasting failure.
+                with contextlib.suppress(OSError):
+                    self._relay.start()
             process = self._process
             if process is not None and self.is_running:
                 if (status := await self._request_status()) is not None and process is self._process:
@@ -219,9 +209,7 @@ class EtcdProcess:
         finally:
             request.cancel()
 
-    def _build_command(
-        self, name: str, peer_urls: Mapping[str, str], is_bootstrap: bool, election_timeout_ms: int
-    ) -> list[str]:
+    def _build_command(self, name: str, peer_urls: Mapping[str, str], is_bootstrap: bool) -> list[str]:
         settings, credentials = self._config.etcd, self._config.etcd_credentials
         options = {
             "name": name,
@@ -237,7 +225,7 @@ class EtcdProcess:
             "initial-cluster-state": "new" if is_bootstrap else "existing",
             "initial-cluster-token": name,
             "heartbeat-interval": HEARTBEAT_INTERVAL_MS,
-            "election-timeout": election_timeout_ms,
+            "election-timeout": ELECTION_TIMEOUT_MS,
             "pre-vote": "true",
             # The check refuses every new member while another is down. Removing a dead member, adding a learner and
             # promoting one that has caught up cannot cost a quorum.
