@@ -12,7 +12,6 @@ import msgspec
 
 from padsum.clock import get_monotonic_time
 from padsum.events import AuditRecord, Event, EventsLost
-from padsum.storage import create_directory
 
 MAX_FILE_BYTES = 32 * 2**20
 MAX_FILE_COUNT = 64
@@ -73,7 +72,7 @@ class AuditLog:
         self._file_bytes += len(line)
 
     def _open_next_file(self) -> int:
-        create_directory(self.directory)
+        self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         paths = sorted(self.directory.glob(FILE_PATTERN))
         index = int(paths[-1].stem.removeprefix("events-")) + 1 if paths else 0
         if paths and (descriptor := self._continue_file(paths[-1])) is not None:
