@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import math
 import os
 from unittest import mock
 
@@ -16,7 +17,7 @@ from padsum.hospital.site import Site
 from padsum.hospital.status import STATUS_FILE_NAME, DaemonStatus, read_stored_status
 from padsum.learning.model import create_model
 from padsum.operations.results import find_job_number
-from padsum.operations.site import decide_job, flush_daemon, read_site_status, set_state
+from padsum.operations.site import decide_job, describe_job_settings, flush_daemon, read_site_status, set_state
 from padsum.operations.site_results import SiteResults
 from padsum.protocol.log import ModelVersion
 from padsum.protocol.messages import Welcome
@@ -112,7 +113,7 @@ async def test_site_that_starts_on_a_full_disk_is_running_and_refuses_no_earlier
 async def test_job_list_has_the_operators_status(config, is_running, is_paused, expected_status):
     async with run_site(config, create_job(1)) as site:
         site.observe_model(create_job(2), replace(WELCOME, is_job_running=is_running, is_job_paused=is_paused))
-    assert [job.status for job in await SiteResults(config).list_jobs()] == ["stopped", expected_status]
+    assert [job.status for job in await SiteResults(config).list_jobs()] == ["ended", expected_status]
 
 
 async def test_verified_job_is_kept_after_its_signer_is_revoked_and_no_other(config):
@@ -197,3 +198,12 @@ async def test_site_that_was_absent_during_a_recovery_keeps_its_finished_model(c
     repeated = finished.replace_progress(replace(finished.progress, last_round_id=100_000))
     expected_models = {"job1.replaced": finished.serialize(), "job1": repeated.serialize()}
     assert await store_versions(config, finished, repeated) == expected_models
+
+
+@pytest.mark.parametrize("value", [math.inf, math.nan])
+async def test_job_with_an_option_that_json_lacks_can_be_reviewed_and_refused(config, value):
+    model = create_model(build_job(trainer_options={"max_norm": value}), signer=SIGNER, job_number=1)
+    async with run_site(config, model):
+        job = await asyncio.to_thread(decide_job, config, None)
+        assert (await asyncio.to_thread(read_site_status, config)).abstention == "refused"
+    assert f'trainer_options.max_norm = "{value}"' in describe_job_settings(config, job)

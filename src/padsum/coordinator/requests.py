@@ -1,6 +1,6 @@
 """Operators' requests to a coordinator, and their replies. The replication layer adds its maintenance requests."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -155,6 +155,10 @@ class RoundInfo(msgspec.Struct, frozen=True):
     job_round_count: int | msgspec.UnsetType = msgspec.UNSET
 
 
+# "ended" is an earlier job at a hospital, which may have missed its last rounds.
+ListedStatus = JobStatus | Literal["ended"]
+
+
 class JobInfo(msgspec.Struct, frozen=True):
     """`number` rises from 1, with gaps; a negative one is a hospital's handle for a job of unknown number.
 
@@ -168,7 +172,7 @@ class JobInfo(msgspec.Struct, frozen=True):
     start_wall_time: float
     name: str | None = None
     job_id: str | None = None
-    status: JobStatus = "running"
+    status: ListedStatus = "running"
     round_count: int = 0
     planned_round_count: int | None = None
     first_round_id: int | None = None

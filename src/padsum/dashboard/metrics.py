@@ -87,9 +87,9 @@ def _collect_leader_metrics(status: FederationStatus) -> Iterator[Metric]:
     yield _create_labelled_gauge("hospitals", "Hospitals in each state.", "state", states)
     yield _create_labelled_gauge(
         "hospital_rounds_since_included",
-        "Round IDs between the current version and the last one that lists this hospital.",
+        "Saved rounds since the last one that lists this hospital.",
         "hospital",
-        {item.name: status.version_round_id - (item.last_included_round_id or 0) for item in status.hospitals},
+        {item.name: item.missed_round_count for item in status.hospitals},
     )
     yield _create_labelled_gauge(
         "member_certificate_expiry_timestamp_seconds",

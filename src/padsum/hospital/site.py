@@ -33,6 +33,7 @@ from padsum.hospital.sent_log import (
 )
 from padsum.hospital.status import STATUS_FILE_NAME, DaemonStatus, LinkStatus, SiteJob, read_stored_status
 from padsum.learning.admission import JobRefusedError, JobVerifier, Trust
+from padsum.learning.job import JobSpec
 from padsum.learning.model import GlobalModel
 from padsum.protocol.log import RoundSaved
 from padsum.protocol.messages import Abstention, CoordinatorMessage, HospitalMessage, Publish, Welcome
@@ -226,7 +227,7 @@ class Site:
         job = SiteJob(
             progress.job_id,
             progress.revision,
-            progress.job,
+            _spell_out_infinities(progress.job),
             signer_name,
             "" if signed_job is None else compute_approval_code(signed_job.content),
             "finished" if model.is_finished else "running" if welcome.is_job_running else "paused or stopped",
@@ -292,3 +293,12 @@ class Site:
         if problem and problem != self._storage_problems.get(key):
             logger.error("%s", problem)
         self._storage_problems[key] = problem
+
+
+def _spell_out_infinities(job: JobSpec) -> JobSpec:
+    """JSON has no infinity or NaN, and the null that would replace one is no valid trainer option."""
+    options = {
+        name: str(value) if isinstance(value, float) and not math.isfinite(value) else value
+        for name, value in job.trainer_options.items()
+    }
+    return replace(job, trainer_options=options)

@@ -7,14 +7,13 @@ from pathlib import Path
 
 from padsum.config.nodes import HospitalConfig
 from padsum.config.site import read_consent
-from padsum.coordinator.requests import JobInfo, NoJobError, RoundInfo, StoredAggregate, StoredModel
+from padsum.coordinator.requests import JobInfo, ListedStatus, NoJobError, RoundInfo, StoredAggregate, StoredModel
 from padsum.errors import ConfigError, PadsumError
 from padsum.hospital.model_store import get_arrival_time, get_replaced_path, list_model_paths, read_model
 from padsum.hospital.status_text import format_job
 from padsum.learning.model import load_model
 from padsum.learning.progress import JobProgress
 from padsum.operations.site import flush_daemon, read_daemon_status
-from padsum.protocol.log import JobStatus
 
 _NO_ROUNDS_MESSAGE = "a hospital keeps each job's latest and best model; single rounds need an operator's bundle"
 
@@ -108,7 +107,7 @@ class SiteResults:
     async def get_aggregate(self, round_id: int) -> StoredAggregate:
         raise ConfigError(_NO_ROUNDS_MESSAGE)
 
-    def _get_job_status(self, job_id: str) -> JobStatus:
+    def _get_job_status(self, job_id: str) -> ListedStatus:
         if (job := self._status.job) is None or job.job_id != job_id:
-            return "stopped"
+            return "ended"
         return "running" if job.state == "running" else "paused" if job.is_paused else "stopped"

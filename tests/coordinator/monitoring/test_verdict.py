@@ -163,9 +163,11 @@ def test_only_a_jobs_first_update_may_train_beyond_the_stall_timeout(training_co
     assert list_causes(status, stall_timeout_s=650) == [expected_level, "stalled"]
 
 
-@pytest.mark.xfail(reason="the metric subtracts round IDs, which a forced recovery raises", strict=True)
-def test_forced_recovery_makes_no_hospital_count_as_left_out():
+def test_metric_counts_missed_rounds_and_not_round_ids():
     status = create_status(version_round_id=100_020)
-    status = replace(status, hospitals=tuple(replace(item, last_included_round_id=20) for item in status.hospitals))
+    status = replace(
+        status,
+        hospitals=tuple(replace(item, last_included_round_id=20, missed_round_count=3) for item in status.hospitals),
+    )
     lines = render_metrics(add_verdict(status, LeaderFindings())).decode().splitlines()
-    assert {line.split()[-1] for line in lines if line.startswith("padsum_hospital_rounds_since_included{")} == {"0.0"}
+    assert {line.split()[-1] for line in lines if line.startswith("padsum_hospital_rounds_since_included{")} == {"3.0"}

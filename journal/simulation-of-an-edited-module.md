@@ -1,0 +1,12 @@
+# A second simulation trained a module's old code
+
+**Found** by an independent test of the clients, by a model. After an edit of `model.py`, `simulate_job` trained the old network,
+and `predict` ran its parameters in the new one.
+
+**Cause.** A simulation imports the trainer into the caller's process, where Python caches it. Every other use starts a new
+process.
+
+**Fix.** If a module of the trainer's directory has changed since padsum last imported it, all of them are imported anew. An edit
+in another directory still needs a new process.
+
+**Test.** `test_edited_file_is_imported_anew`.
