@@ -10,7 +10,16 @@
 
 **Test.** `tests/learning/pytorch/test_process_failure.py`.
 
-## A slow record still shows
+## A slow record showed in the timing
 
-A plug-in's `train` is arbitrary code. A time limit that ignores the records either covers the real duration, or turns updates into noise. Only the site can know a limit that covers it, and it sets one with `learning.min_training_s`.
-Beyond that, a late call raises the limit, since the alternative is [a job of noise](slow-plugin-sends-noise.md). `test_one_slow_record_does_not_change_the_time_of_later_updates` is an expected failure.
+A late call of a plug-in's `train` raised the time limit, since the alternative is [a job of noise](slow-plugin-sends-noise.md). So one slow record delayed the site's readiness.
+
+**Fix.** A late call only starts a measurement in the background, on each half of the patients, and the limit rises if both exceed it. One patient is in only one half. While the limit is raised, every 64th call repeats the measurement,
+so the real calls do not keep it up either.
+
+**Cost.** A site with one slow patient repeats its last update or sends noise while a call is late. A measurement takes up to two calls' time, at most once in eight calls, and the trainer object sees those calls.
+
+**What remains.** One slow patient in each half still raises the limit, so either shows if the other is there. No rule avoids that: if the limit differs between any two data sets, it differs between two neighbours on the way from one to the other.
+A limit that never differs turns some plug-ins' updates into noise, unless the site chooses it, with `learning.min_training_s`. A plug-in that reads its own files cannot be given halves.
+
+**Tests.** `test_late_update_is_delivered_and_raises_the_time_limit_unless_one_patient_is_slow`, `test_raised_time_limit_falls_although_one_patient_stays_slow`.

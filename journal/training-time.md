@@ -35,10 +35,9 @@ A hang cannot be told from slow work unless there is a limit, and the limit must
   Several hanging patients add up, and can show.
 - `train`: the hospital is ready at the first grid point above 1.4 times the duration on random records of the same shape, and
   the limit is 90% of that. At the limit the hospital repeats its last update once and then sends noise, and the call goes on. If it
-  succeeds, the next round takes its update and the limit rises for 8 calls; a hang never raises it.
+  succeeds, the next round takes its update. A hang never raises the limit.
 
-So a record that makes `train` slow but finite can show, and so can a hang in a plug-in that refuses random records or reads
-its own.
+A late call did, so a slow record showed; now [halves of the patients decide](module-failure-zeroes-sum.md#a-slow-record-showed-in-the-timing).
 
 At first the limit was 1.5 times the duration and at least 0.25 s, and was then rounded with the margin like any duration. A site
 was ready after 2.2 times its training time and at least 0.28 s; now after less than twice that time, and at least 0.1 s. Over a

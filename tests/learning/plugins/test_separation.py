@@ -153,17 +153,35 @@ def test_training_that_fails_is_no_faster(open_faulty_trainer, fault):
         assert time.monotonic() - started_at + trainer.pop_padding() >= 600
 
 
-def test_slow_training_delivers_its_update_late_and_raises_the_time_limit(open_faulty_trainer):
-    examples = Examples(np.float32([[99]]), np.zeros((1, 1), np.int8))
-    with open_faulty_trainer("time.sleep(1)") as trainer:
-        trainer._random_duration_s = 0.05
+def measure_time_limit(trainer):
+    """Return the limit once all calls and measurements have ended."""
+    trainer._executor.submit(int).result()
+    return max(map(trainer._choose_time_limit, (trainer._random_duration_s, trainer._half_duration_s)))
+
+
+@pytest.mark.parametrize("values", [[99, 99], [99, 1], [1, 99], [99]])
+def test_late_update_is_delivered_and_raises_the_time_limit_unless_one_patient_is_slow(open_faulty_trainer, values):
+    examples = Examples(np.float32(values)[:, None], np.zeros((len(values), 1), np.int8))
+    with open_faulty_trainer("time.sleep(1.5)") as trainer:
+        trainer.load_plugin()
+        trainer._random_duration_s = 0.5
+        first_limit_s = measure_time_limit(trainer)
         with pytest.raises(TrainerError, match="still running"):
             trainer.train(np.zeros(1, np.float32), examples, 0)
         assert train_until_success(trainer, np.float32([5]), examples) == 6
-        train_until_success(trainer, np.float32([5]), examples)
+        measure_time_limit(trainer)
         trainer.pop_padding()
-        trainer.train(np.zeros(1, np.float32), Examples(np.float32([[1]]), examples.labels), 0)
-        assert trainer._recent_durations_s[0] >= 1 and trainer.pop_padding() > 0.1
+        trainer.train(np.zeros(1, np.float32), Examples(np.float32([[1]]), examples.labels[:1]), 0)
+        assert (trainer.pop_padding() > first_limit_s) == (values == [99, 99])
+
+
+def test_raised_time_limit_falls_although_one_patient_stays_slow(open_faulty_trainer):
+    examples = Examples(np.float32([[99], [1]]), np.zeros((2, 1), np.int8))
+    with open_faulty_trainer("time.sleep(1.5)") as trainer:
+        trainer._random_duration_s, trainer._half_duration_s = 0.5, 600.0
+        trainer._call_count = separation._RAISED_TIMING_PERIOD - 1
+        trainer.train(np.zeros(1, np.float32), examples, 0)
+        assert measure_time_limit(trainer) < 1
 
 
 def test_scores_of_many_patients_keep_their_rows(open_faulty_trainer):
@@ -210,28 +228,24 @@ def test_first_time_limit_covers_slow_real_records_but_not_one_slow_patient(open
     with open_faulty_trainer(f"time.sleep({3 if is_slow else 600})") as trainer:
         with nullcontext() if is_slow else pytest.raises(TrainerError, match="still running"):
             assert trainer.train(np.zeros(1, np.float32), examples, 0) == 1
-        assert (max(trainer._recent_durations_s, default=0) >= 3) == is_slow
+        assert (trainer._half_duration_s >= 3) == is_slow
 
 
-@pytest.mark.xfail(reason="a late update raises the time limit, or else a slow site would send only noise", strict=True)
-def test_one_slow_record_does_not_change_the_time_of_later_updates(open_faulty_trainer):
-    parameters, labels = np.zeros(1, np.float32), np.zeros((1, 1), np.int8)
-    with open_faulty_trainer("time.sleep(1)") as trainer:
-        trainer._random_duration_s = 0.05
-        train_until_success(trainer, parameters, Examples(np.float32([[99]]), labels))
-        trainer.pop_padding()
-        started_at = time.monotonic()
-        trainer.train(parameters, Examples(np.float32([[1]]), labels), 0)
-        assert time.monotonic() - started_at + trainer.pop_padding() < 1
+def test_one_hanging_patient_does_not_show_if_the_plugin_refuses_random_records(tmp_path):
+    source = FAULTY_SOURCE.replace(
+        "        return parameters + 1", "        assert not examples.labels.any()\n        return parameters + 1"
+    )
+    (tmp_path / "strict.py").write_text(source)
+    context = TrainerContext(1, ("mass",), {"fault": "time.sleep(600)"})
+    examples = Examples(np.float32([99, *[1] * 19])[:, None], np.zeros((20, 1), np.int8))
+    with (
+        closing(separation.SeparatedTrainer(f"{tmp_path}/strict.py:FaultyTrainer", context, 20)) as trainer,
+        pytest.raises(TrainerError, match="still running"),
+    ):
+        trainer.train(np.zeros(1, np.float32), examples, 0)
 
 
-@pytest.mark.parametrize(
-    "start",
-    [
-        "None",
-        pytest.param("self.pool.submit(int).result()", marks=pytest.mark.xfail(reason="a fork lacks its threads")),
-    ],
-)
+@pytest.mark.parametrize("start", ["None", "self.pool.submit(int).result()"])
 def test_first_time_limit_covers_a_slow_plugin_with_a_thread_pool(tmp_path, start):
     source = FAULTY_SOURCE.replace("import os, time", "import concurrent.futures, time")
     source = source.replace('"], 1\n', f'"], 1; self.pool = concurrent.futures.ThreadPoolExecutor(1); {start}\n')

@@ -82,6 +82,13 @@ def predict_patients(
     return scores, timeout_count
 
 
+def split_patients(examples: Examples) -> list[NDArray[np.intp]]:
+    """Return the row indices of two halves of the patients, each repeated to the full size, or none for one patient."""
+    indices = np.arange(len(examples)) if examples.patient_indices is None else examples.patient_indices
+    patients, numbers = np.unique(indices, return_inverse=True)
+    return [np.resize(np.flatnonzero(numbers % 2 == index), len(examples)) for index in range(2) if len(patients) != 1]
+
+
 def time_training(
     train: Callable[[Examples], object],
     examples: Examples,
@@ -89,14 +96,11 @@ def time_training(
     random_timeout_s: float,
     real_timeout_s: float,
 ) -> list[float]:
-    """Return how long `train` takes on `random_examples` and on real records, or zeros if it fails on either.
+    """Return how long `train` takes on `random_examples`, and on the faster of `split_patients`. A failure gives 0.
 
-    Each half of the patients, repeated to the full size, runs in a fork of its own, and the faster one counts. One
-    patient is in only one half, and so delays neither the result nor this call.
+    Each half runs in a fork of its own, so one patient delays neither the result nor this call.
     """
-    assert examples.patient_indices is not None
-    patient_numbers = np.unique(examples.patient_indices, return_inverse=True)[1]
-    halves = [np.resize(np.flatnonzero(patient_numbers % 2 == index), len(examples)) for index in range(2)]
+    halves = split_patients(examples)
 
     def time_call(rows: NDArray[np.intp] | None) -> Scores:
         selected = random_examples if rows is None else Examples(examples.features[rows], examples.labels[rows])
@@ -115,7 +119,7 @@ def time_training(
         connections = [stack.enter_context(_start_fork(partial(time_call, rows)))[0] for rows in (None, *halves)]
         random_s = receive_first(connections[:1], random_timeout_s)
         real_s = random_s and receive_first(connections[1:], real_timeout_s)
-    return [real_s and random_s, real_s]
+    return [random_s, real_s]
 
 
 def _predict_patient(

@@ -11,6 +11,7 @@ from typing import Any, Final
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from padsum.clock import get_monotonic_time
@@ -120,6 +121,10 @@ class IsolatedTrainer:
 
     def train(self, parameters: FloatArray, examples: Examples, seed: int) -> FloatArray:
         return self._call_method("train", _build_train_request(parameters, examples, seed), parameters.shape)
+
+    def train_on_rows(self, parameters: FloatArray, examples: Examples, rows: NDArray[np.intp]) -> None:
+        request = replace(_build_train_request(parameters, examples, 0), rows=copy_array(rows, "int32"))
+        self._call_method("train", request, parameters.shape)
 
     def train_on_random(self, parameters: FloatArray, examples: Examples) -> None:
         """Call `train` with random records in the shape of `examples`."""

@@ -97,6 +97,7 @@ class TrainRequest(msgspec.Struct, frozen=True, tag=True):
     features: Array
     labels: Array
     seed: int
+    rows: InlineArray | None = None  # The indices of the rows to train on, if not all.
 
 
 class TrainingTimeRequest(msgspec.Struct, frozen=True, tag=True):

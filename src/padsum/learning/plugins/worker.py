@@ -99,8 +99,9 @@ class RequestHandler:
                 return []
             case InitialParametersRequest():
                 return self._trainer.get_initial_parameters()
-            case TrainRequest(parameters, features, labels, seed):
+            case TrainRequest(parameters, features, labels, seed, rows):
                 examples = Examples(decode_private_array(features), decode_private_array(labels))
+                examples = examples if rows is None else examples.select_rows(rows.decode())
                 return cast(Trainer, self._trainer).train(parameters.decode(), examples, seed)
             case TrainingTimeRequest():
                 return self._time_training(request)
