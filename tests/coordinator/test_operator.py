@@ -6,11 +6,13 @@ import pytest
 from padsum.coordinator import operator
 from padsum.coordinator.maintenance_requests import GetLogPosition
 from padsum.coordinator.requests import GetModel, GetStatus, JobStateError, SetJobStatus
-from padsum.learning.job import JobSpec
-from padsum.learning.model import create_model
+from padsum.learning.job import JobSpec, create_vector_job
+from padsum.learning.model import create_model, load_model
+from padsum.learning.privacy.accounting import compute_spent_epsilon
 from padsum.protocol.log import LogState
 from padsum.replication.errors import LeadershipLostError, StorageUnavailableError
 from padsum.transport.rpc import NotLeaderError
+from tests.support.learning import advance_model
 
 
 async def test_deposed_leader_answers_as_a_follower(tmp_path, monkeypatch):
@@ -35,12 +37,27 @@ async def test_leader_does_not_answer_from_a_log_that_a_hospital_contradicts(tmp
         await service.handle_request(request_)
 
 
-async def test_stop_of_a_job_that_another_has_replaced_is_refused(tmp_path):
-    model, term = create_model(JobSpec(name="second", parameter_count=1000)), mock.AsyncMock()
+def create_job_service(tmp_path, model, closed_round_count=0):
+    term = mock.AsyncMock()
     term.hold_rounds, term.leader.history.model = contextlib.nullcontext, model
-    term.leader.state = LogState(job_status="running")
+    term.leader.state = LogState(job_status="running", job_closed_round_count=closed_round_count)
     replica = mock.Mock(get_round_leadership=mock.AsyncMock)
-    service = operator.OperatorService(mock.MagicMock(data_directory=tmp_path), replica, mock.Mock(), lambda: term)
+    return operator.OperatorService(mock.MagicMock(data_directory=tmp_path), replica, mock.Mock(), lambda: term), term
+
+
+@pytest.mark.parametrize("status", ["paused", "stopped"])
+async def test_model_of_a_halted_job_has_the_epsilon_of_its_abandoned_rounds(tmp_path, status):
+    model = advance_model(create_model(create_vector_job(10, rounds=100)))
+    service, term = create_job_service(tmp_path, model, closed_round_count=3)
+    await service.handle_request(SetJobStatus(status))
+    halted = load_model(term.commit_change.call_args.args[1].serialize())
+    expected_epsilon = compute_spent_epsilon(model.progress, 3)
+    assert compute_spent_epsilon(halted.progress) == expected_epsilon > compute_spent_epsilon(model.progress)
+    assert advance_model(halted, closed_count=3).spent_cost == advance_model(model, closed_count=3).spent_cost
+
+
+async def test_stop_of_a_job_that_another_has_replaced_is_refused(tmp_path):
+    service, term = create_job_service(tmp_path, model := create_model(JobSpec(name="second", parameter_count=1000)))
 
     with pytest.raises(JobStateError, match="job 'second' has replaced job_id=first"):
         await service.handle_request(SetJobStatus("stopped", "first"))

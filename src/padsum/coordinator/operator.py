@@ -327,9 +327,10 @@ class OperatorService:
         if request == requests.SetJobStatus("running"):
             await ledgers.wait_for_summaries(term.leader, model.progress, self._config.policy.min_participants)
             ledgers.check_revision(term.leader, model.progress, self._config.policy.min_participants)
-        model = model.replace_progress(ledgers.add_lost_costs(term.leader, model.progress))
+        closed_round_count = term.leader.state.job_closed_round_count
+        progress = ledgers.add_lost_costs(term.leader, model.progress).record_closed_count(closed_round_count)
+        model = model.replace_progress(progress)
         if isinstance(request, requests.UpdateJob):
-            closed_round_count = term.leader.state.job_closed_round_count
             model = await asyncio.to_thread(model.update_job, request.signed_job, closed_round_count)
         else:
             status = request.status

@@ -109,6 +109,8 @@ class JobProgress(msgspec.Struct, frozen=True):
     abandoned_round_count: Count | None = None
     # What jobs have cost according to the hospitals' ledgers, where a forced recovery has left the log with less.
     lost_costs: dict[JobId, dict[Split, Amount]] = {}
+    # The log's count at the last job change that followed an abandoned round. The next saved round charges those.
+    logged_closed_count: Count = 0
 
     @property
     def is_finished(self) -> bool:
@@ -277,8 +279,14 @@ class JobProgress(msgspec.Struct, frozen=True):
 
     def get_job_cost(self, closed_round_count: int = 0) -> float:
         """Return the cost of the most expensive split. Only a lost revision with a higher epsilon exceeds `budget`."""
+        closed_round_count = max(closed_round_count, self.logged_closed_count)
         cost = min(max(self.get_spent_cost(split, closed_round_count) for split in SPLITS), self.budget)
         return max([cost, *self.lost_costs.get(self.job_id, {}).values()])
+
+    def record_closed_count(self, closed_round_count: int) -> "JobProgress":
+        """Make `get_job_cost` include the rounds that were closed since this version, for readers without the log."""
+        is_known = closed_round_count <= max(self.closed_round_count, self.logged_closed_count)
+        return self if is_known else replace(self, logged_closed_count=closed_round_count)
 
     def list_logged_costs(self) -> dict[str, dict[Split, float]]:
         """Return the costs of this job and of the earlier ones that its statement names, by job ID."""
