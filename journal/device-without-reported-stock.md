@@ -15,3 +15,10 @@ every link, and those of other callers for the same peer. Serving it would take 
 was not run again.
 
 **Tests.** `test_device_that_generates_key_on_request_supplies_rounds`, `test_device_that_reports_no_stock_is_judged_by_a_draw`.
+
+## A slow link showed no rate
+
+The check of this fix on links of 12 B/s found an older fault: the status said that up to all links "generate no key", while rounds
+were saved at the expected pace. The estimate settled only after two windows in a row with a new key, and a window of 0.4 s without one
+reset it to 0. The second window now lasts until the next key, for up to a minute.
+Test: `test_link_whose_keys_are_seconds_apart_keeps_a_rate`.

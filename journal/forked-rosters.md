@@ -50,6 +50,9 @@ The rule: a revocation holds at every node that can act on it, the node that dec
 | Coordinator | A forced recovery | Also a connected hospital, or the authority's signature of the key | Nothing more |
 | etcd | A coordinator's etcd certificate | Revocation list; a member older than a revocation is replaced | New incoming connections only |
 | Hospital | A job's signature | Issuer, access and revoked key or name, again after each roster; expiry, for a new statement | No expiry |
+| `padsum job update` | The current job's signature | Issuer and access; a revoked signer's job is signed again | Held |
+| Hospital | A key server's or device's certificate | The role under the federation's authority, or the host name under the device's | Held |
+| etcd's relay | No certificate; TLS runs inside it | A password of its coordinator's process | No relay |
 | Operator's client | A server's certificate | Its bundle's revocations | Held; the bundle may be old |
 | Coordinator (`rosters.py`) | A roster from an operator, hospital, peer or the log | `check_successor`; the log's prevails | Version only |
 | Leader | A roster to commit | `check_successor` | Version only |

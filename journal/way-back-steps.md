@@ -10,3 +10,9 @@
 Only the steps could change, because the earlier release runs them. Both cases were repeated with the corrected steps on
 real processes of 0.2.0 and 0.1.0: rounds resumed, and the removed hospital stayed out. The suite has no test of these
 two cases; `tests/released/test_upgrade.py` covers the plain way back.
+
+## Accepted limits
+
+An independent test by a model ran `padsum limits --accept` and then took the way back. The earlier release refused `limits.toml`,
+which had gained `min_training_s` and `former_hospital_ids`. That file exists only for earlier releases, so it now omits the first,
+and the second while it is empty. Test: `test_accepted_limits_add_no_key_that_an_earlier_release_refuses`.

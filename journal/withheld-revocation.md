@@ -18,3 +18,5 @@ whenever they are not. What is left is bounded by the site's own limits and by t
 [certificate](expired-operator-signature.md).
 
 **Test.** `tests/cluster/test_withheld_roster.py`, whose case without an honest server is an expected failure.
+
+The site's administrator can still bypass every server: a daemon starts with the newer of its stored roster and its bundle's.

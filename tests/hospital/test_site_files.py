@@ -50,6 +50,14 @@ def test_upgraded_site_finishes_its_job_but_starts_no_other_with_weak_limits(con
     assert not read_consent(config.bundle_directory).has_unaccepted_limits
 
 
+def test_accepted_limits_add_no_key_that_an_earlier_release_refuses(config):
+    accept_limits(config)
+    content = (config.bundle_directory / "limits.toml").read_text()
+    assert config.learning.min_training_s and "min_training_s" not in content and "former_hospital_ids" not in content
+    with pytest.raises(ConfigError, match="min_training_s"):
+        check_limits(edit_config(config, "min_training_s", "# min_training_s"))
+
+
 def test_limits_of_an_earlier_release_cannot_be_overwritten_after_the_first_start(config):
     accept_limits(config)
     next(config.bundle_directory.glob(ACCEPTED_FILE_PATTERN)).unlink()

@@ -30,3 +30,13 @@ def test_outage_with_a_small_remainder_in_the_pool_tends_to_zero():
 
 def test_small_store_shows_at_least_what_was_drawn():
     assert simulate_pool([5000] * 60, 3000, capacity_bytes=3200) == pytest.approx(3000, rel=0.01)
+
+
+def test_link_whose_keys_are_seconds_apart_keeps_a_rate():
+    estimator, rates = RateEstimator(), []
+    for step in range(200):
+        stock_bytes = 320 if step == 0 else 32 * (step % 6 == 0)
+        estimator.observe_stock(stock_bytes, False, step / 2)
+        estimator.record_draw(stock_bytes)
+        rates.append(estimator.rate)
+    assert min(rates[6:]) > 0 and rates[-1] == pytest.approx(32 / 3, rel=0.3)

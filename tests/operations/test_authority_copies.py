@@ -231,6 +231,23 @@ def test_restored_copy_revokes_an_operator_whose_key_an_earlier_release_has_repl
         assert_revoked(config, restored.read_roster())
 
 
+def test_restored_copy_writes_no_address_that_another_copy_has_changed(latest, restored):
+    addresses = {key: Address("127.0.0.8", 7000 + 10 * key) for key in (0, 1)}
+    for key, address in addresses.items():
+        move_coordinator(latest, key, address)
+    reconcile_rosters(restored, [latest.read_roster()] * 3)
+    with pytest.raises(ConfigError, match=r"has moved coordinator-0.* 0 127.0.0.8:7000"):
+        move_coordinator(restored, 2, Address("127.0.0.9", 7100))
+    with pytest.raises(ConfigError, match="has moved coordinator-1"):
+        membership.replace_key(restored, "coordinator-1")
+
+    for key, address in (addresses := addresses | {2: Address("127.0.0.9", 7100)}).items():
+        move_coordinator(restored, key, address)
+
+    peers = load_coordinator_config(restored.directory.parent / "coordinator-2").peers
+    assert {peer.coordinator_id: peer.address for peer in peers} == addresses
+
+
 def test_operator_whose_key_was_replaced_by_request_is_not_chosen(latest, tmp_path):
     membership.add_operator(latest, OperatorSpec(name="ada"))
     membership.replace_key(latest, "operator-ada", create_request(tmp_path / "laptop"))

@@ -2,6 +2,8 @@
 
 FIRST_WINDOW_S = 0.4
 WINDOW_S = 4.0
+# A slow link's second key, which settles its rate, is awaited for this long.
+MAX_WINDOW_S = 60.0
 SMOOTHING = 0.5
 # A pool that stays within these fractions of its peak stock may be losing key by expiry.
 SATURATED_FRACTIONS = (0.9, 1.001)
@@ -38,6 +40,14 @@ class RateEstimator:
             # A saturated pool shows only a lower bound, and a peer that shares the pool can make the sample negative.
             min_bytes, max_bytes = (fraction * self._peak_stock_bytes for fraction in SATURATED_FRACTIONS)
             is_saturated = is_full or min_bytes <= stock_bytes <= max_bytes
+            if (
+                sample == 0
+                and self._is_lower_bound
+                and self.rate
+                and not is_saturated
+                and now - start_time < MAX_WINDOW_S
+            ):
+                return
             if sample >= (self.rate if is_saturated else 0):
                 weight, self._is_lower_bound = SMOOTHING if self.is_settled else 1.0, not self.rate
                 self.rate += weight * (sample - self.rate)

@@ -2,7 +2,7 @@
 
 import os
 import secrets
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, field, replace
 from datetime import timedelta
@@ -140,6 +140,16 @@ class Authority:
                 f"another copy of {self.directory} has certified the key of {node_name}: use that copy, "
                 f"or run `padsum member replace-key` for {node_name}"
             )
+
+    def require_current_addresses(self, roster: Roster, coordinator_ids: Container[int]) -> None:
+        """Raise ConfigError if the roster has another address for one of these coordinators than `federation`."""
+        for endpoint in roster.list_endpoints("coordinator"):
+            key = endpoint.node_id
+            if key in coordinator_ids and endpoint.address != str(self.federation.coordinators[key].address):
+                raise ConfigError(
+                    f"another copy of {self.directory} has moved coordinator-{key}: use that copy, or first repeat "
+                    f"`padsum move-coordinator {self.directory.parent} {key} {endpoint.address}`"
+                )
 
     def list_issued_names(self) -> list[str]:
         """Return the name of every node and operator that has ever been certified, in natural order."""

@@ -1,7 +1,7 @@
 """A site's privacy limits: the settings of node.toml that nothing from outside may weaken.
 
 `accepted-limits-RANDOM.json` records what the site has accepted. Files that are copied over the bundle cannot replace
-it, because nobody else knows its name. `limits.toml` has the same values, for releases up to 0.3.0.
+it, because nobody else knows its name. `limits.toml` has those values that releases up to 0.3.0 know.
 """
 
 import logging
@@ -74,7 +74,12 @@ def read_accepted_limits(bundle_directory: Path) -> Limits | None:
 
 
 def write_limits(transaction: Transaction, bundle_directory: Path, limits: Limits) -> None:
-    transaction.write_file(bundle_directory / LIMITS_FILE_NAME, encode_table(build_table(limits)))
+    table = build_table(limits)
+    # Release 0.3.0 refuses the first key, and 0.2.0 the second.
+    table["learning"].pop("min_training_s", None)
+    if not limits.learning.former_hospital_ids:
+        del table["learning"]["former_hospital_ids"]
+    transaction.write_file(bundle_directory / LIMITS_FILE_NAME, encode_table(table))
     _write_accepted_files(transaction, bundle_directory, limits)
 
 

@@ -163,6 +163,8 @@ def replace_key(authority: Authority, reference: str, request_path: Path | None 
                 f"another copy of {authority.directory} has added {identity}: use that copy, or remove it"
             )
         _require_unrevoked_name(previous, str(identity))
+        if identity.role == "coordinator":
+            authority.require_current_addresses(previous, [identity.node_id])
         # Without a request, a repetition replaces the key once more.
         replacement = None if request_path is None else ReplacementSpec(str(identity), request_path)
         if replacement is not None and (unfinished := find_addition(authority, replacement)):

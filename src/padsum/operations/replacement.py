@@ -31,6 +31,10 @@ def move_coordinator(authority: Authority, coordinator_id: int, address: Address
         directory, specs = authority.directory.parent, list(authority.federation.coordinators)
         if not 0 <= coordinator_id < len(specs):
             raise ConfigError(f"coordinator_id={coordinator_id} is outside 0..{len(specs) - 1}")
+        # A repetition of another copy's move brings this copy up to date.
+        endpoints = previous.roster.list_endpoints("coordinator")
+        if (coordinator_id, str(address)) not in [(endpoint.node_id, endpoint.address) for endpoint in endpoints]:
+            authority.require_current_addresses(previous.roster, set(range(len(specs))) - {coordinator_id})
         specs[coordinator_id] = CoordinatorSpec(address=address, etcd_binary=specs[coordinator_id].etcd_binary)
         federation = replace(authority.federation, coordinators=tuple(specs))
         federation = resolve_federation(federation, port_allocator, previous.roster.aggregator_ids)
