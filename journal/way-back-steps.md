@@ -16,3 +16,5 @@ two cases; `tests/released/test_upgrade.py` covers the plain way back.
 An independent test by a model ran `padsum limits --accept` and then took the way back. The earlier release refused `limits.toml`,
 which had gained `min_training_s` and `former_hospital_ids`. That file exists only for earlier releases, so it now omits the first,
 and the second while it is empty. Test: `test_accepted_limits_add_no_key_that_an_earlier_release_refuses`.
+
+By the same reasoning, `consent.json` omits a job's `views` and `label_map`, which 0.3.0 would refuse. `site review` still shows them.

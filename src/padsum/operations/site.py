@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any, Literal
 
 import msgspec
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from padsum.config.address import LOOPBACK_HOST
@@ -147,8 +148,8 @@ def read_job(config: HospitalConfig) -> SiteJob:
 
 
 def _get_decided_settings(job: SiteJob) -> JobSpec:
-    """Release 0.3.0 could not read a consent.json with a fingerprint. The approval code covers it."""
-    return replace(job.settings, tensors=remove_fingerprint(job.settings.tensors))
+    """Release 0.3.0 could not read a consent.json with a fingerprint, views or a label map. The code covers them."""
+    return replace(job.settings, tensors=remove_fingerprint(job.settings.tensors), views=UNSET, label_map=UNSET)
 
 
 def describe_job_settings(config: HospitalConfig, job: SiteJob) -> str:
@@ -156,7 +157,8 @@ def describe_job_settings(config: HospitalConfig, job: SiteJob) -> str:
     decisions = read_consent(config.bundle_directory).decisions
     settings = _get_decided_settings(job)
     approved_jobs = [settings, *(item.job for item in decisions if item.is_approved and item.job_id == job.job_id)]
-    new, old = (flatten_table(build_table(item)) for item in (settings, approved_jobs[-1]))
+    selection = {"views": job.settings.views, "label_map": job.settings.label_map}
+    new, old = (flatten_table(build_table(replace(item, **selection))) for item in (settings, approved_jobs[-1]))
     lines = [f"Job {format_job(job)}"]
     for key in new | old:
         change = "" if new.get(key) == old.get(key) else f"  # CHANGED from {format_value(old.get(key))}"
