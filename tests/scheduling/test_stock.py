@@ -51,3 +51,12 @@ def test_successor_gets_the_capacities_but_no_stock_and_no_report():
     assert successor.select_reporting([0, 1], 0.0) == [1]
     with pytest.raises(PadsumError, match="malformed"):
         successor.import_state(table.export_state()[:-1], 0.0)
+
+
+def test_key_that_is_left_in_one_direction_does_not_hide_that_the_other_has_stopped():
+    table = StockTable()
+    for now in range(0, 200, 2):
+        stock = LinkStock(np.full(2, 900.0), np.full(2, 10.0), outgoing_bytes=np.array([0.0, 450.0]))
+        table.record_report(0, [1, 2], stock, now, 0, 3.0, 200)
+    network = table.build_network([0, 1, 2], [], (), 200.0)
+    assert network.project_stock(100.0)[1:, 0].tolist() == [900, 1900]

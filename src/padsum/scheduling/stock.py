@@ -100,9 +100,11 @@ class _ReportedLinks:
         pool_bytes, rates, self.is_split = values[:2], values[2], is_split
         if debits:
             pool_bytes = np.clip(self.pool_bytes, pool_bytes - self._assign_debits(np.sum(debits, axis=0)), pool_bytes)
-        stock_bytes = pool_bytes[0] + pool_bytes[1]
+        # A round needs both directions, so key that is left in one must not hide that the other has stopped growing.
+        stock_bytes = np.where(is_split, 2 * pool_bytes.min(axis=0), pool_bytes.sum(axis=0))
         if self._is_measured and not debits:
-            self._measure_change(stock_bytes, rates, required_bytes, now)
+            self._measure_decay(pool_bytes.sum(axis=0), now)
+            self._measure_growth(stock_bytes, rates, required_bytes, now)
         else:
             self.decay_rates[:], self._baseline_at[:], self._baseline_bytes[:] = 0, now, stock_bytes
         exceeds_capacity = stock_bytes > self.capacity_bytes * (1 + CAPACITY_TOLERANCE) + MAX_KEY_BYTES
@@ -116,10 +118,12 @@ class _ReportedLinks:
         peer_debits = debits[1] * self.is_split
         return np.array([debits[0] + debits[1] - peer_debits, peer_debits])
 
-    def _measure_change(self, stock_bytes: Floats, rates: Floats, required_bytes: int, now: float) -> None:
-        """A hospital may stop buffering key above `required_bytes`, so a constant stock shows no capacity there."""
+    def _measure_decay(self, stock_bytes: Floats, now: float) -> None:
         if now - self.reported_at >= MIN_DECAY_INTERVAL_S:
             self.decay_rates = np.maximum(self.stock_bytes - stock_bytes, 0) / (now - self.reported_at)
+
+    def _measure_growth(self, stock_bytes: Floats, rates: Floats, required_bytes: int, now: float) -> None:
+        """A hospital may stop buffering key above `required_bytes`, so a constant stock shows no capacity there."""
         elapsed_s = now - self._baseline_at
         has_grown = stock_bytes - self._baseline_bytes > MIN_GROWTH_FRACTION * rates * elapsed_s
         has_grown |= (rates == 0) | (stock_bytes >= required_bytes)
