@@ -75,9 +75,6 @@ def test_site_contributes_although_no_connection_carries_a_whole_upload(simulati
     simulation.run(run_faults)
 
 
-@pytest.mark.xfail(
-    reason="a new leader opens no round while it awaits an inherited one's holders", strict=True, raises=AssertionError
-)
 def test_new_leader_opens_a_round_although_the_holders_of_an_inherited_one_never_answer(monkeypatch):
     [simulation] = create_simulations("striped", 1)
     write_parts = Endpoint.writelines

@@ -61,6 +61,10 @@ class ClosedRound:
             self._waiting_ids.add(holder_id)
         return self._send_unmasks()
 
+    def limit_idle_timeout(self, measured_s: float) -> None:
+        min_timeout_s = max(self._reconnect_timeout_s, self._timing.period_s)
+        self._idle_timeout_s = min(self._idle_timeout_s, max(measured_s, min_timeout_s))
+
     def get_failure_reason(self, now: float) -> str | None:
         """Return why the round is lost, or None while it may still finish. Updates `deadline`."""
         timing, unanswered_ids = self._timing, self.decoder.get_unanswered_ids()
@@ -68,8 +72,7 @@ class ClosedRound:
         if self._awaited_ids != previous_ids or not timing.transferring_ids.isdisjoint(self._awaited_ids):
             self._progressed_at = now
         if self.decoder.has_most_responses:
-            measured_s = max(OVERDUE_FACTOR * (now - self._closed_at), self._reconnect_timeout_s, timing.period_s)
-            self._idle_timeout_s = min(self._idle_timeout_s, measured_s)
+            self.limit_idle_timeout(OVERDUE_FACTOR * (now - self._closed_at))
         is_possible = self.decoder.can_finish(self._connected_ids - timing.silent_ids)
         # As in the open phase, a silent holder has been unreachable since its last byte.
         silent_since = [timing.silent_since[key] for key in self._awaited_ids & timing.silent_ids]
