@@ -141,3 +141,20 @@ def test_hospital_with_a_low_weight_is_invited_if_the_others_lack_key():
     script.read_stock, script.encoders[3].weight = read_stock, 0.35
     weight_limit, participant_ids = script.save_rounds(6)
     assert participant_ids == set(range(POLICY.min_participants)) and 0.35 < weight_limit <= 0.7
+
+
+@pytest.mark.parametrize("is_key_outage", [False, True], ids=["hospitals", "key"])
+def test_outage_does_not_make_one_low_weight_the_limit_of_the_next_round(is_key_outage):
+    script, absent_ids = CheckingScript(), () if is_key_outage else range(6, HOSPITAL_COUNT)
+    script.encoders[3].weight = 0.01
+    script.save_rounds(5)
+    if is_key_outage:
+        script.read_stock = lambda _, peer_ids: LinkStock(np.zeros(len(peer_ids)), np.zeros(len(peer_ids)))
+    for hospital_id in absent_ids:
+        script.disconnect_hospital(hospital_id)
+    script.run_for(20)
+    vars(script).pop("read_stock", None)
+    for hospital_id in absent_ids:
+        script.connect_hospital(hospital_id)
+    weight_limit, participant_ids = script.save_rounds(1)
+    assert weight_limit == 1.0 and 3 not in participant_ids

@@ -38,7 +38,8 @@ class RoundPlanner:
         self.is_probe = False
         self.weight_limit = 1.0
         self._low_weights: dict[int, float] = {}
-        self._blocked_since = math.inf
+        self._blocked_since, self._invites_all = math.inf, False
+        self._last_wait: Wait | None = None
         self._term = term
         self._min_participants = policy.min_participants
         # The policy of the last plan, whose `min_participants` may exceed the federation's.
@@ -69,7 +70,7 @@ class RoundPlanner:
     ) -> PlannedRound | Wait:
         sessions, timing = self._sessions, self._timing
         suspended_ids = self._health.get_suspended_ids(now)
-        uninvited_ids = self._choose_uninvited(round_id, model, suspended_ids, now)
+        uninvited_ids = self._choose_uninvited(round_id, model, suspended_ids)
         scheduler = self._scheduler
         ready_count = int(np.count_nonzero(scheduler.availability.rows["state"] == HospitalState.READY))
         task = self._narrow_task(model, ready_count)
@@ -90,15 +91,16 @@ class RoundPlanner:
         )
         timing.key_period_s = self._scheduler.period_s
         if isinstance(decision, Wait):
-            if decision.cause in (WaitCause.HOSPITALS, WaitCause.KEY_SHORTAGE):
-                self._blocked_since = min(self._blocked_since, now)
+            # The scheduler repeats its last wait for a moment, whoever is invited.
+            if decision.cause in (WaitCause.HOSPITALS, WaitCause.KEY_SHORTAGE) and decision is not self._last_wait:
+                self._record_blocking_wait(decision, now)
             self.next_decision_at = now + scheduler.decision_interval_s
             if decision.is_key_expiring:
                 timing.record_key_expiry(timeout_s, sessions.get_key_lifetime())
             if decision.cause == WaitCause.KEY_SHORTAGE:
                 self.widths.record_key_shortage(model.task)
             return decision
-        self.overlap, self._blocked_since = decision.overlap, math.inf
+        self.overlap, self._blocked_since, self._invites_all = decision.overlap, math.inf, False
         is_probe = (self.draw is not None and self.draw.is_probe) or model.needs_probe(decision.layout.contributor_ids)
         self.is_probe, weight_limit = is_probe, PROBE_LIMIT if is_probe else self.weight_limit
         self._policy = msgspec.structs.replace(self._policy, min_participants=decision.min_participants)
@@ -115,7 +117,13 @@ class RoundPlanner:
             encoding=model.plan_encoding(self._policy.min_honest_participants, weight_limit),
         )
 
-    def _choose_uninvited(self, round_id: int, model: Model, suspended_ids: Set[int], now: float) -> set[int]:
+    def _record_blocking_wait(self, wait: Wait, now: float) -> None:
+        """Give up exclusions that have long left no feasible round. They return if none is feasible without them."""
+        self._blocked_since = now if self._invites_all else min(self._blocked_since, now)
+        self._invites_all = now > self._blocked_since + self._sessions.max_silence_s + self._scheduler.quorum.grace_s
+        self._last_wait = wait
+
+    def _choose_uninvited(self, round_id: int, model: Model, suspended_ids: Set[int]) -> set[int]:
         """Set `weight_limit` and `draw`, and return the hospitals that they keep from sending an update."""
         self.weight_limit, self.draw, suspects = 1.0, None, self._health.suspects
         if not self._low_weights and not suspects.is_active:
@@ -123,9 +131,7 @@ class RoundPlanner:
         states = self._scheduler.availability.rows["state"]
         candidate_ids = set(np.flatnonzero(states >= HospitalState.TRAINING).tolist()) - suspended_ids
         weights = {key: weight for key, weight in self._low_weights.items() if key in candidate_ids}
-        # Exclusions that have long left no feasible round are given up for the next one.
-        is_blocked = now > self._blocked_since + self._sessions.max_silence_s + self._scheduler.quorum.grace_s
-        min_count = len(candidate_ids) if is_blocked else self._min_participants
+        min_count = len(candidate_ids) if self._invites_all else self._min_participants
         self.weight_limit, uninvited_ids = choose_weight_limit(weights, len(candidate_ids), min_count)
         self.draw = suspects.draw_exclusions(
             round_id, candidate_ids - uninvited_ids, min_count, model.is_statistic_round
