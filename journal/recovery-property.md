@@ -37,3 +37,13 @@ was never sent to the leader, because a status that is not ready was taken for a
 training took no time there.
 
 The third had a cause in the choice of overlap and spares. It lowers the rate only, and its changes were [left out](unmerged-branch.md).
+
+## Small federations
+
+The property missed the worst stalls of 0.3.0, since its federations had many hospitals to spare, and its nodes failed cleanly. `small_federations.py` adds one hospital or none to spare,
+key devices, slow lines, hung calls and disks, and faults that last. It finds three of those stalls when they are planted again, and found [a new one](one-direction-hid-a-stopped-link.md).
+After that fix, the seeds 0 to 99 passed, at 13 CPU-seconds each.
+
+- With the tiny model, the planner's reserve per pad exceeded the pad, so no key rate was both scarce and sufficient. That profile has a model of 400 values.
+- Five periods hold three rounds or four at nearly the same rate, so the measurement ends at a saved round.
+- The planted stall of a device showed only when it refused `dec_keys`, in unpaced rounds. Refused `enc_keys` stalled none of 13 runs, for a reason that was not traced.

@@ -11,6 +11,7 @@ from functools import partial
 
 from tests.simulation.federation import Simulation
 from tests.simulation.recovery import RecoverySimulation
+from tests.simulation.small_federations import SmallRecoverySimulation
 
 PROGRESS_INTERVAL = 1000
 
@@ -59,8 +60,12 @@ def main():
     parser.add_argument("--jobs", type=int, default=2)
     parser.add_argument("--long", action="store_true", help="40 s of faults, and the product's polling intervals")
     parser.add_argument("--recovery", action="store_true", help="24 to 32 hospitals, and the recovery property")
+    parser.add_argument(
+        "--small", action="store_true", help="that property with 10 or 11, devices, slow and hung parts"
+    )
     arguments = parser.parse_args()
-    create_simulation = partial(RecoverySimulation if arguments.recovery else Simulation, is_long=arguments.long)
+    recovery_type = RecoverySimulation if arguments.recovery else Simulation
+    create_simulation = partial(SmallRecoverySimulation if arguments.small else recovery_type, is_long=arguments.long)
     if arguments.end_seed is None:
         logging.basicConfig(level=logging.INFO, stream=sys.stdout, format="         %(module)s: %(message)s")
         print(create_simulation(arguments.first_seed, is_verbose=True).run())

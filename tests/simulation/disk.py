@@ -15,6 +15,7 @@ class Disk:
         self.written_contents = set()
         self.free_bytes = 2**40
         self.latency_s = 0.001
+        self.is_hung = False
         # If set, this is called during the next write, and must kill the writing process.
         self.interrupt_write = None
         # If set, this gets the disk, a file's name, its completely written content, and its new content or None.

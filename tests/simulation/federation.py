@@ -69,6 +69,8 @@ class Simulation:
             rates |= dict.fromkeys(generator.sample(list(rates), generator.randint(1, 6)), 1e-9)
         self.key_rates, self.has_large_updates = rates, False
         self.key_service = KeyService(self.timeline, rates, self.settings.stock_lifetime_s + 3)
+        # A DeviceService replaces the key servers.
+        self.devices = None
         self.mean_training_time_s = generator.choice((0.01, 0.1))
         self.coordinators = [CoordinatorMachine(self, key) for key in range(generator.choice((3,) * 7 + (5,)))]
         self.hospitals = [HospitalMachine(self, key) for key in range(hospital_count)]

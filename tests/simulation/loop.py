@@ -6,6 +6,7 @@ import itertools
 from collections import deque
 
 MAX_CALLBACKS_PER_INSTANT = 100_000
+HUNG_POLL_S = 0.5
 
 
 class ViolationError(Exception):
@@ -172,6 +173,8 @@ class Process(asyncio.AbstractEventLoop):
 
     async def _run_after_delay(self, delay_s, function, arguments):
         await asyncio.sleep(delay_s)
+        while self.machine.disk.is_hung:
+            await asyncio.sleep(HUNG_POLL_S)
         return function(*arguments)
 
     async def create_connection(self, create_protocol, host, port, **options):

@@ -11,9 +11,10 @@ from padsum.coordinator.daemon import Coordinator, CoordinatorEnvironment
 from padsum.hospital.daemon import HospitalEnvironment, run_hospital
 from padsum.protocol.signing import Signer
 from padsum.transport.tls import Address
+from tests.simulation.devices import DeviceClient
 from tests.simulation.disk import REPLICA_DISK, Disk, DiskPath, write_durably
 from tests.simulation.etcd import EtcdServer
-from tests.simulation.keys import KeyClient
+from tests.simulation.key_faults import FaultyKeyClient
 from tests.simulation.loop import Process
 
 AUTHORITY_KEY = b"authority"
@@ -34,6 +35,10 @@ class Machine:
         self.latency_s = simulation.generator.choice((0.001, 0.005, 0.02))
         self.is_powered = True
         self.corruption_probability = 0.0
+        # The time that its line needs for an upload, beyond the latency.
+        self.transfer_s = 0.0
+        # While set, each connection stalls from its first upload on.
+        self.drops_large_packets = False
         self.process = None
         self.network.machines[self.name] = self
 
@@ -77,6 +82,8 @@ class Machine:
 
 class HospitalMachine(Machine):
     role = "hospital"
+    # The call that its key source answers with an error, and whether it answers any.
+    refused_call, has_hung_key_calls = None, False
 
     def draw_training_time(self):
         return self.simulation.generator.expovariate(1 / self.simulation.mean_training_time_s)
@@ -88,6 +95,9 @@ class HospitalMachine(Machine):
             KeyShard(key_server_id=0, first_hospital_id=0, address=Address("keys", 1)),
         )
         keys = KeySettings(shards=(shard,), lifetime_s=lifetime_s, max_key_age_s=0)
+        create_key_client = lambda *_: FaultyKeyClient(simulation.key_service, simulation.checker, process)  # noqa: E731
+        if simulation.devices is not None:
+            keys, create_key_client = simulation.devices.build_settings(), DeviceClient
         config = self.build_config(
             process,
             hospital_id=self.node_id,
@@ -97,7 +107,7 @@ class HospitalMachine(Machine):
         )
         contributor = simulation.contributor_type(simulation.generator, simulation.checker, process)
         environment = HospitalEnvironment(
-            create_key_client=lambda *_: KeyClient(simulation.key_service, simulation.checker, process),
+            create_key_client=create_key_client,
             random_bytes=simulation.generator.randbytes,
             start_thread=lambda target: process.call_later(self.draw_training_time(), target),
             create_tls_context=lambda _: None,

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import msgspec
 
 RETRANSMISSION_INTERVAL_S = 0.3
+SLOW_PACKET_INTERVAL_S = 0.25
 
 
 class Endpoint:
@@ -16,7 +17,7 @@ class Endpoint:
     def __init__(self, network, process):
         self.network, self.process = network, process
         self.peer = self.protocol = None
-        self.is_closed = False
+        self.is_closed = self._has_carried_upload = False
         self._in_flight = deque()
         self._last_arrival_time = 0.0
 
@@ -41,7 +42,13 @@ class Endpoint:
         if self.process.is_alive:
             network = self.network
             network.observe_frame(self.process, self.peer.process, parts[1])
-            self.transmit(parts[0] + network.corrupt_frame(self.process.machine, parts[1]))
+            record = parts[0] + network.corrupt_frame(self.process.machine, parts[1])
+            is_upload = b"Upload" in parts[1][:24]
+            self._has_carried_upload |= is_upload
+            if is_upload and self.process.machine.transfer_s:
+                self._transmit_slowly(record, self.process.machine.transfer_s)
+            else:
+                self.transmit(record)
             if network.disorder_probability and network.generator.random() < network.disorder_probability:
                 self._disorder_packets()
 
@@ -69,9 +76,18 @@ class Endpoint:
         elif not self.is_closed:
             self.protocol.data_received(packet)
 
+    def _transmit_slowly(self, record, duration_s):
+        """Later packets queue behind `record`."""
+        self._last_arrival_time = max(self._last_arrival_time, self.process.get_local_time())
+        count = math.ceil(min(duration_s / SLOW_PACKET_INTERVAL_S, len(record)))
+        for index in range(count):
+            self._last_arrival_time += duration_s / count
+            self.transmit(record[index * len(record) // count : (index + 1) * len(record) // count])
+
     def _deliver_packet(self):
         timeline, target = self.network.timeline, self.peer.process
-        if not self.network.is_reachable(self.process.machine, target.machine):
+        is_stalled = self._has_carried_upload and self.process.machine.drops_large_packets
+        if is_stalled or not self.network.is_reachable(self.process.machine, target.machine):
             timeline.schedule(timeline.now + RETRANSMISSION_INTERVAL_S, None, self._deliver_packet)
             return
         packet = self._in_flight.popleft()

@@ -17,6 +17,7 @@ from padsum.masking.coder import RoundCoder
 from padsum.masking.pad import consume_pads
 from padsum.protocol.log import JobChanged
 from tests.simulation.aggregator_faults import create_faulty_uploads_type
+from tests.simulation.devices import patch_key_client
 
 
 class HashKey:
@@ -89,6 +90,8 @@ def patch_product(simulation):
         for target, value in _build_replacements(simulation).items():
             module_name, _, name = f"padsum.{target}".rpartition(".")
             patch.setattr(sys.modules[module_name], name, value)
+        if simulation.devices is not None:
+            patch_key_client(patch, simulation.generator)
         # The hospitals draw the jitter of their retries from the global generator.
         random.seed(simulation.generator.random())
         logging.disable(logging.NOTSET if simulation.is_verbose else logging.CRITICAL)

@@ -1,6 +1,61 @@
+from typing import NamedTuple
+
 import pytest
 
+from tests.simulation.loop import ViolationError
 from tests.simulation.recovery import RecoverySimulation
+from tests.simulation.small_federations import MIN_PARTICIPANTS, SmallRecoverySimulation
+from tests.support.planting import plant_wrappers, return_constant
+
+MAX_SEED_COUNT = 8
+
+
+class Stall(NamedTuple):
+    """A bug that has stopped the rounds in a release, and the federations and faults that should expose it."""
+
+    traits: dict
+    wrappers: dict
+
+
+STALLS = {
+    "slow_uploads_outlast_the_key": Stall(
+        {"profile": "scarce", "spare_count": 0, "lasting_kind": None, "fault_kinds": ("slow_uploads",)},
+        {
+            "protocol.leader.timing.Timing.record_key_expiry": lambda record, self, _, lifetime_s: record(
+                self, 0, lifetime_s
+            )
+        },
+    ),
+    "restarted_site_is_never_invited": Stall(
+        {
+            "profile": "paced",
+            "spare_count": 1,
+            "has_devices": False,
+            "lasting_kind": "refused_draws",
+            "fault_kinds": ("hospital_crash",),
+        },
+        {
+            "protocol.leader.planning.choose_weight_limit": lambda choose, weights, count, _: choose(
+                weights, count, MIN_PARTICIPANTS
+            )
+        },
+    ),
+    "device_with_a_status_but_no_key_is_awaited": Stall(
+        {
+            "profile": "unpaced",
+            "spare_count": 1,
+            "has_devices": True,
+            "lasting_kind": "refused_fetches",
+            "fault_kinds": ("job_change",),
+        },
+        {
+            "keys.standard.StandardSource._is_supply_failing": return_constant(False),
+            "scheduling.stock._ReportedLinks._measure_growth": lambda measure, self, _, *rest: measure(
+                self, self.stock_bytes, *rest
+            ),
+        },
+    ),
+}
 
 
 @pytest.mark.parametrize(
@@ -10,3 +65,23 @@ def test_rounds_resume_soon_and_at_most_of_their_rate(seed, fault_kinds):
     counts = RecoverySimulation(seed, fault_kinds=fault_kinds).run().counts
     # The checker forgets the rounds before a forced recovery, which is one of the faults that a seed may draw.
     assert counts["saved_rounds"] + counts["forgotten_rounds"] > 20
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_small_federation_recovers_despite_slow_and_hung_parts(seed):
+    assert SmallRecoverySimulation(seed).run().counts["saved_rounds"] > 10
+
+
+@pytest.mark.parametrize("name", STALLS)
+def test_recovery_property_catches_planted_stall(monkeypatch, name):
+    stall = STALLS[name]
+    plant_wrappers(monkeypatch, stall.wrappers)
+    for seed in range(MAX_SEED_COUNT):
+        try:
+            SmallRecoverySimulation(seed, **stall.traits).run()
+        except ViolationError as violation:
+            if violation.promise == "recovery" and "no round is saved" in str(violation):
+                monkeypatch.undo()
+                SmallRecoverySimulation(seed, **stall.traits).run()
+                return
+    pytest.fail(f"no seed below {MAX_SEED_COUNT} stalls")
