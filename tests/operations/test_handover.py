@@ -1,14 +1,12 @@
 import asyncio
 from types import SimpleNamespace
 
-import pytest
 from msgspec.structs import replace
 
 from padsum.operations.maintenance import hand_over_leadership
 from tests.support.statuses import create_status
 
 
-@pytest.mark.xfail(reason="the command awaits the former leader's whole timeout", raises=TimeoutError, strict=True)
 async def test_handover_ends_once_the_others_have_replaced_a_leader_that_lost_power():
     status = replace(create_status().replication, coordinator_id=0, leader_id=0, waiting_for=None)
     statuses = {0: status}

@@ -24,6 +24,7 @@ from padsum.operations.client import (
     find_leader_status,
 )
 from padsum.replication.errors import ReplicationError
+from padsum.replication.messages import ReplicationStatus
 from padsum.transport.rpc import RemoteError, RpcUnavailableError
 
 REJOIN_TIMEOUT_S = 120.0
@@ -74,7 +75,32 @@ async def hand_over_leadership(client: OperatorClient, successor_id: int | None)
     if (status := find_leader_status(statuses)) is None:
         raise CoordinatorsUnavailableError("the leader does not answer")
     leader = client.coordinators[status.coordinator_id]
-    return status.coordinator_id, await leader.transfer(HandOverLeadership(successor_id), int, REQUEST_TIMEOUT_S)
+    calls = [
+        asyncio.create_task(leader.transfer(HandOverLeadership(successor_id), int, REQUEST_TIMEOUT_S)),
+        asyncio.create_task(_wait_for_failover(client, status, successor_id)),
+    ]
+    try:
+        done, _ = await asyncio.wait(calls, return_when=asyncio.FIRST_COMPLETED)
+        return status.coordinator_id, done.pop().result()
+    finally:
+        for call in calls:
+            call.cancel()
+        await asyncio.gather(*calls, return_exceptions=True)
+
+
+async def _wait_for_failover(client: OperatorClient, former: ReplicationStatus, successor_id: int | None) -> int:
+    """Return the new leader's ID once the `former` one is replaced and no longer answers, as after a power loss."""
+    while True:
+        await asyncio.sleep(POLL_INTERVAL_S)
+        with contextlib.suppress(CoordinatorsUnavailableError):
+            leader = find_leader_status(statuses := await client.get_replica_statuses())
+            if leader is not None and former.coordinator_id not in statuses:
+                if successor_id not in (None, leader.coordinator_id):
+                    raise ReplicationError(
+                        f"coordinator-{former.coordinator_id} has stopped answering, and "
+                        f"coordinator-{leader.coordinator_id} leads instead of coordinator-{successor_id}"
+                    )
+                return leader.coordinator_id
 
 
 async def restart_coordinators(
