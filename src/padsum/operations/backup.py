@@ -3,7 +3,7 @@
 import contextlib
 import time
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -15,6 +15,7 @@ from padsum.coordinator.job_index import JobIndex
 from padsum.coordinator.log_reader import bisect_saved_rounds, iterate_entries_backwards
 from padsum.coordinator.round_log import RoundStore
 from padsum.errors import PadsumError
+from padsum.formatting import format_ids
 from padsum.operations.backup_files import (
     FORMAT_VERSION,
     BackupError,
@@ -31,12 +32,13 @@ from padsum.operations.maintenance import prune_aggregates
 from padsum.protocol.log import JobChanged, LogRecovered, RosterChanged, RoundSaved
 from padsum.protocol.operators import is_read_only
 from padsum.replication.errors import DamagedLogError, DiskWriteError
+from padsum.replication.messages import FetchBlob
 from padsum.replication.records import LogPosition
 from padsum.replication.scrubber import list_segments
 from padsum.replication.transfer import Source, copy_log, fetch_blob, fetch_pruned_index, fetch_records
 from padsum.storage import is_unused_directory, lock_directory
 from padsum.transport.pem import read_certificate
-from padsum.transport.rpc import RpcClient
+from padsum.transport.rpc import RemoteError, RpcClient, RpcUnavailableError
 
 SECONDS_PER_DAY = 86_400
 
@@ -92,6 +94,7 @@ async def create_backup(config: OperatorConfig, output_directory: Path) -> Backu
                     missing_round_count=incomplete_counts[RoundSaved],
                     missing_model_count=incomplete_counts[JobChanged],
                     lost_file_count=len(lost_entries),
+                    possible_holder_ids=await _list_possible_holders(client, lost_entries.keys()),
                 )
             write_manifest(output_directory, manifest)
             await JobIndex(BackupLog(output_directory), output_directory).save_file(min_entry_count=1)
@@ -109,6 +112,11 @@ async def apply_retention(config: OperatorConfig, backup_directory: Path, retent
     Return the ID of the oldest round that the coordinators keep, or 0 if they keep all.
     """
     backup, oldest_wall_time = BackupLog(backup_directory, config), time.time() - retention_days * SECONDS_PER_DAY
+    if holder_ids := backup.state.possible_holder_ids:
+        raise BackupError(
+            f"the backup is written, but nothing was pruned: it lacks {backup.state.lost_file_count} files that "
+            f"{format_ids('coordinator', holder_ids)} may still have; start it or its replacement, and repeat this"
+        )
     oldest = await bisect_saved_rounds(backup, lambda entry, _: entry.wall_time >= oldest_wall_time)
     async with OperatorClient(config, needs_leader=False) as client:
         await _require_same_log(client, backup_directory, backup.state)
@@ -138,6 +146,25 @@ async def _require_same_log(client: OperatorClient, directory: Path, manifest: B
             f"{directory} holds entries that the coordinators lack, up to round {manifest.round_id}: "
             "keep it, and choose another directory"
         )
+
+
+async def _list_possible_holders(client: OperatorClient, digests: Collection[bytes]) -> tuple[int, ...]:
+    """Return the coordinators that do not answer for each of `digests` that they lack it."""
+
+    async def lacks_blob(source: RpcClient, digest: bytes) -> bool:
+        try:
+            await RemoteReplica(source).call(FetchBlob(digest), bytes)
+        except (RemoteError, RpcUnavailableError) as error:
+            return type(error) is RemoteError
+        return False
+
+    holder_ids = []
+    for coordinator_id, source in client.coordinators.items():
+        for digest in digests:
+            if not await lacks_blob(source, digest):
+                holder_ids.append(coordinator_id)
+                break
+    return tuple(holder_ids)
 
 
 async def _count_incomplete_entries(store: RoundStore) -> Counter[type]:

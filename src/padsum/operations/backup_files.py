@@ -42,6 +42,8 @@ class BackupManifest(Versioned, frozen=True, kw_only=True):
     missing_model_count: int = 0
     # The result of `list_lost_blobs` has this size.
     lost_file_count: int = 0
+    # These coordinators did not answer when asked for those files, and may still have one.
+    possible_holder_ids: tuple[int, ...] = ()
 
     @property
     def pruned_index(self) -> int:
