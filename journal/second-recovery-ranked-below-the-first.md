@@ -10,8 +10,10 @@ and the generation ordered the logs. The constant also added up, so a third reco
 **Fix.** Generations no longer decide what is dropped: a recovery covers an entry only if it is later by term, round ID and time.
 The new numbers depend only on the time since the log's first entry, so with correct clocks every recovery exceeds all earlier ones.
 
-**What cannot be fixed.** Take two runs in which all present disks, hospitals and clocks are equal, and only one had a recovery that they have all forgotten.
-Both choose the same ID, so with a wrong clock no rule always exceeds the forgotten one. A hospital that remembers it refuses the lower version and stops the rounds.
+That time was at first the clock of one coordinator. It is now the median of the operator's clock and those of all coordinators that answer, which are at least three, so one wrong clock has no effect.
+
+**What cannot be fixed.** Let half of those clocks have stopped, and recover twice from the same backup with no hospital present. The second recovery has the same inputs as the first, since no rule can tell which half is right.
+A deterministic rule repeats the ID, and a random one exceeds the first with probability at most one half, by symmetry. A record in the operator's bundle would be one more disk that can be old. A hospital that remembers it refuses the lower version and stops the rounds.
 For the same reason, only the time tells a disk that missed a recovery from one that went on after the recovery was forgotten.
 
 **Cost.** If the clock of an absent coordinator was ahead, and no hospital showed its last entry, its return needs a second `padsum recover`.
@@ -22,4 +24,4 @@ skip fewer than 100,000 IDs, so a clock that is far behind, yet after every know
 
 **Tests.** `recover_twice` in `tests/simulation/test_old_disks.py`; the searches from `with_two_recoveries` and `with_forked_logs`.
 They find the planted `recovery_counts_from_its_own_log` and `any_recovery_accepts_later_losses`.
-`test_recovery_exceeds_a_forgotten_one_although_the_clock_has_stopped` shows the rest, as an expected failure.
+`test_recovery_exceeds_a_forgotten_one_although_the_clock_has_stopped` shows the rest, as an expected failure, and `tests/operations/test_recovery_time.py` the median.

@@ -41,7 +41,7 @@ def create_job_service(tmp_path, model, closed_round_count=0):
     term = mock.AsyncMock()
     term.hold_rounds, term.leader.history.model = contextlib.nullcontext, model
     term.leader.state = LogState(job_status="running", job_closed_round_count=closed_round_count)
-    replica = mock.Mock(get_round_leadership=mock.AsyncMock)
+    replica = mock.AsyncMock(get_round_leadership=mock.AsyncMock, describe_doubt=lambda: None)
     return operator.OperatorService(mock.MagicMock(data_directory=tmp_path), replica, mock.Mock(), lambda: term), term
 
 

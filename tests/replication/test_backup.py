@@ -27,6 +27,7 @@ from padsum.protocol.log import JobChanged, TermStarted
 from padsum.replication.errors import DiskWriteError, FormatVersionError, ReplicationError
 from padsum.replication.records import Ballot, Record
 from padsum.replication.transfer import copy_log
+from tests.replication.test_generations import force_recovery
 from tests.replication.test_store import append_entries
 from tests.support.interruptions import iterate_interruptions, read_tree
 from tests.support.planting import plant_wrappers
@@ -205,6 +206,51 @@ async def test_retention_prunes_only_old_rounds_that_the_backup_holds(cluster, t
     assert BackupLog(backup_directory).state.missing_model_count == 0
     next(backup_directory.rglob(digest.hex())).write_bytes(b"corrupt")
     assert (await create_backup(operator, backup_directory)).missing_model_count == 1
+
+
+async def test_retention_waits_for_a_coordinator_that_may_hold_a_lost_blob(cluster, tmp_path):
+    operator, backup_directory = load_operator_config(cluster.directory), tmp_path / "backup"
+    await cluster.wait_until_healthy()
+    _, absent_id, _ = await cluster.save_rounds(3, has_checkpoint=True)
+    await cluster.wait_until_healthy()
+    await cluster.stop(absent_id)
+    digest = cluster.saved_entries[0].body.aggregate_digest
+    for key in (present_ids := list(cluster.replicas)):
+        cluster.get_blob_path(key, digest).unlink()
+    await cluster.stop()
+    cluster.wipe_disk(present_ids[1])
+    cluster.start(*present_ids)
+    await cluster.wait_for_reason("`padsum recover`")
+    await force_recovery(cluster)
+    await cluster.save_rounds(2, has_checkpoint=True)
+
+    assert (await create_backup(operator, backup_directory)).lost_file_count == 1
+    with pytest.raises(BackupError, match=f"nothing was pruned.*coordinator {absent_id} may still have"):
+        await apply_retention(operator, backup_directory, 0)
+
+    cluster.start(absent_id)
+    await cluster.wait_until_healthy()
+    manifest = await create_backup(operator, backup_directory)
+    assert manifest.lost_file_count == 0 and await apply_retention(operator, backup_directory, 0) == manifest.round_id
+
+
+async def test_log_that_was_moved_away_for_a_restore_keeps_its_last_commit(cluster, tmp_path):
+    await cluster.save_rounds(1)
+    await create_backup(load_operator_config(cluster.directory), tmp_path / "backup")
+    leader_id, *_ = await cluster.save_rounds(1)
+    await wait_until_async(lambda: cluster.replicas[leader_id]._store.is_commit_saved, "the commit was saved")
+    await cluster.stop()
+    directory = cluster.get_directory(leader_id)
+    (directory / "log").rename(tmp_path / "log")
+    await restore_backup(cluster.configs[leader_id], tmp_path / "backup")
+    async with RoundStore(directory) as store:
+        assert store.state == store.head_state and store.progress.is_restored
+        await store.save_commit()
+    shutil.rmtree(directory / "log")
+    (tmp_path / "log").rename(directory / "log")
+
+    async with RoundStore(directory) as store:
+        assert store.state.version_entry == cluster.saved_entries[-1]
 
 
 async def test_backup_copies_from_another_coordinator_if_the_followers_cannot_serve_it(cluster, tmp_path, monkeypatch):

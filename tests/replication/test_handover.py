@@ -9,9 +9,9 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from padsum.coordinator.maintenance_requests import HandOverLeadership
+from padsum.coordinator.maintenance_requests import HandOverLeadership, RestartCoordinator
 from padsum.replication import health
-from padsum.replication.errors import ReplicationError
+from padsum.replication.errors import ReplicationError, RestartRequestedError
 from padsum.replication.machine import handover
 from padsum.replication.messages import Degradation
 from tests.support.replicas import close_round
@@ -170,4 +170,20 @@ async def test_etcd_leader_that_stays_behind_a_slow_link_is_replaced(cluster, sh
 
     leadership.has_active_rounds = False
     await leadership.wait_until_lost()
+    await cluster.assert_no_loss()
+
+
+async def test_requested_restart_waits_until_a_voter_that_has_just_failed_is_excluded(cluster):
+    """Otherwise the remaining two could not prove their log complete."""
+    await cluster.wait_until_healthy()
+    leader_id, restarted_id, _ = await cluster.save_rounds(1)
+    replica = cluster.replicas[restarted_id]
+    replica.drain = lambda: cluster.stop(leader_id)
+
+    await replica.handle_operator_request(RestartCoordinator())
+
+    with pytest.raises(BaseExceptionGroup) as group:
+        await cluster._tasks.pop(restarted_id)
+    assert group.value.subgroup(RestartRequestedError)
+    cluster.start(restarted_id)
     await cluster.assert_no_loss()

@@ -3,6 +3,7 @@ import shutil
 import pytest
 
 from padsum.replication import scrubber
+from tests.replication.test_generations import force_recovery
 from tests.support.waiting import wait_until_async
 
 
@@ -86,3 +87,27 @@ async def test_prune_frees_space_at_replica_that_cannot_catch_up(cluster, monkey
 
     del cluster.saved_entries[:-1]
     await cluster.assert_no_loss()
+
+
+async def test_replica_joins_although_the_log_that_a_recovery_gave_up_has_a_damaged_segment(cluster):
+    await cluster.save_rounds(1)
+    await cluster.wait_until_healthy()
+    restore_disks = [cluster.copy_disk(key) for key in (1, 2)]
+    await cluster.save_rounds(12)
+    await cluster.wait_until_healthy()
+    await cluster.stop()
+    lost_entry, cluster.saved_entries[1:] = cluster.saved_entries[-1], []
+    flip_byte(sorted((cluster.get_directory(0) / "log").iterdir())[2])
+    for restore_disk in restore_disks:
+        restore_disk()
+    cluster.start(1, 2)
+    await cluster.wait_for_reason("`padsum recover`")
+    await force_recovery(cluster)
+    await cluster.save_rounds(1)
+
+    cluster.start(0)
+
+    await cluster.assert_no_loss()
+    [path] = cluster.get_directory(0).glob("replaced/*.damaged")
+    assert lost_entry.signature in path.read_bytes()
+    assert cluster.get_blob_path(0, lost_entry.body.aggregate_digest).exists()

@@ -26,6 +26,8 @@ class OldDisks:
         self._recovered_at = self._changed_at = 0.0
         self._spare_disks = {machine: [{}] for machine in simulation.coordinators}
         self._backups = []
+        # A disk was replaced while no hospital had seen the last saved round, so an old log can save other rounds.
+        self._has_unseen_round = False
         # The latest saved round, when it was noted, and a disk that held it as committed.
         self._saved_round_id, self._saved_at, self._newest_disk = 0, 0.0, None
 
@@ -98,6 +100,9 @@ class OldDisks:
         self.simulation.log(f"  {machine.name} gets a disk with file_count={len(files)}")
         self._spare_disks[machine].append(dict(machine.disk.files))
         machine.disk.restore(files)
+        self._has_unseen_round |= self._saved_round_id > max(
+            self.simulation.checker.shown_round_ids.values(), default=0
+        )
         # An old log may lead until a hospital contradicts it.
         self.simulation.checker.forget_saved_rounds()
 
@@ -142,7 +147,8 @@ class OldDisks:
         if not any(item.is_serving and _get_saved_round_id(item) == round_id for item in coordinators):
             machine.stop()
             self.mount_disk(machine, files)
-        is_required, is_forked = self._saved_at > self._recovered_at, self.recovery_count or self._changed_at
+        is_required = self._saved_at > self._recovered_at
+        is_forked = self.recovery_count or self._changed_at or self._has_unseen_round
         self.start_machines(coordinators, self._generator.choice((0, 8)))
         self.start_machines(simulation.hospitals, 0)
         deadline = self._timeline.now + SETTLING_TIMEOUT_S

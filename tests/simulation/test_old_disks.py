@@ -1,15 +1,24 @@
 """More than a minority of the coordinators' disks is old, empty, restored or damaged."""
 
+from unittest import mock
+
 import pytest
 from msgspec.structs import replace
 
-from padsum.protocol.log import RosterChanged, RoundSaved
+from padsum.coordinator.operator import OperatorService
+from padsum.coordinator.requests import GetRounds, SetJobStatus
+from padsum.protocol.log import JobChanged, RosterChanged, RoundSaved
 from padsum.protocol.roster import sign_roster
 from padsum.protocol.signing import Signer
+from padsum.replication.segments import FORMAT_VERSION, encode_frame
+from padsum.replication.store import Progress
+from padsum.transport.rpc import NotLeaderError
 from tests.simulation.federation import Simulation
 from tests.simulation.machines import AUTHORITY_KEY
 from tests.simulation.old_disks import OldDisks
+from tests.simulation.retention import list_work
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy, run_until_sent
+from tests.support.recovery import build_permit
 
 SEED_COUNT = 24
 
@@ -149,55 +158,159 @@ def test_roster_change_on_a_restored_log_needs_no_recovery(has_later_rounds):
     assert disks.simulation.coordinators[0].coordinator.replica.state.signed_roster.roster.version == 3
 
 
-@pytest.mark.xfail(
-    reason="without a hospital, these disks equal those of a restart without an excluded coordinator",
-    strict=True,
-    raises=AssertionError,
-)
-def test_replica_that_missed_a_recovery_elects_no_leader_with_one_old_disk():
+def find_refusal(simulation, request):
+    """Return why the leader does not answer `request`, or "" if it does."""
+
+    async def send_request():
+        try:
+            await leader.handle_operator_request(request)
+        except NotLeaderError as error:
+            refusals.append(str(error))
+        else:
+            refusals.append("")
+
+    leader, refusals = find_leader(simulation), []
+    leader.process.start(send_request(), may_return=True)
+    run_until(simulation, lambda: refusals)
+    return refusals[0]
+
+
+@pytest.mark.parametrize("is_restarted", [True, False])
+def test_replica_that_missed_a_recovery_answers_no_operator_with_one_old_disk(is_restarted):
     def run_faults(disks):
-        absent, excluded, third = disks.simulation.coordinators
+        simulation = disks.simulation
+        absent, excluded, third = simulation.coordinators
         excluded.stop()
         disks.wait(10)
-        disks.stop_machines([absent, third])
+        disks.stop_machines([absent, third] if is_restarted else [third])
+        simulation.network.add_partition([absent], [excluded, third, *simulation.hospitals])
         old_disk = dict(third.disk.files)
-        disks.start_machines([excluded, third, *disks.simulation.hospitals], 5)
+        disks.start_machines([excluded, third, *simulation.hospitals], 5)
         disks.recover_log()
         disks.stop_machines([excluded, third])
+        simulation.network.partitions.clear()
         disks.mount_disk(third, old_disk)
-        disks.start_machines([absent, third], 15)
-        assert absent.term is None and third.term is None
+        disks.start_machines([absent, third], 25)
+        assert f"or for coordinator {excluded.node_id}" in find_refusal(simulation, GetRounds(1))
 
     OldDisks(create_simulations("striped", 1)[0]).run(run_faults)
 
 
-@pytest.mark.xfail(reason="an entry counts as work only once its commit is on disk", strict=True, raises=AssertionError)
-def test_last_job_change_stays_although_its_only_disk_has_not_recorded_the_commit():
+@pytest.mark.parametrize("remedy", ["hospitals", "coordinator", "recovery"])
+def test_each_advice_ends_the_wait_of_a_restart_without_a_coordinator(remedy):
     def run_faults(disks):
-        coordinators = disks.simulation.coordinators
-        leader, *_ = run_until_healthy(disks.simulation)
-        disks.stop_machines([])
+        simulation = disks.simulation
+        excluded, *others = simulation.coordinators
+        excluded.stop()
+        disks.wait(10)
+        disks.stop_machines(others)
+        disks.start_machines(others, 15)
+        assert find_refusal(simulation, GetRounds(1))
+        if remedy == "recovery":
+            disks.recover_log()
+        quorum_size = len(simulation.hospitals) - simulation.policy.min_participants + 1
+        machines = {"hospitals": simulation.hospitals[:quorum_size], "coordinator": [excluded]}
+        disks.start_machines(machines.get(remedy, []), 8)
+        assert not find_refusal(simulation, GetRounds(1))
+
+    OldDisks(create_simulations("striped", 1)[0]).run(run_faults)
+
+
+def test_restored_log_answers_no_operator_until_hospitals_have_confirmed_it():
+    def run_faults(disks):
+        simulation, coordinators = disks.simulation, disks.simulation.coordinators
+        disks.stop_machines(coordinators)
+        for machine in coordinators:
+            [path] = [path for path in machine.disk.files if path.endswith("/progress")]
+            machine.disk.files[path] = encode_frame(Progress(FORMAT_VERSION, is_restored=True))
+        for _ in range(2):
+            disks.start_machines(coordinators, 8)
+            assert "to compare the restored log" in find_refusal(simulation, GetRounds(1))
+            disks.stop_machines(coordinators)
+        for machines in (coordinators + simulation.hospitals, coordinators):
+            disks.start_machines(machines, 8)
+            assert not find_refusal(simulation, GetRounds(1))
+            disks.stop_machines(coordinators)
+        disks.start_machines(coordinators, 8)
+
+    OldDisks(create_simulations("striped", 1)[0]).run(run_faults)
+
+
+@pytest.mark.parametrize("is_witnessed", [True, False])
+def test_last_job_change_stays_although_its_only_disk_has_crashed_at_once(is_witnessed):
+    """Either that disk has not recorded the commit and the hospitals hold it, or the operator has had the reply."""
+
+    def run_faults(disks):
+        simulation, coordinators = disks.simulation, disks.simulation.coordinators
+        leader, crashed, _ = run_until_healthy(simulation)
+        leader.hold_rounds()
         disks.wait(10)
         backup = disks.back_up_log()
-        disks.change_job()
-        disks.stop_machines(coordinators)
-        version = leader.coordinator.replica.state.version
-        crashed_disk = {path: data for path, data in leader.disk.files.items() if not path.endswith("/commit")}
+        if is_witnessed:
+            disks.change_job()
+            disks.stop_machines(coordinators)
+            crashed_disk = {path: data for path, data in crashed.disk.files.items() if not path.endswith("/commit")}
+        else:
+            disks.stop_machines([])
+            assert not find_refusal(simulation, SetJobStatus("running"))
+            for machine in coordinators:
+                machine.stop(is_power_loss=True)
+            crashed_disk = dict(crashed.disk.files)
+        entry = leader.coordinator.replica.state.version_entry
         for machine in coordinators:
             disks.mount_disk(machine, backup)
         disks.start_machines(coordinators, 8)
-        leader.stop()
-        disks.mount_disk(leader, crashed_disk)
-        disks.start_machines([leader], 15)
-        assert leader.coordinator.replica.state.version == version
+        crashed.stop()
+        disks.mount_disk(crashed, crashed_disk)
+        disks.start_machines([crashed], 15)
+        for machine in simulation.hospitals if is_witnessed else ():
+            machine.start()
+        run_until(simulation, lambda: all(entry in list_work(machine.disk, "log") for machine in coordinators))
+
+    async def change_job(service, term, request):
+        model = term.leader.history.model
+        await term.commit_change(JobChanged(request.status, model.digest, is_new_job=False), model)
+
+    disks = OldDisks(create_simulations("striped", 1)[0])
+    with mock.patch.object(OperatorService, "_change_job", change_job):
+        disks.run(run_faults)
+    assert disks.recovery_count == 0
+
+
+def test_running_replica_of_a_forgotten_generation_joins_a_lower_one():
+    def run_faults(disks):
+        simulation = disks.simulation
+        cut_off, *others = coordinators = simulation.coordinators
+        cut_off.stop()
+        disks.wait(10)
+        disks.stop_machines(others)
+        old_disks = [dict(machine.disk.files) for machine in others]
+        for _ in range(2):
+            disks.stop_machines(coordinators)
+            disks.start_machines(coordinators, 8)
+        simulation.network.add_partition([cut_off], others)
+        disks.stop_machines(others)
+        for machine, files in zip(others, old_disks, strict=True):
+            disks.mount_disk(machine, files)
+        disks.start_machines(others, 15)
+        generation_number = find_leader(simulation).replica_machine.view.own.generation_number
+        assert generation_number < cut_off.replica_machine.view.own.generation_number
+        simulation.network.partitions.clear()
+        run_until(simulation, lambda: cut_off.replica_machine.view.own.generation_number == generation_number)
 
     OldDisks(create_simulations("striped", 1)[0]).run(run_faults)
 
 
-@pytest.mark.xfail(
-    reason="only the clock exceeds a recovery that all have forgotten", strict=True, raises=AssertionError
+NO_CLOCK_XFAIL = pytest.mark.xfail(
+    reason="only a clock exceeds a recovery that all have forgotten", strict=True, raises=AssertionError
 )
-def test_recovery_exceeds_a_forgotten_one_although_the_clock_has_stopped():
+
+
+@pytest.mark.parametrize("has_correct_permit", [True, pytest.param(False, marks=NO_CLOCK_XFAIL)])
+def test_recovery_exceeds_a_forgotten_one_although_the_clock_has_stopped(monkeypatch, has_correct_permit):
+    def build_dated_permit(reports):
+        return replace(build_permit(reports), wall_time=1000.0 + has_correct_permit * simulation.timeline.now)
+
     def run_faults(disks):
         simulation, backup, round_ids = disks.simulation, disks.back_up_log(), []
         present = simulation.coordinators[:2]
@@ -212,6 +325,7 @@ def test_recovery_exceeds_a_forgotten_one_although_the_clock_has_stopped():
 
     [simulation] = create_simulations("striped", 1)
     simulation.get_wall_time = lambda: 1000.0
+    monkeypatch.setattr("tests.simulation.staged_faults.build_permit", build_dated_permit)
     OldDisks(simulation).run(run_faults)
 
 
@@ -219,10 +333,17 @@ def test_unconfirmed_round_without_an_intact_aggregate_is_not_committed():
     assert create_simulations("striped", 1)[0].run(damage_unconfirmed_aggregate).counts["forced_recoveries"] == 0
 
 
+@pytest.mark.parametrize("kind", ["forced_recovery", "interrupted_recovery"])
 @pytest.mark.parametrize("seed", [8, 9])
-def test_one_recovery_suffices_with_correct_clocks(seed):
+def test_one_recovery_suffices_with_correct_clocks(seed, kind):
     """With random clocks the operator repeats it when advised, which would hide one that covers nothing."""
-    simulation = Simulation(seed, fault_kinds=("forced_recovery", "interrupted_recovery"))
+
+    def run_faults(simulation):
+        run_until_healthy(simulation)
+        simulation.faults.inject_fault(kind, 2.0)
+        simulation.run_until_faults_end(simulation.timeline.now + 1)
+
+    simulation = Simulation(seed)
     simulation.has_correct_clocks = True
 
-    assert simulation.run().counts["forced_generations"] == 1
+    assert simulation.run(run_faults).counts["forced_generations"] == 1

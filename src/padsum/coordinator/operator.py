@@ -171,12 +171,15 @@ class OperatorService:
         with contextlib.suppress(ReplicationError):
             await self.status_builder.recent_rounds.read_new_entries()
         # A deposed leader must not present its outdated figures as the leader's.
-        term = self._get_term() if await self._replica.confirm_leadership() else None
+        is_current = await self._replica.confirm_leadership() and not self._replica.may_be_superseded
+        term = self._get_term() if is_current else None
         return self.status_builder.build_status(term, include_links)
 
     async def handle_request(self, request: OperatorRequest, is_awaited: Callable[[], bool] = lambda: True) -> object:
         if isinstance(request, requests.LeaderRequest):
-            return await self._handle_leader_request(await self._confirm_term(), request, is_awaited)
+            # Any log can take a roster, and a removal or revocation must not wait for the hospitals.
+            term = await self._confirm_term(allows_doubt=isinstance(request, requests.ChangeRoster))
+            return await self._handle_leader_request(term, request, is_awaited)
         match request:
             case requests.GetStatus(include_links):
                 return await self.get_status(include_links)
@@ -229,13 +232,15 @@ class OperatorService:
                 return replace(summary, earlier_round_count=earlier_round_count)
         return summary
 
-    async def _confirm_term(self) -> LeaderTerm:
-        """Neither a deposed leader nor one whose log a hospital contradicts may answer as if that log were current."""
+    async def _confirm_term(self, allows_doubt: bool = False) -> LeaderTerm:
+        """Neither a deposed leader nor one whose log is contradicted or in doubt may answer as if it were current."""
         if (term := self._get_term()) is not None:
             try:
                 with contextlib.suppress(LeadershipLostError):
                     await term.confirm()
                     await self._replica.get_round_leadership().require_no_conflict()
+                    if not allows_doubt and (doubt := self._replica.describe_doubt()):
+                        raise NotLeaderError(doubt)
                     return term
             except StorageUnavailableError as error:
                 raise NotLeaderError(str(error)) from None
@@ -287,6 +292,7 @@ class OperatorService:
                     if not is_awaited():
                         raise ReplicationError("the operator has given up while a round was active")
                     await self._change_job(term, request)
+                await self._replica.wait_for_saved_commits()
             case _:
                 return await self._query_archive(self.archive, request)
         return None

@@ -16,16 +16,17 @@ from padsum.coordinator.lineage import build_lineage
 from padsum.coordinator.remaining_log import RemainingLog
 from padsum.coordinator.requests import JobInfo, LogSummary
 from padsum.coordinator.round_log import RoundLogFormat
+from padsum.coordinator.staleness import StalenessCheck
 from padsum.coordinator.witnesses import Witnesses, describe_conflict
 from padsum.events import Observer
 from padsum.protocol import log
 from padsum.protocol.log import Body, Entry, LogState
 from padsum.replication.environment import Environment
-from padsum.replication.errors import ReplicationError, RestartRequestedError, StorageUnavailableError
+from padsum.replication.errors import DiskWriteError, ReplicationError, RestartRequestedError, StorageUnavailableError
 from padsum.replication.leadership import Leadership
 from padsum.replication.machine.context import RETRY_INTERVAL_S
 from padsum.replication.machine.effects import ControlEntry, ProposeVoters
-from padsum.replication.machine.recovery import Evidence
+from padsum.replication.machine.recovery import Evidence, is_majority_restored
 from padsum.replication.messages import FetchBlob, FetchRecords, Lineage
 from padsum.replication.pruning import release_shared_blobs
 from padsum.replication.records import LogPosition
@@ -42,6 +43,8 @@ OPERATOR_DRAIN_TIMEOUT_S = 600.0
 STOP_DRAIN_TIMEOUT_S = 60.0
 # The limit for each other wait before a stop: for a joining replica, a new leader and the move of etcd's leader.
 STOP_STEP_TIMEOUT_S = 10.0
+# A requested restart waits this long for a voter that has fallen silent, which is excluded after a minute.
+RESTART_TIMEOUT_S = 75.0
 
 logger = logging.getLogger(__name__)
 
@@ -114,6 +117,7 @@ class RoundReplica(Replica[Entry, LogState]):
         self._witnessed_task_ids: dict[int, str] = {}
         self.remaining_log = RemainingLog(self, self._store)
         self._witnesses = Witnesses(config, self._store, self._is_unstored)
+        self._staleness = StalenessCheck(self._witnesses)
         self.min_client_count = config.policy.min_participants
         self.memory = LeaderMemory(self._peers)
         # Why this coordinator cannot rebuild the current model.
@@ -131,6 +135,7 @@ class RoundReplica(Replica[Entry, LogState]):
                 tasks.create_task(self._wait_for_restart())
                 tasks.create_task(self._drain_rounds())
                 tasks.create_task(self._compare_witnesses())
+                tasks.create_task(self._clear_restore_mark())
                 tasks.create_task(self.memory.run())
                 while True:
                     leadership = await self.wait_for_leadership()
@@ -182,6 +187,17 @@ class RoundReplica(Replica[Entry, LogState]):
         self._witnesses.observe_entry(hospital_id, entry)
         self._witnessed_task_ids[hospital_id] = task_id
 
+    def describe_doubt(self) -> str | None:
+        """Return why this replica's log may be an old one although nothing contradicts it."""
+        view = self._machine.view
+        return self._staleness.describe_wait(view) if self._staleness.is_pending(view) else None
+
+    @property
+    def may_be_superseded(self) -> bool:
+        """Whether a forced recovery may have deposed this log's leader. A restored log is the operator's own choice."""
+        view = self._machine.view
+        return self._staleness.is_pending(view) and not is_majority_restored(view.replica_ids, view.reports)
+
     async def wait_until_running(self) -> None:
         await self._polled.wait_until(lambda: self._is_running)
 
@@ -204,6 +220,7 @@ class RoundReplica(Replica[Entry, LogState]):
             case requests.GetReplicationStatus():
                 is_confirmed, status = await self.confirm_leadership(), self.get_status()
                 is_unconfirmed_leader = status.leader_id == status.coordinator_id and not is_confirmed
+                status = replace(status, wall_time=self._environment.get_wall_time())
                 return replace(status, leader_id=None) if is_unconfirmed_leader else status
             case requests.GetLogPosition(index):
                 await self.get_round_leadership().confirm_term()
@@ -236,13 +253,18 @@ class RoundReplica(Replica[Entry, LogState]):
         # A follower only lags, and a leader is vetoed only once it has confirmed its term.
         missing = self._witnesses.get_missing() if self.leader_id is None or self._get_veto() else None
         lineage = build_lineage(self.state, self._store.head_state, missing, self._config.job is not None)
-        return replace(lineage, is_blocked=self.model_problem is not None)
+        return replace(
+            lineage,
+            is_blocked=self._staleness.is_pending(self._machine.view) or self.model_problem is not None,
+            is_restored=self._store.progress.is_restored,
+            verified_generation=self._staleness.verified_generation,
+        )
 
     async def _collect_evidence(self, since: float) -> Evidence:
         return await self._witnesses.collect_evidence(since, self._environment.get_wall_time())
 
     def _get_conflict(self) -> str | None:
-        return self._get_veto() or self.model_problem
+        return self._get_veto() or self.describe_doubt() or self.model_problem
 
     def _get_veto(self) -> str | None:
         return None if self._term is None or self._term.is_lost else self._term.conflict
@@ -312,10 +334,21 @@ class RoundReplica(Replica[Entry, LogState]):
         )
 
     async def _compare_witnesses(self) -> None:
-        """Without a leader, no commit does that."""
+        """Without a leader, or before enough hospitals have connected, no commit does that."""
         while True:
-            await self._polled.wait_until(lambda: self._is_running and self.leader_id is None)
+            await self._polled.wait_until(
+                lambda: self._is_running and (self.leader_id is None or self.describe_doubt())
+            )
             await self._witnesses.find_unknown_entries()
+            await asyncio.sleep(WITNESS_INTERVAL_S)
+
+    async def _clear_restore_mark(self) -> None:
+        store = self._store
+        while True:
+            await self._polled.wait_until(lambda: store.progress.is_restored and self._staleness.verified_generation)
+            with contextlib.suppress(DiskWriteError):
+                async with store.lock:
+                    await store.save_progress(is_restored=False)
             await asyncio.sleep(WITNESS_INTERVAL_S)
 
     async def _drain_rounds(self) -> None:
@@ -335,7 +368,21 @@ class RoundReplica(Replica[Entry, LogState]):
         await self._polled.wait_until(lambda: leadership.successor_id is None)
         term.is_handing_over = False
 
+    def _has_heard_all_voters(self, since: float) -> bool:
+        """Return whether there is a leader, and each other voter has reported as a member from `since` on."""
+        own, peers = self._machine.view.own, self._peers
+        heard_ids = {
+            peer.replica_id
+            for peer in peers.get_live_peers()
+            if peer.heard_at >= since and peers.heartbeats[peer.replica_id].report.generation == own.generation
+        }
+        voter_ids = peers.by_id.keys() - set(own.local.excluded_id_sets[0])
+        return own.generation is None or (own.leader_id is not None and heard_ids >= voter_ids)
+
     async def _wait_for_restart(self) -> None:
         await self._restart_requested.wait()
         await self.drain()
+        # The operator has checked the others before the drain. Without a voter, the rest may wait for this process.
+        drained_at = get_monotonic_time()
+        await self._polled.wait_until(lambda: self._has_heard_all_voters(drained_at), RESTART_TIMEOUT_S)
         raise RestartRequestedError("an operator has asked for a restart")

@@ -1,6 +1,7 @@
 """Compares the signed entries that hospitals hold with this replica's log. An entry that the log lacks is a veto."""
 
 import contextlib
+import math
 from collections.abc import Callable, Iterable
 
 from padsum.clock import get_monotonic_time
@@ -71,6 +72,16 @@ class Witnesses:
     def get_unknown_entries(self) -> tuple[Entry, ...]:
         return tuple(self._unknown.values())
 
+    @property
+    def quorum_size(self) -> int:
+        """So many hospitals include a participant of every round, unless a round itself needs fewer."""
+        min_count = self._config.policy.min_participants
+        return max(min(len(self._get_roster().hospital_ids) - min_count + 1, min_count), 1)
+
+    def has_quorum(self, since: float) -> bool:
+        """Return whether `quorum_size` hospitals have presented an entry from `since` on, and the log lacks none."""
+        return not self._unknown and len(self._list_answered_ids(since)) >= self.quorum_size
+
     def get_missing(self) -> Milestone | None:
         """Return the position of the last unknown entry, with the highest term, round ID and time of any."""
         if not (items := [build_milestone(entry) for entry in self._unknown.values()]):
@@ -80,11 +91,15 @@ class Witnesses:
         return Milestone(position, term, round_id, max(item.wall_time for item in items))
 
     async def collect_evidence(self, since: float, wall_time: float) -> Evidence:
-        conflict, start_time = describe_conflict(await self.find_unknown_entries()), wall_time
+        conflict, start_time = describe_conflict(await self.find_unknown_entries()), math.inf
         with contextlib.suppress(DamagedLogError):
-            start_time = min([wall_time, *(record.entry.wall_time for record in await self._store.read_records(1, 1))])
-        answered_ids = {key for key, answered_at in self._answered_at.items() if answered_at >= since}
-        return Evidence(conflict, answered_ids >= self._get_roster().hospital_ids, wall_time, start_time)
+            for record in await self._store.read_records(1, 1):
+                start_time = record.entry.wall_time
+        has_all_witnesses = self._list_answered_ids(since) >= self._get_roster().hospital_ids
+        return Evidence(conflict, has_all_witnesses, wall_time, start_time)
+
+    def _list_answered_ids(self, since: float) -> set[int]:
+        return {key for key, answered_at in self._answered_at.items() if answered_at >= since}
 
     def _note_unknown(self, hospital_id: int, entry: Entry) -> None:
         if entry.index >= self._unknown.get(hospital_id, entry).index:

@@ -2,9 +2,12 @@
 
 import asyncio
 import contextlib
+import statistics
+import time
 from collections.abc import Collection, Iterator
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from padsum.clock import get_monotonic_time
 from padsum.coordinator.lineage import build_milestone
@@ -111,8 +114,15 @@ async def force_recovery(client: OperatorClient, plan: RecoveryPlan) -> bool:
             raise ReplicationError(f"the recovery is still in progress; check with `padsum status`: {problem}")
 
 
+async def read_median_time(client: OperatorClient) -> float:
+    """Return the median of this machine's clock and the coordinators', on which one wrong clock has no effect."""
+    statuses = await client.get_replica_statuses()
+    return statistics.median([time.time(), *(item.wall_time for item in statuses.values() if item.wall_time)])
+
+
 async def _send_permit(client: OperatorClient, plan: RecoveryPlan) -> None:
-    request = ForceRecovery(plan.permit, sign_operator_key(client.config))
+    permit = replace(plan.permit, wall_time=await read_median_time(client))
+    request = ForceRecovery(permit, sign_operator_key(client.config))
 
     async def find_refusal(replica_id: int) -> str | None:
         """A request without a reply may have been accepted."""

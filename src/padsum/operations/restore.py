@@ -7,8 +7,9 @@ from pathlib import Path
 from padsum.config.nodes import CoordinatorConfig, check_bundle_owner
 from padsum.coordinator.round_log import RoundStore
 from padsum.operations.backup_files import BackupError, BackupLog, BackupManifest, find_damage, require_no_damage
-from padsum.replication.store import COMMIT_FILE_NAME, REPLICA_DIRECTORY_NAME
-from padsum.storage import lock_directory, merge_directory, write_durably
+from padsum.replication.records import LogPosition
+from padsum.replication.store import REPLICA_DIRECTORY_NAME
+from padsum.storage import lock_directory, merge_directory
 
 STAGING_DIRECTORY_NAME = ".padsum-restore"
 
@@ -32,7 +33,8 @@ async def restore_backup(config: CoordinatorConfig, backup_directory: Path) -> B
             await _copy_verified(backup, staging_directory)
             async with RoundStore(replica_directory) as store:
                 await store.reset_pruning()
-            write_durably(replica_directory / COMMIT_FILE_NAME, (staging_directory / COMMIT_FILE_NAME).read_bytes())
+                await store.save_progress(is_restored=True)
+                await store.save_commit(LogPosition(backup.state.index, backup.state.entry_hash))
             # The log comes last and in one rename, so that no replica ever starts from a part of the backup.
             with contextlib.suppress(FileNotFoundError):
                 (replica_directory / "log").rmdir()
@@ -59,4 +61,3 @@ async def _copy_verified(backup: BackupLog, staging_directory: Path) -> None:
                     await store.write_blob(entry, digest, await backup.read_blob(digest))
         await find_damage(store)
         require_no_damage(store, backup.directory, backup.state.lost_file_count)
-        await store.save_commit()

@@ -23,6 +23,7 @@ from padsum.replication.health import FaultTracker, WriteTimer
 from padsum.replication.leadership import Leadership
 from padsum.replication.machine import effects
 from padsum.replication.machine.context import Observation
+from padsum.replication.machine.ordering import is_entry_absent
 from padsum.replication.machine.recovery import Evidence
 from padsum.replication.machine.replica import ReplicaMachine
 from padsum.replication.messages import Health, Heartbeat, Lineage, LocalState, ReplicaStatus
@@ -219,10 +220,20 @@ class Driver(ABC, Generic[EntryT, StateT]):
         spare_ids = [item.replica_id for item in followers if item.is_voter and not item.local.degradation]
         return list(dict.fromkeys([*spare_ids, *operation.source_ids]))
 
+    def _is_log_given_up(self, operation: effects.WriteLog) -> bool:
+        """Return whether this replica is joining a log that covers its work by a forced recovery."""
+        view = self._machine.view
+        work = view.own.local.lineage.work
+        sources = [report for report in view.reports if report.replica_id in operation.source_ids]
+        return view.own.generation is None and any(is_entry_absent(report.local, work) for report in sources)
+
     async def _write_log(self, operation: effects.WriteLog) -> None:
         store, parent = self._store, operation.parent
         error: PadsumError = ReplicationError(f"no reachable coordinator has the log up to index={parent.index}")
         async with store.lock:
+            if store.damaged_segments and self._is_log_given_up(operation):
+                # No peer can repair a segment of that log.
+                await store.discard_damaged_end()
             for source in map(self._peers.by_id.__getitem__, self._list_source_ids(operation)):
                 try:
                     await copy_log(store, source, parent.index, parent.entry_hash, self._peers.fetch_blob)
@@ -304,6 +315,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
             coordinator_id=own.replica_id,
             state=self._get_state_name(),
             commit_index=store.state.index,
+            saved_commit_index=store.saved_commit_index,
             is_voter=own.is_voter,
             free_bytes=store.free_bytes,
             etcd_size_bytes=etcd.status.database_size_bytes if etcd.status else 0,

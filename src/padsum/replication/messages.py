@@ -46,6 +46,8 @@ class Generation(Struct, frozen=True):
     commit_index: int = 0
     # If `basis` is "forced", the first entry is dated no earlier, and so after each entry whose loss it accepts.
     min_wall_time: float = 0.0
+    # The proof that the log is complete needed no excluded voter, and no majority was restored from a backup.
+    is_certain: bool = True
 
     @property
     def number(self) -> int:
@@ -90,17 +92,23 @@ class Lineage(Struct, frozen=True, kw_only=True, omit_defaults=True):
     missing: Milestone | None = None
     # Its application cannot continue from the log for another reason, which a forced recovery removes.
     is_blocked: bool = False
+    # The log is from a backup, and no witnesses have confirmed it since.
+    is_restored: bool = False
+    # The generation whose log the application takes for the current one, or 0.
+    verified_generation: int = 0
 
 
 class ForcePermit(Struct, frozen=True):
     """An operator accepts a log whose `last_work` is `kept`, and the loss of those whose `work` is in `listed`.
 
-    With `is_required`, the generation is forced even if that log is complete.
+    With `is_required`, the generation is forced even if that log is complete. A `wall_time` replaces the
+    proposer's clock.
     """
 
     kept: LogPosition
     listed: tuple[LogPosition, ...]
     is_required: bool = False
+    wall_time: float | None = None
 
 
 class LocalState(Struct, frozen=True, kw_only=True):
@@ -222,6 +230,8 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     coordinator_id: int
     state: str
     commit_index: int = 0
+    # After a crash, its disk would show that the entries up to this one are committed.
+    saved_commit_index: int = 0
     is_voter: bool = False
     free_bytes: int = 0
     etcd_size_bytes: int = 0
@@ -326,6 +336,8 @@ class ReplicationStatus(Struct, frozen=True, kw_only=True):
     # The term of the log's latest forced recovery, and whether another one may still take effect.
     recovery_term: int = 0
     is_forcing: bool = False
+    # Set in the reply to an operator.
+    wall_time: float | None = None
 
     @property
     def own_replica(self) -> ReplicaStatus:

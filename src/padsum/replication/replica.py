@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from functools import partial, reduce
 from typing import Any
 
+from padsum.errors import PadsumError
 from padsum.replication import scrubber
 from padsum.replication.driver import Driver
 from padsum.replication.errors import BlobUnavailableError, DamagedLogError, ReplicationError
@@ -27,14 +28,16 @@ from padsum.replication.messages import (
 from padsum.replication.peers import MAX_STALL_TIMEOUT_S, STALL_FACTOR, TRANSFER_IDLE_TIMEOUT_S
 from padsum.replication.probing import ProbeTrigger
 from padsum.replication.pruning import run_pruning
-from padsum.replication.records import EntryT, StateT, bind_entry_type
+from padsum.replication.records import EntryT, LogPosition, StateT, bind_entry_type
 from padsum.replication.transfer import serve_fetch
+from padsum.replication.unconfirmed import find_reinstatable_records
 from padsum.tasks import unwrap_task_errors
 from padsum.transport.connection import Connection
 from padsum.transport.rpc import NotLeaderError, serve_requests
 
 REPAIR_TIMEOUT_S = 5.0
 CONFIRMATION_TIMEOUT_S = 2.0
+REINSTATEMENT_INTERVAL_S = 2.0
 # A follower that lacks more committed entries than this may have a slow link.
 MAX_FOLLOWER_LAG = 16
 
@@ -91,6 +94,7 @@ class Replica(Driver[EntryT, StateT]):
                     tasks.create_task(self._link_probe.run())
                     tasks.create_task(self._comparer.run())
                     tasks.create_task(self._watch_health())
+                    tasks.create_task(self._reinstate_witnessed_entries())
                     tasks.create_task(run_pruning(store, self._peers))
                     tasks.create_task(scrubber.repair_files(store, self._peers))
                     interval_s = self._environment.report_interval_s
@@ -119,6 +123,21 @@ class Replica(Driver[EntryT, StateT]):
     async def wait_for_entry(self, index: int) -> None:
         await self._polled.wait_until(lambda: self.is_caught_up)
         await self._store.changed.wait_until(lambda: self.state.index >= index)
+
+    async def wait_for_saved_commits(self) -> None:
+        """Return once the disks of this generation record what is committed now, or after CONFIRMATION_TIMEOUT_S.
+
+        A disk that has not, and that alone remains, would take the last entry for an unconfirmed one.
+        """
+        index, generation = self.state.index, self._machine.view.own.generation
+
+        def is_saved() -> bool:
+            heartbeats = [self._peers.heartbeats[peer.replica_id] for peer in self._peers.get_live_peers()]
+            members = [item for item in heartbeats if item.report.generation == generation]
+            indexes = [item.status.saved_commit_index for item in members if item.report.local.has_space]
+            return min([self._store.saved_commit_index, *indexes]) >= index
+
+        await self._polled.wait_until(is_saved, CONFIRMATION_TIMEOUT_S)
 
     async def read_entries(self, first_index: int, count: int) -> list[EntryT]:
         """Return up to `count` committed entries. A damaged segment is repaired first, if a peer can do that."""
@@ -203,6 +222,41 @@ class Replica(Driver[EntryT, StateT]):
         if not done:
             raise ReplicationError(f"a read at {self._config.name} has not ended in {TRANSFER_IDLE_TIMEOUT_S:g} s")
         return task.result()
+
+    def _list_missing_positions(self) -> list[LogPosition]:
+        lineages = [report.local.lineage for report in self._machine.view.reports]
+        return list(dict.fromkeys(lineage.missing.position for lineage in lineages if lineage.missing))
+
+    async def _reinstate_witnessed_entries(self) -> None:
+        """Take replaced entries back that a witness misses. The leader then yields to this log."""
+        store, searched = self._store, set[tuple[LogPosition, LogPosition]]()
+        while True:
+            await self._polled.wait_until(self._list_missing_positions)
+            for position in self._list_missing_positions():
+                try:
+                    if (key := (position, store.snapshots[-1].position)) not in searched:
+                        await self._reinstate_entries(position)
+                        searched.add(key)
+                except PadsumError as error:
+                    logger.warning("cannot take back the replaced entry index=%d yet: %s", position.index, error)
+            await asyncio.sleep(REINSTATEMENT_INTERVAL_S)
+
+    async def _reinstate_entries(self, position: LogPosition) -> None:
+        store = self._store
+        async with store.lock:
+            if not (records := await find_reinstatable_records(store, position, self._get_lineage().last_work.index)):
+                return
+            logger.warning("taking back the replaced entries up to index=%d, which a witness holds", position.index)
+            self._machine.handle_replaced_log()
+            self._advance_machine()
+            try:
+                await store.append_records(records, {})
+                store.commit_position(position)
+            finally:
+                # Meanwhile this replica may have made a promise, or been admitted, with the former log.
+                self._comparer.reset_answers()
+                self._machine.handle_replaced_log()
+                self._advance_machine()
 
     def _is_commit_expected(self) -> bool:
         """Return whether the application of this leader has work in progress."""

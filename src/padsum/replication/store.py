@@ -29,6 +29,7 @@ COMMIT_FILE_NAME = "commit"
 REPLACED_DIRECTORY_NAME = "replaced"
 READ_BATCH_COUNT = 128
 RECENT_BLOB_COUNT = 512
+MAX_FOREIGN_MARKER_COUNT = 8
 # Blobs are refused below this much free space. The rest lets etcd allocate a 64 MB log file and a prune be committed.
 RESERVED_BYTES = 96 * 2**20
 # A write counts as failed after this long, plus the time for its blob at the minimum rate.
@@ -50,10 +51,15 @@ class Progress(Versioned, frozen=True):
     promised_generation: int = 0
     pruned_index: int = 0
     checkpoint: LogPosition = LogPosition()
+    # Set by a restore, until the application has found the log current.
+    is_restored: bool = False
 
 
 class CommitMarker(Versioned, frozen=True):
-    """A committed entry. The hash ties it to one log, so a marker from another log has no effect."""
+    """A committed entry. The hash ties it to one log, so a marker from another log has no effect.
+
+    The file keeps a few of those after its own, because their log may have been moved away and come back.
+    """
 
     position: LogPosition
 
@@ -79,6 +85,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
         self.snapshots = [Snapshot(log_format.initial_state)]
         self.progress = Progress(FORMAT_VERSION)
         self._saved_commit = LogPosition()
+        self._foreign_commits: list[LogPosition] = []
         self._released_index = 0
         # The blobs up to this checkpoint may use the reserve, because it lets this replica follow a peer's prune.
         self.awaited_checkpoint_index = 0
@@ -111,10 +118,15 @@ class ReplicaStore(Generic[EntryT, StateT]):
         return record.ballot if (record := self._records.get(self.head_state.index)) else Ballot()
 
     @property
-    def is_commit_saved(self) -> bool:
-        """Whether `open` would find the last committed entry committed, from a later record or the commit marker."""
+    def saved_commit_index(self) -> int:
+        """`open` would find this entry committed, from a later record or the commit marker."""
         last = self._records.get(self.head_state.index)
-        return last is None or last.commit_index >= self.state.index or self._saved_commit == self.snapshots[0].position
+        is_marked = self._saved_commit == self.snapshots[0].position
+        return self.state.index if last is None or is_marked else min(last.commit_index, self.state.index)
+
+    @property
+    def is_commit_saved(self) -> bool:
+        return self.saved_commit_index == self.state.index
 
     @property
     def is_stalled(self) -> bool:
@@ -181,9 +193,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
         self._records = {item.entry.index: item for item in (*await self.read_records(self.state.index, 1), *records)}
         self._unreadable_data = await self.run_in_thread(lambda: self.segments.read_remainder(self.head_state.index))
         await self._load_progress()
-        if payloads := await self.run_in_thread(lambda: read_frames(self.directory / COMMIT_FILE_NAME)):
-            self._saved_commit = msgspec.msgpack.decode(payloads[0], type=CommitMarker).position
-            self.commit_position(self._saved_commit)
+        await self._load_commits()
         await self.run_in_thread(lambda: remove_temporary_files(self.directory))
 
     async def close(self) -> None:
@@ -241,10 +251,11 @@ class ReplicaStore(Generic[EntryT, StateT]):
         await self.save_progress(pruned_index=0, checkpoint=LogPosition())
         self._released_index = self.awaited_checkpoint_index = 0
 
-    async def save_commit(self) -> None:
-        """Store the position of the last committed entry. One caller at a time; it needs no `lock`."""
-        position = self.snapshots[0].position
-        await self._write_file(self.directory / COMMIT_FILE_NAME, encode_frame(CommitMarker(FORMAT_VERSION, position)))
+    async def save_commit(self, position: LogPosition | None = None) -> None:
+        """Store a committed position, by default the last one. One caller at a time; it needs no `lock`."""
+        position = position or self.snapshots[0].position
+        markers = [CommitMarker(FORMAT_VERSION, item) for item in (position, *self._foreign_commits)]
+        await self._write_file(self.directory / COMMIT_FILE_NAME, b"".join(map(encode_frame, markers)))
         self._saved_commit = position
 
     async def append_records(
@@ -275,8 +286,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
         if equal_count < len(records):
             await self.truncate_log(parent_index + equal_count)
             if self._unreadable_data:
-                name = f"{hashlib.sha256(self._unreadable_data).hexdigest()[:16]}.damaged"
-                await self._write_file(self.directory / REPLACED_DIRECTORY_NAME / name, self._unreadable_data)
+                await self._archive_bytes(self._unreadable_data)
                 self._unreadable_data = b""
             await self.run_write(lambda: self.segments.write_records(snapshots[equal_count:], records[equal_count:]))
             self.snapshots += snapshots[equal_count + 1 :]
@@ -296,6 +306,21 @@ class ReplicaStore(Generic[EntryT, StateT]):
             logger.warning(
                 "another log replaces the entries %d..%d, which stay in %s", index + 1, self.head_state.index, path
             )
+        await self._forget_entries(index)
+
+    async def discard_damaged_end(self) -> None:
+        """Forget the entries from the first damaged segment on, and archive their bytes. The caller holds `lock`."""
+        index = min(self.damaged_segments, default=self.head_state.index + 1) - 1
+        if index < self.head_state.index:
+            await self._archive_bytes(await self.run_in_thread(lambda: self.segments.read_remainder(index)))
+            logger.warning("another log replaces the damaged one after index=%d, which stays in replaced/", index)
+            await self._forget_entries(index)
+
+    async def _archive_bytes(self, data: bytes) -> None:
+        name = f"{hashlib.sha256(data).hexdigest()[:16]}.damaged"
+        await self._write_file(self.directory / REPLACED_DIRECTORY_NAME / name, data)
+
+    async def _forget_entries(self, index: int) -> None:
         if index < max(self.state.index, self._released_index):
             await self.reset_pruning()
         self.damaged_blobs = {digest: entry for digest, entry in self.damaged_blobs.items() if entry.index <= index}
@@ -304,15 +329,17 @@ class ReplicaStore(Generic[EntryT, StateT]):
             self.snapshots, self._records = [await self._read_snapshot(index)], records
         del self.snapshots[index + 1 - self.state.index :]
 
+    async def read_replaced_records(self) -> list[list[Record[EntryT]]]:
+        """Return each end of a log that `truncate_log` has archived."""
+
+        def read_files() -> list[list[Record[EntryT]]]:
+            paths = sorted((self.directory / REPLACED_DIRECTORY_NAME).glob("*.log"))
+            return [list(map(self.segments.decode_record, read_frames(path)[1:])) for path in paths]
+
+        return await self.run_in_thread(read_files)
+
     async def list_replaced_digests(self) -> set[bytes]:
-        """Return the blobs of the entries that `truncate_log` has archived."""
-
-        def read_digests() -> set[bytes]:
-            paths = (self.directory / REPLACED_DIRECTORY_NAME).glob("*.log")
-            records = [self.segments.decode_record(payload) for path in paths for payload in read_frames(path)[1:]]
-            return set(self.list_blob_digests(records))
-
-        return await self.run_in_thread(read_digests)
+        return {digest for records in await self.read_replaced_records() for digest in self.list_blob_digests(records)}
 
     async def verify_blobs(self, entry: EntryT) -> bool:
         """Return whether all blobs of `entry` are intact on the device. Needed ones that are not count as damaged."""
@@ -386,6 +413,16 @@ class ReplicaStore(Generic[EntryT, StateT]):
 
     def _has_free_bytes(self, reserved_bytes: int) -> bool:
         return self.write_error is None and self.free_bytes >= reserved_bytes + self._refused_bytes
+
+    async def _load_commits(self) -> None:
+        for payload in await self.run_in_thread(lambda: read_frames(self.directory / COMMIT_FILE_NAME)):
+            self.commit_position(position := msgspec.msgpack.decode(payload, type=CommitMarker).position)
+            with contextlib.suppress(DamagedLogError):
+                if position == self.snapshots[0].position:
+                    self._saved_commit = position
+                elif not await self.has_entry(position.index, position.entry_hash):
+                    self._foreign_commits.append(position)
+        del self._foreign_commits[MAX_FOREIGN_MARKER_COUNT:]
 
     async def _load_progress(self) -> None:
         """The progress of a prune counts only for the log in which it was made. Up to 0.3.0 it has no `checkpoint`."""

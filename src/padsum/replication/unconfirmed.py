@@ -2,7 +2,9 @@
 
 from collections.abc import Awaitable, Callable
 from functools import partial
+from typing import Any
 
+from padsum.replication.records import LogPosition, Record
 from padsum.replication.store import AnyStore
 
 BlobFinder = Callable[[bytes], Awaitable[bytes | None]]
@@ -21,3 +23,21 @@ async def find_incomplete_index(store: AnyStore, commit_index: int, find_blob: B
                     return int(entry.index)
                 await store.write_blob(entry, digest, data)
     return None
+
+
+async def find_reinstatable_records(store: AnyStore, witnessed: LogPosition, work_index: int) -> list[Record[Any]]:
+    """Return the replaced records up to `witnessed`, if they hold work and would replace none of the present log.
+
+    A witness holds only committed entries, so these were replaced as unconfirmed by mistake. The present log's last
+    work is at `work_index`. The caller holds `store.lock`.
+    """
+    log_format = store.log_format
+    for archived in await store.read_replaced_records():
+        records = [record for record in archived if record.entry.index <= witnessed.index]
+        if not records or records[-1].position != witnessed or (first := records[0].entry).index <= work_index:
+            continue
+        work = [record.entry for record in records if log_format.get_result_digest(record.entry) is not None]
+        is_intact = all([await store.verify_blobs(entry) for entry in work])
+        if work and is_intact and await store.has_entry(first.index - 1, first.previous_hash):
+            return records
+    return []

@@ -14,10 +14,13 @@ def is_loss_accepted(recovery: Milestone, entry: Milestone) -> bool:
     return entry.term < recovery.term and entry.max_id <= recovery.max_id and entry.wall_time <= recovery.wall_time
 
 
+def is_entry_absent(local: LocalState, entry: Milestone) -> bool:
+    return entry.position.index > local.last.index or entry.position in local.forked_positions
+
+
 def lacks_entry(local: LocalState, entry: Milestone) -> bool:
     """Return whether the log is known to lack `entry`, with no forced recovery that has accepted its loss."""
-    is_absent = entry.position.index > local.last.index or entry.position in local.forked_positions
-    return is_absent and not is_loss_accepted(local.lineage.recovery, entry)
+    return is_entry_absent(local, entry) and not is_loss_accepted(local.lineage.recovery, entry)
 
 
 def is_outranked(local: LocalState, other: LocalState) -> bool:

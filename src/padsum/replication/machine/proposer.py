@@ -5,6 +5,8 @@ It collects promises, as in the first phase of Paxos, and `decide_recovery` says
 
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from padsum.replication.machine.context import Context, View
 from padsum.replication.machine.effects import CollectEvidence
 from padsum.replication.machine.ordering import select_source
@@ -14,6 +16,7 @@ from padsum.replication.machine.recovery import (
     decide_recovery,
     find_force_problem,
     has_complete_log,
+    is_majority_restored,
     list_known_entries,
     skip_numbers,
 )
@@ -71,6 +74,8 @@ class Proposer:
             context.start_operation(CollectEvidence(self._fenced_at))
             return None
         self.evidence = None
+        if permit is not None and permit.wall_time is not None:
+            evidence = replace(evidence, wall_time=permit.wall_time)
         decision = decide_recovery(view.replica_ids, fenced, evidence, is_forced=is_forced)
         if decision == "quorum" and permit is not None and permit.is_required:
             decision = "forced"
@@ -82,7 +87,8 @@ class Proposer:
             # An absent replica may know of a higher generation, which the others have forgotten.
             self.proposal, self._min_number = None, skip_numbers(proposal.number, fenced, evidence)
         elif has_waited or (decision == "quorum" and evidence.has_all_witnesses and not is_forced):
-            return _build_generation(proposal, decision, fenced, evidence)
+            is_certain = is_certain and not is_majority_restored(view.replica_ids, fenced)
+            return replace(_build_generation(proposal, decision, fenced, evidence), is_certain=is_certain)
         else:
             self.wait = RecoveryWait("the coordinators are comparing their log with the hospitals")
         context.delay_retry(CollectEvidence.slot)

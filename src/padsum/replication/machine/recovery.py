@@ -28,7 +28,7 @@ class Evidence(Struct, frozen=True):
     # Describes an entry that the log lacks.
     conflict: str | None = None
     has_all_witnesses: bool = False
-    # The present time, and that of the log's first entry.
+    # The present time, and that of the log's first entry, which is infinite for an empty log.
     wall_time: float = 0.0
     start_time: float = 0.0
 
@@ -66,7 +66,7 @@ def skip_numbers(max_number: int, reports: Sequence[Report], evidence: Evidence)
     times = [entry.wall_time for entry in list_known_entries(reports) if entry.wall_time]
     age_s = evidence.wall_time - max(times, default=evidence.wall_time)
     bound = max_number + int(MAX_IDS_PER_S * max(age_s, 0.0))
-    number = RECOVERY_JUMP + int(MAX_IDS_PER_S * (evidence.wall_time - evidence.start_time))
+    number = RECOVERY_JUMP + int(MAX_IDS_PER_S * max(evidence.wall_time - evidence.start_time, 0.0))
     return number if age_s >= 0 and number > bound else bound + RECOVERY_JUMP
 
 
@@ -84,6 +84,10 @@ def has_complete_log(replica_ids: Collection[int], writer_ids: Collection[int], 
     present = [report for report in reports if report.replica_id in writer_ids]
     untrusted_count = sum(not report.is_trusted for report in present)
     return len(writer_ids) - len(present) + min(untrusted_count, max_loss_count) < majority
+
+
+def is_majority_restored(replica_ids: Collection[int], reports: Sequence[Report]) -> bool:
+    return sum(report.local.lineage.is_restored for report in reports) >= get_majority(len(replica_ids))
 
 
 def decide_recovery(

@@ -143,6 +143,12 @@ class ReplicaMachine:
         """The log is about to lose entries that this replica may have acknowledged."""
         self._is_trusted = False
 
+    def handle_replaced_log(self) -> None:
+        """The log changes outside any operation. To the peers this looks like a restart with another disk."""
+        self._incarnation, self._is_trusted = (self._incarnation[0], self._incarnation[1] + 1), False
+        self._stop_proposing()
+        self._stop_voting(self._min_generation)
+
     def resign(self, reason: str) -> None:
         if self.leader is not None:
             self.leader = None
@@ -234,6 +240,8 @@ class ReplicaMachine:
                 self.resign(reason)
         elif self._catch_up is None and leader and leader.generation and leader.generation != self._generation:
             self._join_generation(view, leader, leader.generation)
+        elif self._generation is not None and self._is_forgotten(view):
+            self._stop_voting(self._min_generation)
         elif leader is None and self._generation is not None:
             self._run_campaign(view, self._generation)
         elif leader and self._generation and self._is_successor(leader):
@@ -261,6 +269,12 @@ class ReplicaMachine:
         self.resign(f"coordinator {report.replica_id} has saved entries that this log lacks")
         self._stop_voting(self._min_generation)
         return True
+
+    def _is_forgotten(self, view: View) -> bool:
+        """Return whether a majority follows a leader of a lower generation than this replica's, from old disks."""
+        number = view.own.generation_number
+        follower_count = sum(item.leader_id is not None and item.generation_number < number for item in view.reports)
+        return follower_count >= view.majority
 
     def _has_proven_log(self, view: View) -> bool:
         """A forced generation proves nothing until its first entry, which accounts for the entries that it lacks."""
