@@ -18,6 +18,8 @@ Each row is one run of `hospitals_150` on two cores, with all earlier changes.
 
 **Result, and a miss.** In the last run the first leader stayed for all 3.5 minutes and rounds opened, but all three were abandoned for too few uploads.
 0.2.0 saved 4 rounds in 60 s on the same two cores, also with one leader. Why fewer uploads arrive in time was not traced.
+One run for 0.4.0, on two cores of a shared machine, kept its first leader throughout, and saved 2 rounds in 180 s, with gaps of up to 88 s. So training goes on, slowly. The hospitals took
+three quarters of the CPU time, and the leader answered no status request within 3 s.
 
 The 40 hospitals' leader had resigned because one commit got no answer from etcd in two failure timeouts. A transaction goes through
 every replica, so no successor could have taken a term either. It now waits five. The price: if most etcd members hang while all

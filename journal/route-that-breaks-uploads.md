@@ -12,4 +12,5 @@ stalls at large packets and still delivers the Abandon.
 
 **Cost.** Each return to a route that is still broken costs one more attempt. A stalled route takes three session timeouts, about 100 s, to be left.
 
-**Test.** `test_rounds_go_on_if_only_the_route_to_the_leader_breaks_uploads`.
+**Tests.** `test_rounds_go_on_if_only_the_route_to_the_leader_breaks_uploads`, `test_site_leaves_a_route_that_stalls_at_its_uploads`. The second first stalled all sites,
+and passed without the fix.

@@ -118,14 +118,28 @@ def test_rounds_keep_most_of_their_rate_if_only_the_leader_is_far(simulation):
     simulation.run(run_faults)
 
 
-@pytest.mark.parametrize(("is_reset", "timeout_s"), [(True, 30), (False, 150)], ids=["reset", "stalled"])
-def test_rounds_go_on_if_only_the_route_to_the_leader_breaks_uploads(simulation, monkeypatch, is_reset, timeout_s):
+def test_rounds_go_on_if_only_the_route_to_the_leader_breaks_uploads(simulation, monkeypatch):
     def run_faults(simulation):
         leader, *_ = run_until_healthy(simulation)
         wait(simulation, 12)
-        break_uploads(simulation, monkeypatch, lambda endpoint: endpoint.peer.process is leader.process, 0, is_reset)
-        expected_count = len(simulation.checker.saved_rounds) + 3
-        run_until(simulation, lambda: len(simulation.checker.saved_rounds) >= expected_count, timeout_s)
+        break_uploads(simulation, monkeypatch, lambda endpoint: endpoint.peer.process is leader.process)
+        run_until_saved(simulation, 3)
         monkeypatch.undo()
 
     simulation.run(run_faults)
+
+
+def test_site_leaves_a_route_that_stalls_at_its_uploads(monkeypatch):
+    """The others suffice for a round, so the leader has no reason to hand over."""
+
+    def run_faults(simulation):
+        (leader, *_), site = run_until_healthy(simulation), simulation.hospitals[-1]
+        processes, state = (site.process, leader.process), lambda: leader.term.leader.state
+        break_uploads(simulation, monkeypatch, lambda end: (end.process, end.peer.process) == processes, is_reset=False)
+        wait(simulation, 10)
+        round_id = state().last_round_id
+        run_until(simulation, lambda: state().last_included_round_ids[site.node_id] > round_id, 120)
+        monkeypatch.undo()
+
+    simulations = (Simulation(seed, hospital_count=14, aggregator_node_count=0) for seed in itertools.count())
+    next(item for item in simulations if item.settings.scheme == "striped" and item.settings.interval_s).run(run_faults)
