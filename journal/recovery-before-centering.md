@@ -1,10 +1,17 @@
-# A recovery to before centering degrades the whole job
+# A recovery to before centering degraded the whole job
 
 **Found** by an independent test of the budget fixes, by a model. A recovery lost a job's first rounds. Its test AUC was then 0.91
 instead of 0.98 with `hospital_level = "off"`, and the status was healthy. One run at the default level was also worse.
 
-**Cause,** by reading. The hospitals have already paid for centering, so its repeat has a weight of 0.001 and the center is lost in noise.
+**Cause.** The weight of a repeated centering round falls with what the earlier attempts have cost. A hospital took its whole train cost for that, since no training precedes centering. After the recovery
+that included the lost training rounds, so the repeat had a weight of 0.001 and the center was lost in noise.
 
-**Still open,** with no attempt yet. Starting a new job avoids it.
+**Fix.** At a job's first training round, the ledger records what centering has cost. Later repeats are limited by that record, and are reserved in it before their upload. The lost round so counts as one attempt:
+its repeat has full weight with `"off"`, and a third by default, as any [other repeat](spoiled-centering-round.md). All repeats together still share a sixth of the first attempt's cost. The log cannot tell the two costs apart,
+so it charges such a repeat in full.
 
-**Test.** `test_recovery_to_before_centering_keeps_the_center`, an expected failure.
+**Rejected.** Refusing to resume would stall a federation that can go on. Hospitals could send the earlier center, which is public, at no cost; but with `"off"` the patient count would then depend on how many still have it.
+
+**Cost.** One number per job in the ledger. A hospital without the record, or with less than 1.5% of the budget left, still has no weight in the repeat.
+
+**Tests.** `test_recovery_to_before_centering_keeps_the_center` and `test_training_between_repeats_gives_centering_no_more_weight`.

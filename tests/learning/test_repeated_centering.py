@@ -4,11 +4,16 @@ import numpy as np
 import pytest
 
 from padsum.datasets.partition import partition_dataset
+from padsum.learning.contributor import Contributor
 from padsum.learning.job import PrivacySettings
 from padsum.learning.model import create_model
+from padsum.learning.privacy.budget import HospitalBudget
+from padsum.learning.progress import COST_TOLERANCE
+from padsum.learning.settings import LearningSettings
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
+from padsum.masking.policy import create_policy
 from padsum.protocol.weights import choose_weight_limit
-from tests.support.learning import build_dataset, build_job, upload_update
+from tests.support.learning import advance_to, build_dataset, build_job, seed_noise, upload_update
 
 
 def estimate_patient_count(lost_count):
@@ -26,11 +31,39 @@ def test_lost_centering_rounds_leave_the_count_that_divides_each_step(lost_count
     assert estimate_patient_count(lost_count) == pytest.approx(estimate_patient_count(0), rel=0.2)
 
 
-@pytest.mark.xfail(reason="the lost rounds leave the repeat almost no weight", raises=AssertionError, strict=True)
-def test_recovery_to_before_centering_keeps_the_center():
-    job = build_job(privacy=PrivacySettings(hospital_level="off"))
-    model, contributors = create_model(job), create_contributors(job, partition_dataset(build_dataset(12_000), 12))
-    first_round, *_ = itertools.islice(simulate_rounds(model, contributors, Participation(0)), 10)
-    repeated_round = next(simulate_rounds(model, contributors, Participation(0)))
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("hospital_level", ["off", "label"])
+def test_recovery_to_before_centering_keeps_the_center(tmp_path, hospital_level, is_restarted):
+    job = build_job(privacy=PrivacySettings(hospital_level=hospital_level))
+    model, datasets = create_model(job), partition_dataset(build_dataset(12_000), 12)
+
+    def start_hospitals():
+        settings, policy = LearningSettings(privacy=job.privacy), create_policy(12)
+        for index in range(12):
+            (tmp_path / str(index)).mkdir(exist_ok=True)
+        return [Contributor(settings, policy, tmp_path / str(index), index, datasets[index]) for index in range(12)]
+
+    contributors = start_hospitals()
+    with seed_noise(np.random.default_rng(0)):
+        first_round, *_ = itertools.islice(simulate_rounds(model, contributors, Participation(0)), 10)
+        contributors = start_hospitals() if is_restarted else contributors
+        lost_cost = max(item.ledger.get_job_cost("train", model.progress.job_id) for item in contributors)
+        model = model.replace_progress(model.progress.raise_costs({model.progress.job_id: {"train": lost_cost}}))
+        repeated_round = next(simulate_rounds(model, contributors, Participation(0)))
     expected_center, center = (item.model.parameters[: job.feature_count] for item in (first_round, repeated_round))
     assert np.linalg.norm(center - expected_center) < 0.5 * np.linalg.norm(expected_center)
+    spent_cost = max(item.ledger.get_job_cost("train", model.progress.job_id) for item in contributors)
+    assert lost_cost < spent_cost <= repeated_round.model.progress.get_spent_cost("train") * (1 + COST_TOLERANCE)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("is_training_first", [False, True])
+def test_training_between_repeats_gives_centering_no_more_weight(tmp_path, is_training_first, is_restarted):
+    model = create_model(build_job(rounds=600))
+    centering, training = model.progress, advance_to(model, "training").progress
+    budget, squared_weight = HospitalBudget(LearningSettings(), tmp_path, 0), 0.0
+    for progress in [training] * is_training_first + [centering, training] * 20:
+        budget = HospitalBudget(LearningSettings(), tmp_path, 0) if is_restarted else budget
+        budget.reserve_round(progress)
+        squared_weight += budget.charge_upload(progress) ** 2 * (progress is centering)
+    assert 1 <= squared_weight <= 7 / 6 * (1 + COST_TOLERANCE)

@@ -254,8 +254,12 @@ class JobProgress(msgspec.Struct, frozen=True):
         else:
             earlier_cost = 0.0
         if split == self.split:
+            # Hospitals repeat a lost centering round by what centering has cost them, which `cost` does not tell.
+            is_centering_lost = self.kind == "centering" and self.job_id in self.lost_costs
             for _ in range(unsaved_count):
-                cost += self.compute_round_cost(cost)
+                cost += (
+                    min(self.max_round_cost, self.budget - cost) if is_centering_lost else self.compute_round_cost(cost)
+                )
         return max(cost, earlier_cost)
 
     def list_unsaved_costs(self) -> dict[Split, tuple[float, ...]]:

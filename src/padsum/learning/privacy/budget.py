@@ -57,6 +57,8 @@ class HospitalBudget:
         self._attempted_version: tuple[str, int] | None = None
         self._attempt_count = 0
         self._has_uploaded = False
+        # The ledger's `centering_costs`, without the reservation for the next upload.
+        self._centering_costs = dict(self.ledger.centering_costs)
 
     def synchronize_ledger(self, progress: JobProgress, closed_round_count: int | None) -> None:
         """Charge every earlier round that may have included this hospital, since the ledger may be old or lost.
@@ -171,13 +173,14 @@ class HospitalBudget:
         cost = progress.max_round_cost * (1 + COST_TOLERANCE)
         rest = max(progress.budget - self.ledger.get_job_cost(progress.split, progress.job_id), 0.0)
         required_cost, reserved_cost = min(cost * upload_count, rest), min(cost * round_count, rest)
+        self._reserve_centering_cost(progress)
         self.ledger.reserve_cost(progress.split, progress.job_id, required_cost, reserved_cost)
 
     def get_weight(self, progress: JobProgress) -> float:
         """Return the highest weight that the next upload can have."""
         if not progress.job.privacy.enabled:
             return 1.0
-        cost = progress.compute_round_cost(self.ledger.get_job_cost(progress.split, progress.job_id))
+        cost = progress.compute_round_cost(self._get_spent_cost(progress))
         weight = math.sqrt(cost / progress.max_round_cost)
         if progress.kind == "centering" or (progress.kind == "test" and progress.job.hospital_level != "off"):
             return weight
@@ -194,7 +197,7 @@ class HospitalBudget:
             if is_repeat := progress.is_released_once and weight_limit < 1:
                 # All participants get the same low weight, even in their first upload, which is charged in full. A
                 # higher one would let the repeats reveal a hospital that the first attempt has left out.
-                spent_cost = self.ledger.get_job_cost(progress.split, progress.job_id)
+                spent_cost = self._get_spent_cost(progress)
                 repeat_cost = progress.compute_round_cost(max(spent_cost, progress.max_round_cost))
                 # So is each repeat, or many at a low limit would average out `balancing.jitter_label_weights`.
                 cost_floor = max(progress.max_round_cost - spent_cost, repeat_cost)
@@ -208,8 +211,13 @@ class HospitalBudget:
             return weight
         charged_weight = max(weight, _MIN_CHARGED_WEIGHT * _has_min_charge(progress))
         cost = max(weight * charged_weight * progress.max_round_cost, cost_floor)
-        if not self.ledger.charge_cost(progress.split, progress.job_id, cost):
+        job_id = progress.job_id
+        centering_cost = self._centering_costs.get(job_id, 0.0) + cost * (progress.kind == "centering")
+        is_reserved = centering_cost <= self.ledger.get_stored_centering_cost(job_id)
+        if not (is_reserved and self.ledger.charge_cost(progress.split, job_id, cost)):
             raise PadsumError(f"round_cost={cost:.3g} is not reserved; the update is computed again")
+        if job_id in self._centering_costs:
+            self._centering_costs[job_id] = centering_cost
         self._attempt_count, self._has_uploaded = self._count_attempts(progress), True
         self._attempted_version = progress.job_id, progress.round_count
         return weight
@@ -228,6 +236,25 @@ class HospitalBudget:
                 totals = {split: own.get(split, 0.0) + cost - logged.get(split, 0.0) for split, cost in excess.items()}
                 unsigned_costs[key] = max((own | totals).values())
         return own_costs, unsigned_costs
+
+    def _get_spent_cost(self, progress: JobProgress) -> float:
+        """Return the cost that limits the next upload. Training that a recovery has lost does not limit centering."""
+        cost = self.ledger.get_job_cost(progress.split, progress.job_id)
+        if progress.kind != "centering" or cost + progress.max_round_cost > progress.budget:
+            return cost
+        return min(cost, self._centering_costs.get(progress.job_id, math.inf))
+
+    def _reserve_centering_cost(self, progress: JobProgress) -> None:
+        """Until a job's first training round, its train cost is that of centering. The next write stores the result."""
+        job_id = progress.job_id
+        if progress.kind == "training" and progress.job.has_center:
+            self._centering_costs.setdefault(job_id, self.ledger.get_job_cost("train", job_id))
+            self.ledger.centering_costs.setdefault(job_id, self._centering_costs[job_id])
+        elif progress.kind == "centering" and (cost := self._centering_costs.get(job_id)) is not None:
+            # A first upload is charged in full at any weight.
+            repeat_cost = progress.compute_round_cost(self._get_spent_cost(progress))
+            next_cost = max(progress.max_round_cost - cost, repeat_cost) * (1 + COST_TOLERANCE)
+            self.ledger.centering_costs[job_id] = cost + next_cost
 
     def _count_attempts(self, progress: JobProgress) -> int:
         """Return the number of uploads on this version, with the next one."""

@@ -1,5 +1,6 @@
 """A hospital's own record of the privacy cost that it has spent, and of the job revisions that it has accepted."""
 
+import math
 import threading
 from pathlib import Path
 from typing import Final, TypeAlias
@@ -32,6 +33,7 @@ class _StoredLedger(_Versioned, forbid_unknown_fields=True):
     revisions: dict[str, JobRevision] = {}
     federation_costs: dict[Split, dict[str, Amount]] = {}
     unsigned_costs: dict[str, Amount] = {}
+    centering_costs: dict[str, Amount] = {}
 
 
 class PrivacyLedger:
@@ -40,6 +42,7 @@ class PrivacyLedger:
     A federation cost is the highest that any hospital can have spent, as far as this one has seen. After a forced
     recovery it replaces what the log has lost. `unsigned_costs` are this hospital's, by job ID, if no valid signature
     bounds them. They count only while the model claims them, so that no coordinator can spend a lifetime budget.
+    `centering_costs` bound the centering rounds' part of the train cost, for each job that has gone on to training.
 
     `reserve_cost`, `store_changes` and `flush` write to disk; the other methods do no I/O. With `path=None` nothing is
     stored, which suits simulations only.
@@ -57,18 +60,23 @@ class PrivacyLedger:
         self._stored = stored
         self.revisions = dict(stored.revisions)
         self.unsigned_costs = dict(stored.unsigned_costs)
+        self.centering_costs = dict(stored.centering_costs)
 
     @property
     def has_unstored_changes(self) -> bool:
         """Federation costs rise with every round, and are stored only together with another change."""
-        stored = self._stored.revisions, self._stored.unsigned_costs
-        return bool(self._list_unreserved_costs()) or (self.revisions, self.unsigned_costs) != stored
+        stored = self._stored.revisions, self._stored.unsigned_costs, self._stored.centering_costs
+        current = self.revisions, self.unsigned_costs, self.centering_costs
+        return bool(self._list_unreserved_costs()) or current != stored
 
     def get_job_cost(self, split: Split, job_id: str) -> float:
         return self._spent.get((split, job_id), 0.0)
 
     def get_federation_cost(self, split: Split, job_id: str) -> float:
         return max(self._federation_costs.get((split, job_id), 0.0), self.get_job_cost(split, job_id))
+
+    def get_stored_centering_cost(self, job_id: str) -> float:
+        return self._stored.centering_costs.get(job_id, math.inf)
 
     def list_highest_costs(self) -> dict[str, float]:
         """Return the cost of each job's most expensive split, by job ID."""
@@ -146,6 +154,7 @@ class PrivacyLedger:
             dict(self.revisions),
             _group_costs(federation_costs),
             dict(self.unsigned_costs),
+            dict(self.centering_costs),
         )
         if self._path is not None:
             write_durably(self._path, encode_with_checksum(stored, msgspec.json))
