@@ -34,7 +34,7 @@ A third met the target with one label, and was undone after a demo with 40 hospi
 
 Seeds start at 500, and also guided the choice. These runs left out three schedules: the two with many sums at a low limit, and draining without staleness.
 
-**Cost.** With 40 hospitals the X-rays keep their AUC: 0.925 in 20 simulations, and 0.918 in one demo. A cohort at 3% prevalence falls from 0.84 to 0.81, and one with 14 labels from 0.852 to 0.815. With one label at 20% to 60%, the median AUC interval widens from 0.055 to 0.086, so only a third stay within 0.08; the existing test of that limit passes on its one job. Above 40 hospitals the weights fall no further.
+**Cost.** With 40 hospitals the X-rays keep their AUC: 0.925 in 20 simulations, and 0.918 in one demo. A cohort at 3% prevalence falls from 0.84 to 0.81, and one with 14 labels from 0.852 to 0.815. With one label at 20% to 60%, the median AUC interval widens from 0.055 to 0.086, so only a third stay within 0.08, which is an [expected failure](intervals-covered-too-little.md#the-width-of-the-aucs-interval). Above 40 hospitals the weights fall no further.
 
 **Still open.** Rosters of up to 12 keep the figures under "before", and those up to 40 lie between. A rare or chosen label stays slightly above the target. Modules get the factor, but still have no class contrast.
 

@@ -1,6 +1,7 @@
 import numpy as np
 import pytest
 from scipy.special import logit
+from scipy.stats import binomtest
 
 from padsum.datasets.dataset import Examples
 from padsum.learning.calibration import LabelCalibration
@@ -25,6 +26,16 @@ def test_exact_metrics_with_ties_and_a_missing_label():
             "sensitive_specificity": 0.5,
         }
     )
+
+
+@pytest.mark.parametrize("error_count", [0, 1, 4])
+def test_sensitivity_of_few_positives_has_the_interval_of_clopper_and_pearson(error_count):
+    logits = np.concatenate([np.linspace(-3, -1, 40 + error_count), np.linspace(1, 3, 12 - error_count)])[:, None]
+    examples = Examples(logits, np.int8(np.arange(52)[:, None] >= 40))
+    (metrics,) = compute_exact_metrics(logits, examples, [LabelCalibration(1, 0, (0, -0.5), 0.5)])
+    estimate, expected = metrics.estimates["balanced_sensitivity"], binomtest(12 - error_count, 12).proportion_ci()
+    assert (estimate.low, estimate.high) == pytest.approx(expected, abs=0.04)
+    assert metrics.estimates["auc"].low < 0.9
 
 
 def test_copies_of_a_patients_image_do_not_narrow_the_exact_intervals():

@@ -65,6 +65,12 @@ def merge_thresholds(shares: Values, thresholds: Values) -> Values:
     return np.concatenate([np.zeros_like(means[..., :1]), means, np.ones_like(means[..., :1])], axis=-1)
 
 
+def accumulate_masses(masses: Values) -> Values:
+    """Return the curves of `masses` (class, bin), with the end points 0 and 1."""
+    sums = np.pad(masses.cumsum(axis=1), ((0, 0), (1, 0)))
+    return np.asarray(sums / sums[:, -1:])
+
+
 def make_monotone(curves: Values) -> Values:
     result: Values = np.apply_along_axis(lambda row: optimize.isotonic_regression(row).x, -1, curves)
     return result.clip(0, 1)

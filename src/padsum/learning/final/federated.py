@@ -8,7 +8,7 @@ import numpy as np
 from padsum.learning.calibration import OPERATING_POINT_NAMES, LabelCalibration
 from padsum.learning.evaluation import MAX_STANDARD_ERROR
 from padsum.learning.final import fitting
-from padsum.learning.final.curves import NoisyCurves, Values, merge_thresholds
+from padsum.learning.final.curves import NoisyCurves, Values, accumulate_masses, merge_thresholds
 from padsum.learning.final.metrics import INTERVAL_LEVELS, REPLICATE_COUNT, Estimate, LabelAnalysis, LabelMetrics
 from padsum.learning.final.smoothing import SmoothCurves
 from padsum.learning.final.statistic import FinalEvaluation
@@ -19,6 +19,10 @@ _MAX_WIDTH: Final = 2 * _NORMAL_QUANTILE * MAX_STANDARD_ERROR  # A wider interva
 # As in the Agresti-Coull interval: without them, a class with no observed error would get an interval of no width.
 _PSEUDO_PATIENT_COUNT: Final = 3
 _TAIL_MARGIN: Final = 0.07  # The mean of a normal tail beyond the outer threshold, over the range of the thresholds.
+_BUMP_DEVIATION: Final = 0.2
+# At a low prevalence the AUPRC depends on the negatives' far tail, which a smooth curve only extrapolates.
+_RATIO_BUMP_DEVIATION: Final = 0.1
+_AUPRC_MARGIN: Final = 1.15
 _AUC_GRID: Final = np.linspace(0, 1, 10_001)
 
 
@@ -55,10 +59,11 @@ def _analyze_curves(
     edges = np.unique(thresholds)
     margin = _TAIL_MARGIN * (edges[-1] - edges[0])
     bin_logits = np.concatenate([edges[:1] - margin, (edges[:-1] + edges[1:]) / 2, edges[-1:] + margin])
-    smooth_curves, counts = SmoothCurves(curves, thresholds), curves.effective_counts
-    analysis = LabelAnalysis(edges, bin_logits, smooth_curves.get_mode(), calibration, is_exact=False)
+    base_curves, counts = SmoothCurves(curves, thresholds, _BUMP_DEVIATION).get_mode(), curves.effective_counts
+    smooth_curves = SmoothCurves(curves, thresholds, _RATIO_BUMP_DEVIATION)
+    analysis = LabelAnalysis(edges, bin_logits, base_curves, calibration, is_exact=False)
     values = analysis.compute_linear_values(merge_thresholds(curves.shares, thresholds), prevalence)
-    radii = _compute_linear_radii(analysis, curves, smooth_curves.get_mode(), thresholds, prevalence)
+    radii = _compute_linear_radii(analysis, curves, base_curves, thresholds, prevalence)
     intervals = {
         name: (min(max(value, 0), 1), min(value, 1) - radii[name], max(value, 0) + radii[name])
         for name, value in _order_operating_points(values, calibration).items()
@@ -86,7 +91,7 @@ def _compute_linear_radii(
     edge_indices, counts = np.unique(thresholds, return_inverse=True)[1], curves.effective_counts
     masses = np.diff(base_curves) * counts[:, None] + _PSEUDO_PATIENT_COUNT * np.diff(base_curves).mean(axis=0)
     masses /= masses.sum(axis=1, keepdims=True)
-    true_values = analysis.compute_linear_values(_accumulate_masses(masses), prevalence)
+    true_values = analysis.compute_linear_values(accumulate_masses(masses), prevalence)
     generator, sizes, errors = np.random.default_rng(0), np.ceil(counts).astype(int), []
     for _ in range(REPLICATE_COUNT):
         sample = (generator.multinomial(sizes, masses).cumsum(axis=1) / sizes[:, None])[:, edge_indices]
@@ -107,17 +112,13 @@ def _estimate_ratios(
     generator, replicates = np.random.default_rng(0), []
     for _ in range(REPLICATE_COUNT):
         masses = generator.standard_gamma(np.diff(smooth_curves.draw_curves(generator)) * counts[:, None] + 1e-3)
-        replicates.append(analysis.compute_ratios(_accumulate_masses(masses), prevalence))
+        replicates.append(analysis.compute_ratios(accumulate_masses(masses), prevalence))
     intervals = {}
     for name, value in analysis.compute_ratios(smooth_curves.get_mode(), prevalence).items():
         radius = float(np.abs(np.quantile([item[name] for item in replicates], INTERVAL_LEVELS) - value).max())
+        radius *= _AUPRC_MARGIN if name == "auprc" else 1
         intervals[name] = value, value - radius, value + radius
     return intervals
-
-
-def _accumulate_masses(masses: Values) -> Values:
-    sums = np.pad(masses.cumsum(axis=1), ((0, 0), (1, 0)))
-    return np.asarray(sums / sums[:, -1:])
 
 
 def _get_max_width(name: str, prevalence: float) -> float:

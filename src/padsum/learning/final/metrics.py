@@ -1,6 +1,6 @@
 """Test metrics with 95% intervals: their definitions, and their values on one site's exact scores."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import Final
 
 import msgspec
@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from padsum.datasets.dataset import Examples
 from padsum.learning.calibration import NO_CALIBRATION, OPERATING_POINT_NAMES, Calibration, LabelCalibration
-from padsum.learning.final.curves import Values
+from padsum.learning.final.curves import Values, accumulate_masses
 
 REPLICATE_COUNT: Final = 400
 INTERVAL_LEVELS: Final = (0.025, 0.975)
@@ -135,45 +135,61 @@ def _analyze_exact_scores(
 ) -> LabelMetrics:
     distinct_logits, prevalence = np.unique(logits), stated_prevalence or float(labels.mean())
     calibration = calibration and calibration.assume_prevalence(prevalence)
-    analysis, compute_exact_values = _bin_scores(logits, labels, distinct_logits, calibration, stated_prevalence)
+    exact = _BinnedScores(logits, labels, distinct_logits, calibration, stated_prevalence)
     # Coarser bins change a replicate's deviation from the estimate very little, and are much faster.
     edges = distinct_logits[:: -(-len(distinct_logits) // _RESAMPLED_BIN_COUNT)]
-    edges = np.union1d(edges, [*analysis.reliability_edges, *(calibration.thresholds if calibration else ())])
-    _, compute_values = _bin_scores(logits, labels, edges, calibration, stated_prevalence, analysis.reliability_edges)
-    distinct_patients, patient_numbers = np.unique(patients, return_inverse=True)
-    generator, base_values = np.random.default_rng(0), compute_values(None)
+    edges = np.union1d(edges, [*exact.analysis.reliability_edges, *(calibration.thresholds if calibration else ())])
+    coarse = _BinnedScores(logits, labels, edges, calibration, stated_prevalence, exact.analysis.reliability_edges)
+    base_values = coarse.compute_values(coarse.sum_weights())
+    replicates = _resample_patients(coarse, patients)
     estimates: dict[str, Estimate | None] = {}
-    # Exponential weights (the Bayesian bootstrap) never leave a class empty.
-    replicates = [
-        compute_values(generator.standard_exponential(len(distinct_patients))[patient_numbers])
-        for _ in range(REPLICATE_COUNT)
-    ]
-    for name, value in compute_exact_values(None).items():
-        errors = np.quantile([item[name] for item in replicates], INTERVAL_LEVELS) - base_values[name]
+    for name, value in exact.compute_values(exact.sum_weights()).items():
+        quantiles = np.quantile([[item[name] for item in row] for row in replicates], INTERVAL_LEVELS, axis=0)
+        errors = np.array([quantiles[0].min(), quantiles[1].max()]) - base_values[name]
         estimates[name] = Estimate(float(value), *np.clip(value + errors, 0, 1).tolist())
-    return analysis.build_metrics(estimates, np.bincount(labels).astype(float), prevalence)
+    return exact.analysis.build_metrics(estimates, np.bincount(labels).astype(float), prevalence)
 
 
-def _bin_scores(
-    logits: Values,
-    labels: NDArray[np.int8],
-    edges: Values,
-    calibration: LabelCalibration | None,
-    stated_prevalence: float | None,
-    reliability_edges: Values | None = None,
-) -> tuple[LabelAnalysis, Callable[[Values | None], dict[str, float]]]:
-    """Return the analysis, and a function from the rows' weights to the metrics. No logit is below `edges[0]`."""
-    cell_indices = labels.astype(int) * (len(edges) + 1) + np.searchsorted(edges, logits, "right")
+class _BinnedScores:
+    """One label's rows, by class and bin. No logit is below `edges[0]`."""
 
-    def build_curves(weights: Values | None) -> tuple[Values, Values]:
-        sums = np.bincount(cell_indices, weights, 2 * len(edges) + 2).reshape(2, -1).cumsum(axis=1, dtype=float)
-        return np.pad(sums / sums[:, -1:], ((0, 0), (1, 0))), sums[:, -1]
+    def __init__(
+        self,
+        logits: Values,
+        labels: NDArray[np.int8],
+        edges: Values,
+        calibration: LabelCalibration | None,
+        stated_prevalence: float | None,
+        reliability_edges: Values | None = None,
+    ) -> None:
+        self._bin_count, self._stated_prevalence = len(edges) + 1, stated_prevalence
+        self._cell_indices = labels.astype(int) * self._bin_count + np.searchsorted(edges, logits, "right")
+        curves, bin_logits = accumulate_masses(self.sum_weights()), np.append(edges[0], edges)
+        self.analysis = LabelAnalysis(edges, bin_logits, curves, calibration, True, reliability_edges)
 
-    def compute_values(weights: Values | None) -> dict[str, float]:
-        curves, counts = build_curves(weights)
-        prevalence = stated_prevalence or counts[1] / counts.sum()
-        return analysis.compute_linear_values(curves, prevalence) | analysis.compute_ratios(curves, prevalence)
+    def sum_weights(self, row_weights: Values | None = None) -> Values:
+        """Return the masses (class, bin)."""
+        return np.bincount(self._cell_indices, row_weights, 2 * self._bin_count).reshape(2, -1).astype(float)
 
-    bin_logits, curves = np.append(edges[0], edges), build_curves(None)[0]
-    analysis = LabelAnalysis(edges, bin_logits, curves, calibration, is_exact=True, reliability_edges=reliability_edges)
-    return analysis, compute_values
+    def compute_values(self, masses: Values) -> dict[str, float]:
+        curves, prevalence = accumulate_masses(masses), self._stated_prevalence or masses[1].sum() / masses.sum()
+        return self.analysis.compute_linear_values(curves, prevalence) | self.analysis.compute_ratios(
+            curves, prevalence
+        )
+
+
+def _resample_patients(scores: _BinnedScores, patients: NDArray[np.integer]) -> list[list[dict[str, float]]]:
+    """Return each replicate's metrics with one more patient: of either class, in the lowest or the highest bin.
+
+    Without that patient, a class with no observed error would get an interval of no width. With it, the extreme
+    quantiles of a sensitivity are Clopper and Pearson's.
+    """
+    distinct_patients, patient_numbers = np.unique(patients, return_inverse=True)
+    generator, replicates = np.random.default_rng(0), []
+    for _ in range(REPLICATE_COUNT):
+        # Exponential weights (the Bayesian bootstrap) never leave a class empty.
+        weights = generator.standard_exponential(len(distinct_patients) + 1)
+        variants = np.tile(scores.sum_weights(weights[patient_numbers]), (4, 1, 1))
+        variants[range(4), [0, 0, 1, 1], [0, -1, 0, -1]] += weights[-1] * len(patients) / len(distinct_patients)
+        replicates.append([scores.compute_values(masses) for masses in variants])
+    return replicates

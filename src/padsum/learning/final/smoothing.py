@@ -16,14 +16,15 @@ _BUMP_CENTERS: Final = np.linspace(-2, 2, 11)
 _BUMP_WIDTH: Final = 0.4
 # Of the intercept, the logarithm of the slope and each bump's height.
 _PRIOR_MEANS: Final = np.array([0, 0.7] + [0] * len(_BUMP_CENTERS))
-_PRIOR_DEVIATIONS: Final = np.array([3, 0.7] + [0.2] * len(_BUMP_CENTERS))
+_LINE_DEVIATIONS: Final = (3, 0.7)
 _MIN_SHARE_DEVIATION: Final = 0.003
 
 
 class SmoothCurves:
     """Curves are (class, edge): the share below each distinct threshold, between the end points 0 and 1."""
 
-    def __init__(self, curves: NoisyCurves, thresholds: Values) -> None:
+    def __init__(self, curves: NoisyCurves, thresholds: Values, bump_deviation: float) -> None:
+        self._prior_deviations = np.array([*_LINE_DEVIATIONS] + [bump_deviation] * len(_BUMP_CENTERS))
         edges, edge_indices = np.unique(thresholds, return_inverse=True)
         self._positions = (edges - edges.mean()) / edges.std()
         self._bumps = np.exp(-(((self._positions - _BUMP_CENTERS[:, None]) / _BUMP_WIDTH) ** 2) / 2)
@@ -50,7 +51,7 @@ class SmoothCurves:
 
     def _compute_shares(self, parameters: Values) -> Values:
         """`parameters` are in deviations of their priors, and end with the error of the summed weight."""
-        rows = _PRIOR_MEANS + _PRIOR_DEVIATIONS * parameters[:-1].reshape(2, -1)
+        rows = _PRIOR_MEANS + self._prior_deviations * parameters[:-1].reshape(2, -1)
         return np.asarray(
             special.ndtr(rows[:, :1] + np.exp(rows[:, 1:2]) * self._positions + rows[:, 2:] @ self._bumps)
         )
