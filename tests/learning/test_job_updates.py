@@ -15,9 +15,9 @@ from padsum.operations.jobs import update_job
 from tests.support.learning import advance_model, advance_to, build_job
 
 
-def save_evaluation(model, weight):
-    """Apply a sum with an AUC of 0.9, which is undefined at `weight=0`."""
-    values = encoding.build_statistic_layout(model.progress).spread_values(np.array([weight, 0.8 * weight, 0]))
+def save_evaluation(model, weight, auc=0.9):
+    """Apply a sum with `auc`, which is undefined at `weight=0`."""
+    values = encoding.build_statistic_layout(model.progress).spread_values(weight * np.array([1, 2 * auc - 1, 0]))
     return advance_model(model, np.rint(values / model.build_quantizer().step).astype(np.int32))
 
 
@@ -45,9 +45,11 @@ async def test_update_leaves_room_for_the_final_rounds(round_count, remaining_co
             model.update_job(job)
 
 
-def test_final_rounds_describe_the_best_version_if_the_last_evaluation_is_undefined():
-    model = save_evaluation(advance_to(create_model(build_job()), "evaluation"), 40)
-    best_round_count = model.progress.best_evaluation.round_count
+@pytest.mark.parametrize(("second_auc", "best_round_count"), [(0.6, 8), (0.9, 38)])
+def test_final_rounds_describe_the_best_version_if_the_last_evaluation_is_undefined(second_auc, best_round_count):
+    model = create_model(build_job())
+    for auc in (0.9, second_auc):
+        model = save_evaluation(advance_to(model, "evaluation"), 40, auc)
     while not model.is_finished:
         model = save_evaluation(model, 0) if model.progress.kind == "evaluation" else advance_model(model)
     assert model.progress.final_evaluation.round_count == get_weights(model, best=True).round_count == best_round_count

@@ -36,22 +36,3 @@ def test_fault_that_passes_the_probe_leaves_the_centering_round_its_weight():
     saved_rounds = simulate_rounds(create_model(job), contributors, Participation(0))
     applied = next(item for item in saved_rounds if item.model.round_count)
     assert encoding.get_weight_limit(applied.encoding) == 1
-
-
-def is_worse_version_best(generator):
-    """Twelve hospitals have about a dozen validation patients each, and their vote is tied."""
-    model = create_model(build_job())
-    for auc in (0.9, 0.83):
-        model = advance_to(model, "evaluation")
-        round_encoding, round_id = model.plan_encoding(10), model.round_count + 1
-        quantizer, layout = model.build_quantizer(round_encoding), encoding.build_statistic_layout(model.progress)
-        values = layout.spread_values(np.array([1, 2 * auc - 1, 0]) * 12 * 2.5 / np.sqrt(2))
-        total = np.rint(generator.normal(values, quantizer.noise_deviation) / quantizer.step).astype(np.int32)
-        model = model.apply_aggregate(total, RoundSummary(round_id, 12, round_id, round_encoding))
-    return model.progress.best_evaluation == model.progress.evaluations[1]
-
-
-@pytest.mark.xfail(reason="the difference is within the evaluations' noise", strict=True, raises=AssertionError)
-def test_worse_version_is_rarely_the_best_on_small_validation_splits():
-    generator = np.random.default_rng(0)
-    assert np.mean([is_worse_version_best(generator) for _ in range(20)]) < 0.2

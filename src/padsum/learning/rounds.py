@@ -149,10 +149,20 @@ def _choose_best(progress: JobProgress, arrays: Arrays) -> RoundResult:
     # Each hospital compares both versions on the same patients, so a clear vote is more precise than two noisy AUCs.
     if highest is not None and abs(latest.vote_margin) > _SIGNIFICANT_DEVIATIONS * latest.vote_standard_error:
         advantage = math.copysign(math.inf, latest.vote_margin)
-    if latest.mean_auc is None or advantage is None or advantage < -_SIGNIFICANT_DEVIATIONS:
+    if advantage is not None and advantage < -_SIGNIFICANT_DEVIATIONS:
         return progress, {}
-    progress = replace(progress, best_evaluation=latest, highest_evaluation=latest if advantage >= 0 else highest)
+    if latest.mean_auc is not None and advantage is not None:
+        highest = latest if advantage >= 0 else highest
+    elif not _is_latest_presumed_best(progress):
+        return progress, {}
+    progress = replace(progress, best_evaluation=latest, highest_evaluation=highest)
     return progress, {"best_parameters": arrays["parameters"]}
+
+
+def _is_latest_presumed_best(progress: JobProgress) -> bool:
+    """An undefined evaluation is no evidence against a version, but neither overturns a rejection or a final result."""
+    is_previous_best = progress.evaluations[-2:-1] == (progress.best_evaluation,)
+    return progress.format_version > 3 and is_previous_best and progress.final_evaluation is None
 
 
 def _reject_sum(progress: JobProgress, summary: RoundSummary, norm_ratio: float) -> JobProgress:

@@ -5,13 +5,14 @@ import pytest
 from msgspec.structs import replace
 
 from padsum.datasets.partition import partition_dataset
-from padsum.learning import simulation
+from padsum.learning import encoding, simulation
 from padsum.learning.model import create_model, load_model
 from padsum.learning.report.page import build_job_report, compute_test_metrics, render_page
 from padsum.learning.report.participation import Participation
 from padsum.learning.simulation import create_contributors, simulate_rounds
 from padsum.learning.weights import get_tested_weights, get_weights
-from tests.support.learning import NO_PRIVACY, advance_model, build_dataset, build_job
+from padsum.protocol.model import RoundSummary
+from tests.support.learning import NO_PRIVACY, advance_model, advance_to, build_dataset, build_job
 
 
 class DriftingTrainer:
@@ -41,6 +42,49 @@ def train_model(drift, **fields):
 @pytest.mark.parametrize(("drift", "expected_round_count"), [(0.003, 10), (-0.003, 20)])
 def test_votes_resolve_a_difference_far_below_the_noise_of_the_auc(drift, expected_round_count):
     assert train_model(drift).progress.best_evaluation.round_count == expected_round_count
+
+
+def evaluate_versions(results, generator=None):
+    """Return the model after an evaluation for each (summed weight, AUC), with a tied vote.
+
+    The noise is that of the default job. Without `generator`, it only scatters the repeats and leaves their sum exact.
+    """
+    model = create_model(build_job(rounds=60))
+    for weight, auc in results:
+        model = advance_to(model, "evaluation")
+        round_encoding, round_id = model.plan_encoding(10), model.round_count + 1
+        quantizer, layout = model.build_quantizer(round_encoding), encoding.build_statistic_layout(model.progress)
+        noise = (generator or np.random.default_rng(0)).normal(0, quantizer.noise_deviation, (layout.repeat_count, 3))
+        noise -= 0 if generator else noise.mean(axis=0)
+        values = layout.spread_values(np.array([1, 2 * auc - 1, 0]) * weight / np.sqrt(2)) + noise.ravel()
+        total = np.rint(values / quantizer.step).astype(np.int32)
+        model = model.apply_aggregate(total, RoundSummary(round_id, 12, round_id, round_encoding))
+    return model
+
+
+@pytest.mark.parametrize(
+    ("results", "expected_index"),
+    [
+        ([(30, 0.8), (14, 0.9)], 1),
+        ([(30, 0.8), (5, 0.9), (14, 0.9)], 2),
+        ([(30, 0.95), (12, 0.5)], 0),
+        ([(100, 0.95), (100, 0.7), (14, 0.9)], 0),
+    ],
+    ids=["imprecise", "no weight", "significantly worse", "after a rejection"],
+)
+def test_undefined_evaluation_keeps_an_earlier_version_only_on_evidence(results, expected_index):
+    model = evaluate_versions(results)
+    evaluations = model.progress.evaluations
+    assert evaluations[0].mean_auc is not None and evaluations[-1].mean_auc is None
+    assert get_weights(model, best=True).round_count == evaluations[expected_index].round_count
+
+
+@pytest.mark.xfail(reason="the difference is within the evaluations' noise", strict=True, raises=AssertionError)
+def test_worse_version_is_rarely_the_best_on_small_validation_splits():
+    """Twelve hospitals have about a dozen validation patients each."""
+    generator = np.random.default_rng(0)
+    progresses = [evaluate_versions([(30, 0.9), (30, 0.83)], generator).progress for _ in range(20)]
+    assert np.mean([item.best_evaluation == item.evaluations[1] for item in progresses]) < 0.2
 
 
 def test_final_rounds_describe_the_best_version_and_only_that_is_calibrated():
