@@ -8,4 +8,7 @@
 
 **Cost.** Model format 4. Hospitals with more budget than the limit implies can make the steps up to 1.8 times too small.
 
+**The reproduction** later stopped reaching its 16 attempts in time. In 0.3.0 its broken uploads [moved the leadership](broken-uploads-moved-the-leadership.md), and each new leader began without a back-off; now that grows to 25 s.
+With a longer wait, the steps were 0.98 times those of an undisturbed job.
+
 **Test.** `tests/learning/test_repeated_centering.py`.

@@ -20,7 +20,7 @@ from tests.support.learning import NO_PRIVACY, advance_to, build_dataset, build_
 DATASET = build_dataset()
 
 
-def simulate_faulty_job(job, corrupt_symbols, hospital_count=24, faulty_ids=(3,), seed=0):
+def simulate_faulty_job(job, corrupt_symbols, hospital_count=24, faulty_ids=(3,), seed=0, dropout_count=6):
     contributors = create_contributors(job, partition_dataset(DATASET, hospital_count))
 
     def encode_faulty(encode, contribution, model, *plan):
@@ -30,7 +30,7 @@ def simulate_faulty_job(job, corrupt_symbols, hospital_count=24, faulty_ids=(3,)
 
     for hospital_id in faulty_ids:
         contributors[hospital_id].encode = partial(encode_faulty, contributors[hospital_id].encode)
-    return list(simulate_rounds(create_model(job), contributors, Participation(6, seed=seed)))
+    return list(simulate_rounds(create_model(job), contributors, Participation(dropout_count, seed=seed)))
 
 
 @pytest.mark.parametrize("privacy", [PrivacySettings(), PrivacySettings(hospital_level="off"), NO_PRIVACY])
@@ -118,7 +118,8 @@ def simulate_random_bytes(hospital_count, faulty_ids, first_faulty_round, seed):
 
 @pytest.mark.parametrize("first_faulty_round", [0, 1, 30])
 def test_hospital_that_always_sends_random_bytes_is_suspended_and_the_job_learns(first_faulty_round):
-    assert np.mean([simulate_random_bytes(24, {3}, first_faulty_round, seed) for seed in range(3)]) > 0.93
+    aucs = [simulate_random_bytes(24, {3}, first_faulty_round, seed) for seed in range(3)]
+    assert np.mean(aucs) > 0.93 and min(aucs) > 0.9
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -128,6 +129,21 @@ def test_hospital_that_is_faulty_from_the_start_spoils_only_probes(seed):
     *probe_limits, weight_limit = (get_weight_limit(item.encoding) for item in centering_rounds)
     assert set(probe_limits) == {PROBE_LIMIT} and weight_limit == 1
     assert centering_rounds[-1].base_model.progress.get_spent_cost("train") == 0
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_job_learns_although_a_fault_passes_the_probe_and_spoils_the_centering_round(seed):
+    spoiled_models = []
+
+    def corrupt_symbols(symbols, model):
+        if model.progress.probed_lists and not spoiled_models:
+            spoiled_models.append(model)
+            symbols[::7] = 127
+
+    with seed_noise(np.random.default_rng(seed)):
+        saved_rounds = simulate_faulty_job(build_job(rounds=81), corrupt_symbols, seed=seed, dropout_count=0)
+    assert [get_weight_limit(item.encoding) < 1 for item in saved_rounds[:2]] == [False, True]
+    assert compute_label_aucs(saved_rounds[-1].model, DATASET.test)[0] > 0.93
 
 
 def save_probe(model, participant_ids):
