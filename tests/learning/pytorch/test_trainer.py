@@ -248,6 +248,18 @@ def test_module_without_frozen_tensors_has_no_fingerprint():
     assert layouts == remove_fingerprint(layouts)
 
 
+@pytest.mark.filterwarnings("ignore:.*weight_norm. is deprecated")
+@pytest.mark.parametrize("normalize", [nn.utils.weight_norm, nn.utils.spectral_norm])
+def test_initial_values_of_a_normalized_weight_may_differ_between_sites(normalize):
+    def create_model(value, _):
+        layer = nn.Linear(FEATURE_COUNT, 3)
+        layer.weight.data[0] = value
+        return nn.Sequential(normalize(layer))
+
+    job, _ = prepare_job(build_job(3), ModuleTrainer(partial(create_model, 1), CONTEXT))
+    assert ModuleTrainer(partial(create_model, 2), create_context(job)).describe_model().tensors == job.tensors
+
+
 def check_export(trainer, parameters):
     """Compare the module's graph, as an ONNX file embeds it, with `compute_logits`."""
     onnxruntime, onnx = pytest.importorskip("onnxruntime"), pytest.importorskip("onnx")

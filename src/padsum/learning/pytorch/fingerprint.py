@@ -60,8 +60,11 @@ def compute_fingerprint(network: Network, tensors: Mapping[str, Tensor], probe: 
         network(network.run_stem(inputs[0]))
         with network.use_evaluation_mode():
             network(network.run_stem(inputs[1]))
-    trained_ids = {id(item) for item in network.parameters() if item.requires_grad}
-    frozen_tensors = {name: item for name, item in tensors.items() if id(item) not in trained_ids}
+    # The hooks of `weight_norm` and `spectral_norm` keep a result or a view of trained tensors as an attribute.
+    trained_addresses = {_get_address(item) for item in network.parameters() if item.requires_grad}
+    frozen_tensors = {
+        name: item for name, item in tensors.items() if item.is_leaf and _get_address(item) not in trained_addresses
+    }
     frozen_tensors |= {f"external.{index}": item for index, item in enumerate(recorder.external_tensors)}
     projections = [_project_tensor(name, tensor) for name, tensor in frozen_tensors.items()]
     return tuple(np.round(np.sum(projections, axis=0), 7).tolist()) if projections else ()
