@@ -1,8 +1,14 @@
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
+from padsum import api
+from padsum.cli.job import wait_for_job
 from padsum.errors import ConfigError
+from padsum.learning.evaluation import Evaluation, LabelResult
+from padsum.learning.job import JobSpec
+from padsum.learning.model import create_model
 from padsum.operations.jobs import build_job
 
 
@@ -21,3 +27,14 @@ def test_round_count_above_the_job_table_is_refused(tmp_path):
     (tmp_path / "job.toml").write_text("rounds = 300\n[job]\nbits = 4")
     with pytest.raises(ConfigError, match=r"outside of the .job. table: rounds$"):
         build_job(tmp_path / "job.toml", None)
+
+
+@pytest.mark.parametrize(
+    ("auc", "standard_error", "has_warning"), [(0.53, 0, True), (0.62, 0.07, True), (None, 0, True), (0.8, 0.07, False)]
+)
+def test_wait_warns_of_a_model_that_is_no_better_than_chance(monkeypatch, capsys, auc, standard_error, has_warning):
+    evaluation = Evaluation(1, 1, 12, None, (LabelResult(auc, standard_error, 30, 30),))
+    progress = replace(create_model(JobSpec()).progress, evaluations=(evaluation,), best_evaluation=auc and evaluation)
+    monkeypatch.setattr(api, "wait_for_job", lambda *_: progress)
+    wait_for_job(Path("federation"))
+    assert ("may have learned nothing" in capsys.readouterr().err) == has_warning

@@ -104,9 +104,12 @@ def wait_for_job(
 ) -> None:
     """Wait until the job has finished. Fail if it is stopped, or at the timeout."""
     from padsum import api
+    from padsum.learning.curve import find_learning_problem
 
     progress = api.wait_for_job(directory, timeout_s)
     typer.echo(f"Job {progress.job.name!r} has finished its {progress.round_count} rounds.")
+    if problem := find_learning_problem(progress):
+        typer.echo(f"warning: {problem}", err=True)
 
 
 @app.command("list")

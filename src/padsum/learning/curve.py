@@ -10,6 +10,7 @@ from padsum.learning.evaluation import MAX_STANDARD_ERROR, format_auc
 from padsum.learning.progress import JobProgress
 from padsum.learning.report import markup
 
+_MAX_CHANCE_AUC: Final = 0.55  # Random parameters are not independent of the labels.
 _BAR_WIDTH: Final = 30
 _WIDTH, _HEIGHT, _MARGIN = 720, 400, 56
 _MEAN_COLOR, _LABEL_COLOR, _GRID_COLOR = "#0b5cad", "#b9c7d6", "#e3e3e3"
@@ -50,6 +51,21 @@ def format_history(progress: JobProgress) -> str:
         "whose weight grows with the count of its rarer class, up to a limit.",
     ]
     return "\n".join(lines)
+
+
+def find_learning_problem(progress: JobProgress) -> str | None:
+    """Return a message unless the best version is clearly better than chance, or the job has no evaluation."""
+    evaluation = progress.best_evaluation
+    if evaluation is None or evaluation.mean_auc is None:
+        evaluation = progress.highest_evaluation
+    if not progress.evaluations or (
+        evaluation is not None and (evaluation.mean_auc or 0) - 2 * evaluation.standard_error > _MAX_CHANCE_AUC
+    ):
+        return None
+    auc = "undefined" if evaluation is None else evaluation.format_mean_auc()
+    hint = "; with privacy, only a hospital's own log shows that its plug-in has failed"
+    has_hint = progress.job.has_plugin and progress.job.privacy.enabled
+    return f"the job may have learned nothing: its validation AUC is {auc}{hint * has_hint}"
 
 
 def draw_curve(progress: JobProgress) -> bytes:
