@@ -13,10 +13,15 @@ connection that the other run has continued.
 heard of more keys than the hospital has numbered, the link starts a new stream. Key servers buffer nothing, and need neither.
 With the fix, the same script found no reuse in three runs, and the restored hospital took part again.
 
+**A regression of that fix.** With unpaced rounds, about every second stop of an aggregator then lost a round: the leader planned with
+the destroyed key. Such a hospital now reports itself ready only after the first stock report of its session, and 16 stops lost none. A `Welcome` within a
+session, as after a job change, destroys nothing.
+
 | Rejected | Why |
 |---|---|
 | Ask the peer which keys are used | It may never have heard of the other run's last upload. |
 | Keep the key if the leader has opened no round meanwhile | A new leader cannot know, and a lying one would say so. |
+| Fix each update's noise in advance | Two runs could scale the same noise differently, which would reveal the update. |
 | The clock or the disk | A virtual machine's snapshot restores both. |
 
 **What remains.** A snapshot in the milliseconds between the arrival of a plan, or of a key server's reply, and the masking. Both runs
@@ -25,9 +30,11 @@ leader asks for it again. Only hardware that masks outside the snapshot would cl
 ledger of its snapshot.
 
 **Cost.** With devices, every reconnection, move between aggregators and change of leader loses the buffer: 1.1 pads and 10 s of use
-per link. A site whose sessions are shorter than a refill from its device does not contribute. Each link message has one more integer.
+per link. With 12 hospitals and full devices, unpaced rounds then pause for about 2 s more.
+A site whose sessions are shorter than a refill from its device does not contribute. Each link message has one more integer.
 
-**Tests.** `test_resumed_memory_snapshot_repeats_no_pad`, whose case without a new session is an expected failure, and
+**Tests.** `test_resumed_memory_snapshot_repeats_no_pad`, whose case without a new session is an expected failure,
+`test_hospital_with_buffered_key_is_ready_only_after_the_stock_report_of_its_session` and
 `test_job_trains_on_standard_only_key_servers`.
 
 ## Swap

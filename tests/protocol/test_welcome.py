@@ -1,4 +1,9 @@
+import dataclasses
+
+import pytest
+
 from padsum.protocol.leader.welcome import build_welcome
+from padsum.protocol.messages import StockReport
 from tests.protocol.scripting import Script
 
 
@@ -8,3 +13,25 @@ def test_welcome_names_as_many_saved_rounds_as_can_overlap():
     assert script.state.update_count == 5 * script.hospital_count
     welcome = build_welcome(script.leader.sessions, 0, script.state, None, ())[-1]
     assert (*welcome.earlier_included_round_ids, welcome.included_round_id) == (3, 4, 5)
+
+
+@pytest.mark.parametrize("has_new_leader", [False, True])
+def test_hospital_with_buffered_key_is_ready_only_after_the_stock_report_of_its_session(has_new_leader):
+    def record_message(hospital_id, message):
+        if hospital_id == 3:
+            sent.append(message)
+        return message
+
+    script, sent = Script(interval_s=5.0), []
+    script.hospitals[3]._identity = dataclasses.replace(script.hospitals[3]._identity, buffers_key=True)
+    script.run_until(lambda: script.state.saved_round_count == 1)
+    script.run_for(1)
+    script.alter_message = record_message
+    if has_new_leader:
+        script.replace_leader()
+    else:
+        script.disconnect_hospital(3)
+        script.connect_hospital(3)
+    script.run_for(1)
+    is_offer = [bool(getattr(item, "is_ready", False) or getattr(item, "ready_task_id", "")) for item in sent]
+    assert is_offer.index(True) > list(map(type, sent)).index(StockReport)

@@ -85,6 +85,8 @@ class HospitalIdentity:
     key_lifetime_s: float = 900.0
     # False for a site that is linked only to hubs, which report those links.
     has_higher_peers: bool = True
+    # Whether a link has buffered key, which each new session destroys.
+    buffers_key: bool = False
     import_id: str = ""
 
 
@@ -130,7 +132,7 @@ class Hospital:
         self._sent_status: Status | None = None
         # Whether the leader counts on the update of `_sent_status`, which no plan has claimed.
         self._has_offered_update = False
-        self._is_reading_stock = False
+        self._is_reading_stock = self._has_reported_stock = False
         self._report_stock_at = math.inf
         self._stock_lifetime_s = 0.0
 
@@ -201,7 +203,11 @@ class Hospital:
         self._updates.handle_contribution(result, self._clock())
 
     def handle_stock(self, request: ReportStock, stock: LinkStock) -> None:
-        self._is_reading_stock = False
+        # A Welcome during the read has made the next report due.
+        self._is_reading_stock, self._has_reported_stock = (
+            False,
+            self._has_reported_stock or self._report_stock_at > -math.inf,
+        )
         self._effects.append(Send(build_stock_report(request.drawn_round_id, request.roster_version, stock)))
 
     def poll(self) -> list[Effect]:
@@ -293,6 +299,7 @@ class Hospital:
             self._effects.append(self._versions.persist_witness(welcome.witness_entry))
         self.welcome, self._sent_status = welcome, None
         self._stock_lifetime_s, self._report_stock_at = welcome.stock_lifetime_s, -math.inf
+        self._has_reported_stock &= self.following.is_welcomed
         self._seen_plan_round_id = self._drawn_round_id = 0
         self._discard_rounds(self._rounds.keys() - set(welcome.active_round_ids))
         self.following.handle_welcome()
@@ -416,6 +423,9 @@ class Hospital:
         return self._updates.is_ready(model, now) and lag_s <= self._updates.max_staleness_s
 
     def _can_offer_update(self, model: Model, now: float) -> bool:
+        """The leader must not plan with the buffered key of an earlier session."""
+        if self._identity.buffers_key and not (self.following.is_welcomed and self._has_reported_stock):
+            return False
         return self._has_unclaimed_update(model, now) and self._updates.can_offer(model, now, bool(self._rounds))
 
     def _start_training(self, now: float) -> None:
