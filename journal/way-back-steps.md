@@ -18,3 +18,11 @@ which had gained `min_training_s` and `former_hospital_ids`. That file exists on
 and the second while it is empty. Test: `test_accepted_limits_add_no_key_that_an_earlier_release_refuses`.
 
 By the same reasoning, `consent.json` omits a job's `views` and `label_map`, which 0.3.0 would refuse. `site review` still shows them.
+
+## A site that was down throughout
+
+An independent test by a model added an operator, took the way back, changed the roster under 0.3.0, and upgraded again. A site that had
+been down since the first upgrade refused the roster as a fork, because 0.3.0 had signed it without the key record. Accepting rosters
+without a record would also accept real forks. The authority now keeps its last roster with a record in `recorded-roster.json`, which
+0.3.0 leaves alone. Its next roster has that record again, and `member publish` signs one if need be. The cost is that command after
+a second upgrade. Test: `test_publish_restores_the_key_record_that_an_earlier_release_has_dropped`.

@@ -1,6 +1,8 @@
 """A `member` command that is repeated after it was interrupted between its signature and the cluster's commit."""
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from padsum.cli.member import app
@@ -10,6 +12,7 @@ from padsum.operations import rosters
 from padsum.operations.authority import load_authority
 from padsum.operations.enrolment import create_request
 from padsum.operations.provision import provision_federation
+from padsum.protocol.roster import check_successor, sign_roster
 
 
 class Publisher:
@@ -81,3 +84,25 @@ def test_running_addition_is_not_taken_for_an_interrupted_one(publisher, monkeyp
     for _ in range(2):
         publisher.run_command(*command.split())
     assert publisher.committed.roster.version == 3
+
+
+def test_publish_restores_the_key_record_that_an_earlier_release_has_dropped(publisher):
+    for command in ("add-operator zoe", "replace-key hospital-1", "remove key-server-0"):
+        publisher.run_command(*command.split())
+    authority, held = load_authority(publisher.directory), publisher.committed
+    # On the way back, release 0.3.0 signs a roster while the node with `held` is down.
+    publisher.committed = sign_roster(replace(held.roster, version=held.roster.version + 1), authority.signer)
+    (authority.directory / "roster.json").write_bytes(msgspec.json.encode(publisher.committed))
+
+    for _ in range(2):
+        publisher.run_command("publish")
+
+    assert check_successor(held, publisher.committed, authority.signer.public_key)
+    assert publisher.committed.roster.version == held.roster.version + 2
+
+
+def test_addition_names_an_unusable_operator_bundle_instead_of_the_cluster(publisher, monkeypatch):
+    monkeypatch.setattr(rosters, "fetch_rosters", lambda _: [])
+    (publisher.directory / "operator-admin/tls/private-key.pem").unlink()
+    with pytest.raises(PadsumError, match=r"private-key\.pem does not exist"):
+        publisher.run_command("add")

@@ -1,17 +1,24 @@
 """The checks before a start or restart."""
 
+import json
 import shutil
 import socket
 
 import pytest
+import typer
+from typer.testing import CliRunner
 
+from padsum.cli.doctor import check_installation
+from padsum.config.address import Address
 from padsum.config.federation import Federation, parse_federation
 from padsum.config.nodes import load_coordinator_config
 from padsum.coordinator import preflight
 from padsum.errors import PadsumError
-from padsum.operations import doctor, renewal
+from padsum.operations import certificates, doctor, renewal
 from padsum.operations.authority import load_authority
+from padsum.operations.membership import remove_member
 from padsum.operations.provision import provision_federation
+from padsum.operations.replacement import move_coordinator
 
 
 @pytest.fixture
@@ -65,3 +72,21 @@ def test_renewed_copy_at_the_authority_is_not_shown_to_the_coordinators(tmp_path
         doctor.check_bundle(bundle_directory)
 
     assert probed_directories == [site_directory]
+
+
+def test_bundles_of_removed_members_are_not_checked(config, tmp_path):
+    for name in ("hospital-3", "coordinator-2"):
+        remove_member(load_authority(tmp_path), name)
+    (app := typer.Typer()).command()(check_installation)
+    output = CliRunner().invoke(app, [str(tmp_path), "--offline", "--json"]).stdout
+    names = {finding["node"] for finding in json.loads(output)}
+    assert {"hospital-4", "coordinator-1"} <= names and not {"hospital-3", "coordinator-2"} & names
+
+
+def test_renewal_from_before_a_move_is_refused(config, tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(certificates, "BACKDATING", 2 * certificates.BACKDATING)
+        renewal.renew_certificates(authority := load_authority(tmp_path), [config.name])
+    move_coordinator(authority, 0, Address("127.0.0.8", 7000))
+    with pytest.raises(PadsumError, match="older than the installed"):
+        renewal.install_certificates(config, renewal.get_renewed_path(authority, config.name))

@@ -34,7 +34,7 @@ def check_installation(
     from padsum.config.nodes import find_federation_directory, load_operator_config
     from padsum.errors import ConfigError
     from padsum.launcher.cluster import list_daemon_names
-    from padsum.operations.doctor import check_bundle
+    from padsum.operations.doctor import check_bundle, is_removed_bundle
 
     # The findings already name each unreachable server.
     logging.getLogger("padsum").setLevel(logging.ERROR)
@@ -43,7 +43,9 @@ def check_installation(
     if bundle_directories != [directory]:
         # Only an operator can ask the coordinators for their etcd versions.
         with contextlib.suppress(ConfigError):
-            bundle_directories.append(load_operator_config(directory).bundle_directory)
+            operator = load_operator_config(directory)
+            bundle_directories = [path for path in bundle_directories if not is_removed_bundle(path, operator.roster)]
+            bundle_directories.append(operator.bundle_directory)
     options = {"parameter_count": parameter_count, "round_interval_s": interval_s}
     workload: dict[str, float] = {key: value for key, value in options.items() if value is not None}
     with ThreadPoolExecutor(MAX_PARALLEL_BUNDLES) as executor:

@@ -36,13 +36,15 @@ from padsum.operations.certificates import (
 )
 from padsum.operations.transaction import Transaction, complete_transaction, open_transaction
 from padsum.protocol.operators import compute_key_digest, is_read_only
-from padsum.protocol.roster import IssuedKey, Roster, SignedRoster, sign_roster
+from padsum.protocol.roster import IssuedKey, Roster, SignedRoster, find_conflict, sign_roster
 from padsum.protocol.signing import Signer, generate_signing_key
 from padsum.transport.pem import read_certificate, read_certificates, read_private_key
 
 AUTHORITY_DIRECTORY_NAME = "authority"
 ADDED_DIRECTORY_NAME = "hospitals"
 FEDERATION_FILE_NAME = "federation.toml"
+# The last roster that had a key record. Releases up to 0.3.0 sign the next one without it, and leave this file alone.
+RECORDED_ROSTER_FILE_NAME = "recorded-roster.json"
 
 
 @dataclass(frozen=True)
@@ -165,7 +167,23 @@ class Authority:
         """Store the roster here and in the local operators' bundles. Do not publish it before the commit."""
         for path in (self.directory / ROSTER_FILE_NAME, *self.directory.parent.glob(f"operator-*/{ROSTER_FILE_NAME}")):
             transaction.write_file(path, msgspec.json.encode(signed_roster))
+        if signed_roster.key_record:
+            transaction.write_file(self.directory / RECORDED_ROSTER_FILE_NAME, msgspec.json.encode(signed_roster))
         return signed_roster
+
+    def read_recorded_roster(self) -> SignedRoster:
+        """Return the latest roster, or the one before it whose key record an earlier release has dropped."""
+        latest, path = self.read_roster(), self.directory / RECORDED_ROSTER_FILE_NAME
+        if latest.key_record or not path.exists():
+            return latest
+        recorded = read_roster(path, self.signer.public_key)
+        return recorded if recorded.roster.version < latest.roster.version else latest
+
+    def restore_key_record(self) -> None:
+        """After the way back, sign a roster that the nodes which were down meanwhile accept as a successor too."""
+        if find_conflict(self.read_recorded_roster(), self.read_roster()):
+            with self.open_transaction() as transaction:
+                self.sign_next_roster(transaction, self.read_roster().roster)
 
     def sign_roster(self, transaction: Transaction, roster: Roster) -> SignedRoster:
         return self.write_roster(transaction, sign_roster(roster, self.signer))
@@ -173,7 +191,7 @@ class Authority:
     def sign_next_roster(
         self, transaction: Transaction, roster: Roster, *new_keys: IssuedKey, removed_name: str | None = None
     ) -> SignedRoster:
-        previous, roster = self.read_roster(), msgspec.structs.replace(roster, version=roster.version + 1)
+        previous, roster = self.read_recorded_roster(), msgspec.structs.replace(roster, version=roster.version + 1)
         keys = previous.keys_by_name | {key.name: key for key in new_keys}
         removals = previous.removals | ({(removed_name, roster.version)} if removed_name else set())
         return self.write_roster(transaction, sign_roster(roster, self.signer, keys.values(), removals))

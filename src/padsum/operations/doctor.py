@@ -37,6 +37,7 @@ from padsum.operations.client import OperatorClient
 from padsum.operations.limits import check_limits
 from padsum.operations.probes import DialingConfig, probe_aggregators, probe_coordinators
 from padsum.operations.renewal import RENEWED_DIRECTORY_NAME, check_credentials
+from padsum.protocol.roster import Roster
 from padsum.replication.etcd.installation import find_etcd
 from padsum.replication.etcd.versions import describe_version_problems, parse_version, read_etcd_version
 from padsum.storage import write_durably
@@ -57,6 +58,17 @@ class Finding(Struct, frozen=True):
     check: str
     severity: Severity
     detail: str
+
+
+def is_removed_bundle(bundle_directory: Path, roster: Roster) -> bool:
+    """An unreadable bundle counts as a member's, so that `check_bundle` reports it."""
+    try:
+        config = load_node_config(bundle_directory, NodeConfig)
+        return config.is_revoked(roster) or (
+            isinstance(config, HospitalConfig) and config.hospital_id in roster.removed_ids
+        )
+    except PadsumError:
+        return False
 
 
 def check_bundle(

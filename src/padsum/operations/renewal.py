@@ -17,7 +17,7 @@ from padsum.config.nodes import (
 )
 from padsum.errors import ConfigError
 from padsum.operations.authority import Authority
-from padsum.operations.certificates import encode_pem
+from padsum.operations.certificates import encode_pem, list_certified_hosts
 from padsum.operations.transaction import open_transaction
 from padsum.protocol.operators import get_common_name
 from padsum.transport.pem import format_time, read_certificate, read_certificates, read_private_key
@@ -85,10 +85,25 @@ def install_certificates(config: NodeConfig, renewed_path: Path) -> datetime:
         if certificate.issuer not in credentials_by_issuer:
             raise ConfigError(f"{renewed_path} was not issued for {config.name} by this federation's authority")
         check_certificate(certificate, renewed_path, credentials_by_issuer[certificate.issuer], config.name)
+        _check_hosts(certificate, renewed_path, credentials_by_issuer[certificate.issuer])
     with open_transaction(config.bundle_directory) as transaction:
         for certificate in certificates:
             transaction.write_file(credentials_by_issuer[certificate.issuer].certificate_path, encode_pem(certificate))
     return min(certificate.not_valid_after_utc for certificate in certificates)
+
+
+def _check_hosts(certificate: x509.Certificate, path: Path, credentials: Credentials) -> None:
+    """A renewal from before a move certifies the former address. A damaged installed file may still be replaced."""
+    try:
+        installed = read_certificate(credentials.certificate_path)
+    except ConfigError:
+        return
+    missing_hosts = set(list_certified_hosts(installed)) - set(list_certified_hosts(certificate))
+    if missing_hosts and certificate.not_valid_before_utc < installed.not_valid_before_utc:
+        raise ConfigError(
+            f"{path} is older than the installed certificate, and lacks hosts={sorted(missing_hosts)}: "
+            "run `padsum certificate renew` again"
+        )
 
 
 def check_certificate(certificate: x509.Certificate, path: Path, credentials: Credentials, node_name: str) -> None:

@@ -16,6 +16,7 @@ from padsum.keys.wire import ROSTER_PATH
 from padsum.operations.authority import Authority, load_authority
 from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient, use_operator_proxy
 from padsum.operations.reconciliation import reconcile_rosters
+from padsum.operations.renewal import check_credentials
 from padsum.operations.transaction import complete_transaction
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.roster import SignedRoster, find_conflict, verify_roster
@@ -49,6 +50,10 @@ def open_authority(directory: Path, *, is_offline: bool, needs_majority: bool = 
             "If that is lost, `padsum member publish` continues from the cluster's roster"
         )
     if needs_majority and agreeing_count < majority:
+        try:
+            check_credentials(load_operator_config(directory))
+        except ConfigError as error:
+            raise ConfigError(f"no operator can ask the coordinators, so pass --offline: {error}") from None
         raise PadsumError(
             f"only {agreeing_count} coordinators confirm that {authority.directory} is the latest copy, so nothing was "
             "changed: repeat the command when the cluster is up, or pass --offline"
@@ -70,6 +75,7 @@ def publish_roster(directory: Path, report: Callable[[str], object]) -> None:
     config, authority, problem = load_operator_config(directory), None, None
     if config.bundle_directory != directory.absolute():
         problem = _reconcile_authority(authority := load_authority(directory), directory, report)
+        authority.restore_key_record()
         config = load_operator_config(directory)
     signed_roster = config.signed_roster if authority is None else authority.read_roster()
     try:
