@@ -1,5 +1,7 @@
 """Scripted runs of the Leader and Hospital state machines with slow, silent and interrupted connections."""
 
+from dataclasses import replace
+
 import pytest
 
 from padsum.events import MessageRefused, UpdateMasked
@@ -7,7 +9,7 @@ from padsum.protocol.leader.timing import Timing
 from padsum.protocol.log import RoundAbandoned, RoundSaved
 from padsum.protocol.round_messages import Acknowledge, Close, Confirm, Manifests, Response, Unmask, Upload
 from padsum.scheduling.availability import AvailabilityTable, HospitalState
-from padsum.scheduling.settings import RoundSettings
+from padsum.scheduling.settings import STOCK_LIFETIME_FACTOR, RoundSettings
 from padsum.scheduling.stock import LinkStock
 from tests.protocol import scripting
 from tests.protocol.scripting import HOSPITAL_COUNT, Script
@@ -120,3 +122,26 @@ def test_uploads_that_were_slow_once_do_not_keep_the_key_from_sufficing(monkeypa
     script.run_for(20)
     saved_count = script.state.saved_round_count
     script.run_until(lambda: script.state.saved_round_count > saved_count, timeout_s=900)
+
+
+@pytest.mark.parametrize(
+    ("lifetimes_s", "upload_s", "expected_timeout_s"),
+    [((20, 900, 900), 0.1, 180), ((20,), 0.1, 180), ((200, 900, 900), 0.1, 50), ((200,), 40, 200)],
+)
+def test_one_sites_short_key_lifetime_limits_no_other_link_and_no_needed_timeout(
+    lifetimes_s, upload_s, expected_timeout_s
+):
+    script = Script(interval_s=180.0)
+    script.disconnect_hospital(5)
+    script.hospitals[5]._identity = replace(script.hospitals[5]._identity, key_lifetimes_s=lifetimes_s)
+    script.connect_hospital(5)
+    script.run_until(lambda: script.state.saved_round_count == 1)
+    for hospital_id in ALL_IDS:
+        script.leader.timing.record_upload(hospital_id, script.model_type.task.length, upload_s)
+    script.run_for(2)
+    assert script.leader.sessions.stock_lifetime_s == STOCK_LIFETIME_FACTOR * expected_timeout_s
+    script.read_stock = lambda _, peer_ids: LinkStock([0.0] * len(peer_ids), [1e3] * len(peer_ids))
+    script.run_for(10)
+    scheduler = script.leader.scheduler
+    assert scheduler.expected_shortage is None
+    assert {item.hospital_id for item in scheduler.get_excluded_hospitals(script.now)} <= {5}

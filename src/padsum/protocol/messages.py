@@ -110,7 +110,8 @@ class Hello(BaseMessage, frozen=True):
     """Starts a session with the leader. Until `is_confirmed`, the reply must follow a fenced transaction.
 
     A repetition has the same `session_number`, and is not answered twice. `round_ids` are the hospital's active rounds.
-    `key_lifetime_s` is the longest time that its key can have left on delivery. With `ready_task_id`, it has an
+    `key_lifetime_s` is the longest time that key can have left on delivery, at its median link, and
+    `min_key_lifetime_s` at its worst one. With `ready_task_id`, it has an
     unclaimed update, so the leader need not wait a round trip for its Status. `blob_offsets` says how much it has of
     each blob of an interrupted catch-up. `witness_position` is the term and index of the entry on its disk.
     `planned_key_bytes` is the key of its latest plans by round ID, since a round can be lost before its first entry.
@@ -128,6 +129,7 @@ class Hello(BaseMessage, frozen=True):
     ready_task_id: Text = ""
     blob_offsets: BlobOffsets = msgspec.field(default_factory=dict)
     witness_position: tuple[int, int] = (0, 0)
+    min_key_lifetime_s: Duration | None = None
     policy: Policy | None = None
     planned_key_bytes: Annotated[dict[int, KeyBytes], msgspec.Meta(max_length=MAX_ACTIVE_ROUND_COUNT)] = msgspec.field(
         default_factory=dict

@@ -5,8 +5,9 @@ returned effects in order.
 """
 
 import math
+import statistics
 from collections import deque
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from operator import attrgetter
 
@@ -82,7 +83,8 @@ class HospitalIdentity:
     signer: Signer
     authority_public_key: bytes
     policy: Policy
-    key_lifetime_s: float = 900.0
+    # By link: the longest time that key can have left on delivery.
+    key_lifetimes_s: Sequence[float] = (900.0,)
     # False for a site that is linked only to hubs, which report those links.
     has_higher_peers: bool = True
     # Whether a link has buffered key, which each new session destroys.
@@ -247,7 +249,8 @@ class Hospital:
                 model_digest=b"" if model is None else model.digest,
                 session_number=self.following.session_number,
                 round_ids=tuple(self._rounds),
-                key_lifetime_s=self._identity.key_lifetime_s,
+                key_lifetime_s=statistics.median_low(self._identity.key_lifetimes_s),
+                min_key_lifetime_s=min(self._identity.key_lifetimes_s),
                 ready_task_id=ready_task_id,
                 witness_position=(witness.entry.term, witness.entry.index) if witness.entry else (0, 0),
                 policy=self._identity.policy,

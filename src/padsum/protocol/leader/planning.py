@@ -75,7 +75,8 @@ class RoundPlanner:
         ready_count = int(np.count_nonzero(scheduler.availability.rows["state"] == HospitalState.READY))
         task = self._narrow_task(model, ready_count)
         scheduler.report_interval_s = sessions.report_interval_s
-        scheduler.usable_lifetime_s = max(sessions.get_key_lifetime() - sessions.stock_lifetime_s, 0)
+        lifetimes = sessions.get_key_lifetimes()
+        scheduler.usable_lifetime_s = np.maximum(lifetimes.by_hospital_s - sessions.stock_lifetime_s, 0)
         scheduler.usual_upload_s, scheduler.max_upload_s = (
             timing.get_usual_upload_time(),
             timing.split_timeout(timeout_s)[0],
@@ -96,7 +97,7 @@ class RoundPlanner:
                 self._record_blocking_wait(decision, now)
             self.next_decision_at = now + scheduler.decision_interval_s
             if decision.is_key_expiring:
-                timing.record_key_expiry(timeout_s, sessions.get_key_lifetime())
+                timing.record_key_expiry(timeout_s, lifetimes.quorum_s)
             if decision.cause == WaitCause.KEY_SHORTAGE:
                 self.widths.record_key_shortage(model.task)
             return decision

@@ -5,6 +5,9 @@ import statistics
 from collections import deque
 from collections.abc import Container, Iterable
 from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
 
 from padsum.masking.policy import Policy
 from padsum.protocol.errors import ProtocolError
@@ -19,6 +22,7 @@ from padsum.protocol.messages import (
 )
 from padsum.protocol.plan import RoundPlan
 from padsum.scheduling.availability import SAMPLE_COUNT
+from padsum.scheduling.network import Floats
 from padsum.scheduling.settings import MAX_ACTIVE_ROUND_COUNT, RoundSettings
 
 # The leader's budget for heartbeats, and again for stock reports.
@@ -27,6 +31,15 @@ MAX_MESSAGES_PER_S = 400
 MIN_REPORT_INTERVAL_S = 0.4
 # A hospital that is silent for this long has failed, whatever has been measured. Large rosters scale it up.
 MIN_SILENCE_LIMIT_S = 3.2
+
+
+class KeyLifetimes(NamedTuple):
+    """The time that key has left on delivery. It is infinite where no connected hospital tells."""
+
+    by_hospital_s: Floats
+    # What `min_participants` hospitals have, and the least of any link that can serve a plan of `rounds.timeout_s`.
+    quorum_s: float
+    shortest_s: float
 
 
 @dataclass(frozen=True)
@@ -74,7 +87,7 @@ class Sessions:
         self._expiry_reports: dict[int, int] = {}
         self._unwelcomed_hellos: dict[int, Hello] = {}
         self._receiving_until: dict[int, float] = {}
-        self._key_lifetime_s: float | None = None
+        self._key_lifetimes: KeyLifetimes | None = None
         self._ended_round_ids = deque([0] * (MAX_ACTIVE_ROUND_COUNT + 1), maxlen=MAX_ACTIVE_ROUND_COUNT + 1)
         self.set_roster(state)
 
@@ -88,7 +101,7 @@ class Sessions:
         if state.signed_roster is None:
             raise ValueError("the log has no roster")
         self.roster = state.signed_roster.roster
-        self.member_ids = sorted(self.roster.hospital_ids)
+        self.member_ids, self._key_lifetimes = sorted(self.roster.hospital_ids), None
         for hospital_id in self._sessions.keys() - self.roster.hospital_ids:
             self.remove_session(hospital_id)
         budget_s, slack_s = len(self.member_ids) / MAX_MESSAGES_PER_S, self._settings.slack_s
@@ -115,8 +128,7 @@ class Sessions:
         self._unwelcomed_hellos[hospital_id] = hello
         if hello.policy is not None and self._policy.find_shortfall(hello.policy):
             self.stricter_policies[hospital_id] = hello.policy
-        if self._key_lifetime_s is not None:
-            self._key_lifetime_s = min(self._key_lifetime_s, hello.key_lifetime_s)
+        self._key_lifetimes = None
 
     def record_heartbeat(self, hospital_id: int, heartbeat: Heartbeat, now: float) -> None:
         if heartbeat.is_receiving:
@@ -133,7 +145,7 @@ class Sessions:
         self._unwelcomed_hellos.pop(hospital_id, None)
         self.stricter_policies.pop(hospital_id, None)
         self._receiving_until.pop(hospital_id, None)
-        self._key_lifetime_s = None
+        self._key_lifetimes = None
         return self._sessions.pop(hospital_id, None) is not None
 
     def get_welcomed_ids(self) -> list[int]:
@@ -149,12 +161,16 @@ class Sessions:
     def get_boot_nonces(self, hospital_ids: Iterable[int]) -> dict[int, bytes]:
         return {hospital_id: self._sessions[hospital_id].hello.boot_nonce for hospital_id in sorted(hospital_ids)}
 
-    def get_key_lifetime(self) -> float:
-        if self._key_lifetime_s is None:
-            self._key_lifetime_s = min(
-                (item.hello.key_lifetime_s for item in self._sessions.values()), default=math.inf
-            )
-        return self._key_lifetime_s
+    def get_key_lifetimes(self) -> KeyLifetimes:
+        if self._key_lifetimes is None:
+            hellos = [session.hello for session in self._sessions.values()]
+            by_hospital_s = np.full(max(self.member_ids, default=0) + 1, math.inf)
+            by_hospital_s[list(self._sessions)] = usual_s = [hello.key_lifetime_s for hello in hellos]
+            quorum_s = min(sorted(usual_s)[-self._policy.min_participants :], default=math.inf)
+            links_s = [*usual_s, *(hello.min_key_lifetime_s or 0.0 for hello in hellos)]
+            shortest_s = min([quorum_s, *(item for item in links_s if item > self._settings.stock_lifetime_s)])
+            self._key_lifetimes = KeyLifetimes(by_hospital_s, quorum_s, shortest_s)
+        return self._key_lifetimes
 
     def get_training_duration(self, hospital_ids: Iterable[int]) -> float:
         statuses = (self._sessions[hospital_id].status for hospital_id in hospital_ids)
