@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from padsum.api import federation
 from padsum.coordinator.requests import JobInfo
@@ -15,4 +16,13 @@ def test_wait_fails_if_a_recovery_has_lost_its_job(monkeypatch, recovered_jobs):
     monkeypatch.setattr(federation, "call_coordinators", lambda *_: next(replies))
     monkeypatch.setattr(federation, "_POLL_INTERVAL_S", 0.0)
     with pytest.raises(PadsumError, match="a recovery has lost job 'awaited'"):
+        federation.wait_for_job("federation")
+
+
+def test_wait_says_that_its_job_is_paused(monkeypatch):
+    replies = iter(([replace(AWAITED_JOB, status="paused")], [replace(AWAITED_JOB, round_count=5)]))
+    monkeypatch.setattr(federation, "call_coordinators", lambda *_: next(replies))
+    monkeypatch.setattr(federation, "read_history", lambda *_: None)
+    monkeypatch.setattr(federation, "_POLL_INTERVAL_S", 0.0)
+    with pytest.warns(UserWarning, match="'awaited' is paused after 1 of 5 rounds"):
         federation.wait_for_job("federation")

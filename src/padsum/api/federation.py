@@ -54,6 +54,8 @@ def wait_for_job(directory: PathLike, timeout_s: float = math.inf) -> JobProgres
             raise PadsumError(f"an operator has stopped job {job.name!r} after {state}")
         if (remaining_s := deadline - time.monotonic()) <= 0:
             raise TimeoutError(f"job {job.name!r} has saved {state} after timeout_s={timeout_s:g}")
+        if job.status == "paused":
+            warnings.warn(f"job {job.name!r} is paused after {state}, and waits for `padsum job resume`", stacklevel=2)
         time.sleep(min(_POLL_INTERVAL_S, remaining_s))
         try:
             known_jobs = call_coordinators(directory, lambda client: client.list_jobs())

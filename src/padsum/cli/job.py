@@ -106,6 +106,7 @@ def wait_for_job(
     from padsum import api
     from padsum.learning.curve import find_learning_problem
 
+    typer.echo("Waiting for the job's last round; `padsum status` shows its progress.", err=True)
     progress = api.wait_for_job(directory, timeout_s)
     typer.echo(f"Job {progress.job.name!r} has finished its {progress.round_count} rounds.")
     if problem := find_learning_problem(progress):
