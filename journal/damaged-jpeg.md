@@ -21,3 +21,5 @@ DICOM file, and GDCM then aborted the process on the original stream; it now get
 
 **Still open.** Padding before the end marker is refused. Damage that makes the decoder finish early leaves the same unread bytes, so no
 decoder can tell the two apart (`test_jpeg_with_padding_before_its_end_marker_is_read`).
+A CMYK file with subsampling is refused too, since TurboJPEG cannot describe its layout and Pillow has no strict mode
+(`test_subsampled_cmyk_jpeg_is_read`).

@@ -14,3 +14,6 @@ was not inverted, is refused too.
 
 **The first fix** read a baseline stream's header with pydicom, which refuses legal fill bytes. An independent test of it, by a model,
 found that. Pillow now reads it (`test_fill_bytes_in_a_dicom_files_jpeg_stream_change_nothing`).
+
+**A regression.** An independent test, by a model, found that pydicom's parser misses the frame header of a lossless stream behind a
+legal fill byte. The parser of `datasets/jpeg.py` now reads every such header (`test_frame_header_of_a_lossless_stream_is_found_behind_fill_bytes`).

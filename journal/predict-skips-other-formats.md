@@ -11,3 +11,6 @@ by name. Treating every file as an image would have failed on a README.
 **Cost.** Such a directory now gives exit code 1.
 
 **Test.** `test_prediction_names_images_of_other_formats`.
+
+A later independent test, by a model, found that a JPEG file named `.jfif` was still skipped. `predict` now takes any file that begins
+like JPEG or PNG data (`test_prediction_finds_an_image_under_any_suffix`).

@@ -13,12 +13,15 @@ from pydicom.encaps import encapsulate
 from pydicom.uid import JPEG2000Lossless, JPEGBaseline8Bit
 
 from padsum.api.prediction import find_files
+from padsum.datasets.backbones.backbone import BackboneError
+from padsum.datasets.backbones.loading import load_backbone
 from padsum.datasets.dataset import DataError
 from padsum.datasets.images import decode_image
 from padsum.datasets.importer import CACHE_NAME, check_source, import_dataset
+from padsum.datasets.jpeg import read_frame_shape
 from padsum.datasets.pixels import ImageError
 from padsum.datasets.source import SourceOptions
-from tests.support.images import draw_image, encode_dicom, encode_image, write_images
+from tests.support.images import draw_image, encode_dicom, encode_image, write_images, write_onnx_backbone
 
 create_options = partial(SourceOptions, validation_fraction=0, test_fraction=0, one_image_per_patient=True)
 PIXELS = np.asarray(Image.fromarray(draw_image()).resize((320, 400)))
@@ -300,3 +303,34 @@ def test_jpeg_with_padding_before_its_end_marker_is_read():
     stream = encode_image(PIXELS, "JPEG")
     streams = stream, stream[:-2] + bytes(64) + stream[-2:]
     np.testing.assert_array_equal(*(decode_image(each, 96).pixels for each in streams))
+
+
+@pytest.mark.xfail(reason="TurboJPEG has no name for this subsampling", raises=ImageError, strict=True)
+def test_subsampled_cmyk_jpeg_is_read():
+    Image.fromarray(PIXELS).convert("CMYK").save(file := io.BytesIO(), "JPEG", subsampling=2)
+    assert decode_image(file.getvalue(), 96).pixels.shape == (96, 96)
+
+
+@pytest.mark.parametrize("marker", [b"\xc3", b"\xf7"])
+def test_frame_header_of_a_lossless_stream_is_found_behind_fill_bytes(marker):
+    stream = encode_image(PIXELS, "JPEG").replace(b"\xff\xc0", b"\xff\xff\xff" + marker, 1)
+    with pytest.raises(ImageError, match=r"its JPEG stream has \(400, 320, 1\)"):
+        decode_image(encode_compressed_dicom(stream, Rows=320, Columns=400), 96)
+    assert read_frame_shape(stream) == (400, 320, 1)
+
+
+def test_prediction_finds_an_image_under_any_suffix(tmp_path):
+    for name, image_format in {"a.jfif": "JPEG", "b.dat": "PNG"}.items():
+        (tmp_path / name).write_bytes(encode_image(PIXELS, image_format))
+    (tmp_path / "notes.txt").write_text("text")
+    assert find_files([tmp_path]) == [str(tmp_path / name) for name in ("a.jfif", "b.dat")]
+
+
+def test_backbone_with_channels_last_is_refused(tmp_path):
+    onnx = pytest.importorskip("onnx")
+    write_onnx_backbone(path := tmp_path / "model.onnx", flatten=False)
+    model = onnx.load(path)
+    model.graph.node[-1].CopyFrom(onnx.helper.make_node("Transpose", ["cells"], ["features"], perm=[0, 2, 3, 1]))
+    onnx.save(model, path)
+    with pytest.raises(BackboneError, match=r"has shape \(1, 6, 6, 4\)"):
+        load_backbone(f"onnx:{path}")

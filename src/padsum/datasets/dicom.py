@@ -12,11 +12,10 @@ from PIL import Image
 from pydicom.encaps import encapsulate, generate_frames
 from pydicom.pixels.decoders.base import get_decoder
 from pydicom.pixels.processing import apply_color_lut
-from pydicom.pixels.utils import _get_jpg_parameters
 from pydicom.uid import JPEG2000TransferSyntaxes, JPEGBaseline8Bit, JPEGLSTransferSyntaxes, JPEGTransferSyntaxes
 
 from padsum.datasets.dicom_elements import complete_pixel_description, get_code, get_number, get_table_item
-from padsum.datasets.jpeg import decode_jpeg, reset_unused_fields
+from padsum.datasets.jpeg import decode_jpeg, read_frame_shape, reset_unused_fields
 from padsum.datasets.pixels import (
     GrayTransform,
     ImageError,
@@ -81,12 +80,10 @@ def read_modality(path: Path) -> str:
 def _prepare_stream(dicom: pydicom.Dataset) -> None:
     """pydicom reshapes the decoded bytes by the DICOM header, and its JPEG decoders accept corrupt data."""
     stream = next(generate_frames(dicom.PixelData, number_of_frames=1))
-    if dicom.file_meta.TransferSyntaxUID in (JPEGBaseline8Bit, *JPEG2000TransferSyntaxes):
-        with Image.open(io.BytesIO(stream), formats=("JPEG", "JPEG2000")) as image:
-            shape = image.height, image.width, len(image.getbands())
-    elif parameters := _get_jpg_parameters(stream):
-        shape = parameters["height"], parameters["width"], parameters["components"]
-    else:
+    if dicom.file_meta.TransferSyntaxUID in JPEG2000TransferSyntaxes:
+        with Image.open(io.BytesIO(stream), formats=("JPEG2000",)) as image:
+            shape: tuple[int, ...] | None = image.height, image.width, len(image.getbands())
+    elif (shape := read_frame_shape(stream)) is None:
         raise ImageError("the DICOM file's JPEG stream has no frame header")
     if shape != (expected_shape := (dicom.Rows, dicom.Columns, dicom.SamplesPerPixel)):
         raise ImageError(

@@ -15,9 +15,21 @@ from padsum.datasets.pixels import REDUCING_GAP, ImageError, ImageMetadata, chec
 # Part of every cache key: increment it when decoding or resizing changes.
 PREPROCESSING_VERSION: Final = 3
 IMAGE_SUFFIXES: Final = (".png", ".jpg", ".jpeg", ".dcm", ".dicom")
-_UNSUPPORTED_SUFFIXES: Final = (".tif", ".tiff", ".bmp", ".gif", ".webp", ".jp2", ".pgm", ".heic", ".ima")
-# The first element of a DICOM file without the Part 10 header is of group 2 or 8.
-_HEADERLESS_DICOM_PREFIXES: Final = (b"\x02\x00", b"\x08\x00")
+_UNSUPPORTED_SUFFIXES: Final = (
+    ".tif",
+    ".tiff",
+    ".bmp",
+    ".gif",
+    ".webp",
+    ".jp2",
+    ".pgm",
+    ".heic",
+    ".avif",
+    ".jxl",
+    ".ima",
+)
+# JPEG, PNG, and a DICOM file without the Part 10 header, whose first element is of group 2 or 8.
+_IMAGE_PREFIXES: Final = (b"\xff\xd8\xff", b"\x89PNG", b"\x02\x00", b"\x08\x00")
 MAX_FILE_BYTES: Final = 256 * 2**20
 _PNG_BIT_DEPTH_OFFSET: Final = 24  # In the IHDR chunk, which comes first.
 _MIN_HIGH_BYTE_RANGE: Final = 127
@@ -33,7 +45,7 @@ class DecodedImage(NamedTuple):
 def find_images(directory: Path, includes_unsupported: bool = False) -> list[str]:
     """Return the sorted relative paths of the images below `directory`, without hidden files.
 
-    `includes_unsupported` adds images that `decode_image` refuses, for a caller that has no table to miss them in.
+    `includes_unsupported` adds images of other formats or suffixes, for a caller that has no table to miss them in.
     """
     relative_paths = []
 
@@ -91,7 +103,7 @@ def is_dicom_file(path: Path) -> bool:
 
 
 def _is_unsupported_image(path: Path) -> bool:
-    return path.suffix.lower() in _UNSUPPORTED_SUFFIXES or _read_prefix(path).startswith(_HEADERLESS_DICOM_PREFIXES)
+    return path.suffix.lower() in _UNSUPPORTED_SUFFIXES or _read_prefix(path).startswith(_IMAGE_PREFIXES)
 
 
 def _read_prefix(path: Path) -> bytes:

@@ -50,7 +50,8 @@ class OnnxBackbone:
 
     def _run_batch(self, batch: NDArray[np.float32]) -> NDArray[np.float32]:
         (output,) = self._session.run([self._output_name], {self._input_name: batch.repeat(self.channel_count, 1)})
-        if output.ndim not in (2, 4) or len(output) != len(batch):
+        has_channels_last = output.ndim == 4 and 1 < output.shape[1] == output.shape[2] != output.shape[3]
+        if output.ndim not in (2, 4) or len(output) != len(batch) or has_channels_last:
             raise BackboneError(
                 f"the first ONNX output has shape {output.shape}; "
                 "expected (batch, features) or (batch, channels, height, width)"
