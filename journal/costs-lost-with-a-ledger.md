@@ -19,6 +19,9 @@ and later jobs inherit them. Before, hospitals reported their own costs. These a
 - Beyond the current job's budget, two hospitals must agree within a factor of 2.
 - Once the job runs again, a late report cannot be told from the new rounds' cost. So `job resume` needs enough hospitals to include two participants of any lost round: 28 of 40. With 12, any round does.
 
+The first version made a cluster test fail once: the status had epsilon 0.9347454, and a later backup 0.9347431. The status still added the latest reports, committed or not, and those ran ahead, because a hospital with budget to spare
+counted its own higher cost as the federation's. The status now shows only what is committed, and an upload adds at most the federation's cost of its round.
+
 **Imports.** Nothing is merged any more: a site refuses a job unless it can trace its data set to one that the job has read. The entry that closes a round names each new data set by its random revision, before any unmasking.
 
 | Option | Verdict |

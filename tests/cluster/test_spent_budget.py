@@ -49,6 +49,11 @@ def recovery(tmp_path_factory):
         cluster.nodes["hospital-11"].kill()
         shutil.rmtree(directory / "hospital-11/data")
         recover_from_backup(cluster, root / "backup")
+        # The files also hold the reservation of the next upload.
+        cluster.wait_for_status(
+            lambda status: status.job.get_spent_cost("train") >= spent_cost - status.job.max_round_cost,
+            "the lost rounds' cost is committed",
+        )
         yield cluster, early_progress, spent_cost
 
 
@@ -67,7 +72,6 @@ def test_empty_disk_shows_the_lost_rounds_while_the_recovered_job_is_paused(reco
 def test_lost_rounds_and_a_lost_revision_stay_in_force(recovery):
     cluster, early_progress, spent_cost = recovery
     directory, progress = cluster.directory, cluster.get_status().job
-    # The files also hold the reservation of the next upload.
     assert progress.get_spent_cost("train") == pytest.approx(spent_cost, abs=progress.max_round_cost)
     assert "padsum job update" in run_padsum("job", "resume", directory, expected_exit_code=1).stderr
     assert "lost 1 updates" in run_padsum("job", "update", directory, "--set=privacy.epsilon=4").stdout

@@ -47,6 +47,11 @@ def add_lost_costs(leader: Leader, progress: JobProgress, is_job_included: bool 
     return progress if raised == settled else raised
 
 
+def get_reported_progress(leader: Leader, progress: JobProgress) -> JobProgress:
+    """Return the committed `progress`, which a backup has too. Only a model of an earlier format gets no commit."""
+    return progress if progress.format_version == FORMAT_VERSION else add_lost_costs(leader, progress)
+
+
 def is_recovery_recent(state: LogState) -> bool:
     """Return whether no round has been saved since a forced recovery, which gives the model a higher version."""
     last_saved_id = max(state.last_included_round_ids.values(), default=0) if state.forced_recovery_term else None

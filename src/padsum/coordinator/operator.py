@@ -280,7 +280,7 @@ class OperatorService:
             case requests.GetModel(None, None):
                 return requests.StoredModel(term.leader.state.version.round_id, _require_model(term).serialize())
             case requests.GetProgress(None):
-                return ledgers.add_lost_costs(term.leader, _require_model(term).progress)
+                return ledgers.get_reported_progress(term.leader, _require_model(term).progress)
             case requests.ChangeRoster(signed_roster):
                 try:
                     await self._change_roster(term, signed_roster)

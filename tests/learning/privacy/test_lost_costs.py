@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from padsum.coordinator.ledgers import find_raised_model, wait_for_summaries
+from padsum.coordinator.ledgers import find_raised_model, get_reported_progress, wait_for_summaries
 from padsum.coordinator.requests import JobStateError
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.job import PrivacySettings, create_vector_job
@@ -104,13 +104,23 @@ def test_running_process_with_an_empty_ledger_is_charged_when_a_witness_returns(
     assert restored.ledger.get_job_cost("train", lost.progress.job_id) == pytest.approx(lost.spent_cost)
 
 
-def test_own_uploads_raise_no_federation_cost_above_the_budget():
-    witness, model = build_contributor(trainer=ConstantTrainer(1)), create_model(JOB)
-    for round_id in range(1, 20):
-        model = save_round(model, round_id, (1, 2))
+def test_witness_with_budget_to_spare_reports_no_more_than_the_model():
+    witness, model = build_contributor(trainer=ConstantTrainer(1)), save_round(create_model(JOB), 1, (1, 2))
+    witness.check_job(model, 1)
+    model = save_round(model, 8, (1, 2))
+    for round_id in range(9, 26):
+        upload_update(witness, model)
+        model = save_round(model, round_id)
+        assert witness.summarize_ledger(model).costs["train"] == pytest.approx(model.spent_cost)
     for _ in range(5):
         upload_update(witness, model, model.plan_encoding(10, witness.get_weight(model)))
-    assert witness.summarize_ledger(model).costs == {"train": model.progress.budget}
+    assert witness.summarize_ledger(model).costs["train"] <= model.progress.budget
+
+
+def test_status_has_no_cost_that_the_log_lacks():
+    progress = (model := create_model(JOB)).progress
+    leader = create_leader(model, [LedgerSummary(progress.job_id, {"train": 1.0})])
+    assert get_reported_progress(leader, progress) == progress
 
 
 def test_active_rounds_are_not_taken_for_lost_ones(witnesses):

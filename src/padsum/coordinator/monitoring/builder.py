@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from padsum.clock import get_monotonic_time
 from padsum.config.nodes import CoordinatorConfig
-from padsum.coordinator.ledgers import add_lost_costs
+from padsum.coordinator.ledgers import get_reported_progress
 from padsum.coordinator.monitoring.hospitals import describe_hospitals
 from padsum.coordinator.monitoring.links import LinkAnalysis, analyze_links
 from padsum.coordinator.monitoring.recent_rounds import RecentRounds
@@ -141,7 +141,7 @@ def select_shortage(wait: Wait | None, scheduler: Scheduler) -> Wait | None:
 
 def _add_leader_fields(status: FederationStatus, leader: Leader, include_links: bool, now: float) -> FederationStatus:
     model = leader.history.model if leader.history is not None else None
-    progress = add_lost_costs(leader, model.progress) if isinstance(model, GlobalModel) else None
+    progress = get_reported_progress(leader, model.progress) if isinstance(model, GlobalModel) else None
     privacy = PrivacySettings() if progress is None else progress.job.privacy
     return replace(
         status,

@@ -214,7 +214,7 @@ class HospitalBudget:
         job_id = progress.job_id
         centering_cost = self._centering_costs.get(job_id, 0.0) + cost * (progress.kind == "centering")
         is_reserved = centering_cost <= self.ledger.get_stored_centering_cost(job_id)
-        if not (is_reserved and self.ledger.charge_cost(progress.split, job_id, cost)):
+        if not (is_reserved and self.ledger.charge_cost(progress.split, job_id, cost, progress.round_cost)):
             raise PadsumError(f"round_cost={cost:.3g} is not reserved; the update is computed again")
         if job_id in self._centering_costs:
             self._centering_costs[job_id] = centering_cost

@@ -107,13 +107,14 @@ class PrivacyLedger:
         is_reserved = spent_cost + required_cost <= self._reserved.get((split, job_id), 0.0)
         self._store_costs({} if is_reserved else {(split, job_id): spent_cost + reserved_cost})
 
-    def charge_cost(self, split: Split, job_id: str, cost: float) -> bool:
-        """Spend `cost` and return True if it is durably reserved."""
+    def charge_cost(self, split: Split, job_id: str, cost: float, federation_cost: float = math.inf) -> bool:
+        """Spend `cost` and return True if it is durably reserved. The federation charges `federation_cost` at most."""
         with self._lock:
             spent_cost = self.get_job_cost(split, job_id) + cost
             if spent_cost > self._reserved.get((split, job_id), 0.0):
                 return False
-            self._federation_costs[split, job_id] = self._project_federation_cost(split, job_id, spent_cost)
+            increase = min(cost, federation_cost)
+            self._federation_costs[split, job_id] = self._project_federation_cost(split, job_id, increase)
             self._spent[split, job_id] = spent_cost
             return True
 
@@ -128,10 +129,9 @@ class PrivacyLedger:
             if self._spent != self._reserved or has_new_costs or self.has_unstored_changes:
                 self._write_file(dict(self._spent))
 
-    def _project_federation_cost(self, split: Split, job_id: str, spent_cost: float) -> float:
-        """Return the federation's cost once this hospital's has risen to `spent_cost`."""
+    def _project_federation_cost(self, split: Split, job_id: str, increase: float) -> float:
         cost = self.get_federation_cost(split, job_id)
-        return max(cost, min(cost + spent_cost - self.get_job_cost(split, job_id), self._budgets.get(job_id, 0.0)))
+        return max(cost, min(cost + increase, self._budgets.get(job_id, 0.0)))
 
     def _list_unreserved_costs(self) -> _Costs:
         with self._lock:
@@ -146,7 +146,8 @@ class PrivacyLedger:
     def _write_file(self, costs: _Costs) -> None:
         with self._lock:
             federation_costs = {
-                key: self._project_federation_cost(*key, costs.get(key, 0.0)) for key in self._federation_costs
+                key: self._project_federation_cost(*key, costs.get(key, 0.0) - self.get_job_cost(*key))
+                for key in self._federation_costs
             }
         stored = _StoredLedger(
             FORMAT_VERSION,
