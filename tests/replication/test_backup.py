@@ -25,6 +25,7 @@ from padsum.operations.provision import provision_federation
 from padsum.operations.restore import STAGING_DIRECTORY_NAME, restore_backup
 from padsum.protocol.log import JobChanged, TermStarted
 from padsum.replication.errors import DiskWriteError, FormatVersionError, ReplicationError
+from padsum.replication.messages import FetchRecords
 from padsum.replication.records import Ballot, Record
 from padsum.replication.transfer import copy_log
 from tests.replication.test_generations import force_recovery
@@ -253,9 +254,13 @@ async def test_log_that_was_moved_away_for_a_restore_keeps_its_last_commit(clust
         assert store.state.version_entry == cluster.saved_entries[-1]
 
 
-async def test_backup_copies_from_another_coordinator_if_the_followers_cannot_serve_it(cluster, tmp_path, monkeypatch):
+@pytest.mark.parametrize("has_last_entry", [False, True], ids=["other log", "dead disk"])
+async def test_backup_copies_from_another_coordinator_if_the_followers_cannot_serve_it(
+    cluster, tmp_path, monkeypatch, has_last_entry
+):
     async def refuse_followers(serve_fetch, store, request):
-        if store is not cluster.replicas[leader_id]._store:
+        is_cached = has_last_entry and isinstance(request, FetchRecords) and request.first_index > 1
+        if store is not cluster.replicas[leader_id]._store and not is_cached:
             raise ReplicationError("the source lacks the requested entry")
         return await serve_fetch(store, request)
 

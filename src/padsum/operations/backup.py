@@ -1,9 +1,8 @@
 """Copies the log and its blobs from the running coordinators, and applies the retention setting."""
 
-import contextlib
 import time
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Collection
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -36,6 +35,7 @@ from padsum.replication.messages import FetchBlob
 from padsum.replication.records import LogPosition
 from padsum.replication.scrubber import list_segments
 from padsum.replication.transfer import Source, copy_log, fetch_blob, fetch_pruned_index, fetch_records
+from padsum.replication.unconfirmed import BlobFinder
 from padsum.storage import is_unused_directory, lock_directory
 from padsum.transport.pem import read_certificate
 from padsum.transport.rpc import RemoteError, RpcClient, RpcUnavailableError
@@ -176,13 +176,14 @@ async def _count_incomplete_entries(store: RoundStore) -> Counter[type]:
     return counts
 
 
-async def _select_source(sources: Sequence[Source], position: LogPosition) -> Source:
-    """Return the first one that answers and holds `position`. Another may have a longer log that was given up."""
-    for source in sources[:-1]:
-        with contextlib.suppress(PadsumError):
-            await fetch_pruned_index(source, position)
-            return source
-    return sources[-1]
+async def _copy_entries(store: RoundStore, source: Source, position: LogPosition, find_blob: BlobFinder) -> None:
+    """Raise unless `source` holds `position`. It may have a longer log that was given up."""
+    await fetch_pruned_index(source, position)
+    await copy_log(store, source, position.index, position.entry_hash, find_blob)
+    await find_damage(store)
+    if store.damaged_segments:
+        await _repair_segments(store, source)
+        await find_damage(store)
 
 
 async def _extend_backup(client: OperatorClient, store: RoundStore, position: LogPosition) -> None:
@@ -197,14 +198,16 @@ async def _extend_backup(client: OperatorClient, store: RoundStore, position: Lo
         ),
     )
     sources = [RemoteReplica(client.coordinators[replica_id]) for replica_id in source_ids]
-    source, find_blob = await _select_source(sources, position), partial(fetch_blob, sources)
+    find_blob = partial(fetch_blob, sources)
     store.damaged_blobs.clear()
     await store.probe_disk()
-    await copy_log(store, source, position.index, position.entry_hash, find_blob)
-    await find_damage(store)
-    if store.damaged_segments:
-        await _repair_segments(store, source)
-        await find_damage(store)
+    for source in sources:
+        try:
+            await _copy_entries(store, source, position, find_blob)
+            break
+        except PadsumError as error:
+            if isinstance(error, DiskWriteError) or source is sources[-1]:
+                raise
     for digest, entry in list(store.damaged_blobs.items()):
         if (data := await find_blob(digest)) is not None:
             await store.write_blob(entry, digest, data)
