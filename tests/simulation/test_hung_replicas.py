@@ -12,6 +12,7 @@ from padsum.replication.peers import TRANSFER_IDLE_TIMEOUT_S
 from padsum.replication.store import WRITE_TIMEOUT_S
 from tests.simulation.federation import Simulation
 from tests.simulation.test_handover import run_until_saved
+from tests.simulation.test_old_disks import commit_roster
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy, run_until_sent
 
 
@@ -111,6 +112,39 @@ def test_leader_that_cannot_dial_its_followers_resigns(simulation, monkeypatch):
         monkeypatch.undo()
         restart_machines(leader)
 
+    simulation.run(run_faults)
+
+
+@pytest.mark.parametrize("is_refused", [True, False], ids=["refused", "dropped"])
+def test_lagging_follower_that_cannot_dial_the_leader_copies_from_the_other(simulation, monkeypatch, is_refused):
+    async def connect_unless_blocked(process, create_protocol, host):
+        if (process.machine.name, host) in blocked_routes:
+            await asyncio.sleep(0 if is_refused else 5)
+            raise ConnectionRefusedError
+        return await connect(process, create_protocol, host)
+
+    def block_dials(source, target):
+        blocked_routes[:] = [(source.name, target.name)]
+        peer = source.coordinator.replica._peers.by_id[target.node_id]
+        for client in (peer.control, peer.transfer):
+            source.process.call_soon(client.close)
+
+    def run_faults(simulation):
+        leader, lagging, _ = run_until_healthy(simulation)
+        block_dials(leader, lagging)
+        # A longer copy would come from the other follower in any case.
+        resume_rounds = leader.hold_rounds()
+        commit_roster(simulation, leader)
+        block_dials(lagging, leader)
+        index = leader.coordinator.replica.state.index
+        assert lagging.coordinator.replica.state.index < index
+        run_until(simulation, lambda: lagging.coordinator.replica.state.index >= index)
+        assert leader.term is not None
+        resume_rounds()
+        blocked_routes.clear()
+
+    connect, blocked_routes = simulation.network.connect, []
+    monkeypatch.setattr(simulation.network, "connect", connect_unless_blocked)
     simulation.run(run_faults)
 
 

@@ -213,12 +213,17 @@ class Driver(ABC, Generic[EntryT, StateT]):
         return partial(self._transactions.run_transaction, generation.proposal, timeout_s)
 
     def _list_source_ids(self, operation: effects.WriteLog) -> list[int]:
-        """A long copy comes from a healthy follower if one can serve it, which spares the leader's link and cores."""
+        """A long copy comes from a healthy follower if one can serve it, which spares the leader's link and cores.
+
+        Any other replica is the last resort, since a source proves by hash that its entries lead to the requested one.
+        """
         index, view = operation.parent.index, self._machine.view
         is_long = operation.source_ids and index > self._store.head_state.index + self._store.segments.entry_count
         followers = [report for report in view.reports if is_long and report is not view.own and not report.is_leader]
         spare_ids = [item.replica_id for item in followers if item.is_voter and not item.local.degradation]
-        return list(dict.fromkeys([*spare_ids, *operation.source_ids]))
+        other_ids = [report.replica_id for report in view.reports if operation.source_ids and report is not view.own]
+        source_ids = dict.fromkeys([*spare_ids, *operation.source_ids, *other_ids])
+        return sorted(source_ids, key=lambda replica_id: not self._peers.by_id[replica_id].is_answering)
 
     def _is_log_given_up(self, operation: effects.WriteLog) -> bool:
         """Return whether this replica is joining a log that covers its work by a forced recovery."""

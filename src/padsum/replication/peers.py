@@ -63,6 +63,10 @@ class Peer:
         self._timeouts: dict[asyncio.Timeout, None] = {}
 
     @property
+    def is_answering(self) -> bool:
+        return self.unanswered_count < MAX_UNANSWERED_COUNT
+
+    @property
     def is_down(self) -> bool:
         """Two immediate failures in a row, a reset and a refused connection, show that no process listens."""
         return self.refusal_count >= 2
@@ -121,7 +125,7 @@ class PeerSet:
     def can_dial_majority(self) -> bool:
         """Return False if the replicas that answer this one's calls are no majority, although others are heard."""
         live_peers = self.get_live_peers()
-        answering_count = sum(peer.unanswered_count < MAX_UNANSWERED_COUNT for peer in live_peers)
+        answering_count = sum(peer.is_answering for peer in live_peers)
         return answering_count == len(live_peers) or 2 * (answering_count + 1) > len(self.by_id) + 1
 
     def get_silence_s(self, peer: Peer) -> float:
