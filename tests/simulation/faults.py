@@ -76,7 +76,7 @@ class Faults:
 
     def __init__(self, simulation, kinds=()):
         self.counts = Counter()
-        self._kinds = kinds
+        self._kinds, self.extra_kinds = kinds, []
         # A fault that needs time to take effect postpones the end of all faults.
         self.min_end_time = 0.0
         self._simulation, self._timeline, self._generator = simulation, simulation.timeline, simulation.generator
@@ -87,7 +87,10 @@ class Faults:
     def schedule_faults(self, start_time, end_time):
         """Each seed draws from a few kinds only, so that repetitions and pairs of one kind are frequent."""
         generator = self._generator
-        kinds = self._kinds or generator.choices(list(WEIGHTS), list(WEIGHTS.values()), k=generator.randint(1, 5))
+        kinds = self._kinds or [
+            *generator.choices(list(WEIGHTS), list(WEIGHTS.values()), k=generator.randint(1, 5)),
+            *self.extra_kinds,
+        ]
         for _ in range(generator.randint(2, end_time + 3)):
             self._timeline.schedule(
                 generator.uniform(start_time, end_time), None, self.arm_fault, generator.choice(kinds)

@@ -84,6 +84,9 @@ class Simulation:
         for disk in disks:
             disk.observe_write = self.retention.observe_write
         self.faults = RetentionFaults(self, fault_kinds)
+        # These faults take long, so only a tenth of the seeds adds one to its kinds.
+        if (drawn := random.Random(f"retention {seed}")).random() < 0.1:
+            self.faults.extra_kinds = [drawn.choice(("damaged_blob", "damaged_checkpoint", "missed_prune"))]
         self.signed_roster = None
         # A round may need a quarantined link, so the progress timeout starts after the last quarantine.
         self.quarantine_end_time = 0.0
