@@ -157,6 +157,14 @@ async def test_job_keeps_its_identity_when_its_first_model_is_pruned(tmp_path):
     assert (job.name, job.job_id, job.is_finished) == ("a", model.progress.job_id, True)
 
 
+async def test_earlier_job_without_any_model_is_not_listed_as_running(tmp_path):
+    log = MemoryLog()
+    append_checkpoint(log, start_job(log, "a"), 1, round_count=3)
+    start_job(log, "b")
+    log.blobs.clear()
+    assert [job.status for job in await Archive(log, tmp_path).list_jobs()] == ["ended", "running"]
+
+
 async def test_entries_of_earlier_releases_get_their_count_and_cost_from_the_model(tmp_path):
     log = MemoryLog()
     model = start_job(log, "a")

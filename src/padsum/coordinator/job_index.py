@@ -69,6 +69,9 @@ class JobIndex:
             number = 0
             for index, job in enumerate(jobs):
                 job = await self._complete_job(job, timeline if job is jobs[-1] else Timeline())
+                if job.planned_round_count is None and job.status != "stopped" and index < len(jobs) - 1:
+                    # No entry marks a job as finished, and no model is left to show it.
+                    job = replace(job, status="ended")
                 # A recovery can have lost jobs, whose numbers the next signed statement skips.
                 number = max(job.number, number + 1)
                 jobs[index] = replace(job, number=number)

@@ -155,7 +155,7 @@ class RoundInfo(msgspec.Struct, frozen=True):
     job_round_count: int | msgspec.UnsetType = msgspec.UNSET
 
 
-# "ended" is an earlier job at a hospital, which may have missed its last rounds.
+# "ended" is an earlier job whose last model is gone, or one at a hospital, which may have missed its last rounds.
 ListedStatus = JobStatus | Literal["ended"]
 
 
