@@ -9,3 +9,6 @@
 **Cost.** A restart takes one more report interval.
 
 **Test.** `test_requested_restart_waits_until_a_voter_that_has_just_failed_is_excluded`.
+
+Two more faults of the same steps were found by reading, by models, and not tried on real processes. A leader's restart waited only 60 s for its rounds, as after SIGTERM, and so could lose a longer one: `padsum restart` now
+hands the leadership over first, which waits up to 600 s. And the waits after SIGTERM added up to 110 s, more than a supervisor's 90 s: they now end after 80 s in all.

@@ -2,6 +2,7 @@ import asyncio
 
 import pytest
 
+from padsum import tasks
 from padsum.errors import ConfigError
 from padsum.tasks import unwrap_task_errors, wait_for_event
 
@@ -22,3 +23,12 @@ def test_unexpected_error_is_not_hidden_by_an_operational_one():
     with pytest.raises(ExceptionGroup) as caught, unwrap_task_errors():
         raise ExceptionGroup("tasks", [ConfigError("port=0"), KeyError("index")])
     assert caught.group_contains(KeyError)
+
+
+async def test_drain_ends_before_a_supervisor_would_kill_the_process(monkeypatch):
+    monkeypatch.setattr(tasks, "MAX_DRAIN_S", 0.01)
+    task = asyncio.create_task(tasks.run_until_cancelled(asyncio.sleep(1000), asyncio.Event().wait))
+    await asyncio.sleep(0)
+    task.cancel()
+    await asyncio.wait([task], timeout=30)
+    assert task.cancelled()

@@ -7,6 +7,9 @@ from typing import Any
 
 from padsum.errors import PadsumError
 
+# Supervisors kill a process 90 s after SIGTERM.
+MAX_DRAIN_S = 80.0
+
 
 async def wait_for_event(event: asyncio.Event, timeout_s: float | None) -> bool:
     """Return True once `event` is set, or False after `timeout_s`."""
@@ -55,7 +58,7 @@ class Notifier:
 
 
 async def run_until_cancelled(serve: Coroutine[Any, Any, None], drain: Callable[[], Awaitable[None]]) -> None:
-    """Run `serve`. A cancellation lets it go on until `drain` returns, and a second one ends both."""
+    """Run `serve`. A cancellation lets it go on during `drain`, for up to MAX_DRAIN_S, and a second one ends both."""
     async with asyncio.TaskGroup() as tasks:
         server = tasks.create_task(serve)
         try:
@@ -63,5 +66,7 @@ async def run_until_cancelled(serve: Coroutine[Any, Any, None], drain: Callable[
         except asyncio.CancelledError:
             # The group also cancels this task when `server` fails.
             if not server.done():
-                await drain()
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(MAX_DRAIN_S):
+                        await drain()
             raise

@@ -9,7 +9,10 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from padsum.config.nodes import load_operator_config
 from padsum.coordinator.maintenance_requests import HandOverLeadership, RestartCoordinator
+from padsum.operations import maintenance
+from padsum.operations.client import OperatorClient
 from padsum.replication import health
 from padsum.replication.errors import ReplicationError, RestartRequestedError
 from padsum.replication.machine import handover
@@ -187,3 +190,18 @@ async def test_requested_restart_waits_until_a_voter_that_has_just_failed_is_exc
     assert group.value.subgroup(RestartRequestedError)
     cluster.start(restarted_id)
     await cluster.assert_no_loss()
+
+
+async def test_rolling_restart_lets_the_leaders_rounds_end_before_it_asks_for_the_restart(cluster, monkeypatch):
+    """The restart itself waits for them only as long as a supervisor would."""
+
+    async def restart_coordinator(client, replica_id, incarnation):
+        is_leader_flags.append(replica_id == cluster.replicas[replica_id].leader_id)
+        return await client.get_replica_statuses()
+
+    is_leader_flags = []
+    monkeypatch.setattr(maintenance, "_restart_coordinator", restart_coordinator)
+    await cluster.wait_until_healthy()
+    async with OperatorClient(load_operator_config(cluster.directory)) as client:
+        await maintenance.restart_coordinators(client, print)
+    assert is_leader_flags == [False] * 3

@@ -12,7 +12,7 @@ from padsum.coordinator.maintenance_requests import (
     PruneAggregates,
     RestartCoordinator,
 )
-from padsum.errors import ConfigError
+from padsum.errors import ConfigError, PadsumError
 from padsum.operations.client import (
     LEADER_TIMEOUT_S,
     REQUEST_TIMEOUT_S,
@@ -113,6 +113,11 @@ async def restart_coordinators(
         replica_id = min(
             remaining_ids, key=lambda replica_id: (statuses[replica_id].leader_id == replica_id, replica_id)
         )
+        if statuses[replica_id].leader_id == replica_id and describe_problem(statuses) is None:
+            # A stopping leader waits only a minute for its rounds. If this fails, it tries again by itself.
+            with contextlib.suppress(PadsumError):
+                await hand_over_leadership(client, None)
+            statuses = await _wait_until(client, partial(_find_unhealthy, client), REJOIN_TIMEOUT_S)
         statuses = await _restart_coordinator(client, replica_id, statuses[replica_id].own_replica.incarnation)
         remaining_ids.remove(replica_id)
         report_progress(f"coordinator-{replica_id} has restarted and caught up")
