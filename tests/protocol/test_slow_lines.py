@@ -145,3 +145,19 @@ def test_one_sites_short_key_lifetime_limits_no_other_link_and_no_needed_timeout
     scheduler = script.leader.scheduler
     assert scheduler.expected_shortage is None
     assert {item.hospital_id for item in scheduler.get_excluded_hospitals(script.now)} <= {5}
+
+
+def test_site_that_repeats_an_interrupted_upload_is_asked_for_no_second_one():
+    script = Script()
+    script.run_until(lambda: script.state.saved_round_count == 5)
+    script.delay_messages(Upload, [0])
+    script.run_until(lambda: script.get_in_transit(0, Upload))
+    [upload] = script.get_in_transit(0, Upload)
+    phase, script.sending_ids = script.leader.rounds[upload.round_id].open_phase, {0}
+    script.disconnect_hospital(0)
+    script.connect_hospital(0)
+    script.run_until(lambda: script.get_in_transit(0, Upload))
+    assert phase.accepts_uploads
+    assert 0 not in script.leader.get_live_ids(script.now)
+    script.delay_messages()
+    script.run_until(lambda: script.state.last_included_round_ids[0] > upload.round_id)
