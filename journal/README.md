@@ -88,18 +88,24 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A job command that had timed out ran later](abandoned-job-command-ran-later.md)
 - [`--absent` made a label negative beside a column with a similar name](absent-label-with-similar-column.md)
 - [The replica that missed a recovery overwrote the newest log](absent-replica-and-one-old-disk.md)
+- [After a recovery, every hospital counted as left out](all-left-out-after-recovery.md)
 - [A PNG file with several frames was accepted](animated-png.md)
+- [Three commands at the authority misled the operator](authority-commands-misled.md)
+- [An ONNX backbone's channels-last output was averaged over the wrong axes](backbone-with-channels-last.md)
 - [A backup failed during a prune, and for a read-only operator](backup-during-prune.md)
+- [A backup failed if one follower's disk was dead](backup-from-a-dead-disk.md)
 - [A backup did not report its damaged copy of a job's first model](backup-ignored-damaged-job-model.md)
 - [One backup of a restored log blocked its directory](backup-of-replaced-leader-entries.md)
 - [A report from a backup said that no hospital was missing](backup-report-without-roster.md)
+- [`export --best` on small validation splits](best-version-on-small-splits.md)
 - [One site's broken uploads moved the leadership](broken-uploads-moved-the-leadership.md)
 - [A replica without room for a checkpoint counted as healthy](checkpoint-larger-than-free-space.md)
 - [`job wait` and `job stop` followed whichever job was current](command-followed-another-job.md)
 - [`move-coordinator` undid a concurrent change](concurrent-coordinator-move.md)
 - [ONNX, `predict` and the report disagreed for a confident model](confident-model-answers.md)
+- [Sites' views and label maps were never compared](contradicting-views-and-label-maps.md)
 - [A job update left a stale control variate](control-variates-after-update.md)
-- [Costs that only a hospital's own ledger has](costs-lost-with-a-ledger.md)
+- [Costs that only a hospital's own ledger had](costs-lost-with-a-ledger.md)
 - [One flipped bit in `consent.json` cancelled a refusal](damaged-consent-file.md)
 - [A damaged cache gave wrong features in every later import](damaged-embedding-cache.md)
 - [A damaged control variate spoiled the model](damaged-feedback.md)
@@ -107,28 +113,41 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [One flipped bit in `jobs.json` gave a wrong export, which a prune made permanent](damaged-job-index.md)
 - [A damaged JPEG file was accepted](damaged-jpeg.md)
 - [A damaged ledger was accepted, and a restored one was not shown](damaged-ledger.md)
+- [A replica never joined if the log that a recovery gave up had a damaged segment](damaged-log-blocked-a-join.md)
 - [One damaged file excluded a hospital, or hid all of its jobs](damaged-site-files.md)
 - [The dashboard mixed the leader's figures with an older history](dashboard-mixed-sources.md)
+- [Destroyed key was understated after a leader's crash](destroyed-key-understated.md)
 - [A device with a status but no deliveries stopped all rounds](device-refuses-deliveries.md)
 - [Pads were used twice after a key device's restore](device-restore-key-reuse.md)
+- [A device that reported no stock never supplied a round](device-without-reported-stock.md)
 - [A DICOM header that contradicted its JPEG stream gave scrambled pixels](dicom-header-against-stream.md)
 - [`doctor` at the authority hid the sites' expiring certificates](doctor-hid-expiring-certificates.md)
 - [`doctor` passed a data set that the hospital then refused](doctor-passed-unknown-label-policy.md)
 - [A stopping key server kept overdue copies, and its limit on copies could be exceeded](draining-key-server.md)
 - [A label column whose cells were all invalid was dropped](dropped-label-column.md)
+- [A coordinator that holds its own keys could not be moved](enrolled-coordinator-could-not-move.md)
 - [Error feedback spent budget that a restored ledger missed](error-feedback-undercount.md)
 - [A restarted coordinator could not join etcd while another one was paused](etcd-join-with-absent-member.md)
 - [An expired operator certificate still signed jobs](expired-operator-signature.md)
 - [A `site resume` that had failed took effect at the next start](failed-command-applied-later.md)
 - [A site never stored a job's last model once its signer's key was replaced](final-model-after-key-replacement.md)
+- [A site listed a finished job as stopped](finished-job-listed-as-stopped.md)
 - [After an upgrade between jobs, every hospital reported a problem](finished-job-reported-as-problem.md)
 - [Flower exports held negative variances](flower-negative-variances.md)
+- [A follower that could not dial the leader never caught up](follower-could-not-dial-its-leader.md)
 - [An old copy of the authority undid a removal](forked-rosters.md)
 - [Sites with different frozen tensors trained different networks](frozen-tensors-differed.md)
+- [One hospital's random bytes were applied to the model](garbage-within-the-norm.md)
 - [The wait for absent hospitals grew while others dropped out](growing-wait-for-absent-sites.md)
+- [`padsum handover` waited 120 s for a leader that had lost power](handover-waited-for-a-dead-leader.md)
 - [SIGTERM during a paced round crashed a hospital](hospital-crash-on-sigterm.md)
 - [An import hung after a worker's death, or after Ctrl-C](import-hang.md)
 - [A mistyped option of `api.import_data` destroyed the previous data set](import-option-destroyed-data-set.md)
+- [An infinite trainer option disabled a site's controls](infinite-option-disabled-site-controls.md)
+- [A new leader awaited an inherited round's silent holders](inherited-round-awaited.md)
+- [An interrupted upload started again](interrupted-uploads.md)
+- [A new leader ignored the interval](interval-after-leader-change.md)
+- [The report's 95% intervals covered less](intervals-covered-too-little.md)
 - [The job index kept its own account of a job](job-index-own-account.md)
 - [An ONNX export's recipe for preprocessing was wrong for large JPEG files](jpeg-preprocessing-recipe.md)
 - [A replica that missed a prune deleted its only model](lagging-replica-deleted-its-model.md)
@@ -138,52 +157,74 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A recovery undid a lowered epsilon](lost-revision.md)
 - [A returning coordinator deleted the aggregates of the rounds that a recovery had dropped](lost-rounds-deleted-by-another-log.md)
 - [A restarted hospital was never invited while another had no key](low-weight-site-never-invited.md)
-- [A resumed snapshot of a hospital's memory repeats its pads](memory-snapshots.md)
+- [A resumed snapshot of a hospital's memory repeated its pads](memory-snapshots.md)
 - [The modality column overrode DICOM](modality-column-against-dicom.md)
 - [Two defects of a module passed its checks](module-defects-behind-a-gate.md)
 - [A module's time or memory limit zeroed a whole sum](module-failure-zeroes-sum.md)
 - [A module that applied one layer twice crashed the loader](module-with-reused-layer.md)
+- [A module without any gradient finished its job as a success](module-without-gradient.md)
 - [`move-coordinator` failed for the leader](moved-leader-unreachable.md)
 - [Findings that differed only by `<` and `>` were merged](names-that-differ-by-symbols.md)
 - ["Non-COVID pneumonia" was a negative for pneumonia](negation-of-another-finding.md)
+- [A running daemon mixed its new TLS key with its old signing key](new-tls-key-with-old-signing-key.md)
 - [After a removal, `join` refused every newcomer](newcomer-refused-after-removal.md)
+- [An old copy of the authority undid a coordinator's move](old-copy-undid-a-move.md)
 - [An old log replaced intact disks](old-log-replaced-intact-disks.md)
+- [One site's hung disk stopped all rounds on key devices](one-direction-hid-a-stopped-link.md)
+- [One link's short key lifetime limited all links](one-short-key-lifetime.md)
 - [An ONNX backbone mixed the images of a batch](onnx-backbone-mixes-images.md)
+- [An old copy of the authority could not revoke an operator of 0.3.0](operator-unknown-to-an-old-copy.md)
+- [After an outage, one hospital's low weight became the round's limit](outage-lowered-the-weight-limit.md)
 - [Patients were merged, or counted twice](patient-identity.md)
 - [`--patient-pattern` with two groups took the last](patient-pattern-with-two-groups.md)
 - [A site listed a paused job as stopped](paused-job-listed-as-stopped.md)
+- [`padsum plan` approved links on which no round was ever saved](plan-approved-unusable-links.md)
 - [A running hospital's plug-in after its files changed](plugin-after-site-changes.md)
 - [A site whose Flower client had other tensors than the job was not refused](plugin-tensors-differed.md)
+- [A plug-in that wrote to its examples sent only noise](plugin-that-overwrites-its-arrays.md)
 - [`predict` skipped TIFF files silently](predict-skips-other-formats.md)
 - [One site's failed device made every device count as unreachable](probe-of-a-failed-peer.md)
 - [A promise hid an empty disk from `padsum recover`](promise-hid-an-empty-disk.md)
+- [Where the documents weakened a promise, or disagreed](promises-against-documents.md)
 - [A proxy that answered 204 left a site without key](proxy-status-for-key-servers.md)
-- [An earlier job's lost model makes every prune fail](prune-after-a-lost-model.md)
+- [An earlier job's lost model made every prune fail](prune-after-a-lost-model.md)
 - [`padsum prune` freed nothing on full disks, or after a restore](prune-freed-nothing.md)
+- [A finished job that an earlier release had pruned was listed as running](pruned-job-listed-as-running.md)
+- [The ONNX export of a quantized backbone differed from `predict`](quantized-backbone-export.md)
+- [A hospital that spoiled 5% of its rounds was not found](rare-fault-never-found.md)
 - [An import into an existing directory was readable by every user](readable-data-set.md)
 - [`padsum recover` kept another log than it listed](recover-kept-another-log-than-it-listed.md)
 - [`padsum recover` omitted losses, misdated the log, and acted on a healthy cluster](recover-omitted-and-misdated-losses.md)
 - [A recovery could continue from a log whose model nobody could rebuild](recovered-log-without-model.md)
-- [A recovery to before centering degrades the whole job](recovery-before-centering.md)
+- [A recovery to before centering degraded the whole job](recovery-before-centering.md)
 - [A recovery hid spent budget and reused job numbers](recovery-hides-spent-budget.md)
-- [A recovery replaces a site's finished model with an earlier one (open)](recovery-replaces-site-model.md)
+- [A recovery replaced a site's finished model with an earlier one](recovery-replaces-site-model.md)
 - [Five seconds of status 503 stopped training for ten minutes](reduced-key-size.md)
 - [After `site leave`, `site refuse` refused an earlier job](refusal-after-leaving.md)
 - [On a nearly full disk, `site refuse` refused the previous job](refusal-of-the-previous-job.md)
 - [A refused job change was committed later, and a committed one was reported as failed](refused-job-change-was-committed.md)
 - [A new import moved patients between splits](reimport-moves-patients.md)
+- [An operator's new key cut the authority off from the cluster](rekeyed-operator-blocked-the-authority.md)
 - [Lost centering rounds multiplied every later step](repeated-centering-step.md)
+- [Repeated key offers filled a slow line](repeated-key-offers.md)
 - [Repeating an interrupted `member` command failed or applied twice](repeated-member-commands.md)
+- [A running replica ignored a leader of a lower generation](replica-of-a-forgotten-generation.md)
 - [Coordinators that ran but hung stopped the rounds](replicas-that-run-but-hang.md)
+- [The report omitted abandoned rounds](report-omitted-abandoned-rounds.md)
 - [The check before a restart passed a bundle that could not start](restart-check-gaps.md)
+- [A requested restart went ahead although another coordinator had just failed](restart-during-another-failure.md)
 - [A restart loop erased a node's audit log](restart-loop-erased-audit-log.md)
 - [`padsum restore` deleted a backup in `data/restore`](restore-deleted-its-backup.md)
 - [A suspended hospital sent a result after its pads had expired](result-sent-after-pad-expiry.md)
+- [Retention pruned a file that only an absent coordinator held](retention-pruned-an-absent-copy.md)
 - [A removed coordinator kept writing to etcd](revoked-coordinator-in-etcd.md)
 - [A revoked hospital key got a session through a follower](revoked-key-through-a-follower.md)
 - [A revoked operator had full access after a restore](revoked-operator-after-restore.md)
+- [A member that was added on a restored log forced a recovery](roster-entry-vetoed-a-log.md)
 - [Less weight per hospital in a large roster](roster-weight.md)
 - [A recovery committed a round whose aggregate was on no disk](round-committed-without-its-aggregate.md)
+- [A route that broke only uploads stopped all rounds](route-that-breaks-uploads.md)
+- [A row for `other/1.png` labelled the imported `1.png`](row-from-another-directory.md)
 - [Rows for `test/1.png` labelled `train/1.png`](rows-of-a-sibling-directory.md)
 - [A site that had started on a full disk was "stopped" in its own status](running-site-shown-as-stopped.md)
 - [`site sent` omitted some saved rounds](saved-rounds-missing-from-record.md)
@@ -194,35 +235,45 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [Shares left before their records were on disk](share-sent-before-its-record.md)
 - [A restored device's short replay masked two updates](shifted-replay.md)
 - [A Unicode minus after a finding was a positive](sign-after-a-finding.md)
+- [`job wait` waited silently for a paused job](silent-wait-for-a-paused-job.md)
+- [A second simulation trained a module's old code](simulation-of-an-edited-module.md)
 - [A simulation's trace depended on earlier tests](simulation-process-state.md)
 - [After a crash, a site went back to an older model than it had shown](site-model-rollback.md)
 - [Restarts of the coordinators spent an absent site's budget](skipped-ids-charged-to-all.md)
+- [A slow line counted as failed while its bytes arrived](slow-line-counted-as-failed.md)
 - [Coordinators behind slow or partly dead names](slow-name-resolution.md)
 - [A slow plug-in spent a job on noise](slow-plugin-sends-noise.md)
 - [In a small federation, every round waited for the slowest site's training](slow-site-sets-the-pace.md)
 - [One slow upload stopped a key-limited job for good](slow-upload-outlasts-key.md)
+- [A module with `spectral_norm` was refused](spectral-norm-refused.md)
 - [Ledgers that missed uploads](spent-budget.md)
+- [A spoiled centering round lowers the whole job's AUC (open, and small)](spoiled-centering-round.md)
 - [A leader with a hung disk answered with old counters](stale-status-on-slow-disk.md)
 - [A suspended hospital uploaded an update older than `max_staleness_s`](stale-update-after-suspension.md)
 - [With hung disks at two sites, a stall never became critical](stall-never-critical.md)
 - [SIGTERM lost the open rounds if the successor stopped too](stopping-leader-lost-rounds.md)
 - [One stray quote discarded the rest of a label file](stray-quote-in-a-table.md)
+- [The status was healthy although stricter sites would refuse the round](stricter-policy-looked-healthy.md)
 - [Key with a stuck bit masked updates](stuck-bit-in-short-deliveries.md)
 - [A module with a `TransformerEncoderLayer` could not be exported](transformer-layer-export.md)
 - [`normal?` was a certain positive](uncertain-normal.md)
 - [Without a leader, a round on one disk was shown as saved](unconfirmed-round-shown-as-saved.md)
 - [The two ends of a link expired its key at different times](unequal-key-ages.md)
+- [One run on the X-rays had an AUC of 0.889](unexplained-low-auc.md)
 - [`padsum plan` read the column `KeyRateKbps` as bytes per second](unit-inside-a-header-word.md)
 - [Unlabelled images became positive for class 0](unlabelled-class-index.md)
 - [The dashboard's port buffered 2 MB per connection](unlimited-dashboard-requests.md)
 - [A `--metadata` table that matched nothing was ignored](unmatched-metadata-table.md)
 - [An image whose finding was `pending` was a negative](unread-image-was-negative.md)
+- [An entry whose commit was never recorded moved to `replaced/`](unrecorded-commit-was-replaced.md)
 - [New bundle directories were not synced](unsynced-bundle-directories.md)
 - [`init` and `doctor` passed federations that could never save a round](unusable-federation-files.md)
 - [An update left the site after a pause, a refusal or a departure](update-sent-after-decision.md)
 - [An updated job lost its best version or its test](updated-job-loses-best.md)
+- [The upgrade voided every site's approval of the running job](upgrade-voided-approvals.md)
 - [A paused site sent updates while its bundle was unavailable](vanished-decisions.md)
 - [`padsum verify` reported violations for a correct deployment](verify-false-violations.md)
+- [`padsum verify --merge` missed a key ID that servers on two machines had delivered](verify-missed-a-key-from-two-machines.md)
 - [`padsum verify` reported promises as held without their evidence](verify-without-evidence.md)
 - [The hospitals' veto was ignored after a key replacement](veto-under-a-replaced-key.md)
 - [The way back stalled, and readmitted a removed hospital](way-back-steps.md)
