@@ -46,7 +46,7 @@
 |---|---|
 | "Trainers may get one version twice", beside strictly increasing versions | The version only rises. The trainer is called again when a round needs another update. |
 | A hospital accepts only its current model, but also an ancestor | The plan names the current model; the update may have been trained on an ancestor. |
-| A planned restart loses no round | It waits for open rounds for up to 60 s. A longer round is abandoned and repeated; no saved one is affected. |
+| A planned restart loses no round | `padsum restart` waits for open rounds for up to 600 s, and SIGTERM for 60 s. A longer round is abandoned and repeated; no saved one is affected. |
 | A round never waits for a failed site | It waits briefly, by the table of timeouts. |
 | The longest pause after a leader's failure is 3.4 s | The README names the conditions, and the 16 s of harder cases. |
 | Every connection is mutual TLS | The dashboard and the metrics are exceptions. |
