@@ -9,8 +9,8 @@ correlation of 0.44 with the intact one.
 49 generated files (gray, color, CMYK, progressive, rotated, seven sizes) and the sample X-rays give the same pixels as before,
 bit for bit. A first version converted CMYK to gray inside the decoder, which changed those files' values.
 
-**Cost.** One more dependency, and a second pass over baseline DICOM files. Damage that leaves a valid stream stays undetectable,
-and other compressed DICOM syntaxes rely on their decoders.
+**Cost.** One more dependency, and a second pass over baseline DICOM files. Damage that leaves a valid stream stays undetectable.
+The [other JPEG syntaxes](damaged-lossless-jpeg.md) were missed at first.
 
 **Test.** `test_jpeg_with_a_zeroed_block_is_refused` in `tests/datasets/test_misread_input.py`.
 
@@ -18,6 +18,7 @@ and other compressed DICOM syntaxes rely on their decoders.
 JFIF version or zeroed scan parameters. The decoder stops at its first warning, so ignoring those two would hide later damage. Both fields
 are now set to their standard values in every stream, since no pixel depends on them. The first attempt did that only for the check of a
 DICOM file, and GDCM then aborted the process on the original stream; it now gets the same stream.
+A further test found the same refusal for an incomplete ICC profile and for zeros between header segments. The header is now rebuilt without either.
 
 **Still open.** Padding before the end marker is refused. Damage that makes the decoder finish early leaves the same unread bytes, so no
 decoder can tell the two apart (`test_jpeg_with_padding_before_its_end_marker_is_read`).

@@ -1,6 +1,7 @@
 """Input that an import could take for something else gives the right values, or an error that names the cause."""
 
 import io
+import os
 import struct
 import zlib
 from functools import partial
@@ -9,8 +10,9 @@ import numpy as np
 import pydicom
 import pytest
 from PIL import Image
-from pydicom.encaps import encapsulate
-from pydicom.uid import JPEG2000Lossless, JPEGBaseline8Bit
+from pydicom.data import get_testdata_file
+from pydicom.encaps import encapsulate, generate_frames
+from pydicom.uid import JPEG2000Lossless, JPEGBaseline8Bit, JPEGExtended12Bit, JPEGLosslessSV1
 
 from padsum.api.prediction import find_files
 from padsum.datasets.backbones.backbone import BackboneError
@@ -334,3 +336,65 @@ def test_backbone_with_channels_last_is_refused(tmp_path):
     onnx.save(model, path)
     with pytest.raises(BackboneError, match=r"has shape \(1, 6, 6, 4\)"):
         load_backbone(f"onnx:{path}")
+
+
+def encode_lossless_jpeg(pixels):
+    """Return a 12-bit stream with predictor 1, in which the code of each category is its number in four bits."""
+    differences = np.diff(pixels.astype(int), prepend=np.r_[2048, pixels[:-1, 0].astype(int)][:, None])
+    bits = "".join(
+        f"{(size := abs(value).bit_length()) << size | (value - (value < 0)) % 2**size:0{4 + size}b}"
+        for value in differences.ravel().tolist()
+    )
+    data = int(bits + "1" * (-len(bits) % 8), 2).to_bytes(-(-len(bits) // 8)).replace(b"\xff", b"\xff\0")
+    frame = b"\xff\xc3\0\x0b\x0c" + struct.pack(">HH", *pixels.shape) + b"\1\1\x11\0"
+    table = b"\xff\xc4\0\x20\0\0\0\0\x0d" + bytes(12) + bytes(range(13))
+    return b"\xff\xd8" + frame + table + b"\xff\xda\0\x08\1\1\0\1\0\0" + data + b"\xff\xd9"
+
+
+@pytest.mark.parametrize("syntax", [JPEGLosslessSV1, JPEGExtended12Bit])
+def test_damaged_stream_is_refused_in_every_jpeg_syntax(syntax):
+    pytest.importorskip("gdcm")
+    is_lossless = syntax == JPEGLosslessSV1
+    stream = encode_lossless_jpeg(PIXELS.astype(int) * 16) if is_lossless else encode_image(PIXELS, "JPEG")
+    elements = {"BitsAllocated": 16, "BitsStored": 12, "HighBit": 11} if is_lossless else {}
+    image = decode_image(encode_compressed_dicom(stream, syntax, **elements), 96)
+    assert np.corrcoef(image.pixels.ravel(), decode_image(encode_image(PIXELS), 96).pixels.ravel())[0, 1] > 0.99
+    with pytest.raises(ImageError, match="Corrupt JPEG data"):
+        decode_image(encode_compressed_dicom(stream[:1000] + stream[5000:], syntax, **elements), 96)
+
+
+def test_lossless_color_stream_with_an_unknown_jfif_version_is_read():
+    pytest.importorskip("gdcm")
+    dicom, images = pydicom.dcmread(get_testdata_file("SC_rgb_jpeg_gdcm.dcm", download=False)), []
+    stream = next(generate_frames(dicom.PixelData, number_of_frames=1))
+    for version in (1, 2):
+        segment = b"\xff\xe0\0\x10JFIF\0%c\1\0\0\1\0\1\0\0" % version
+        dicom.PixelData = encapsulate([stream[:2] + segment + stream[2:]])
+        dicom.save_as(file := io.BytesIO())
+        images.append(decode_image(file.getvalue(), 96).pixels)
+    np.testing.assert_array_equal(*images)
+
+
+@pytest.mark.parametrize("encode_file", [bytes, encode_compressed_dicom])
+@pytest.mark.parametrize("insertion", [b"\0\0", b"\xff\xe2\0\x14ICC_PROFILE\0\1\2abcd"])
+def test_padding_or_an_incomplete_color_profile_in_a_jpeg_header_changes_nothing(encode_file, insertion):
+    stream = encode_image(PIXELS, "JPEG")
+    streams = stream, stream.replace(b"\xff\xdb", insertion + b"\xff\xdb", 1)
+    np.testing.assert_array_equal(*(decode_image(encode_file(each), 96).pixels for each in streams))
+
+
+def test_other_file_of_the_same_size_and_time_is_not_the_image(tmp_path):
+    for name, pixels in {"images": PIXELS, "other": 255 - PIXELS}.items():
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "a.dcm").write_bytes(encode_dicom(pixels, SOPInstanceUID="1.2.3"))
+        os.utime(tmp_path / name / "a.dcm", (0, 0))
+    (tmp_path / "images/labels.csv").write_text("file,mass\nother/a.dcm,1\n")
+    with pytest.raises(DataError, match="which differs"):
+        import_dataset(tmp_path / "images", tmp_path / "output", options=create_options())
+
+
+def test_rejected_metadata_row_is_an_error_only_if_its_image_has_no_other(read_table):
+    labels, metadata = "file,mass\na,1\nb,0\n", "file,split\nimages/a.png,train\nother/b.png,test\n"
+    with pytest.raises(DataError, match=r"line 3.*is outside of images/"):
+        read_table(labels, metadata=metadata)
+    assert read_table(labels, metadata=f"{metadata}images/b.png,train\n") == [[1], [0]]

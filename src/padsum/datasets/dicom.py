@@ -12,10 +12,10 @@ from PIL import Image
 from pydicom.encaps import encapsulate, generate_frames
 from pydicom.pixels.decoders.base import get_decoder
 from pydicom.pixels.processing import apply_color_lut
-from pydicom.uid import JPEG2000TransferSyntaxes, JPEGBaseline8Bit, JPEGLSTransferSyntaxes, JPEGTransferSyntaxes
+from pydicom.uid import JPEG2000TransferSyntaxes, JPEGLSTransferSyntaxes, JPEGTransferSyntaxes
 
 from padsum.datasets.dicom_elements import complete_pixel_description, get_code, get_number, get_table_item
-from padsum.datasets.jpeg import decode_jpeg, read_frame_shape, reset_unused_fields
+from padsum.datasets.jpeg import check_entropy_coding, read_frame_shape, reset_unused_fields
 from padsum.datasets.pixels import (
     GrayTransform,
     ImageError,
@@ -89,8 +89,8 @@ def _prepare_stream(dicom: pydicom.Dataset) -> None:
         raise ImageError(
             f"the DICOM file has (Rows, Columns, SamplesPerPixel)={expected_shape}, but its JPEG stream has {shape}"
         )
-    if dicom.file_meta.TransferSyntaxUID == JPEGBaseline8Bit:
-        decode_jpeg(stream, "GRAY", min_width=1, min_height=1)
+    if dicom.file_meta.TransferSyntaxUID in JPEGTransferSyntaxes:
+        check_entropy_coding(stream)
         dicom.PixelData = encapsulate([reset_unused_fields(stream)])  # GDCM aborts the process on some warnings.
 
 

@@ -44,6 +44,7 @@ class _Row(NamedTuple):
     """`problem` says why `image_indices` is empty, unless the filters exclude the row."""
 
     line_number: int
+    name: str
     image_indices: list[int]
     attributes: _Attributes
     reader: str
@@ -89,11 +90,18 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
     metadata_tables = [open_label_table(path, options.file_column, is_metadata=True) for path in options.metadata_paths]
     _check_columns_exist([table, *metadata_tables], options)
     for metadata_table in metadata_tables:
-        matched_indices = set()
+        matched_indices, unmatched_rows = set(), []
         for row in _iterate_rows(metadata_table, directory, paths, options):
             matched_indices.update(row.image_indices)
+            if row.problem:
+                unmatched_rows.append((row.name, row.line_number, row.problem))
             for index in row.image_indices:
                 add_attributes(index, row, metadata_table)
+        # The table may describe other images too, but no rejected row may be an image's only one.
+        unmatched_images = ImageIndex([path for index, path in enumerate(paths) if index not in matched_indices])
+        for name, line_number, problem in unmatched_rows:
+            if unmatched_images.find_image(name) is not None:
+                raise metadata_table.create_error(line_number, problem)
         if not matched_indices:
             raise DataError(f"no row of {metadata_table.path} matches an image, such as {paths[0]}")
         if unmatched_count := len(paths) - len(matched_indices):
@@ -201,7 +209,7 @@ def _iterate_rows(table: LabelTable, directory: Path, paths: list[str], options:
         )
         if problem and describe_exclusion(attributes.view, attributes.modality, options):
             problem = None
-        yield _Row(line_number, image_indices, attributes, get_cell(cells, reader_indices).casefold(), problem)
+        yield _Row(line_number, name, image_indices, attributes, get_cell(cells, reader_indices).casefold(), problem)
 
 
 def _check_columns_exist(tables: list[LabelTable], options: SourceOptions) -> None:

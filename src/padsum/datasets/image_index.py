@@ -69,7 +69,7 @@ class DirectoryCheck:
             return f"{name!r} is outside of {self._directory.name}/, which other rows name"
         for base in (self._table_path.parent, *self._directory.parents[len(outer_names) - 1 : len(outer_names)]):
             path = base / name.replace("\\", "/")
-            if os.path.isfile(path) and not filecmp.cmp(path, self._directory / relative_path):
+            if os.path.isfile(path) and not filecmp.cmp(path, self._directory / relative_path, shallow=False):
                 return (
                     f"{name!r} is {path}, which differs from {relative_path}; "
                     "if that is a converted copy, remove the directories from the table"

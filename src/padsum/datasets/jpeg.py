@@ -1,5 +1,6 @@
 """The headers of JPEG streams, and strict decoding, in which every warning of libjpeg is an error."""
 
+import re
 import struct
 from collections.abc import Iterator
 from typing import Final
@@ -9,13 +10,21 @@ import simplejpeg
 from numpy.typing import NDArray
 
 _MARKER_PREFIX: Final = 0xFF
+_START_OF_IMAGE: Final = b"\xff\xd8"
+_SEGMENT_HEADER: Final = struct.Struct(">BBH")
+_SEGMENT_PATTERN: Final = re.compile(rb"[\0\xff]*\xff([^\0\xff])(..)", re.DOTALL)  # Padding, marker and length.
+_APPLICATION_MARKERS: Final = range(0xE0, 0xF0)
 _APP0_MARKER: Final = 0xE0
+_ICC_PROFILE_MARKER: Final = 0xE2
+_LOSSLESS_FRAME_MARKER: Final = 0xC3
 _SEQUENTIAL_FRAME_MARKERS: Final = (0xC0, 0xC1)
 _FRAME_MARKERS: Final = {*range(0xC0, 0xD0), 0xF7} - {0xC4, 0xC8, 0xCC}
 _FRAME_HEADER: Final = struct.Struct(">xHHB")
 _SCAN_MARKER: Final = 0xDA
 _JFIF_IDENTIFIER: Final = b"JFIF\0"
 _SEQUENTIAL_SCAN_PARAMETERS: Final = bytes((0, 63, 0))  # Ss, Se, and Ah with Al (ITU-T T.81, table B.3).
+
+_Segment = tuple[int, bytearray]  # The marker and its parameters.
 
 
 def decode_jpeg(stream: bytes, color_space: str, min_width: int, min_height: int) -> NDArray[np.uint8]:
@@ -25,16 +34,35 @@ def decode_jpeg(stream: bytes, color_space: str, min_width: int, min_height: int
     return pixels
 
 
+def check_entropy_coding(stream: bytes) -> None:
+    """Raise ValueError for corrupt data in a stream of any precision, lossless or not.
+
+    The decoder returns only 8 bits and converts no lossless colors, but the codes parse alike at every precision and
+    in every color space. So it gets a header with 8 bits and no color space, and its pixels are discarded.
+    """
+    segments, scan_data = _split_header(stream)
+    is_lossless = any(marker == _LOSSLESS_FRAME_MARKER for marker, _ in segments)
+    for marker, parameters in segments:
+        if marker in _FRAME_MARKERS:
+            parameters[0] = 8
+        elif marker == _SCAN_MARKER and is_lossless:
+            parameters[-2:] = bytes(2)  # The point transform must be below the precision.
+    segments = [segment for segment in segments if segment[0] not in _APPLICATION_MARKERS]
+    height, width, component_count = read_frame_shape(stream) or (0, 0, 0)
+    size = (width, height) if is_lossless else (1, 1)  # Lossless data cannot be scaled.
+    decode_jpeg(_join_stream(segments, scan_data), "GRAY" if component_count == 1 else "RGB", *size)
+
+
 def reset_unused_fields(stream: bytes) -> bytes:
-    """Set the header fields that no pixel depends on to their standard values, since libjpeg warns of any others."""
-    result, is_sequential = bytearray(stream), False
-    for marker, start, end in _iterate_segments(stream):
-        is_sequential |= marker in _SEQUENTIAL_FRAME_MARKERS
-        if marker == _APP0_MARKER and stream.startswith(_JFIF_IDENTIFIER, start, end - 1):
-            result[start + len(_JFIF_IDENTIFIER)] = 1  # The major version.
+    """Drop or reset the parts of the header that no pixel depends on, since libjpeg warns of nonstandard ones."""
+    segments, scan_data = _split_header(stream)
+    is_sequential = any(marker in _SEQUENTIAL_FRAME_MARKERS for marker, _ in segments)
+    for marker, parameters in segments:
+        if marker == _APP0_MARKER and parameters[:-1].startswith(_JFIF_IDENTIFIER):
+            parameters[len(_JFIF_IDENTIFIER)] = 1  # The major version.
         elif marker == _SCAN_MARKER and is_sequential:
-            result[end - len(_SEQUENTIAL_SCAN_PARAMETERS) : end] = _SEQUENTIAL_SCAN_PARAMETERS
-    return bytes(result)
+            parameters[-len(_SEQUENTIAL_SCAN_PARAMETERS) :] = _SEQUENTIAL_SCAN_PARAMETERS
+    return _join_stream([segment for segment in segments if segment[0] != _ICC_PROFILE_MARKER], scan_data)
 
 
 def read_frame_shape(stream: bytes) -> tuple[int, ...] | None:
@@ -43,14 +71,23 @@ def read_frame_shape(stream: bytes) -> tuple[int, ...] | None:
     return next((_FRAME_HEADER.unpack_from(stream, start) for start in starts), None)
 
 
+def _split_header(stream: bytes) -> tuple[list[_Segment], bytes]:
+    """Return the header's segments, and the bytes after them."""
+    segments, end = [], len(_START_OF_IMAGE)
+    for marker, start, end in _iterate_segments(stream):
+        segments.append((marker, bytearray(stream[start:end])))
+    return segments, stream[end:]
+
+
+def _join_stream(segments: list[_Segment], scan_data: bytes) -> bytes:
+    parts = (_SEGMENT_HEADER.pack(_MARKER_PREFIX, marker, len(data) + 2) + data for marker, data in segments)
+    return b"".join((_START_OF_IMAGE, *parts, scan_data))
+
+
 def _iterate_segments(stream: bytes) -> Iterator[tuple[int, int, int]]:
     """Yield the marker and the range of the parameters of each complete segment, up to the first scan's header."""
-    offset, marker = 2, 0
-    while marker != _SCAN_MARKER and offset + 4 <= len(stream) and stream[offset] == _MARKER_PREFIX:
-        marker, start = stream[offset + 1], offset + 4
-        if marker == _MARKER_PREFIX:  # A fill byte.
-            offset += 1
-            continue
-        offset += 2 + int.from_bytes(stream[offset + 2 : start])
+    offset, marker = len(_START_OF_IMAGE), 0
+    while marker != _SCAN_MARKER and (match := _SEGMENT_PATTERN.match(stream, offset)):
+        marker, offset = ord(match[1]), match.start(2) + int.from_bytes(match[2])
         if offset <= len(stream):
-            yield marker, start, offset
+            yield marker, match.end(), offset
