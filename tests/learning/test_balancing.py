@@ -6,6 +6,7 @@ from benchmarks.lying_schedules import measure_split
 from benchmarks.weight_schedules import SCHEDULES, run_schedule
 from padsum.errors import PadsumError
 from padsum.learning.balancing import build_evaluation_values, build_final_values, jitter_label_weights
+from padsum.learning.encoding import build_statistic_layout
 from padsum.learning.final.statistic import CALIBRATION_THRESHOLDS, ROW_LENGTH
 from padsum.learning.job import PrivacySettings
 from padsum.learning.model import create_model
@@ -65,7 +66,7 @@ def test_hospital_scales_its_upload_by_the_plans_minimum():
         contributor.hospital_count = 40
         with seed_noise(np.random.default_rng(0)):  # Both uploads get the same jitter.
             symbols = upload_update(contributor, model, model.plan_encoding(10), honest_count)
-        weights.append(symbols.reshape(-1, ROW_LENGTH)[:, 0].mean())
+        weights.append(build_statistic_layout(model.progress).decode_total(symbols, 1.0)[0][0])
     assert weights[0] / weights[1] == pytest.approx(0.25 / 0.65, abs=0.03)
 
 

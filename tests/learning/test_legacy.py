@@ -7,13 +7,13 @@ from msgspec.structs import replace
 
 from padsum.datasets.partition import partition_dataset
 from padsum.learning.admission import JobRefusedError
-from padsum.learning.job import TensorLayout
+from padsum.learning.job import PrivacySettings, TensorLayout
 from padsum.learning.legacy.histograms import FINAL_COLUMN_WEIGHTS
 from padsum.learning.model import GlobalModel, create_model, load_model
 from padsum.learning.report.page import build_job_report, render_page
 from padsum.learning.report.participation import Participation as ReportParticipation
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
-from tests.support.learning import advance_model, build_dataset, build_job, convert_to_format
+from tests.support.learning import NO_PRIVACY, advance_model, build_dataset, build_job, convert_to_format
 
 JOB = build_job(rounds=24)
 
@@ -54,3 +54,37 @@ def test_plugin_job_keeps_the_serialized_tensors_of_its_release(format_version):
     expected_tensors = [{"name": "weight", "shape": [5], "scale": 1.0, "is_variance": False}]
     assert msgspec.msgpack.encode(expected_tensors) in content
     assert load_model(content).serialize() == content
+
+
+def replay_format4_job(privacy, round_count=JOB.rounds):
+    """Apply small random sums, which have unequal clip symbols and give undefined evaluations."""
+    model = create_model(replace(JOB, privacy=privacy))
+    progress = replace(model.progress, format_version=4, job_id="0" * 16, signed_job=None, budget=2.0 * privacy.enabled)
+    model, generator = model.replace_progress(progress), np.random.RandomState(0)
+    for _ in range(round_count):
+        model = advance_model(
+            model, generator.randint(-1, 2, model.task.length, np.int32) * (np.arange(model.task.length) % 2)
+        )
+    return load_model(model.serialize())
+
+
+@pytest.mark.parametrize(
+    ("privacy", "expected_digest"),
+    [
+        (PrivacySettings(), "d599a48af9e1828f"),
+        (PrivacySettings(hospital_level="off"), "7b8d087730c29e62"),
+        (NO_PRIVACY, "64263b71d95e4f49"),
+    ],
+)
+def test_sums_of_format_4_give_the_digest_that_commit_028bc35_computed(privacy, expected_digest):
+    model = replay_format4_job(privacy)
+    assert model.is_finished
+    assert model.digest.hex()[:16] == expected_digest
+
+
+@pytest.mark.parametrize("round_count", [5, 23])
+def test_job_of_format_4_finishes_after_an_update(round_count):
+    model = replay_format4_job(JOB.privacy, round_count).update_job(JOB)
+    contributors = create_contributors(JOB, partition_dataset(build_dataset(), 24))
+    *_, last_round = simulate_rounds(load_model(model.serialize()), contributors, Participation(0))
+    assert last_round.model.progress.rejected_sums is None

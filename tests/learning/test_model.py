@@ -14,7 +14,7 @@ from padsum.learning.model import ModelError, create_model, load_model
 from padsum.learning.privacy.noise import NoiseSource
 from padsum.learning.weights import get_weights, load_weights, serialize_weights
 from padsum.protocol.model import RoundSummary
-from tests.support.learning import NO_PRIVACY, advance_model, advance_to, build_job
+from tests.support.learning import NO_PRIVACY, advance_model, advance_to, build_job, clear_check_symbols
 
 
 @pytest.mark.parametrize(
@@ -66,7 +66,7 @@ def test_extreme_sums_give_finite_and_reproducible_models(optimizer, fields):
     while not model.is_finished:
         total = generator.choice([-1, 1, 1], model.task.length) * generator.choice([1, 5, 400 * 127])
         reloaded = load_model(model.serialize())
-        model = advance_model(model, total)
+        model = advance_model(model, clear_check_symbols(model, total))
         assert advance_model(reloaded, total.astype(np.int32)).digest == model.digest
     assert np.isfinite(model.parameters).all()
     assert model.digest == hashlib.sha256(model.serialize()).digest()
@@ -93,7 +93,8 @@ def test_sum_is_decoded_with_the_step_of_its_own_plan():
     model = create_model(replace(create_vector_job(10), privacy=NO_PRIVACY, clip_norm=1))
     successor = advance_model(model)
     assert successor.build_quantizer().step < 0.9 * model.build_quantizer().step
-    successor = successor.apply_aggregate(np.full(14, 28), RoundSummary(2, 14, 2, model.plan_encoding(10)))
+    total = clear_check_symbols(model, np.full(14, 28))
+    successor = successor.apply_aggregate(total, RoundSummary(2, 14, 2, model.plan_encoding(10)))
     assert successor.parameters == pytest.approx(2 * model.build_quantizer().step)
 
 
@@ -102,7 +103,7 @@ def test_malformed_model_is_refused():
     stored = msgspec.msgpack.decode(data)
     size = len(stored["arrays"]["parameters"])
     for changes, message in [
-        ({"format_version": 5}, "format_version=5"),
+        ({"format_version": 6}, "format_version=6"),
         ({"arrays": {"parameters": b"1234"}}, "array lengths"),
         ({"arrays": stored["arrays"] | {"parameters": b"\xff" * size}}, "non-finite"),
         ({"progress": stored["progress"] | {"budget": -1.0}}, "malformed"),
@@ -157,7 +158,8 @@ def test_best_version_survives_a_worse_one(tmp_path):
     labels, evaluated_parameters = np.repeat(np.int8([[0], [1]]), 100, axis=0), []
     for scores in (labels * 0.8 + 0.1, np.full(labels.shape, 0.5)):
         model = advance_to(model, "training")
-        model = advance_to(advance_model(model, np.ones(model.task.length, int)), "evaluation")
+        total = clear_check_symbols(model, np.ones(model.task.length, int))
+        model = advance_to(advance_model(model, total), "evaluation")
         evaluated_parameters.append(model.parameters)
         statistic = encoding.build_statistic_layout(model.progress)
         values = statistic.spread_values(build_evaluation_values(scores, labels, np.ones(200), 250))

@@ -37,7 +37,7 @@ def simulate_faulty_job(job, corrupt_symbols, hospital_count=24, faulty_ids=(3,)
 def test_one_hospitals_clip_symbols_do_not_inflate_the_step(privacy):
     def corrupt_symbols(symbols, model):
         if model.progress.kind == "training":
-            symbols[-CLIP_SYMBOL_COUNT:] = 127
+            symbols[-CLIP_SYMBOL_COUNT] = 127
 
     def simulate_seeded_job(faulty_ids, seed):
         with seed_noise(np.random.default_rng(seed)):
@@ -91,10 +91,19 @@ def test_random_bytes_within_the_honest_norm_are_not_applied(job, participant_co
     values = np.pad(np.ones(10), (0, model.task.length - CLIP_SYMBOL_COUNT - 10)) * 0.2
     total = sum(quantizer.quantize(values, source).astype(np.int32) for _ in range(participant_count - 1))
     assert model.apply_aggregate(total + quantizer.quantize(values, source), summary).rejected_round_id is None
-    for _ in range(20):
-        rejected = model.apply_aggregate(total + generator.integers(-127, 128, len(total), np.int32), summary)
+    for garbage in (*generator.integers(-127, 128, (20, len(total)), np.int32), 1, -1, 50):
+        rejected = model.apply_aggregate(total + garbage, summary)
         assert rejected.parameters is model.parameters and rejected.progress.rejected_sums.norm_ratio <= 1
-        assert "round_id=2 has unequal values" in rejected.progress.rejected_sums.format_problem()
+        assert "round_id=2 has nonzero values" in rejected.progress.rejected_sums.format_problem()
+
+
+@pytest.mark.parametrize("kind", ["centering", "evaluation", "calibration", "test"])
+@pytest.mark.parametrize("privacy", [PrivacySettings(), PrivacySettings(hospital_level="off"), NO_PRIVACY])
+def test_statistic_sum_with_one_upload_of_a_repeated_byte_is_not_applied(kind, privacy):
+    model = advance_to(create_model(build_job(privacy=privacy)), kind)
+    round_id = model.round_count + 1
+    summary = RoundSummary(round_id, 400, round_id, model.plan_encoding(396))
+    assert model.apply_aggregate(np.full(model.task.length, 127, np.int32), summary).rejected_round_id == round_id
 
 
 def simulate_random_bytes(hospital_count, faulty_ids, first_faulty_round, seed):

@@ -5,7 +5,7 @@ from padsum.learning import step_gain
 from padsum.learning.model import create_model, load_model
 from padsum.learning.quantizer import CLIP_SYMBOL_COUNT
 from padsum.protocol.model import RoundSummary
-from tests.support.learning import advance_to, build_job
+from tests.support.learning import advance_to, build_job, clear_check_symbols
 
 
 def train_on_constant_signal(job, signal_ratio, round_count=8):
@@ -44,7 +44,8 @@ def test_gain_lengthens_the_step():
     def compute_step_length(signal_ratio):
         model = train_on_constant_signal(build_job(optimizer="fedavg", evaluation_interval=0), signal_ratio)
         summary = RoundSummary(10, 400, 10, model.plan_encoding(30))
-        next_model = model.apply_aggregate(np.full(model.task.length, 20, np.int32), summary)
+        total = clear_check_symbols(model, np.full(model.task.length, 20, np.int32))
+        next_model = model.apply_aggregate(total, summary)
         return np.linalg.norm(next_model.parameters - model.parameters)
 
-    assert compute_step_length(900) == pytest.approx(2 * compute_step_length(0), rel=1e-3)
+    assert compute_step_length(900) == pytest.approx(2 * compute_step_length(0), rel=1e-3) != 0

@@ -12,6 +12,7 @@ from padsum.learning import step_gain
 from padsum.learning.contributor import Contributor
 from padsum.learning.job import JobSpec, PrivacySettings
 from padsum.learning.model import GlobalModel, create_model
+from padsum.learning.quantizer import CLIP_SYMBOL_COUNT
 from padsum.learning.settings import LearningSettings
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
 from padsum.masking.policy import create_policy
@@ -54,7 +55,9 @@ def simulate_job(job, dataset, hospital_count=16, **participation):
 
 
 def convert_to_format(model, format_version):
-    arrays = {name: array for name, array in model._arrays.items() if name != step_gain.STATE_NAME}
+    arrays = {
+        name: array for name, array in model._arrays.items() if name != step_gain.STATE_NAME or format_version > 3
+    }
     return GlobalModel(replace(model.progress, format_version=format_version), arrays)
 
 
@@ -65,6 +68,13 @@ def seed_noise(generator):
 
 def upload_update(contributor, model, *plan):
     return contributor.encode(contributor.compute(model), model, *plan)
+
+
+def clear_check_symbols(model, total):
+    """Return the made-up sum `total`, with the zeros that a training round of `model` requires."""
+    if model.progress.kind == "training":
+        total[1 - CLIP_SYMBOL_COUNT :] = 0
+    return total
 
 
 def advance_model(model, total=None, closed_count=1):

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from padsum.coordinator.models import create_configured_model
+from padsum.learning.encoding import build_statistic_layout
 from padsum.masking.field import Field
 from padsum.masking.graph import GraphScheme
 from padsum.masking.layout import Layout, build_scheme
@@ -25,6 +26,7 @@ from padsum.transport.server import serve_connections
 from padsum.transport.tls import create_server_context
 from tests.masking.rank import View
 from tests.support.aggregates import build_aggregate
+from tests.support.learning import clear_check_symbols
 from tests.support.waiting import wait_until_async
 
 TERM = 1
@@ -142,7 +144,10 @@ class LyingCoordinator:
 
     def create_step(self, value):
         """Return the publication of a made-up aggregate for the current round, and the model that it leads to."""
-        aggregate_values = np.full(self.model.task.length, value, np.int16)
+        aggregate_values = clear_check_symbols(self.model, np.full(self.model.task.length, value, np.int16))
+        if self.model.is_statistic_round:
+            layout = build_statistic_layout(self.model.progress)
+            aggregate_values[layout.spread_values(np.ones(layout.value_count)) < 0] *= -1
         aggregate = build_aggregate(aggregate_values, self.round_id, self.hospital_ids)
         summary = RoundSummary(self.round_id, len(self.hospital_ids), self.round_id, b"", self.hospital_ids)
         model = self.model.apply_aggregate(aggregate_values, summary)

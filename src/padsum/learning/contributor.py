@@ -18,6 +18,7 @@ from padsum.learning import encoding
 from padsum.learning.admission import JobRefusedError, JobVerifier, check_compatibility, check_model_format
 from padsum.learning.balancing import jitter_label_weights
 from padsum.learning.feedback import Feedback
+from padsum.learning.head import COUNT_WEIGHT, FEATURE_WEIGHT
 from padsum.learning.job import BUILTIN_TRAINER, JobSpec
 from padsum.learning.local_work import compute_values
 from padsum.learning.model import GlobalModel
@@ -25,7 +26,7 @@ from padsum.learning.optimizers import compute_staleness_weight
 from padsum.learning.patient_scores import PatientPredictor
 from padsum.learning.plugins.messages import pin_files
 from padsum.learning.privacy.budget import HospitalBudget
-from padsum.learning.privacy.hospital_bound import compute_list_weight, compute_training_weight
+from padsum.learning.privacy.hospital_bound import compute_list_weight, compute_training_weight, get_max_norm
 from padsum.learning.privacy.noise import NoiseSource
 from padsum.learning.privacy.readiness import ReadinessSchedule
 from padsum.learning.progress import RoundKind
@@ -91,6 +92,8 @@ class Contributor:
         self.ledger = self._budget.ledger
         self._readiness = ReadinessSchedule(settings.min_training_s or 0.0)
         self._last_contribution: Contribution | None = None
+        # The last trained job's center. It is public, so it can fill up the low weight of a repeated centering round.
+        self._known_centers: dict[str, FloatArray] = {}
         self._data_directory = data_directory
         self._feedback_path: Path | None = None
         self._feedback: Feedback | None = None
@@ -147,6 +150,8 @@ class Contributor:
         trainer = self._open_trainer(progress.job_id, progress.job)
         if progress.kind == "training" and progress.job.has_feedback:
             self._synchronize_feedback(model)
+        if progress.kind == "training" and progress.job.has_center and progress.job.hospital_level == "label":
+            self._known_centers = {progress.job_id: model.parameters[: progress.job.feature_count].copy()}
         self._budget.reserve_round(progress, 1 + self._is_upload_pending(model))
         values = compute_values(model, self._dataset, trainer, self.hospital_count)
         private_kind = progress.kind if progress.job.privacy.enabled else None
@@ -196,6 +201,8 @@ class Contributor:
         weight *= compute_list_weight(progress.job, progress.kind, min_participants, self.hospital_count)
         if progress.split != "train" and progress.job.hospital_level == "label":
             values = jitter_label_weights(values, len(progress.job.labels), progress.kind, NoiseSource())
+        if progress.kind == "centering" and (center := self._known_centers.get(progress.job_id)) is not None:
+            values, weight = weight * values + (1 - weight) * _build_centering_values(progress.job, center), 1.0
         if progress.kind != "training":
             values = encoding.build_statistic_layout(progress).spread_values(values)
         else:
@@ -310,6 +317,12 @@ class Contributor:
         else:
             self._pending_actions[False] = partial(feedback.discard_update, earlier_values)
         return quantize(np.pad(values, (0, math.ceil(len(update) / job.block_count) - len(values))))
+
+
+def _build_centering_values(job: JobSpec, center: FloatArray) -> NDArray[np.float64]:
+    """Return the largest allowed values that give `center`. Within that bound, no forged center can cause a clamp."""
+    values = np.append(center.astype(np.float64) * FEATURE_WEIGHT, COUNT_WEIGHT)
+    return np.asarray(values * (get_max_norm(job, "centering") / np.linalg.norm(values)))
 
 
 def _get_feedback_id(model: GlobalModel) -> str:

@@ -124,8 +124,8 @@ def build_quantizer(progress: JobProgress, encoding: RoundEncoding) -> Quantizer
     if progress.kind != "training":
         return Quantizer(encoding.step, INT8_BOUND, deviation, encoding.honest_count, counts_clipping=False)
     sharing_count = encoding.honest_count if progress.job.can_share_noise else 1
-    counts_clipped_updates = _can_count_clipped_updates(progress.job)
-    return Quantizer(encoding.step, progress.job.bound, deviation, sharing_count, True, counts_clipped_updates)
+    options = _can_count_clipped_updates(progress.job), progress.format_version > 4
+    return Quantizer(encoding.step, progress.job.bound, deviation, sharing_count, True, *options)
 
 
 def read_clipped_fraction(
@@ -191,8 +191,9 @@ def compute_norm_ratio(
         squared_norm += int(np.einsum("i,i", part, part))
     signal = participant_count * get_norm_bound(progress) / quantizer.step
     signal *= job.block_count if is_training else 1
-    # Error feedback carries values from rounds with other limits.
-    signal *= bool(weight_limit) if job.has_feedback else weight_limit
+    # Error feedback carries values from rounds with other limits, and a repeated centering round a known center.
+    has_other_values = job.has_feedback or (progress.kind == "centering" and progress.format_version > 4)
+    signal *= bool(weight_limit) if has_other_values else weight_limit
     # Stochastic rounding has a variance of up to 1/4.
     variance = quantizer.noise_steps * quantizer.noise_steps + (1 / 12 if quantizer.is_noise_shared else 1 / 4)
     deviation = math.sqrt(participant_count * variance)
@@ -211,22 +212,28 @@ def compute_norm_ratio(
 class StatisticLayout:
     """A short vector of sums, sent `repeat_count` times at a scale that keeps its norm, for range and precision.
 
-    `max_value_share` is the largest single value that needs no clamp, over the bound on the vector's norm.
+    `max_value_share` is the largest single value that needs no clamp, over the bound on the vector's norm. With
+    `is_alternating`, every second repeat is negated, so that an upload of one repeated byte shows as scatter.
     """
 
     value_count: int
     max_value_share: float
+    is_alternating: bool = False
 
     @property
     def repeat_count(self) -> int:
         return max(STATISTIC_LENGTH // self.value_count, _MIN_REPEAT_COUNT)
 
+    @property
+    def _signs(self) -> NDArray[np.int8]:
+        return np.resize(np.array([1, -1 if self.is_alternating else 1], np.int8), (self.repeat_count, 1))
+
     def spread_values(self, values: NDArray[np.floating]) -> NDArray[np.floating]:
-        return np.tile(values / math.sqrt(self.repeat_count), self.repeat_count)
+        return np.ravel(values / math.sqrt(self.repeat_count) * self._signs)
 
     def decode_total(self, total: IntegerVector, step: float) -> tuple[NDArray[np.float64], float]:
         """Return the summed values and the deviation of their noise, which is measured between the repeats."""
-        repeats = total.astype(np.int64).reshape(self.repeat_count, self.value_count)
+        repeats = total.astype(np.int64).reshape(self.repeat_count, self.value_count) * self._signs
         sums = repeats.sum(axis=0)
         scatter = int(np.square(repeats).sum()) * self.repeat_count - sum(value * value for value in sums.tolist())
         variance = max(scatter, 0) / (self.repeat_count * (self.repeat_count - 1) * self.value_count)
@@ -235,15 +242,20 @@ class StatisticLayout:
 
 def build_statistic_layout(progress: JobProgress) -> StatisticLayout:
     """Return the layout of any round but a training round."""
+    return StatisticLayout(*_get_statistic_size(progress), is_alternating=progress.format_version > 4)
+
+
+def _get_statistic_size(progress: JobProgress) -> tuple[int, float]:
+    """Return a layout's `value_count` and `max_value_share`."""
     if progress.kind == "centering":
         # After a projection, the count has a larger share of the norm if the features cancel.
         is_projected = progress.job.hospital_level != "off" and progress.format_version > 1
-        return StatisticLayout(progress.job.feature_count + 1, 1.0 if is_projected else head.COUNT_WEIGHT)
+        return progress.job.feature_count + 1, 1.0 if is_projected else head.COUNT_WEIGHT
     if progress.format_version < 3:
-        return StatisticLayout(*histograms.get_layout(progress))
+        return histograms.get_layout(progress)
     label_count = len(progress.job.labels)
     if progress.kind in FINAL_KINDS:
         max_value_share = float(statistic.COLUMN_WEIGHTS.max()) / math.sqrt(label_count)
-        return StatisticLayout(label_count * statistic.ROW_LENGTH, max_value_share)
+        return label_count * statistic.ROW_LENGTH, max_value_share
     max_value_share = max(1 / math.sqrt(2 * label_count), VOTE_SIZE / get_norm_bound(progress))
-    return StatisticLayout(2 * label_count + progress.has_votes, max_value_share)
+    return 2 * label_count + progress.has_votes, max_value_share

@@ -15,7 +15,7 @@ from padsum.protocol.model import RoundSummary
 
 RoundKind = Literal["centering", "training", "evaluation", "calibration", "test"]
 
-FORMAT_VERSION: Final = 4
+FORMAT_VERSION: Final = 5
 SPLITS: Final[tuple[Split, ...]] = ("train", "validation", "test")
 FINAL_KINDS: Final = ("calibration", "test")
 MIN_FINAL_JOB_ROUNDS: Final = 20  # A shorter job has no final evaluation.
@@ -45,8 +45,8 @@ _SPLITS_BY_KIND: Final[dict[RoundKind, Split]] = {
 class RejectedSums(msgspec.Struct, frozen=True):
     """Saved sums that honest hospitals cannot have produced, and that were not applied.
 
-    `norm_ratio` is the latest one's norm over the largest honest norm; if it is at most 1, the sum's clip symbols
-    differed. `suspect_ids` are the hospitals that the latest rejected sums have in common.
+    `norm_ratio` is the latest one's norm over the largest honest norm; if it is at most 1, the sum's check symbols
+    were wrong. `suspect_ids` are the hospitals that the latest rejected sums have in common.
     """
 
     count: Count
@@ -59,7 +59,7 @@ class RejectedSums(msgspec.Struct, frozen=True):
         defect = (
             f"{self.norm_ratio:.2f} times the largest norm that honest updates can have"
             if self.norm_ratio > 1
-            else "unequal values where every honest update has equal ones"
+            else "nonzero values where every honest update has zeros"
         )
         return (
             f"{self.count} saved sums were not applied to the model: that of round_id={self.last_round_id} has {defect}"

@@ -51,8 +51,9 @@ class Quantizer:
     """`noise_deviation` is what every sum must contain, in the units of the values; 0 turns the noise off.
 
     `sharing_count` honest participants supply it together, which needs `bound=127`. With `sharing_count=1`, each
-    hospital adds all of it, and the rest is post-processing. With `counts_clipping`, CLIP_SYMBOL_COUNT copies of
-    one symbol follow the values. With `counts_clipped_updates`, the last one instead says whether `values` has norm 1.
+    hospital adds all of it, and the rest is post-processing. With `counts_clipping`, CLIP_SYMBOL_COUNT symbols follow
+    the values: one for the clamped fraction, then zeros. With `counts_clipped_updates`, the last one instead says
+    whether `values` has norm 1. Without `has_check_symbols`, in earlier formats, no zeros but more clip symbols follow.
     """
 
     step: float
@@ -61,6 +62,7 @@ class Quantizer:
     sharing_count: int
     counts_clipping: bool
     counts_clipped_updates: bool = False
+    has_check_symbols: bool = True
 
     @property
     def is_noise_shared(self) -> bool:
@@ -97,7 +99,7 @@ class Quantizer:
         if self.is_noise_shared and offset is not None:
             raise ValueError("shared noise allows no offset")
         noise_steps, limit = self.noise_steps, self.limit
-        symbols = np.empty(len(values) + CLIP_SYMBOL_COUNT * self.counts_clipping, np.int8)
+        symbols = np.zeros(len(values) + CLIP_SYMBOL_COUNT * self.counts_clipping, np.int8)
         squared_excess = 0.0
         for chunk in iterate_chunks(len(values)):
             scaled = np.multiply(values[chunk], weight / self.step, dtype=np.float32)
@@ -109,24 +111,21 @@ class Quantizer:
             symbols[chunk] = self._round_values(scaled, noise_steps, source)
         if self.counts_clipping:
             level = np.full(1, min(math.sqrt(squared_excess), self._full_scale), np.float32)
-            symbols[len(values) :] = self._round_values(level, noise_steps, source)
+            symbols[len(values)] = self._round_values(level, noise_steps, source)[0]
         if self.counts_clipped_updates:
             symbols[-1] = np.einsum("i,i", values, values, dtype=np.float64) > 1 - _NORM_TOLERANCE
         return symbols
 
     def read_clipped_fraction(self, total: IntegerVector, participant_count: int) -> float:
         """Return the share of clamped values: the square of the participants' mean square root of it."""
-        symbols = self._get_clip_symbols(total)
+        symbols = self._get_clip_symbols(total)[: 1 if self.has_check_symbols else None]
         mean_symbol = int(sum(symbols)) / (len(symbols) * participant_count)
         root = min(max(mean_symbol / self._full_scale, 0.0), 1.0)
         return root * root * _MAX_CLIPPED_FRACTION
 
-    def has_equal_copies(self, total: IntegerVector) -> bool:
-        """Return whether the clip symbols of a sum agree. Unlike the norm, this exposes random bytes of any size.
-
-        The copies are made after the noise, so they reveal nothing, and the test is exact for any number of hospitals.
-        """
-        return not self.counts_clipping or len(set(self._get_clip_symbols(total))) == 1
+    def has_wrong_check_symbols(self, total: IntegerVector) -> bool:
+        """Return whether a sum is nonzero where every upload is 0. That exposes garbage within the honest norm too."""
+        return self.counts_clipping and self.has_check_symbols and any(self._get_clip_symbols(total)[1:])
 
     def _get_clip_symbols(self, total: IntegerVector) -> list[int]:
         symbols: list[int] = total[-CLIP_SYMBOL_COUNT : len(total) - self.counts_clipped_updates].tolist()

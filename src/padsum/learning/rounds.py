@@ -32,7 +32,7 @@ def apply_round(
 ) -> RoundResult:
     participant_count, weight_limit = summary.participant_count, encoding.get_weight_limit(summary.encoding)
     norm_ratio = encoding.compute_norm_ratio(base, quantizer, total, participant_count, weight_limit)
-    if norm_ratio > 1 or (base.format_version > 3 and not quantizer.has_equal_copies(total)):
+    if norm_ratio > 1 or quantizer.has_wrong_check_symbols(total):
         is_counted = base.format_version < 3
         progress = base.record_round(summary) if is_counted else base.skip_round(summary, weight_limit == PROBE_LIMIT)
         return _reject_sum(progress, summary, norm_ratio), {}
@@ -162,7 +162,7 @@ def _choose_best(progress: JobProgress, arrays: Arrays) -> RoundResult:
 def _is_latest_presumed_best(progress: JobProgress) -> bool:
     """An undefined evaluation is no evidence against a version, but neither overturns a rejection or a final result."""
     is_previous_best = progress.evaluations[-2:-1] == (progress.best_evaluation,)
-    return progress.format_version > 3 and is_previous_best and progress.final_evaluation is None
+    return progress.format_version > 4 and is_previous_best and progress.final_evaluation is None
 
 
 def _reject_sum(progress: JobProgress, summary: RoundSummary, norm_ratio: float) -> JobProgress:

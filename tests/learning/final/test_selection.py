@@ -56,7 +56,8 @@ def evaluate_versions(results, generator=None):
         quantizer, layout = model.build_quantizer(round_encoding), encoding.build_statistic_layout(model.progress)
         noise = (generator or np.random.default_rng(0)).normal(0, quantizer.noise_deviation, (layout.repeat_count, 3))
         noise -= 0 if generator else noise.mean(axis=0)
-        values = layout.spread_values(np.array([1, 2 * auc - 1, 0]) * weight / np.sqrt(2)) + noise.ravel()
+        values = layout.spread_values(np.array([1, 2 * auc - 1, 0]) * weight / np.sqrt(2))
+        values += noise.ravel() * np.sign(layout.spread_values(np.ones(3)))
         total = np.rint(values / quantizer.step).astype(np.int32)
         model = model.apply_aggregate(total, RoundSummary(round_id, 12, round_id, round_encoding))
     return model

@@ -15,6 +15,7 @@ _LAST_FIELDS: Final = {
         "RejectedSums": "suspect_ids",
     },
     3: {"JobProgress": "counted_round_id", "JobSpec": "tensors", "TensorLayout": "is_variance"},
+    4: {"JobProgress": "abandoned_round_count", "JobSpec": "tensors"},
 }
 
 

@@ -72,4 +72,4 @@ def _build_training_quantizer(progress: JobProgress, multiplier: float) -> Quant
     elif not step:
         typical_norm = job.max_hospital_weight / 10 if job.has_builtin_head else 1
         step = 2 * (deviation + typical_norm * job.block_count / math.sqrt(encoding.get_trained_count(job))) / job.bound
-    return Quantizer(step, job.bound, deviation, 1, counts_clipping=True)
+    return Quantizer(step, job.bound, deviation, 1, counts_clipping=True, has_check_symbols=False)
