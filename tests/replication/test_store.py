@@ -154,3 +154,21 @@ async def test_copy_overlaps_its_requests_and_completes_shortened_replies(tmp_pa
         assert await target.read_records(1, 100) == await store.read_records(1, 100)
         assert [await target.read_blob(compute_digest(model)) for model in models] == models
         assert source.max_active_count > 1
+
+
+async def test_entry_of_a_cancelled_write_is_archived_before_its_replacement(tmp_path):
+    def cancel_and_write(*arguments):
+        loop.call_soon_threadsafe(task.cancel)
+        write_records(*arguments)
+
+    async with RoundStore(tmp_path) as store:
+        loop, write_records = asyncio.get_running_loop(), store.segments.write_records
+        store.segments.write_records = cancel_and_write
+        record = build_record(store.state, body=JobChanged("running", digest := compute_digest(b"model"), True))
+        task = asyncio.create_task(store.append_records([record], {digest: b"model"}))
+        with pytest.raises(asyncio.CancelledError):
+            await task
+
+        await store.append_records([build_record(store.state, term=2)], {})
+
+        assert await store.read_replaced_records() == [[record]]

@@ -288,9 +288,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
             if self._unreadable_data:
                 await self._archive_bytes(self._unreadable_data)
                 self._unreadable_data = b""
-            await self.run_write(lambda: self.segments.write_records(snapshots[equal_count:], records[equal_count:]))
-            self.snapshots += snapshots[equal_count + 1 :]
-            self._records |= {record.entry.index: record for record in records[equal_count:]}
+            await self._write_records(snapshots[equal_count:], records[equal_count:])
         self.mark_committed(records[-1].commit_index)
 
     async def truncate_log(self, index: int) -> None:
@@ -439,6 +437,22 @@ class ReplicaStore(Generic[EntryT, StateT]):
         if index < self.state.index:
             return await self.run_in_thread(lambda: self.segments.read_state(index))
         return self.get_snapshot(index)
+
+    async def _write_records(self, snapshots: Sequence[Snapshot[StateT]], records: Sequence[Record[EntryT]]) -> None:
+        """A completed write extends the log even if the caller is cancelled, so that `truncate_log` archives it."""
+        is_written = False
+
+        def write_records() -> None:
+            nonlocal is_written
+            self.segments.write_records(snapshots, records)
+            is_written = True
+
+        try:
+            await self.run_write(write_records)
+        finally:
+            if is_written:
+                self.snapshots += snapshots[1:]
+                self._records |= {record.entry.index: record for record in records}
 
     async def _write_blobs(self, items: Sequence[tuple[EntryT, bytes, bytes]], verify: Callable[[], None]) -> None:
         def write_verified() -> None:
