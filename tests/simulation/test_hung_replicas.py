@@ -148,6 +148,33 @@ def test_lagging_follower_that_cannot_dial_the_leader_copies_from_the_other(simu
     simulation.run(run_faults)
 
 
+def test_followers_whose_dials_are_refused_keep_their_leader_until_it_stops(simulation, monkeypatch):
+    def run_faults(simulation):
+        leader, *followers = run_until_healthy(simulation)
+        connect, deadline = simulation.network.connect, simulation.timeline.now + 6
+
+        async def refuse_followers(process, create_protocol, host):
+            if process.machine in followers and host == leader.name:
+                raise ConnectionRefusedError
+            return await connect(process, create_protocol, host)
+
+        def has_lost_leader():
+            return any(machine.coordinator.replica.leader_id != leader.node_id for machine in followers)
+
+        monkeypatch.setattr(simulation.network, "connect", refuse_followers)
+        for machine in followers:
+            machine.process.call_soon(machine.coordinator.replica._peers.by_id[leader.node_id].control.close)
+        simulation.timeline.run_until(simulation.timeline.now + 2)
+        run_until(simulation, lambda: has_lost_leader() or simulation.timeline.now > deadline)
+        assert not has_lost_leader()
+        leader.stop()
+        run_until(simulation, lambda: leader.node_id in followers[0].replica_machine.view.own.local.excluded_id_sets[0])
+        monkeypatch.undo()
+        leader.start()
+
+    simulation.run(run_faults)
+
+
 def test_stopping_leader_hands_over_although_its_first_successor_stops_too():
     async def stop_machine(machine):
         await machine.coordinator.drain()

@@ -68,8 +68,11 @@ class Peer:
 
     @property
     def is_down(self) -> bool:
-        """Two immediate failures in a row, a reset and a refused connection, show that no process listens."""
-        return self.refusal_count >= 2
+        """Two immediate failures in a row, a reset and a refused connection, show that no process listens.
+
+        They show nothing while only that peer can open connections.
+        """
+        return self.refusal_count >= 2 and self.is_answering
 
     async def call(self, request: object, reply_type: type[Reply]) -> Reply:
         try:
@@ -168,6 +171,9 @@ class PeerSet:
             # After a power loss the old connection is half open, and a quick restart never looks like a failure.
             peer.abort_transfers()
             peer.process_changes.append((get_monotonic_time(), heartbeat.status.incarnation))
+        elif peer.is_down and previous is not heartbeat:
+            # The same process still runs, so the network refuses the connections.
+            peer.unanswered_count = MAX_UNANSWERED_COUNT
         if has_restarted or previous.sequence <= heartbeat.sequence:
             self.heartbeats[peer_id] = heartbeat
         peer.heard_at, peer.refusal_count, peer.last_error = self._get_listening_time(), 0, None
@@ -200,7 +206,7 @@ class PeerSet:
             delay_s = max(blob_time_s, STALL_FACTOR * max(peer_stall_s, _get_recent_maximum(peer.round_trips, now)))
             peer.suspect_timeout_s = min(max(delay_s, MIN_SUSPECT_TIMEOUT_S), self.failure_timeout_s)
             if peer not in live_peers:
-                peer.failed_at = now
+                peer.failed_at, peer.unanswered_count = now, 0
                 peer.abort_transfers()
         self._on_change()
 
@@ -244,7 +250,7 @@ class PeerSet:
                 if replied_at > peer.failed_at:
                     round_trip_s = self._get_listening_time() - self._total_stall_s - listened_at
                     peer.round_trips.append((get_monotonic_time(), round_trip_s))
-                replied_at, peer.unanswered_count = get_monotonic_time(), 0
+                replied_at, peer.unanswered_count, peer.refusal_count = get_monotonic_time(), 0, 0
                 self.receive_heartbeat(peer.replica_id, reply)
             except RpcUnavailableError as error:
                 peer.last_error = str(error)
@@ -252,7 +258,7 @@ class PeerSet:
                     peer.refusal_count += 1
                     if peer.refusal_count == 1:
                         continue
-                    if peer.refusal_count == 2:
+                    if peer.refusal_count == 2 and peer.is_down:
                         logger.warning("%s", error)
                         self._on_change()
                 else:
