@@ -301,6 +301,36 @@ def test_running_replica_of_a_forgotten_generation_joins_a_lower_one():
     OldDisks(create_simulations("striped", 1)[0]).run(run_faults)
 
 
+@pytest.mark.parametrize("has_copy", [True, False])
+def test_advice_works_if_the_only_newest_log_has_a_damaged_segment(has_copy):
+    def run_faults(disks):
+        simulation, backup = disks.simulation, disks.back_up_log()
+        newest, *restored = coordinators = simulation.coordinators
+        disks.wait(30)
+        disks.stop_machines(coordinators)
+        for machine in restored:
+            disks.mount_disk(machine, backup)
+        path, *later_paths = sorted(path for path in newest.disk.files if "/log/" in path)[-3:]
+        content = newest.disk.files[path]
+        newest.disk.files[path] = content[:-1]
+        disks.start_machines(coordinators + simulation.hospitals, 20)
+        advice = simulation.faults.get_recovery_advice()
+        assert f"{path.removeprefix('data/')} of coordinator {newest.node_id} is damaged" in advice
+        if has_copy:
+            newest.disk.files[path] = content
+            return
+        newest.stop()
+        for name in (path, *later_paths):
+            del newest.disk.files[name]
+        disks.start_machines([newest], 10)
+        disks.recover_log()
+        assert find_leader(simulation).coordinator.replica.state.forced_recovery_term
+
+    disks = OldDisks(create_simulations("striped", 1)[0])
+    disks.run(run_faults)
+    assert disks.recovery_count == (not has_copy)
+
+
 NO_CLOCK_XFAIL = pytest.mark.xfail(
     reason="only a clock exceeds a recovery that all have forgotten", strict=True, raises=AssertionError
 )

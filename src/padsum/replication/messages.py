@@ -123,6 +123,8 @@ class LocalState(Struct, frozen=True, kw_only=True):
     forked_positions: tuple[LogPosition, ...] = ()
     # The replicas that are no voters, after the last committed entry and after each later one.
     excluded_id_sets: tuple[tuple[int, ...], ...] = ((),)
+    # The first and last index of the log's last damaged segment, until a peer has repaired it.
+    damaged_range: tuple[int, int] = (0, 0)
     is_writable: bool = True
     has_space: bool = True
     # The disk is not writable because a write has not ended, so more space would not help.

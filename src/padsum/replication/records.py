@@ -112,3 +112,7 @@ class Snapshot(Struct, Generic[StateT], frozen=True):
         changed_ids = log_format.get_excluded_ids(entry)
         excluded_ids = self.excluded_ids if changed_ids is None else changed_ids
         return Snapshot(log_format.apply_entry(self.state, entry), excluded_ids)
+
+
+def get_segment_name(first_index: int) -> str:
+    return f"{first_index:012d}.log"

@@ -17,7 +17,7 @@ import msgspec
 from padsum.errors import PadsumError, check_format_version
 from padsum.replication.disk import Disk
 from padsum.replication.errors import DamagedLogError, FormatVersionError
-from padsum.replication.records import EntryT, LogFormat, Record, Snapshot, StateT, bind_entry_type
+from padsum.replication.records import EntryT, LogFormat, Record, Snapshot, StateT, bind_entry_type, get_segment_name
 from padsum.storage import remove_temporary_files
 
 # Version 1 has no bitmaps of IDs. Version 2 has no key record in a roster, and no job figures in a saved round.
@@ -90,7 +90,7 @@ class SegmentFiles(Generic[EntryT, StateT]):
         self._end: tuple[int, int] | None = None
 
     def get_path(self, first_index: int) -> Path:
-        return self.directory / f"{first_index:012d}.log"
+        return self.directory / get_segment_name(first_index)
 
     def get_start(self, index: int) -> int:
         """Return the index of the first entry in the segment of entry `index`."""

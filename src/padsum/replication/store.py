@@ -129,6 +129,13 @@ class ReplicaStore(Generic[EntryT, StateT]):
         return self.saved_commit_index == self.state.index
 
     @property
+    def damaged_range(self) -> tuple[int, int]:
+        """The first and last index of the last damaged segment, or zeros."""
+        last_index = self.head_state.index
+        first_index = max((index for index in self.damaged_segments if index <= last_index), default=0)
+        return first_index, first_index and min(first_index + self.segments.entry_count - 1, last_index)
+
+    @property
     def is_stalled(self) -> bool:
         return bool(self._write_deadlines) and get_monotonic_time() > min(self._write_deadlines)
 

@@ -11,6 +11,7 @@ from msgspec import Struct
 from padsum.formatting import format_ids
 from padsum.replication.machine.ordering import lacks_entry, list_uncovered, select_source
 from padsum.replication.messages import ForcePermit, Milestone, RecoveryBasis, Report
+from padsum.replication.records import get_segment_name
 
 # A forced recovery raises the application's IDs, the terms and the generation numbers to RECOVERY_JUMP, plus
 # MAX_IDS_PER_S per second since the log's first entry. None of them grows that fast otherwise.
@@ -106,6 +107,8 @@ def decide_recovery(
     if len(reports) < majority:
         return RecoveryWait(f"waiting for {absent}: {majority} of {len(replica_ids)} coordinators are needed")
     newest = select_source(reports)
+    if sum(report.local.last.index >= newest.local.damaged_range[1] for report in reports) < majority:
+        return RecoveryWait(_describe_damage(newest))
     if is_forced:
         decision = decide_recovery(replica_ids, reports, evidence)
         missing = filter(None, (report.local.lineage.missing for report in reports))
@@ -153,6 +156,15 @@ def find_force_problem(replica_ids: frozenset[int], reports: Sequence[Report], p
     if unlisted_ids := [item.replica_id for item in uncovered if item.local.lineage.work.position not in permit.listed]:
         return f"entries that were not listed would be lost at {format_ids('coordinator', unlisted_ids)}"
     return None
+
+
+def _describe_damage(source: Report) -> str:
+    return (
+        f"replica/log/{get_segment_name(source.local.damaged_range[0])} of coordinator {source.replica_id} is damaged, "
+        "so the others cannot copy the newest log; start a coordinator that has that file, or copy it from a backup; "
+        f"to give up the rounds from there on, restart coordinator {source.replica_id} with that file and all later "
+        "ones moved away, and run `padsum recover`"
+    )
 
 
 def _describe_fork(source: Report, other: Report, reports: Sequence[Report]) -> str:
