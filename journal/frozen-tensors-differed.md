@@ -20,3 +20,5 @@ of a fingerprint (`test_job_that_starts_from_a_model_without_a_fingerprint_gets_
 A tensor in a global variable was the last gap, since it is not among the module's attributes. The loader now records the operands of PyTorch's operators during one call in each mode, and adds those
 that the call has not computed. That covers NumPy arrays too. A parameter in a plain list, which is never trained, now counts as frozen. A plain Python number is not covered. The same test has a case for each.
 That change first counted the `weight` attribute of `weight_norm` as frozen, and so refused sites with other initial values, as an independent test by a model saw once (`test_initial_values_of_a_normalized_weight_may_differ_between_sites`).
+Leaving out every tensor with a gradient function then missed a buffer that was computed without `torch.no_grad()`, as the next such test showed. Such a tensor now counts if a call reads it
+(`test_buffer_that_was_computed_with_gradients_must_be_the_jobs`).

@@ -6,7 +6,7 @@ and `predict` ran its parameters in the new one.
 **Cause.** A simulation imports the trainer into the caller's process, where Python caches it. Every other use starts a new
 process.
 
-**Fix.** If a module of the trainer's directory has changed since padsum last imported it, all of them are imported anew. An edit
+**Fix.** Each simulation [imports the modules of the trainer's directory anew](plugin-global-variables.md). An edit
 in another directory still needs a new process.
 
 **Test.** `test_edited_file_is_imported_anew`.

@@ -1,5 +1,7 @@
 import csv
+import importlib
 import os
+import sys
 from pathlib import Path
 
 import numpy as np
@@ -85,6 +87,73 @@ def test_safetensors_load_into_the_users_own_module(data, tmp_path):
 def test_bad_input_is_named(data, settings, options, message):
     with pytest.raises(PadsumError, match=message):
         api.simulate_job(api.build_job(data, **settings), data, **options)
+
+
+STATEFUL_SOURCE = """
+import numpy as np
+from stateful_package.state import HOSPITAL_IDS, WIDTH
+
+class StatefulTrainer:
+    def __init__(self, context):
+        HOSPITAL_IDS.append(context.hospital_id)
+
+    def get_initial_parameters(self):
+        return np.zeros(WIDTH)
+
+    def train(self, parameters, examples, seed):
+        assert len(HOSPITAL_IDS) == 1
+        return parameters
+
+    def predict(self, parameters, features):
+        return np.full((len(features), 1), 0.5)
+
+class OverwritingTrainer(StatefulTrainer):
+    def train(self, parameters, examples, seed):
+        assert examples.labels.max() <= 1
+        examples.labels[:] = 2
+        self.predict(parameters, examples.features)
+        return parameters
+
+    def predict(self, parameters, features):
+        assert features.any()
+        features[:] = parameters[:] = 0
+        return super().predict(parameters, features)
+"""
+
+
+@pytest.fixture
+def simulate_plugin(data, tmp_path, monkeypatch):
+    (tmp_path / "stateful_package").mkdir()
+    (tmp_path / "stateful_package/state.py").write_text("HOSPITAL_IDS, WIDTH = [], 1\n")
+    (tmp_path / "stateful_plugin.py").write_text(STATEFUL_SOURCE)
+    monkeypatch.syspath_prepend(tmp_path)
+
+    def run_simulation(trainer=f"{tmp_path}/stateful_plugin.py:StatefulTrainer", sites=data):
+        job = api.build_job(data, rounds=20, trainer=trainer, privacy={"enabled": False})
+        return api.simulate_job(job, sites, hospital_count=12)
+
+    yield run_simulation
+    for name in ("stateful_plugin", "stateful_package", "stateful_package.state"):
+        sys.modules.pop(name, None)
+
+
+def test_no_simulated_hospital_shares_the_global_variables_of_a_plugin(simulate_plugin):
+    own_module = importlib.import_module("stateful_package.state")
+    for arguments in ((), ("stateful_plugin:StatefulTrainer",)):
+        assert simulate_plugin(*arguments).history.is_finished
+    assert sys.modules["stateful_package.state"] is own_module and not own_module.HOSPITAL_IDS
+
+
+@pytest.mark.parametrize("edited_name", ["stateful_plugin.py", "stateful_package/state.py"])
+def test_edited_file_is_imported_anew(simulate_plugin, tmp_path, edited_name):
+    assert len(simulate_plugin().model.parameters) == 1
+    (path := tmp_path / edited_name).write_text(path.read_text() + "WIDTH = 200\n")
+    assert len(simulate_plugin().model.parameters) == 200
+
+
+@pytest.mark.parametrize("is_list", [False, True])
+def test_simulated_plugin_may_overwrite_its_arrays_for_one_call(simulate_plugin, data, is_list):
+    assert simulate_plugin("stateful_plugin:OverwritingTrainer", [data] * 12 if is_list else data).history.is_finished
 
 
 @pytest.mark.skipif("PADSUM_TEST_DATA" not in os.environ, reason="needs the real X-rays")

@@ -1,12 +1,14 @@
 """A job on a simulated federation, for tuning on public data."""
 
 import os
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, cast
 
 import numpy as np
+from numpy.typing import NDArray
 
 from padsum.api.calls import PathLike
 from padsum.api.reports import compute_local_metrics
@@ -16,11 +18,12 @@ from padsum.errors import ConfigError, check_range
 from padsum.learning.job import JobSpec
 from padsum.learning.model import create_model
 from padsum.learning.plugins.loading import load_trainer
+from padsum.learning.plugins.module_cache import isolate_modules, unload_modules
 from padsum.learning.plugins.prediction import create_predictor
 from padsum.learning.plugins.preparation import prepare_job, set_partition_count
 from padsum.learning.progress import JobProgress
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
-from padsum.learning.trainer import Plugin, PredictionUnsupportedError, create_context
+from padsum.learning.trainer import FloatArray, Plugin, PredictionUnsupportedError, Trainer, create_context
 from padsum.learning.weights import Weights, get_tested_weights
 from padsum.masking.policy import create_policy
 
@@ -59,28 +62,54 @@ def simulate_job(
     from padsum.learning.report.page import compute_test_metrics
 
     dataset, sites = _load_sites(data, hospital_count, site_sizes, seed)
-    hospital_count, parameters = len(sites), None
+    hospital_count = len(sites)
     if hospital_count < (min_participants := create_policy(hospital_count).min_participants):
         raise ConfigError(f"hospital_count={hospital_count} is below min_participants={min_participants}")
     check_range("dropout_count", dropout_count, 0, hospital_count - min_participants)
-    plugins: Sequence[Plugin] = ()
-    if job.has_plugin:
-        job = set_partition_count(job, hospital_count)
-        # A module has no state of its own hospital, so all share one.
-        count = 1 if job.has_module else hospital_count
-        plugins = [load_trainer(job.trainer, replace(create_context(job), hospital_id=index)) for index in range(count)]
-        job, parameters = prepare_job(job, plugins[0])
-    model = create_model(job, parameters)
-    contributors = create_contributors(job, sites, plugins)
-    for saved_round in simulate_rounds(model, contributors, Participation(dropout_count, seed=seed)):
-        model = saved_round.model
-    weights = get_tested_weights(model)
-    predict = create_predictor(weights, plugins[0] if plugins else None)
-    try:
-        exact_metrics = compute_local_metrics(weights, dataset, predict) if job.has_data else {}
-    except PredictionUnsupportedError:
-        exact_metrics = {}
+    with _open_plugins(job, hospital_count) as (job, parameters, plugins):
+        model = create_model(job, parameters)
+        contributors = create_contributors(job, sites, plugins)
+        for saved_round in simulate_rounds(model, contributors, Participation(dropout_count, seed=seed)):
+            model = saved_round.model
+        weights = get_tested_weights(model)
+        predict = create_predictor(weights, plugins[0] if plugins else None)
+        try:
+            exact_metrics = compute_local_metrics(weights, dataset, predict) if job.has_data else {}
+        except PredictionUnsupportedError:
+            exact_metrics = {}
     return SimulationResult(weights, model.progress, compute_test_metrics(model.progress), exact_metrics)
+
+
+@dataclass(frozen=True)
+class _CopyingTrainer:
+    """Passes copies to `trainer`, so that a write to an array lasts for one call, as in a hospital."""
+
+    trainer: Trainer
+
+    def get_initial_parameters(self) -> FloatArray:
+        return self.trainer.get_initial_parameters()
+
+    def train(self, parameters: FloatArray, examples: Examples, seed: int) -> FloatArray:
+        return self.trainer.train(parameters, Examples(np.array(examples.features), np.array(examples.labels)), seed)
+
+    def predict(self, parameters: FloatArray, features: FloatArray) -> NDArray[np.floating]:
+        return self.trainer.predict(parameters.copy(), np.array(features))
+
+
+@contextmanager
+def _open_plugins(job: JobSpec, hospital_count: int) -> Iterator[tuple[JobSpec, FloatArray | None, Sequence[Plugin]]]:
+    """Yield the prepared job, its initial parameters, and plug-ins that share no global variables."""
+    if not job.has_plugin:
+        yield job, None, ()
+        return
+    job, plugins = set_partition_count(job, hospital_count), []
+    with isolate_modules(job.trainer):
+        # A module has no state of its own hospital, so all share one.
+        for hospital_id in range(1 if job.has_module else hospital_count):
+            unload_modules(job.trainer)
+            plugins.append(load_trainer(job.trainer, replace(create_context(job), hospital_id=hospital_id)))
+        job, parameters = prepare_job(job, plugins[0])
+        yield job, parameters, plugins if job.has_module else [_CopyingTrainer(cast(Trainer, item)) for item in plugins]
 
 
 def _load_sites(

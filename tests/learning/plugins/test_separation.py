@@ -50,6 +50,20 @@ def test_training_records_do_not_reach_scores(import_path):
         assert trainer.predict(parameters, np.zeros((1, 24), np.float32)) == 0.5
 
 
+def test_random_records_stay_in_no_global_variable(tmp_path):
+    (tmp_path / "cache.py").write_text("CACHE = {}\n")
+    (tmp_path / "plugin.py").write_text(
+        PLUGIN_SOURCE + "from cache import CACHE\n"
+        "class CachingTrainer(NormalizingTrainer):\n"
+        "    def train(self, parameters, examples, seed):\n"
+        "        return CACHE.setdefault('value', examples.features[0, :1].copy())\n"
+    )
+    examples, context = build_examples(5), TrainerContext(24, ("mass",))
+    examples.features[0, 0] = 42
+    with closing(separation.SeparatedTrainer(f"{tmp_path}/plugin.py:CachingTrainer", context, 60, 60)) as trainer:
+        assert trainer.train(np.zeros(1, np.float32), examples, 0) == 42
+
+
 def test_failure_that_one_record_causes_is_charged_and_looks_like_any_upload(import_path, caplog):
     model = create_model(build_job(trainer=import_path), build_examples(50).features[7, :1])
     with closing(build_contributor(trainer=import_path)) as contributor:

@@ -260,6 +260,21 @@ def test_initial_values_of_a_normalized_weight_may_differ_between_sites(normaliz
     assert ModuleTrainer(partial(create_model, 2), create_context(job)).describe_model().tensors == job.tensors
 
 
+def test_buffer_that_was_computed_with_gradients_must_be_the_jobs():
+    class PrototypeHead(nn.Linear):
+        def __init__(self, scale, _):
+            super().__init__(5, 3)
+            self.register_buffer("prototypes", scale * nn.Embedding(5, FEATURE_COUNT).weight)
+
+        def forward(self, features):
+            return super().forward(features @ self.prototypes.T)
+
+    job, _ = prepare_job(build_job(3), ModuleTrainer(partial(PrototypeHead, 1), CONTEXT))
+    assert ModuleTrainer(partial(PrototypeHead, 1), create_context(job)).describe_model().tensors == job.tensors
+    with pytest.raises(TrainerError, match="frozen tensors differ"):
+        ModuleTrainer(partial(PrototypeHead, 2), create_context(job))
+
+
 def check_export(trainer, parameters):
     """Compare the module's graph, as an ONNX file embeds it, with `compute_logits`."""
     onnxruntime, onnx = pytest.importorskip("onnxruntime"), pytest.importorskip("onnx")

@@ -113,7 +113,7 @@ class IsolatedTrainer:
         self._call_method("loading", None, None)
 
     def reload_plugin(self) -> None:
-        """Call the factory again in the running process, whose libraries stay loaded."""
+        """Import the plug-in and call its factory again in the running process, whose libraries stay loaded."""
         self._call_method("loading", self._load_request, (0,), max(self._timeout_s, MIN_LOAD_TIMEOUT_S))
 
     def get_initial_parameters(self) -> FloatArray:

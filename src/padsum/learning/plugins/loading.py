@@ -2,10 +2,8 @@
 
 import contextlib
 import importlib
-import os
 import sys
 from pathlib import Path
-from types import ModuleType
 from typing import Any, Final
 
 import numpy as np
@@ -14,7 +12,6 @@ from padsum.learning.job import MODULE_PREFIX, is_module_path
 from padsum.learning.trainer import Plugin, Trainer, TrainerContext, TrainerError
 
 FLOWER_PREFIX: Final = "flower:"
-_source_versions: Final[dict[tuple[str, str], int]] = {}
 
 
 def load_trainer(import_path: str, context: TrainerContext) -> Plugin:
@@ -64,36 +61,12 @@ def import_object(import_path: str) -> Any:
     if not module_name or not attribute_name.isidentifier():
         raise TrainerError("an import path has the form MODULE:NAME or FILE.py:NAME")
     if not module_name.endswith(".py"):
-        return getattr(_import_current_module(module_name), attribute_name)
+        return getattr(importlib.import_module(module_name), attribute_name)
     path = Path(module_name).expanduser().resolve()
     if not path.is_file():
         raise TrainerError(f"{path} does not exist")
     sys.path.insert(0, str(path.parent))  # As for a script: the file can import the modules next to it.
-    module = _import_current_module(path.stem)
+    module = importlib.import_module(path.stem)
     if Path(module.__file__ or "") != path:
         raise TrainerError(f"{path} has the same name as the module {module.__file__}; rename it")
     return getattr(module, attribute_name)
-
-
-def _import_current_module(name: str) -> ModuleType:
-    """Import the modules of its directory anew if one has been edited, as the process of a later prediction will."""
-    module = importlib.import_module(name)
-    versions = _read_source_versions(module)
-    if any(_source_versions.get(key, version) != version for key, version in versions.items()):
-        for module_name, _ in versions:
-            del sys.modules[module_name]
-        module = importlib.import_module(name)
-        versions = _read_source_versions(module)
-    _source_versions.update(versions)
-    return module
-
-
-def _read_source_versions(module: ModuleType) -> dict[tuple[str, str], int]:
-    """Return the modification time of each imported module in the directory of `module`, by name and path."""
-    directory = os.path.dirname(getattr(module, "__file__", None) or "")
-    paths = {name: getattr(item, "__dict__", {}).get("__file__") for name, item in sys.modules.copy().items()}
-    return {
-        (name, path): os.stat(path).st_mtime_ns
-        for name, path in paths.items()
-        if name != "__main__" and path and os.path.dirname(path) == directory and os.path.isfile(path)
-    }

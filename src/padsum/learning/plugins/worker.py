@@ -41,6 +41,7 @@ from padsum.learning.plugins.messages import (
     receive_payload,
     send_message,
 )
+from padsum.learning.plugins.module_cache import unload_modules
 from padsum.learning.trainer import (
     Examples,
     GradientTrainer,
@@ -93,6 +94,7 @@ class RequestHandler:
             case LoadRequest(import_path, context, has_cache):
                 vars(self).pop("_trainer", None)  # An earlier trainer may hold a GPU's memory.
                 clear_cached_arrays()
+                unload_modules(import_path)
                 self._trainer, self._context = load_trainer(import_path, context), context
                 if hasattr(self._trainer, "configure_batches"):
                     self._trainer.configure_batches(self._report_progress, has_cache)

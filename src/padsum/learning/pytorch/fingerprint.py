@@ -26,10 +26,12 @@ class _OperandRecorder(TorchDispatchMode):  # type: ignore[misc, unused-ignore]
     def __init__(self, known_tensors: Iterable[Tensor]) -> None:
         super().__init__()  # type: ignore[no-untyped-call, unused-ignore]
         self.external_tensors: list[Tensor] = []
+        self.read_addresses: set[int] = set()
         # Holding the tensors keeps their addresses from being reused.
         self._known_tensors = {_get_address(tensor): tensor for tensor in known_tensors}
 
     def __torch_dispatch__(self, operator: Any, _: object, arguments: Any = (), options: Any = None) -> Any:
+        self.read_addresses.update(_index_tensors((arguments, options)))
         operands = self._add_tensors((arguments, options))
         # PyTorch's own layers convert Python numbers, and may do so differently in another version.
         is_conversion = operator is torch.ops.aten.lift_fresh.default
@@ -39,7 +41,7 @@ class _OperandRecorder(TorchDispatchMode):  # type: ignore[misc, unused-ignore]
         return result
 
     def _add_tensors(self, values: object) -> list[Tensor]:
-        tensors = {_get_address(item): item for item in pytree.tree_leaves(values) if isinstance(item, Tensor)}
+        tensors = _index_tensors(values)
         new_tensors = {address: item for address, item in tensors.items() if address not in self._known_tensors}
         self._known_tensors |= new_tensors
         return list(new_tensors.values())
@@ -61,9 +63,13 @@ def compute_fingerprint(network: Network, tensors: Mapping[str, Tensor], probe: 
         with network.use_evaluation_mode():
             network(network.run_stem(inputs[1]))
     # The hooks of `weight_norm` and `spectral_norm` keep a result or a view of trained tensors as an attribute.
+    # They replace it in each call, so unlike a buffer that was computed once, it is never read.
     trained_addresses = {_get_address(item) for item in network.parameters() if item.requires_grad}
     frozen_tensors = {
-        name: item for name, item in tensors.items() if item.is_leaf and _get_address(item) not in trained_addresses
+        name: item
+        for name, item in tensors.items()
+        if (item.is_leaf or _get_address(item) in recorder.read_addresses)
+        and _get_address(item) not in trained_addresses
     }
     frozen_tensors |= {f"external.{index}": item for index, item in enumerate(recorder.external_tensors)}
     projections = [_project_tensor(name, tensor) for name, tensor in frozen_tensors.items()]
@@ -76,6 +82,10 @@ def check_fingerprint(fingerprint: tuple[float, ...], expected: tuple[float, ...
             "the model's frozen tensors differ from those with which the job was started; load the same checkpoint "
             "everywhere, and create random layers inside the factory, where padsum has seeded PyTorch"
         )
+
+
+def _index_tensors(values: object) -> dict[int, Tensor]:
+    return {_get_address(item): item for item in pytree.tree_leaves(values) if isinstance(item, Tensor)}
 
 
 def _get_address(tensor: Tensor) -> int:
