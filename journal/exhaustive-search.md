@@ -3,7 +3,7 @@
 Random seeds had missed the interrupted recovery ([replica-machine](replica-machine.md)), which needs four faults in one order.
 A separate specification in TLA+ would check a model, not the code, so the search runs the real `ReplicaMachine`. Machines are
 interned and their transitions cached, which gives about 12,000 states per second and core. The store, the driver, etcd and the
-witnesses are models; forced recovery is left out.
+witnesses are models.
 
 ## What fits
 
@@ -40,6 +40,8 @@ proposer holds its own promise throughout, so any second one overlaps it. A scri
 
 The search does not cover the driver. The seeded simulation found a crash there in 4 of 1,000 seeds: a cancellation for an
 operation that had ended between a resignation and the next poll.
+
+Prunes happen below the machine, where a model would check only itself. `test_pruning_search.py` therefore searches two real stores. It found no bug, and finds the four planted losses of `test_retention.py`.
 
 ## The seeded simulation
 
