@@ -5,6 +5,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from padsum.coordinator.maintenance_requests import PruneAggregates
 from padsum.coordinator.operator import OperatorService
 from padsum.coordinator.requests import GetRounds, SetJobStatus
 from padsum.protocol.log import JobChanged, RosterChanged, RoundSaved
@@ -225,7 +226,8 @@ def test_restored_log_answers_no_operator_until_hospitals_have_confirmed_it():
             machine.disk.files[path] = encode_frame(Progress(FORMAT_VERSION, is_restored=True))
         for _ in range(2):
             disks.start_machines(coordinators, 8)
-            assert "to compare the restored log" in find_refusal(simulation, GetRounds(1))
+            for request in (GetRounds(1), PruneAggregates(1)):
+                assert "to compare the restored log" in find_refusal(simulation, request)
             disks.stop_machines(coordinators)
         for machines in (coordinators + simulation.hospitals, coordinators):
             disks.start_machines(machines, 8)

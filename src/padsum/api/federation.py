@@ -9,6 +9,7 @@ from typing import Any, Final
 from padsum.api.calls import PathLike, call_coordinators, check_output_path, read_results
 from padsum.api.models import save_model
 from padsum.config.toml import build_table, convert_table, merge_tables
+from padsum.coordinator.maintenance_requests import GetReplicationStatus
 from padsum.coordinator.requests import NoJobError
 from padsum.errors import PadsumError
 from padsum.learning.assumptions import Prevalence
@@ -18,6 +19,7 @@ from padsum.learning.progress import JobProgress
 from padsum.learning.weights import Weights
 from padsum.operations import jobs, results
 from padsum.operations.client import CoordinatorsUnavailableError
+from padsum.replication.messages import ReplicationStatus
 
 _POLL_INTERVAL_S: Final = 1.0
 
@@ -44,7 +46,7 @@ def wait_for_job(directory: PathLike, timeout_s: float = math.inf) -> JobProgres
 
     The coordinators must answer at the start; a later outage only delays the result.
     """
-    deadline = time.monotonic() + timeout_s
+    deadline, recovery_term = time.monotonic() + timeout_s, _read_recovery_term(directory)
     if not (known_jobs := call_coordinators(directory, lambda client: client.list_jobs())):
         raise NoJobError
     job = known_jobs[-1]
@@ -59,14 +61,22 @@ def wait_for_job(directory: PathLike, timeout_s: float = math.inf) -> JobProgres
         time.sleep(min(_POLL_INTERVAL_S, remaining_s))
         try:
             known_jobs = call_coordinators(directory, lambda client: client.list_jobs())
+            # The time of a job's first entry identifies it, also while no model with its ID can be read.
+            if matches := [item for item in known_jobs if item.start_wall_time == job.start_wall_time]:
+                job = matches[-1]
+            elif _read_recovery_term(directory) > recovery_term:
+                raise PadsumError(f"a recovery has lost job {job.name!r} with job_id={job.job_id}, after {state}")
+            else:
+                warnings.warn(f"the coordinators have an older log without job {job.name!r}", stacklevel=2)
         except CoordinatorsUnavailableError as error:
             warnings.warn(str(error), stacklevel=2)
-            continue
-        # The time of a job's first entry identifies it, also while no model with its ID can be read.
-        if not (matches := [item for item in known_jobs if item.start_wall_time == job.start_wall_time]):
-            raise PadsumError(f"a recovery has lost job {job.name!r} with job_id={job.job_id}, after {state}")
-        job = matches[-1]
     return read_history(directory, str(job.number))
+
+
+def _read_recovery_term(directory: PathLike) -> int:
+    """Return the term of the last forced recovery in the leader's log, or 0."""
+    status = call_coordinators(directory, lambda client: client.call_leader(GetReplicationStatus(), ReplicationStatus))
+    return status.recovery_term
 
 
 def read_history(directory: PathLike, job: str | None = None) -> JobProgress:

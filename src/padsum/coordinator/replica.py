@@ -303,8 +303,8 @@ class RoundReplica(Replica[Entry, LogState]):
         return LogPosition(index, (await self.read_entries(index, 1))[0].entry_hash)
 
     async def release_blobs_if_full(self, checkpoint_index: int) -> None:
-        """Replicas with space keep their copies until the prune is committed."""
-        if not self._store.has_space:
+        """Replicas with space, or with a log in doubt, keep their copies until the prune is committed."""
+        if not (self._store.has_space or self.describe_doubt()):
             checkpoint = await self.get_log_position(checkpoint_index)
             await release_shared_blobs(self._store, self._peers, checkpoint, self._machine.view.majority)
 
