@@ -5,7 +5,7 @@ Its next `move-coordinator` wrote the former address of an earlier move into eve
 
 **Cause.** A copy adopts the roster, but bundles and certificates take their addresses from its own federation file.
 
-**Fix.** `move-coordinator`, and `replace-key` for a coordinator, refuse if the two disagree, and print the earlier move. Repeating
+**Fix.** `move-coordinator`, and `replace-key` or `certificate renew` for a coordinator, refuse if the two disagree, and print the earlier move. Repeating
 that one is allowed, and updates the copy's bundles and certificates.
 
 **Cost.** One more command on such a copy. `member remove` does not wait for it.

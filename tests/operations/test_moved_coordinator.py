@@ -1,16 +1,26 @@
+from datetime import timedelta
+
 from msgspec.structs import replace
 
 from padsum.config.address import Address
 from padsum.config.federation import CoordinatorSpec, Federation, KeyServerSpec
 from padsum.config.nodes import load_coordinator_config
+from padsum.operations import certificates
 from padsum.operations.authority import load_authority
 from padsum.operations.enrolment import create_request
 from padsum.operations.joining import join_federation
 from padsum.operations.provision import provision_federation
+from padsum.operations.renewal import (
+    get_renewed_path,
+    install_certificates,
+    install_local_renewals,
+    list_credentials,
+    renew_certificates,
+)
 from padsum.operations.replacement import move_coordinator
 
 
-def test_join_gives_enrolled_coordinators_the_new_addresses_and_keeps_their_settings(tmp_path):
+def provision_enrolled_coordinators(tmp_path):
     sites, directory = [tmp_path / f"site-{key}" for key in range(3)], tmp_path / "federation"
     specs = [
         CoordinatorSpec(address=Address(f"{site.name}.example.org", 7400), request=create_request(site))
@@ -18,6 +28,29 @@ def test_join_gives_enrolled_coordinators_the_new_addresses_and_keeps_their_sett
     ]
     key_servers = (KeyServerSpec(address=Address("keys.example.org", 7443)),)
     provision_federation(Federation(hospital_count=12, coordinators=tuple(specs), key_servers=key_servers), directory)
+    return sites, directory
+
+
+def test_repeated_join_keeps_the_token_and_the_renewed_certificates(tmp_path, monkeypatch):
+    with monkeypatch.context() as context:
+        context.setattr(certificates, "BACKDATING", certificates.BACKDATING + timedelta(days=1))
+        (site, *_), directory = provision_enrolled_coordinators(tmp_path)
+    config, authority = join_federation(site, directory / "coordinator-0"), load_authority(directory)
+    (site / "dashboard.token").write_text(token := "a token that the site has chosen")
+    names, renewed_path = renew_certificates(authority, [config.name]), get_renewed_path(authority, config.name)
+    install_certificates(config, renewed_path)
+
+    def read_certificates(config):
+        return b"".join(paths.certificate_path.read_bytes() for paths in list_credentials(config))
+
+    join_federation(site, directory / config.name)
+    assert (config.load_dashboard_token(), read_certificates(config)) == (token, renewed_path.read_bytes())
+    assert install_local_renewals(authority, names) == []
+    assert read_certificates(load_coordinator_config(directory / config.name)) == renewed_path.read_bytes()
+
+
+def test_join_gives_enrolled_coordinators_the_new_addresses_and_keeps_their_settings(tmp_path):
+    sites, directory = provision_enrolled_coordinators(tmp_path)
     for key, site in enumerate(sites):
         join_federation(site, directory / f"coordinator-{key}")
         path = site / "node.toml"

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import resource
+import selectors
 import socket
 import subprocess
 import sys
@@ -18,7 +19,7 @@ from padsum.transport.listener import listen
 from padsum.transport.tls import Address, Identity, create_client_context, create_server_context
 from tests.support.blackhole import create_blackhole, list_candidates
 from tests.support.proxy import use_tunnel
-from tests.support.waiting import WAIT_TIMEOUT_S, wait_until_async
+from tests.support.waiting import WAIT_TIMEOUT_S, wait_until, wait_until_async
 
 SERVER_IDENTITY = Identity("coordinator", "0")
 DESCRIPTOR_LIMIT = 128
@@ -75,6 +76,23 @@ async def test_idle_connections_leave_descriptors_for_files_and_for_members(conf
             assert len(await connection.receive()) == 1
             connection.abort()
         assert len(os.listdir(f"/proc/{server.pid}/fd")) < resource.prlimit(server.pid, resource.RLIMIT_NOFILE)[0] - 16
+
+
+def test_burst_at_the_plain_port_ends_no_handshake_at_the_tls_port(config):
+    command = [sys.executable, "-c", SERVER_SCRIPT, config.bundle_directory]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as server, contextlib.ExitStack() as stack:
+        stack.callback(server.kill)
+        tls_port, plain_port = map(int, server.stdout.readline().split())
+        member_socket, *idle_sockets = (
+            stack.enter_context(socket.create_connection(("127.0.0.1", port), WAIT_TIMEOUT_S))
+            for port in [tls_port] + [plain_port] * 3 * DESCRIPTOR_LIMIT
+        )
+        selector = stack.enter_context(selectors.DefaultSelector())
+        for idle_socket in idle_sockets:
+            selector.register(idle_socket, selectors.EVENT_READ)
+        wait_until(lambda: len(selector.select(0)) >= 2 * DESCRIPTOR_LIMIT, "the server has closed the excess")
+        with create_client_context(config.credentials).wrap_socket(member_socket) as tls_socket:
+            assert tls_socket.recv(1)
 
 
 async def test_backlog_is_served_from_the_newest_connection_on_without_the_closed_ones(config, monkeypatch):

@@ -1,5 +1,6 @@
 """At a site: installs the bundle that the authority has returned for its request."""
 
+import contextlib
 import shutil
 from pathlib import Path
 from typing import Any
@@ -46,6 +47,7 @@ def join_federation(
     """Check the received files, and copy those that a node needs.
 
     A site that has joined before keeps its node.toml, apart from the addresses of coordinators that have moved.
+    It also keeps its dashboard token, and a later certificate of the same key.
     """
     bundle_directory = bundle_directory.absolute()
     received = load_node_config(received_directory, NodeConfig)
@@ -57,9 +59,11 @@ def join_federation(
         raise ConfigError(f"{', '.join(site_settings)} can be set only for a hospital, not for {received.name}")
     with open_transaction(bundle_directory) as transaction:
         write_settings(transaction, bundle_directory, site_settings or {})
+        kept_paths = []
         if (bundle_directory / CONFIG_FILE_NAME).exists():
             current = load_node_config(bundle_directory, NodeConfig)
             _check_replacement(current, received, data_directory)
+            kept_paths = _list_kept_paths(current, received)
             if (moved := _apply_moves(current, received)) != current:
                 transaction.write_file(bundle_directory / CONFIG_FILE_NAME, encode_node_config(moved))
         else:
@@ -69,9 +73,9 @@ def join_federation(
                 config = _set_data(config, bundle_directory, data_directory)
             transaction.write_file(bundle_directory / CONFIG_FILE_NAME, encode_node_config(config))
         for path, source_path in _list_sources(received, key_directory).items():
-            transaction.write_file(
-                bundle_directory / path.relative_to(received.bundle_directory), source_path.read_bytes()
-            )
+            installed_path = bundle_directory / path.relative_to(received.bundle_directory)
+            if installed_path not in kept_paths:
+                transaction.write_file(installed_path, source_path.read_bytes())
     if key_directory != bundle_directory:
         shutil.rmtree(key_directory)
     return load_node_config(bundle_directory, NodeConfig)
@@ -115,6 +119,22 @@ def _list_sources(received: NodeConfig, key_directory: Path) -> dict[Path, Path]
     if isinstance(received, CoordinatorConfig) and received.load_signed_job() is not None:
         copied_paths.append(received.bundle_directory / SIGNED_JOB_FILE_NAME)
     return sources | {path: path for path in copied_paths}
+
+
+def _list_kept_paths(current: NodeConfig, received: NodeConfig) -> list[Path]:
+    """Return the installed files that the received ones must not replace. A missing or damaged one is replaced."""
+    kept_paths = []
+    if isinstance(current, CoordinatorConfig | OperatorConfig):
+        with contextlib.suppress(ConfigError, OSError):
+            current.load_dashboard_token()
+            kept_paths.append(current.bundle_directory / DASHBOARD_TOKEN_FILE_NAME)
+    for paths, received_paths in zip(list_credentials(current), list_credentials(received), strict=True):
+        with contextlib.suppress(ConfigError, OSError):
+            installed, offered = map(read_certificate, (paths.certificate_path, received_paths.certificate_path))
+            is_later = installed.not_valid_before_utc > offered.not_valid_before_utc
+            if is_later and installed.public_key() == offered.public_key():
+                kept_paths.append(paths.certificate_path)
+    return kept_paths
 
 
 def _check_replacement(current: NodeConfig, received: NodeConfig, data_directory: Path | None) -> None:

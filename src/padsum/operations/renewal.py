@@ -53,6 +53,9 @@ def renew_certificates(authority: Authority, node_names: Sequence[str] = ()) -> 
             if node_name not in member_names:
                 raise ConfigError(f"node={node_name!r} is not a member of {authority.federation.name}")
             authority.require_current_key(signed_roster, node_name)
+            role, _, node_id = node_name.rpartition("-")
+            if role == "coordinator":
+                authority.require_current_addresses(signed_roster.roster, [int(node_id)])
             tls_names = [name for name in TLS_DIRECTORY_NAMES if authority.read_issued(name, node_name)]
             content = b"".join(authority.reissue_certificate(transaction, name, node_name) for name in tls_names)
             transaction.write_file(get_renewed_path(authority, node_name), content, is_public=True)
@@ -60,7 +63,10 @@ def renew_certificates(authority: Authority, node_names: Sequence[str] = ()) -> 
 
 
 def install_local_renewals(authority: Authority, node_names: Sequence[str]) -> list[NodeConfig]:
-    """Install the renewals in the bundles beside the authority that hold the certified key, and return those."""
+    """Install the renewals in the bundles beside the authority that hold the certified key, and return those.
+
+    A bundle whose key is at its site gets them too, since `padsum join` copies its certificates.
+    """
     configs = []
     for node_name in node_names:
         if (authority.directory.parent / node_name / CONFIG_FILE_NAME).exists():
@@ -72,24 +78,33 @@ def install_local_renewals(authority: Authority, node_names: Sequence[str]) -> l
             ):
                 install_certificates(config, renewed_path)
                 configs.append(config)
+            else:
+                _write_certificates(config, read_certificates(renewed_path))
     return configs
 
 
 def install_certificates(config: NodeConfig, renewed_path: Path) -> datetime:
     """Check the certificates in `renewed_path`, then replace those of the bundle. Return their expiry time."""
     certificates = read_certificates(renewed_path)
-    credentials_by_issuer = {
-        read_certificate(paths.authority_path).subject: paths for paths in list_credentials(config)
-    }
+    credentials_by_issuer = _get_credentials_by_issuer(config)
     for certificate in certificates:
         if certificate.issuer not in credentials_by_issuer:
             raise ConfigError(f"{renewed_path} was not issued for {config.name} by this federation's authority")
         check_certificate(certificate, renewed_path, credentials_by_issuer[certificate.issuer], config.name)
         _check_hosts(certificate, renewed_path, credentials_by_issuer[certificate.issuer])
+    _write_certificates(config, certificates)
+    return min(certificate.not_valid_after_utc for certificate in certificates)
+
+
+def _get_credentials_by_issuer(config: NodeConfig) -> dict[x509.Name, Credentials]:
+    return {read_certificate(paths.authority_path).subject: paths for paths in list_credentials(config)}
+
+
+def _write_certificates(config: NodeConfig, certificates: Sequence[x509.Certificate]) -> None:
+    credentials_by_issuer = _get_credentials_by_issuer(config)
     with open_transaction(config.bundle_directory) as transaction:
         for certificate in certificates:
             transaction.write_file(credentials_by_issuer[certificate.issuer].certificate_path, encode_pem(certificate))
-    return min(certificate.not_valid_after_utc for certificate in certificates)
 
 
 def _check_hosts(certificate: x509.Certificate, path: Path, credentials: Credentials) -> None:

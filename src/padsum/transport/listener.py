@@ -26,8 +26,8 @@ WILDCARD_HOSTS = ("0.0.0.0", "::")
 ProtocolFactory = Callable[[], asyncio.BaseProtocol]
 
 logger = logging.getLogger(__name__)
-# The connections whose peer has shown no certificate, oldest first. The limit is per process, and so is this.
-_anonymous_connections: dict[asyncio.Task[None], None] = {}
+# Per listener of this process: the connections whose peer has shown no certificate, oldest first.
+_anonymous_connections: dict[socket.socket, dict[asyncio.Task[None], None]] = {}
 
 
 @contextlib.asynccontextmanager
@@ -65,6 +65,7 @@ async def _accept_sockets(
     would keep it overloaded (journal/overload.md).
     """
     waiting: deque[socket.socket] = deque()
+    connections = _anonymous_connections.setdefault(listener, {})
     try:
         async with asyncio.TaskGroup() as tasks:
             while True:
@@ -73,11 +74,12 @@ async def _accept_sockets(
                     waiting.pop().close()
                     continue
                 task = tasks.create_task(_open_connection(waiting.pop(), context, create_protocol))
-                _anonymous_connections[task] = None
-                task.add_done_callback(_anonymous_connections.pop)
+                connections[task] = None
+                task.add_done_callback(connections.pop)
                 # A task that is cancelled before its first step would not close its socket.
                 await asyncio.sleep(0)
     finally:
+        del _anonymous_connections[listener]
         for tcp_socket in waiting:
             tcp_socket.close()
 
@@ -109,12 +111,15 @@ def _has_peer_closed(tcp_socket: socket.socket) -> bool:
 
 
 async def _replace_oldest(tcp_socket: socket.socket, waiting: deque[socket.socket], limit: int) -> socket.socket:
-    """Close a connection whose peer has shown no certificate, and return a copy of `tcp_socket` with its descriptor."""
+    """Close a connection whose peer has shown no certificate, and return a copy of `tcp_socket` with its descriptor.
+
+    It is one of the listener that has most, so that a burst at one port ends no handshake at another.
+    """
     with tcp_socket:
         if waiting:
             waiting.popleft().close()
-        elif _anonymous_connections:
-            oldest = next(iter(_anonymous_connections))
+        elif connections := max(_anonymous_connections.values(), key=len):
+            oldest = next(iter(connections))
             oldest.cancel()
             await asyncio.wait([oldest])
             # The event loop closes its descriptor in the next iteration.
