@@ -505,3 +505,17 @@ async def test_link_that_stops_delivering_without_an_error_is_failed(device, rel
     device.intercept, device.status["stored_key_count"] = lambda call, request: None, 20
     await relay.run_round()
     assert not await is_failed()
+
+
+async def test_status_429_delays_only_the_same_call_on_the_same_link(device, network, monkeypatch):
+    monkeypatch.setattr(endpoint, "MAX_RETRY_AFTER_S", 1000)
+    limited_path = "/api/v1/keys/hospital-1/status"
+    device.intercept = lambda call, request: (
+        web.Response(status=429, headers={"Retry-After": "1000"}) if request.path == limited_path else None
+    )
+    server = network.create_client(5, devices=(device.settings,))._sources_by_peer[0].endpoint
+    assert (await server.send_request(limited_path, None, 1000)).status == 429
+    tasks = [server.start_task(server.send_request(limited_path, None, 1000)) for _ in range(endpoint.MAX_CONNECTIONS)]
+    async with asyncio.timeout(30):
+        reply = await server.start_task(server.send_request("/api/v1/keys/hospital-2/status", None, 1000))
+    assert reply.status == 200 and not any(task.done() for task in tasks)

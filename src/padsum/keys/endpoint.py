@@ -34,7 +34,7 @@ LATENCY_HALF_LIFE_S = 30.0
 # handshakes would add load to a server that is already slow.
 LATE_REPLY_TIMEOUT_S = 5.0
 PROBE_TIMEOUT_S = 2.0
-# After status 429 no request is sent for the reply's Retry-After, within these bounds.
+# After status 429 its path, which names one call on one link, gets no request for Retry-After, within these bounds.
 MIN_RETRY_AFTER_S = 0.25
 MAX_RETRY_AFTER_S = 30.0
 MAX_ERROR_BYTES = 4096
@@ -98,21 +98,23 @@ class Endpoint:
         self._probe_task: asyncio.Task[None] | None = None
         self._peak_latency_s = MIN_TIMEOUT_S
         self._peak_latency_time = get_monotonic_time()
-        self._paused_until = -math.inf
+        # By path: the end of its pause after status 429.
+        self._retry_times: dict[str, float] = {}
         self._error_logged_at = -math.inf
 
     @property
     def is_rate_limited(self) -> bool:
         """Whether a recent reply had status 429."""
-        return get_monotonic_time() < self._paused_until + MAX_RETRY_AFTER_S
+        return get_monotonic_time() < max(self._retry_times.values(), default=-math.inf) + MAX_RETRY_AFTER_S
 
     async def send_request(
         self, path: str, body: bytes | None, max_reply_bytes: int, max_transfer_s: float = MAX_TRANSFER_S
     ) -> Reply | None:
         """POST `body`, or GET if it is None. Return None without a reply, and at once while the server is silent."""
+        while (delay_s := self._retry_times.get(path, -math.inf) - get_monotonic_time()) > 0:
+            await asyncio.sleep(delay_s)
         async with self._slots:
-            while (now := get_monotonic_time()) < self._paused_until:
-                await asyncio.sleep(self._paused_until - now)
+            now = get_monotonic_time()
             if self._is_unresponsive or self._session.closed:
                 self.start_probe()
                 return None
@@ -227,9 +229,15 @@ class Endpoint:
             self.roster_version = int(roster_version)
         if response.status == 429:
             retry_after = response.headers.get("Retry-After", "")
-            delay_s = float(retry_after) if retry_after.isdecimal() else 0.0
-            self._paused_until = get_monotonic_time() + min(max(delay_s, MIN_RETRY_AFTER_S), MAX_RETRY_AFTER_S)
+            self._pause_path(path, float(retry_after) if retry_after.isdecimal() else 0.0)
         return response.status, reply_body
+
+    def _pause_path(self, path: str, retry_after_s: float) -> None:
+        """A device that limits all paths gets about MAX_CONNECTIONS retries per MIN_RETRY_AFTER_S at most."""
+        now = get_monotonic_time()
+        paused_count = sum(retry_at > now for retry_at in self._retry_times.values())
+        min_delay_s = MIN_RETRY_AFTER_S * max(paused_count / MAX_CONNECTIONS, 1)
+        self._retry_times[path] = now + min(max(retry_after_s, min_delay_s), MAX_RETRY_AFTER_S)
 
 
 class _ReplyTooLargeError(ValueError):
