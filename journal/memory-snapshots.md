@@ -37,6 +37,15 @@ A site whose sessions are shorter than a refill from its device does not contrib
 `test_hospital_with_buffered_key_is_ready_only_after_the_stock_report_of_its_session` and
 `test_job_trains_on_standard_only_key_servers`.
 
+## A site that keeps reconnecting
+
+An independent test of key delivery, by a model, confirmed that cost: with a refill of 17 s and a reset every 7 s, a site was in none of 10 rounds. It stays open.
+
+**A failed attempt** left the key in the device, after such a short session, until it completed a pad. The site was in none of 9 rounds. Probably the next reset destroyed each whole pad
+before a round opened, since a hospital does not know when the others will have their key. Keeping the buffer would bring the reuse back.
+
+**Test.** `test_pad_accumulates_over_sessions_that_are_shorter_than_its_refill`, an expected failure.
+
 ## Swap
 
 The systemd unit and the Compose file forbid swap. Elsewhere, a hospital or key server now calls `mlockall` if the machine has swap.

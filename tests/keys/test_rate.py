@@ -40,3 +40,10 @@ def test_link_whose_keys_are_seconds_apart_keeps_a_rate():
         estimator.record_draw(stock_bytes)
         rates.append(estimator.rate)
     assert min(rates[6:]) > 0 and rates[-1] == pytest.approx(32 / 3, rel=0.3)
+
+
+@pytest.mark.parametrize("duration_s", range(100, 120, 3))
+def test_pool_that_grows_in_blocks_keeps_its_rate_between_them(duration_s):
+    rates = [10_000 * (now % 20 == 0) for now in range(duration_s)]
+    assert simulate_pool(rates, 5000) == pytest.approx(500, rel=0.2)
+    assert simulate_pool(rates + [0] * 100, 5000) < 10

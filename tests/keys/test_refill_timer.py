@@ -1,7 +1,7 @@
 import pytest
 
 from padsum.keys.etsi import DeviceStatus
-from padsum.keys.refill_timer import DRAW_INTERVAL_S, RefillTimer
+from padsum.keys.refill_timer import DRAW_INTERVAL_S, HiddenStock, RefillTimer
 
 RATE = 3200
 
@@ -56,3 +56,15 @@ def test_slow_replies_lengthen_the_first_steps(timer, latency_s, expected_interv
     timer.restart_ramp(10)
     timer.record_status(create_status(10), 10, 10 + latency_s)
     assert [timer.is_due(RATE, 10 + expected_interval_s + offset_s) for offset_s in (-0.1, 0.1)] == [False, True]
+
+
+def test_empty_pool_is_not_drawn_from_between_its_usual_blocks():
+    timer, hidden_stock, draw_times = RefillTimer(), HiddenStock(), []
+    for now in range(160):
+        status = create_status(20 * (now % 20 == 0 and now <= 100))
+        timer.record_status(status, now, now)
+        if hidden_stock.count_keys(status, timer.estimator, now):
+            hidden_stock.record_draw(1, False, now)
+            draw_times.append(now)
+        timer.record_draw(status.stock_bytes)
+    assert 120 < min(now for now in draw_times if now > 20) < 145

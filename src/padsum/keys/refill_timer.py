@@ -23,14 +23,14 @@ class HiddenStock:
         self._key_count = 0
         self._empty_since, self._timeout_s = math.inf, FIRST_EMPTY_TIMEOUT_S
 
-    def count_keys(self, status: DeviceStatus, rate_bytes_per_s: float, now: float) -> int:
+    def count_keys(self, status: DeviceStatus, estimator: RateEstimator, now: float) -> int:
         """Return how many keys to request although `status` has none."""
         if status.stock_bytes:
             self._key_count, self._empty_since, self._timeout_s = 0, math.inf, FIRST_EMPTY_TIMEOUT_S
             return 0
         self._empty_since = min(self._empty_since, now)
-        key_interval_s = status.key_size / 8 / rate_bytes_per_s if rate_bytes_per_s else 0.0
-        timeout_s = min(max(self._timeout_s, 4 * key_interval_s), MAX_EMPTY_TIMEOUT_S)
+        key_interval_s = status.key_size / 8 / estimator.rate if estimator.rate else 0.0
+        timeout_s = min(max(self._timeout_s, 4 * key_interval_s, estimator.growth_timeout_s), MAX_EMPTY_TIMEOUT_S)
         return self._key_count or int(now >= self._empty_since + timeout_s)
 
     def record_draw(self, key_count: int, is_drawn: bool, now: float) -> None:

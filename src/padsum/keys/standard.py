@@ -290,7 +290,7 @@ class StandardSource:
             started_at = get_monotonic_time()
             key_bytes = choose_key_bytes(status, self._demand.pad_bytes)
             missing_count = -(-self._count_missing_bytes(peer, started_at) // key_bytes)
-            hidden_count = peer.hidden_stock.count_keys(status, peer.timer.estimator.rate, started_at)
+            hidden_count = peer.hidden_stock.count_keys(status, peer.timer.estimator, started_at)
             key_count = min(missing_count, hidden_count or status.stock_bytes // key_bytes, MAX_OFFER_KEY_COUNT)
             if key_count > status.max_key_per_request and self._usage_bytes and not peer.timer.is_filling(started_at):
                 whole_count = key_count - key_count % status.max_key_per_request
