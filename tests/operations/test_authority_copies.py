@@ -19,7 +19,6 @@ from padsum.operations.enrolment import create_request
 from padsum.operations.membership import UnknownMemberError
 from padsum.operations.provision import provision_federation
 from padsum.operations.reconciliation import reconcile_rosters
-from padsum.operations.renewal import renew_certificates
 from padsum.operations.replacement import move_coordinator
 from padsum.protocol.errors import ProtocolError
 from padsum.protocol.operators import compute_key_digest, is_read_only, verify_operator_signature
@@ -242,7 +241,8 @@ def test_restored_copy_writes_no_address_that_another_copy_has_changed(latest, r
     with pytest.raises(ConfigError, match="has moved coordinator-1"):
         membership.replace_key(restored, "coordinator-1")
     with pytest.raises(ConfigError, match="has moved coordinator-1"):
-        renew_certificates(restored, ["coordinator-1"])
+        renewal.renew_certificates(restored, ["coordinator-1"])
+    assert not renewal.get_renewed_path(restored, "coordinator-1").exists()
 
     for key, address in (addresses := addresses | {2: Address("127.0.0.9", 7100)}).items():
         move_coordinator(restored, key, address)

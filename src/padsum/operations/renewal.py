@@ -7,6 +7,8 @@ from pathlib import Path
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 
+from padsum.config.address import parse_address
+from padsum.config.federation import require_address
 from padsum.config.nodes import (
     CONFIG_FILE_NAME,
     TLS_DIRECTORY_NAMES,
@@ -20,6 +22,7 @@ from padsum.operations.authority import Authority
 from padsum.operations.certificates import encode_pem, list_certified_hosts
 from padsum.operations.transaction import open_transaction
 from padsum.protocol.operators import get_common_name
+from padsum.protocol.roster import Roster
 from padsum.transport.pem import format_time, read_certificate, read_certificates, read_private_key
 from padsum.transport.tls import Credentials
 
@@ -53,13 +56,19 @@ def renew_certificates(authority: Authority, node_names: Sequence[str] = ()) -> 
             if node_name not in member_names:
                 raise ConfigError(f"node={node_name!r} is not a member of {authority.federation.name}")
             authority.require_current_key(signed_roster, node_name)
-            role, _, node_id = node_name.rpartition("-")
-            if role == "coordinator":
-                authority.require_current_addresses(signed_roster.roster, [int(node_id)])
+            _require_current_host(authority, signed_roster.roster, node_name)
             tls_names = [name for name in TLS_DIRECTORY_NAMES if authority.read_issued(name, node_name)]
             content = b"".join(authority.reissue_certificate(transaction, name, node_name) for name in tls_names)
             transaction.write_file(get_renewed_path(authority, node_name), content, is_public=True)
     return renewed_names
+
+
+def _require_current_host(authority: Authority, roster: Roster, node_name: str) -> None:
+    """A certificate names no port, so only another copy's move to a new host prevents a renewal."""
+    for endpoint in roster.list_endpoints("coordinator"):
+        known_host = require_address(authority.federation.coordinators[endpoint.node_id].address).host
+        if node_name == f"coordinator-{endpoint.node_id}" and parse_address(endpoint.address).host != known_host:
+            authority.require_current_addresses(roster, [endpoint.node_id])
 
 
 def install_local_renewals(authority: Authority, node_names: Sequence[str]) -> list[NodeConfig]:

@@ -1,6 +1,7 @@
 from padsum.coordinator.monitoring.hospitals import describe_hospitals
 from padsum.protocol.messages import Status
 from tests.protocol.leader.test_machine import create_hello, create_leader
+from tests.protocol.leader.test_planning import CheckingScript
 
 
 def test_state_is_the_sites_decision_and_leaving_outlasts_the_session():
@@ -21,3 +22,11 @@ def test_state_is_the_sites_decision_and_leaving_outlasts_the_session():
     assert list_states(60.0)[2:5] == ["disconnected", "left", "silent"]
     leader.timing.silent_since[4] = 59.5
     assert list_states(60.0)[4] != "silent"
+
+
+def test_spent_budget_is_no_problem_once_the_job_has_finished(monkeypatch):
+    script = CheckingScript()
+    script.encoders[3].weight = 0.01
+    script.run_until(lambda: "privacy budget" in describe_hospitals(script.leader, 1e-5, script.now)[3].problem)
+    monkeypatch.setattr(type(script.leader.history.model), "is_finished", True)
+    assert not describe_hospitals(script.leader, 1e-5, script.now)[3].problem

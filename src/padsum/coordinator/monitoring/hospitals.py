@@ -52,6 +52,7 @@ def _describe_hospital(member: Member, leader: Leader, is_live: bool, delta: flo
     penalty = leader.health.hospital_penalties.get(member.member_id)
     abstention = leader.sessions.abstentions.get(member.member_id)
     shortfall = leader.sessions.policy_shortfalls.get(member.member_id)
+    is_finished = leader.history is None or leader.history.model.is_finished
     if abstention == "left":
         state = "left"
     elif session is None:
@@ -67,14 +68,14 @@ def _describe_hospital(member: Member, leader: Leader, is_live: bool, delta: flo
     elif report.is_ready:
         state = "ready"
     else:
-        is_finished = leader.history is None or leader.history.model.is_finished
         state = "idle" if is_finished or leader.state.job_status != "running" or report.problem else "training"
     problems = [
         shortfall and f"its policy is stricter: {shortfall}",
         penalty and penalty.reason,
         report and report.problem,
     ]
-    if report is not None and not can_afford_limit(report.weight, leader.planner.weight_limit):
+    has_ended = is_finished or leader.state.job_status == "stopped"
+    if report is not None and not has_ended and not can_afford_limit(report.weight, leader.planner.weight_limit):
         problems.append("it has spent too much of this job's privacy budget to send a useful update")
     lag_count = 0 if report is None else leader.state.ended_round_id - report.ended_round_id
     if state == "catching up" and lag_count >= MIN_JUDGED_ROUND_COUNT:
