@@ -48,8 +48,8 @@ def model(tmp_path):
     return model
 
 
-def compute_split_costs(directory, dataset, model, logged_import_ids=()):
-    contributor = build_contributor(directory, dataset=dataset)
+def compute_split_costs(directory, dataset, model, logged_import_ids=(), former_hospital_ids=()):
+    contributor = build_contributor(directory, dataset=dataset, former_hospital_ids=former_hospital_ids)
     contributor.logged_import_ids = logged_import_ids
     contributor.compute(model)
     contributor.close()
@@ -107,6 +107,36 @@ def test_site_without_a_record_reads_only_the_import_that_the_log_names(tmp_path
     assert not is_accepted(tmp_path, other_dataset, model, logged_ids)
     if "copy" not in record:
         assert compute_split_costs(tmp_path, FIRST_DATASET, model, logged_ids)[1:] == [0, 0]
+
+
+def test_old_record_accepts_only_logged_imports(tmp_path, model):
+    old_record = (tmp_path / PATIENTS_NAME).read_bytes()
+    extended, moved = select_dataset([*range(20), *range(40, 50)]), select_dataset(test=range(30, 50))
+    logged_ids = FIRST_DATASET.revision, extended.revision
+    assert is_accepted(tmp_path, extended, model, logged_ids[:1])
+    (tmp_path / PATIENTS_NAME).write_bytes(old_record)
+    assert not is_accepted(tmp_path, moved, model, logged_ids)
+    assert is_accepted(tmp_path, FIRST_DATASET, model, logged_ids)
+    assert not is_accepted(tmp_path, moved, model, logged_ids)
+    assert is_accepted(tmp_path, extended, model, logged_ids)
+    assert is_accepted(tmp_path, select_dataset([*range(20), *range(40, 60)]), model, logged_ids)
+
+
+@pytest.mark.parametrize("has_uploaded", [False, True])
+def test_record_traces_no_import_if_the_job_has_read_the_site_under_a_former_id(tmp_path, model, has_uploaded):
+    model, logged_ids = save_round(model, 9, (7,)), (FIRST_DATASET.revision,)
+    assert is_accepted(tmp_path, FIRST_DATASET, model, logged_ids, (7,))
+    assert not is_accepted(tmp_path, select_dataset(test=range(30, 50)), model, logged_ids * has_uploaded, (7,))
+    assert is_accepted(tmp_path, select_dataset(test=range(30, 50)), model, logged_ids * has_uploaded, (8,))
+
+
+def test_return_to_an_earlier_job_accepts_no_import_that_may_move_its_removed_patients(tmp_path, model):
+    reduced = select_dataset(range(18))
+    logged_ids = FIRST_DATASET.revision, reduced.revision
+    assert is_accepted(tmp_path, reduced, model, logged_ids[:1])
+    assert is_accepted(tmp_path, reduced, create_model(build_job(), previous=model.progress))
+    assert is_accepted(tmp_path, reduced, model, logged_ids)
+    assert not is_accepted(tmp_path, select_dataset(range(18), test=[18, 19, *range(30, 40)]), model, logged_ids)
 
 
 def test_record_connects_a_new_import_with_the_logged_one(tmp_path, model):

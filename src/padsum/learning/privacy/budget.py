@@ -44,6 +44,7 @@ class HospitalBudget:
 
     def __init__(self, settings: LearningSettings, data_directory: Path | None, hospital_id: int) -> None:
         self._settings = settings
+        self._hospital_id = hospital_id
         self._hospital_ids = {hospital_id, *settings.former_hospital_ids}
         self._data_directory = data_directory
         self.ledger = PrivacyLedger(data_directory and data_directory / LEDGER_NAME)
@@ -121,14 +122,14 @@ class HospitalBudget:
         if self._patients is None:
             self._patients = PatientRecord(self._data_directory / PATIENTS_NAME, dataset)
         patients, job_id = self._patients, progress.job_id
-        change, traced_ids = patients.get_change(job_id), patients.get_import_ids(job_id)
-        if logged_import_ids:
-            is_traced = not {dataset.revision, *traced_ids}.isdisjoint(logged_import_ids)
-        else:
-            # Releases up to 0.3.0 recorded no data sets, and cannot have read a later release's.
-            is_listed = any(self._hospital_ids & item.listed_costs.keys() for item in progress.participation.values())
-            is_traced = bool(traced_ids) or not is_listed or not dataset.importer_version
-        if change != "kept" or not is_traced:
+        change, recorded_ids = patients.get_change(job_id), set(patients.get_import_ids(job_id))
+        listed_ids = self._hospital_ids & {key for item in progress.participation.values() for key in item.listed_costs}
+        # An old record lacks the patients of later imports. `logged_import_ids` omits those of former hospital IDs.
+        untraced_hospital_ids = listed_ids - {self._hospital_id} if recorded_ids else listed_ids
+        is_record_complete = recorded_ids.issuperset(logged_import_ids) and not untraced_hospital_ids
+        # Releases up to 0.3.0 logged no data sets, and cannot have read a later release's.
+        is_import_read = dataset.revision in logged_import_ids if logged_import_ids else not dataset.importer_version
+        if change != "kept" or not (is_record_complete or is_import_read):
             raise JobRefusedError(
                 f"learning.data is another import than this job has read, and {_CHANGE_TEXTS[change]}, so their "
                 "budget could be spent twice; restore the earlier data set and restart the hospital, or await the "

@@ -75,8 +75,11 @@ class PatientRecord:
         return self._stored.import_ids.get(job_id, ())
 
     def store_rows(self, job_id: str) -> None:
-        """Make the data set the one that later imports are compared with. `get_change` must be "kept"."""
-        if job_id == self._bound_job_id:
+        """Make the data set the one that later imports are compared with. `get_change` must be "kept".
+
+        An earlier job that has read several imports stays limited to those, since their removed rows are not stored.
+        """
+        if job_id == self._bound_job_id or (job_id != self._stored.job_id and len(self.get_import_ids(job_id)) > 1):
             return
         removed_rows = self._removed_rows if job_id == self._stored.job_id else self._rows[:0]
         import_ids = tuple(dict.fromkeys((*self.get_import_ids(job_id), self._import_id)))
