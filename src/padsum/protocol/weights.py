@@ -35,10 +35,12 @@ def choose_weight_limit(
 ) -> tuple[float, set[int]]:
     """Return the highest limit that nine in ten of `hospital_count` hospitals can afford, and the IDs of the others.
 
-    `low_weights` are by hospital ID. At least `min_count` hospitals remain.
+    `low_weights` are by hospital ID. Those of 0 are not counted. At least `min_count` hospitals remain.
     """
     weights = sorted(filter(is_weight_low, low_weights.values()))
-    index = max(min(int(_MAX_UNINVITED_SHARE * hospital_count), hospital_count - min_count), 0)
+    zero_count = weights.count(0.0)
+    max_uninvited_count = zero_count + int(_MAX_UNINVITED_SHARE * (hospital_count - zero_count))
+    index = max(min(max_uninvited_count, hospital_count - min_count), 0)
     min_weight = weights[index] if index < len(weights) else _MIN_REPORTED_SHARE
     if (limit := min_weight / _MIN_REPORTED_SHARE) <= NEGLIGIBLE_LIMIT:
         return NEGLIGIBLE_LIMIT, set()
