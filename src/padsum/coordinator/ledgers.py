@@ -28,8 +28,14 @@ def collect_summaries(leader: Leader) -> dict[int, LedgerSummary]:
     return {key: item.status.ledger for key, item in sessions.items() if item and item.status and item.status.ledger}
 
 
-def add_lost_costs(leader: Leader, progress: JobProgress, is_job_included: bool = True) -> JobProgress:
-    """Return `progress` with the costs that hospitals have seen, those of its own job only if `is_job_included`."""
+def add_lost_costs(leader: Leader, progress: JobProgress) -> JobProgress:
+    """Return `progress` with the costs that hospitals have seen.
+
+    Once rounds run again, a ledger is ahead of its job's model by active rounds and forfeited reservations, so that
+    job is omitted. The recovery of a model of an earlier format has committed no costs, however long ago it was.
+    """
+    is_earlier_format = progress.format_version < FORMAT_VERSION
+    is_job_included = is_earlier_format or (not leader.rounds and is_recovery_recent(leader.state))
     reports: dict[str, list[Mapping[str, float]]] = defaultdict(list)
     for summary in collect_summaries(leader).values():
         for job_id, costs in (summary.unlogged_costs | {summary.job_id: summary.costs}).items():
@@ -59,14 +65,11 @@ def is_recovery_recent(state: LogState) -> bool:
 
 
 def find_raised_model(leader: Leader) -> GlobalModel | None:
-    """Return the current model with the lost costs that it lacks, if there are any.
-
-    Once rounds run again, a ledger is ahead of the current job's model by the uploads of the active rounds.
-    """
+    """Return the current model with the lost costs that it lacks, if there are any."""
     model = leader.history.model if leader.history is not None else None
     if not isinstance(model, GlobalModel) or model.progress.format_version < FORMAT_VERSION:
         return None
-    progress = add_lost_costs(leader, model.progress, not leader.rounds and is_recovery_recent(leader.state))
+    progress = add_lost_costs(leader, model.progress)
     return None if progress is model.progress else model.replace_progress(progress)
 
 
@@ -84,7 +87,7 @@ async def wait_for_summaries(leader: Leader, progress: JobProgress, min_particip
             raise JobStateError(
                 f"only hospitals know what the rounds that the recovery has lost have cost, and {count} of the "
                 f"required {required_count} are connected; start more of them, or export job {progress.job.name!r} "
-                "and start a new one with `padsum job start --weights`"
+                "and start a new one with `padsum job start --initial-model`"
             )
         await asyncio.sleep(_REPORT_POLL_INTERVAL_S)
 

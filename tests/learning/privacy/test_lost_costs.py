@@ -1,20 +1,24 @@
 """A forced recovery loses rounds, revisions or jobs, and hospital 0 also loses its ledger."""
 
+import itertools
 from contextlib import nullcontext, suppress
 from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
-from padsum.coordinator.ledgers import find_raised_model, get_reported_progress, wait_for_summaries
+from padsum.coordinator.ledgers import add_lost_costs, find_raised_model, get_reported_progress, wait_for_summaries
 from padsum.coordinator.requests import JobStateError
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.job import PrivacySettings, create_vector_job
 from padsum.learning.model import create_model, load_model
 from padsum.learning.privacy.accounting import compute_epsilon, compute_spent_epsilon
+from padsum.learning.privacy.budget import HospitalBudget
+from padsum.learning.settings import LearningSettings
 from padsum.protocol.log import LogState, ModelVersion
 from padsum.protocol.messages import LedgerSummary
-from tests.support.learning import ConstantTrainer, build_contributor, save_round, upload_update
+from padsum.protocol.weights import NEGLIGIBLE_LIMIT, choose_weight_limit
+from tests.support.learning import ConstantTrainer, advance_to, build_contributor, build_job, save_round, upload_update
 
 JOB = create_vector_job(10, rounds=20)
 LOW_JOB = replace(JOB, privacy=PrivacySettings(epsilon=2))
@@ -123,6 +127,45 @@ def test_status_has_no_cost_that_the_log_lacks():
     assert get_reported_progress(leader, progress) == progress
 
 
+@pytest.mark.parametrize("is_earlier_format", [False, True])
+def test_forfeited_reservations_are_not_lost_costs_once_rounds_are_saved_again(tmp_path, is_earlier_format):
+    model = run_rounds(create_model(JOB), [], 2)
+    for _ in range(10):
+        (contributor := build_contributor(tmp_path, ConstantTrainer(1))).compute(model)
+    leader = create_leader(model, [contributor.summarize_ledger(model)], last_saved_id=1001)
+    progress = replace(model.progress, format_version=3) if is_earlier_format else model.progress
+    assert (add_lost_costs(leader, progress) != progress) == is_earlier_format
+
+
+@pytest.mark.xfail(strict=True, reason="a report does not tell forfeited reservations from lost uploads")
+@pytest.mark.parametrize("has_next_job", [False, True])
+def test_forfeited_reservations_are_not_lost_costs_of_a_recovered_or_earlier_job(tmp_path, has_next_job):
+    model = run_rounds(create_model(JOB), [], 2)
+    for _ in range(3):
+        (contributor := build_contributor(tmp_path, ConstantTrainer(1))).compute(model)
+    if has_next_job:
+        contributor.check_job(model := create_model(JOB, previous=model.progress))
+    leader = create_leader(model, [contributor.summarize_ledger(model)] * 2, 1001 if has_next_job else 1)
+    assert find_raised_model(leader) is None
+
+
+def test_hospitals_that_missed_the_lost_rounds_do_not_lower_the_weight_of_repeated_centering():
+    recovered = create_model(build_job())
+    centering, training = recovered.progress, advance_to(recovered, "training").progress
+    budgets = [HospitalBudget(LearningSettings(), None, index) for index in range(40)]
+    for budget, progress in itertools.product(budgets[:35], [centering, training, training]):
+        budget.reserve_round(progress)
+        budget.charge_upload(progress)
+    raised = centering.raise_costs({centering.job_id: budgets[0].summarize_ledger(centering.job_id).costs})
+    for budget in budgets:
+        budget.synchronize_ledger(raised, 0)
+    weights = {index: budget.get_weight(raised) for index, budget in enumerate(budgets)}
+    weight_limit, uninvited_ids = choose_weight_limit(weights, 40, 14)
+    assert weight_limit > 0.5
+    assert uninvited_ids == set(range(35, 40))
+    assert choose_weight_limit(weights, 40, 36) == (NEGLIGIBLE_LIMIT, set())
+
+
 def test_active_rounds_are_not_taken_for_lost_ones(witnesses):
     model = run_rounds(create_model(JOB), witnesses, 2)
     upload_update(witnesses[0], model)
@@ -139,7 +182,7 @@ async def test_job_resumes_only_if_its_rounds_cannot_avoid_every_witness(
     monkeypatch.setattr("padsum.coordinator.ledgers.REPORT_TIMEOUT_S", 0.0)
     summaries = [LedgerSummary()] * connected_count + [None] * (hospital_count - connected_count)
     leader = create_leader(model := create_model(JOB), summaries, last_saved_id)
-    with pytest.raises(JobStateError, match="27 of the required 28") if is_refused else nullcontext():
+    with pytest.raises(JobStateError, match=r"27 of the required 28.*--initial-model") if is_refused else nullcontext():
         await wait_for_summaries(leader, model.progress, min_participants=14)
 
 
