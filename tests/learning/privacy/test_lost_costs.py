@@ -149,7 +149,8 @@ def test_forfeited_reservations_are_not_lost_costs_of_a_recovered_or_earlier_job
     assert find_raised_model(leader) is None
 
 
-def test_hospitals_that_missed_the_lost_rounds_do_not_lower_the_weight_of_repeated_centering():
+def compute_repeated_centering_weights():
+    """Return the weights of 40 hospitals by ID, of which the last 5 have missed the lost rounds."""
     recovered = create_model(build_job())
     centering, training = recovered.progress, advance_to(recovered, "training").progress
     budgets = [HospitalBudget(LearningSettings(), None, index) for index in range(40)]
@@ -159,11 +160,20 @@ def test_hospitals_that_missed_the_lost_rounds_do_not_lower_the_weight_of_repeat
     raised = centering.raise_costs({centering.job_id: budgets[0].summarize_ledger(centering.job_id).costs})
     for budget in budgets:
         budget.synchronize_ledger(raised, 0)
-    weights = {index: budget.get_weight(raised) for index, budget in enumerate(budgets)}
+    return {index: budget.get_weight(raised) for index, budget in enumerate(budgets)}
+
+
+def test_hospitals_that_missed_the_lost_rounds_do_not_lower_the_weight_of_repeated_centering():
+    weights = compute_repeated_centering_weights()
     weight_limit, uninvited_ids = choose_weight_limit(weights, 40, 14)
     assert weight_limit > 0.5
     assert uninvited_ids == set(range(35, 40))
-    assert choose_weight_limit(weights, 40, 36) == (NEGLIGIBLE_LIMIT, set())
+    assert choose_weight_limit(weights, 40, 36)[1] == set()
+
+
+@pytest.mark.xfail(strict=True, reason="a hospital without a record of centering's cost has no weight in its repeat")
+def test_repeated_centering_has_weight_if_it_needs_a_hospital_that_missed_the_lost_rounds():
+    assert choose_weight_limit(compute_repeated_centering_weights(), 40, 36)[0] > NEGLIGIBLE_LIMIT
 
 
 def test_active_rounds_are_not_taken_for_lost_ones(witnesses):
