@@ -28,6 +28,20 @@ coordinators run, the new generation starts 6 s later.
 Not tried: skipping closed connections alone. In the order of arrival, the first open one is about to time out.
 Rejected: a lower priority for hospitals on a shared machine. It would hide the overload instead of surviving it.
 
+## Why the first rounds are lost
+
+In six more runs for 0.4.0, on two cores of a shared machine, the first leader always stayed. Rounds were mostly lost because hospitals gave up on the starved key servers after 3 to 6 s.
+
+| Timeout of a key call | Rounds saved and abandoned | Longest gap |
+|---|---|---|
+| 1.5 to 6 s, as it is | 0 and 3, and 5 and 3, in 180 s; 11 and 4 in 360 s | Over 180 s; 65 s; 108 s |
+| 1.5 to 30 s | 7 and 2, and 5 and 3, in 180 s | 43 s; 57 s |
+| 10 to 30 s | 18 and 3 in 360 s | 50 s |
+
+Both attempts were rejected. The higher limit alone gained nothing in the one pair of simultaneous runs (5 and 3 each). The higher minimum helped, but one paused key server of four then
+stopped the rounds of 20 hospitals for 25 s instead of 5. So this stays open.
+Test: `test_reply_of_an_overloaded_server_is_awaited_for_ten_seconds`, an expected failure.
+
 ## Two commits that nobody had reviewed
 
 - `c3c09c9` (a write margin that grows with the load) did not cause the handovers: none was for `disk`. But its limit of 0.5 s is below

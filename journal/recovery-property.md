@@ -47,3 +47,14 @@ After that fix, the seeds 0 to 99 passed, at 13 CPU-seconds each.
 - With the tiny model, the planner's reserve per pad exceeded the pad, so no key rate was both scarce and sufficient. That profile has a model of 400 values.
 - Five periods hold three rounds or four at nearly the same rate, so the measurement ends at a saved round.
 - The planted stall of a device showed only when it refused `dec_keys`, in unpaced rounds. Refused `enc_keys` stalled none of 13 runs, for a reason that was not traced.
+
+## Fresh seeds for 0.4.0
+
+Five fail, of 6000 to 6159 with `--recovery` and 100 to 149 with `--small`. No limit was changed.
+
+| Seed | Result | Cause |
+|---|---|---|
+| 6122 | No round | With wrong clocks, coordinators that return after a forced recovery wait for a second `padsum recover`, and the status says so. The other seeds' operator follows that advice, and now this one does too. Rounds resume after 4 s |
+| 6045 | 61% of the rate | The baseline includes a burst of four overlapping rounds in 1.2 s. Otherwise rounds are about 1.5 s apart, before the faults and after |
+| 6105, 6129 | 68% and just under 70% | Not examined |
+| 148 | 68% | A leader whose disk hangs resigns 22 s later, within the measurement. With devices that destroys the buffered key, and gave a gap of 5 s. Two rounds also lacked a pad, which was not traced. It is an expected failure |

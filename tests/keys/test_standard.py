@@ -519,3 +519,15 @@ async def test_status_429_delays_only_the_same_call_on_the_same_link(device, net
     async with asyncio.timeout(30):
         reply = await server.start_task(server.send_request("/api/v1/keys/hospital-2/status", None, 1000))
     assert reply.status == 200 and not any(task.done() for task in tasks)
+
+
+@pytest.mark.xfail(reason="an overloaded server cannot be told from a hung one", strict=True, raises=AssertionError)
+async def test_reply_of_an_overloaded_server_is_awaited_for_ten_seconds(device, network, monkeypatch):
+    async def reply_late(*_):
+        for _ in range(100):
+            await asyncio.sleep(0.1)
+        return 200, bytearray()
+
+    server = network.create_client(5, devices=(device.settings,))._sources_by_peer[0].endpoint
+    monkeypatch.setattr(server, "_transfer_bytes", reply_late)
+    assert await server.send_request("/api/v1/keys/hospital-0/enc_keys", None, 1000) is not None
