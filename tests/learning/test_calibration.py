@@ -33,6 +33,11 @@ def test_description_names_each_assumption():
     assert "not calibrated" in describe_probabilities(LABELS, ())
 
 
+def test_failed_calibration_is_not_blamed_on_the_choice_of_the_version():
+    text = describe_probabilities(LABELS, (None, None))
+    assert "not calibrated" in text and "too few" in text and "--best" not in text
+
+
 def test_later_statements_of_a_prevalence_win(tmp_path):
     dataset = build_dataset(2000, 2)
     write_datasets([stream_rows(tmp_path, dataset, dict.fromkeys(dataset.splits, np.arange(2000)))])

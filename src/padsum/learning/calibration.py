@@ -68,10 +68,12 @@ def calibrate_logits(logits: NDArray[np.floating], calibration: Calibration) -> 
 
 def describe_probabilities(labels: Sequence[str], calibration: Calibration) -> str:
     """Return sentences that say which prevalence each label's probabilities assume."""
-    items = dict(zip(labels, calibration or [None] * len(labels), strict=True))
+    if not calibration:
+        return "The scores are not calibrated; a job's final rounds calibrate the version of `padsum export --best`."
+    items = dict(zip(labels, calibration, strict=True))
     prevalences = {label: f"{item.get_prevalence():.3g}" for label, item in items.items() if item is not None}
     if not prevalences:
-        return "The scores are not calibrated; a job's final rounds calibrate the version of `padsum export --best`."
+        return "The scores are not calibrated: the validation split had too few cases for the noise of its sum."
     distinct_values = set(prevalences.values())
     by_label = ", ".join(f"{value} for {label!r}" for label, value in prevalences.items())
     text = f"The probabilities assume a prevalence of {by_label if len(distinct_values) > 1 else min(distinct_values)}"

@@ -55,7 +55,7 @@ def get_weights(model: GlobalModel, best: bool = False) -> Weights:
         is_defined = progress.highest_evaluation is not None or progress.started_in_format1
         if model.best_parameters is None or evaluation is None or not is_defined:
             raise PadsumError(
-                f"job {model.job.name!r} has no best version, because no evaluation has a defined AUC yet"
+                f"job {model.job.name!r} has no best version, because no evaluation has a defined AUC; omit --best"
             )
         parameters, round_count = model.best_parameters, evaluation.round_count
         is_calibrated = final is not None and final.round_count == round_count
