@@ -113,6 +113,22 @@ def test_revoked_leader_is_disconnected_and_returns_with_a_new_key(cluster, tmp_
     cluster.wait_for_status(lambda status: status.replication.replicas[leader_id].state == "follower", "it follows")
 
 
+def test_coordinators_can_restart_right_after_the_removal_of_a_dead_one(cluster):
+    dead_id = (cluster.wait_for_rounds().replication.leader_id + 1) % 3
+    names = [f"coordinator-{key}" for key in range(3)]
+    cluster.nodes[dead_name := names.pop(dead_id)].kill()
+    run_padsum("member", "remove", cluster.directory, dead_name)
+    for name in names:
+        cluster.nodes[name].kill()
+
+    cluster.start(names)
+    cluster.wait_for_rounds(2)
+
+    run_padsum("member", "replace-key", cluster.directory, dead_name)
+    cluster.start()
+    cluster.wait_for_status(lambda status: status.replication.replicas[dead_id].is_voter, "it votes")
+
+
 @pytest.mark.parametrize("name", ["key-server-0", "hospital-3"])
 def test_old_key_stops_working_on_open_connections(cluster, tmp_path, name):
     cluster.wait_for_inclusion(3)

@@ -287,6 +287,7 @@ class OperatorService:
                 except ReplicationError as error:
                     # The request is idempotent, and the revocation of a coordinator ends the term that receives it.
                     raise NotLeaderError(str(error)) from None
+                await self._replica.wait_for_exclusions({item.member_id for item in signed_roster.roster.coordinators})
             case requests.StartJob() | requests.UpdateJob() | requests.SetJobStatus():
                 async with term.hold_rounds():
                     if not is_awaited():

@@ -201,6 +201,14 @@ class RoundReplica(Replica[Entry, LogState]):
     async def wait_until_running(self) -> None:
         await self._polled.wait_until(lambda: self._is_running)
 
+    async def wait_for_exclusions(self, member_ids: set[int]) -> None:
+        """Wait until no peer outside `member_ids` is a voter. A restart of the others would need that peer."""
+        if removed_ids := self._peers.by_id.keys() - member_ids:
+            await self._polled.wait_until(
+                lambda: removed_ids <= set(self._store.snapshots[0].excluded_ids), RESTART_TIMEOUT_S
+            )
+            await self.wait_for_saved_commits()
+
     async def summarize_log(self, jobs: list[JobInfo]) -> LogSummary:
         """Describe the log with its unconfirmed entries, which a recovery commits."""
         unknown_entries, state = await self._witnesses.find_unknown_entries(), self._store.head_state
