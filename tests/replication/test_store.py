@@ -8,7 +8,7 @@ from padsum.coordinator.round_log import RoundStore
 from padsum.protocol.log import JobChanged, TermStarted, VotersChanged, create_entry
 from padsum.protocol.signing import Signer, compute_digest, generate_signing_key
 from padsum.replication import segments, transfer
-from padsum.replication.errors import FormatVersionError, ReplicationError
+from padsum.replication.errors import DamagedLogError, FormatVersionError, ReplicationError
 from padsum.replication.records import Ballot, Record
 from padsum.replication.segments import Versioned, encode_frame
 from padsum.replication.transfer import copy_log, read_batch
@@ -172,3 +172,16 @@ async def test_entry_of_a_cancelled_write_is_archived_before_its_replacement(tmp
         await store.append_records([build_record(store.state, term=2)], {})
 
         assert await store.read_replaced_records() == [[record]]
+
+
+@pytest.mark.xfail(reason="a copy cannot pass a gap in the hash chain", strict=True, raises=DamagedLogError)
+async def test_entries_after_a_damaged_frame_of_the_only_log_can_be_copied(tmp_path):
+    async with RoundStore(tmp_path / "source") as source:
+        await append_entries(source, 30)
+    data = bytearray((path := source.segments.get_path(9)).read_bytes())
+    data[-1] ^= 1
+    path.write_bytes(data)
+
+    async with RoundStore(source.directory) as source, RoundStore(tmp_path / "target") as target:
+        await copy_log(target, LocalSource(source), 30, source.head_state.head_hash, None)
+        assert await target.read_records(17, 14) == await source.read_records(17, 14)
