@@ -88,6 +88,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A job command that had timed out ran later](abandoned-job-command-ran-later.md)
 - [`--absent` made a label negative beside a column with a similar name](absent-label-with-similar-column.md)
 - [The replica that missed a recovery overwrote the newest log](absent-replica-and-one-old-disk.md)
+- [Sites that had missed the lost rounds left repeated centering no weight](absent-sites-spoiled-repeated-centering.md)
 - [After a recovery, every hospital counted as left out](all-left-out-after-recovery.md)
 - [A PNG file with several frames was accepted](animated-png.md)
 - [Three commands at the authority misled the operator](authority-commands-misled.md)
@@ -99,8 +100,11 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A report from a backup said that no hospital was missing](backup-report-without-roster.md)
 - [`export --best` on small validation splits](best-version-on-small-splits.md)
 - [One site's broken uploads moved the leadership](broken-uploads-moved-the-leadership.md)
+- [A burst of connections at one port ended handshakes at another](burst-at-one-port-ended-handshakes.md)
+- [An entry whose write had been cancelled was overwritten without a copy](cancelled-write-was-not-archived.md)
 - [A replica without room for a checkpoint counted as healthy](checkpoint-larger-than-free-space.md)
 - [`job wait` and `job stop` followed whichever job was current](command-followed-another-job.md)
+- [`prune` and `job wait` trusted an old log](commands-trusted-an-old-log.md)
 - [`move-coordinator` undid a concurrent change](concurrent-coordinator-move.md)
 - [ONNX, `predict` and the report disagreed for a confident model](confident-model-answers.md)
 - [Sites' views and label maps were never compared](contradicting-views-and-label-maps.md)
@@ -114,6 +118,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A damaged JPEG file was accepted](damaged-jpeg.md)
 - [A damaged ledger was accepted, and a restored one was not shown](damaged-ledger.md)
 - [A replica never joined if the log that a recovery gave up had a damaged segment](damaged-log-blocked-a-join.md)
+- [Damaged lossless JPEG data in a DICOM file was accepted](damaged-lossless-jpeg.md)
 - [One damaged file excluded a hospital, or hid all of its jobs](damaged-site-files.md)
 - [The dashboard mixed the leader's figures with an older history](dashboard-mixed-sources.md)
 - [Destroyed key was understated after a leader's crash](destroyed-key-understated.md)
@@ -129,12 +134,15 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [Error feedback spent budget that a restored ledger missed](error-feedback-undercount.md)
 - [A restarted coordinator could not join etcd while another one was paused](etcd-join-with-absent-member.md)
 - [An expired operator certificate still signed jobs](expired-operator-signature.md)
+- [`export --best` advised `export --best`](export-advised-itself.md)
 - [A `site resume` that had failed took effect at the next start](failed-command-applied-later.md)
 - [A site never stored a job's last model once its signer's key was replaced](final-model-after-key-replacement.md)
 - [A site listed a finished job as stopped](finished-job-listed-as-stopped.md)
+- [A finished job left the status degraded](finished-job-looked-degraded.md)
 - [After an upgrade between jobs, every hospital reported a problem](finished-job-reported-as-problem.md)
 - [Flower exports held negative variances](flower-negative-variances.md)
 - [A follower that could not dial the leader never caught up](follower-could-not-dial-its-leader.md)
+- [One site's crashes spent every hospital's budget](forfeited-reservations-charged-to-all.md)
 - [An old copy of the authority undid a removal](forked-rosters.md)
 - [Sites with different frozen tensors trained different networks](frozen-tensors-differed.md)
 - [One hospital's random bytes were applied to the model](garbage-within-the-norm.md)
@@ -149,7 +157,9 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A new leader ignored the interval](interval-after-leader-change.md)
 - [The report's 95% intervals covered less](intervals-covered-too-little.md)
 - [The job index kept its own account of a job](job-index-own-account.md)
+- [`padsum join` restored a replaced token and an earlier certificate](join-restored-stale-files.md)
 - [An ONNX export's recipe for preprocessing was wrong for large JPEG files](jpeg-preprocessing-recipe.md)
+- [Links whose key arrives in blocks counted as dead](key-in-blocks.md)
 - [A replica that missed a prune deleted its only model](lagging-replica-deleted-its-model.md)
 - [A restarted coordinator did not know that its last entry was committed](last-commit-forgotten.md)
 - [Copying an authority's files over a bundle accepted weaker limits](limits-overwritten-by-copy.md)
@@ -170,7 +180,9 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [After a removal, `join` refused every newcomer](newcomer-refused-after-removal.md)
 - [An old copy of the authority undid a coordinator's move](old-copy-undid-a-move.md)
 - [An old log replaced intact disks](old-log-replaced-intact-disks.md)
+- [An old disk accepted an import that moved patients](old-record-traced-a-new-import.md)
 - [One site's hung disk stopped all rounds on key devices](one-direction-hid-a-stopped-link.md)
+- [Status 429 on one site's links stopped all rounds](one-link-paused-a-device.md)
 - [One link's short key lifetime limited all links](one-short-key-lifetime.md)
 - [An ONNX backbone mixed the images of a batch](onnx-backbone-mixes-images.md)
 - [An old copy of the authority could not revoke an operator of 0.3.0](operator-unknown-to-an-old-copy.md)
@@ -180,6 +192,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A site listed a paused job as stopped](paused-job-listed-as-stopped.md)
 - [`padsum plan` approved links on which no round was ever saved](plan-approved-unusable-links.md)
 - [A running hospital's plug-in after its files changed](plugin-after-site-changes.md)
+- [A plug-in's global variables outlived its object](plugin-global-variables.md)
 - [A site whose Flower client had other tensors than the job was not refused](plugin-tensors-differed.md)
 - [A plug-in that wrote to its examples sent only noise](plugin-that-overwrites-its-arrays.md)
 - [`predict` skipped TIFF files silently](predict-skips-other-formats.md)
@@ -202,6 +215,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [Five seconds of status 503 stopped training for ten minutes](reduced-key-size.md)
 - [After `site leave`, `site refuse` refused an earlier job](refusal-after-leaving.md)
 - [On a nearly full disk, `site refuse` refused the previous job](refusal-of-the-previous-job.md)
+- [A coordinator whose dials were refused lost its leader several times a second](refused-dials-hid-a-leader.md)
 - [A refused job change was committed later, and a committed one was reported as failed](refused-job-change-was-committed.md)
 - [A new import moved patients between splits](reimport-moves-patients.md)
 - [An operator's new key cut the authority off from the cluster](rekeyed-operator-blocked-the-authority.md)
@@ -214,6 +228,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [The check before a restart passed a bundle that could not start](restart-check-gaps.md)
 - [A requested restart went ahead although another coordinator had just failed](restart-during-another-failure.md)
 - [A restart loop erased a node's audit log](restart-loop-erased-audit-log.md)
+- [Restarted coordinators waited for one that had just been removed](restart-waited-for-a-removed-coordinator.md)
 - [`padsum restore` deleted a backup in `data/restore`](restore-deleted-its-backup.md)
 - [A suspended hospital sent a result after its pads had expired](result-sent-after-pad-expiry.md)
 - [Retention pruned a file that only an absent coordinator held](retention-pruned-an-absent-copy.md)

@@ -304,7 +304,9 @@ def test_replicas_that_were_copied_within_overlapping_rounds_give_no_violation(h
 
 def verify_deployment(history):
     """Return the result for P3, which the summary of the same files must give too."""
-    result = verify_history(history.directory).promises["P3"]
+    verification = verify_history(history.directory)
+    assert all(violation.startswith("P3:") for violation in verification.violations)
+    result = verification.promises["P3"]
     write_summary(summary_path := history.directory / "summary", history.directory)
     assert verify_summaries([summary_path]).promises["P3"] == result
     return result

@@ -492,8 +492,6 @@ async def test_link_that_stops_delivering_without_an_error_is_failed(device, rel
     async def is_failed():
         return (await relay.clients[0].get_stock([1], 30)).failed_peer_ids == (1,)
 
-    monkeypatch.setattr(standard, "SUPPLY_TIMEOUT_S", 0.3)
-    monkeypatch.setattr(refill_timer, "FIRST_EMPTY_TIMEOUT_S", 0.3)
     monkeypatch.setattr(device_module, "RATE_LIMIT_TIMEOUT_S", 1000)
     failed_call, status = "dec_keys" if fault == "late copies" else "enc_keys", 503 if fault == "empty pool" else 429
     device.intercept = lambda call, request: create_error(status) if call == failed_call else None

@@ -63,6 +63,7 @@ def test_whole_jobs_show_their_auc_and_lose_none_to_calibration(job_outcomes):
         assert estimate.value == pytest.approx(auc, abs=0.06)
         assert estimate.high - estimate.low <= 0.11
         assert outcome.auc_loss == 0
+    assert summarize_outcomes(job_outcomes)["auc"][2] <= 0.09
 
 
 @pytest.mark.xfail(reason="a large roster's hospitals have less weight", strict=True, raises=AssertionError)

@@ -127,6 +127,15 @@ def test_hospital_that_spoils_one_round_in_twenty_is_suspended_after_few_lost_ro
     assert sum(outcomes) <= 40
 
 
+def test_hospital_that_spoils_every_twentieth_round_is_found_among_40():
+    search, suspended_ids = Health().suspects, []
+    for round_id in range(1, 1601):
+        draw = search.draw_exclusions(round_id, range(40), 28)
+        is_included = draw is None or 3 not in draw.excluded_ids
+        suspended_ids += search.record_outcome(draw, is_included and round_id % 20 == 0)
+    assert suspended_ids == [3]
+
+
 @pytest.mark.parametrize("fault_probability", [1.0, 0.3])
 def test_wrong_sums_that_no_hospital_causes_blame_none_and_do_not_stop_training(fault_probability):
     health, generator = Health(), random.Random(0)
