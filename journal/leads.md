@@ -11,6 +11,8 @@ issue yet. Remove a lead when it has been tried.
 - Hung disks once gave gaps of 14 and 17 s, which did not recur. With every disk hung, `job resume` was silent for 120 s before its error.
 - A full coordinator that missed a prune needs more space if a checkpoint exceeds its reserve of 96 MiB.
 - A restored log that forks before the end of the newest log's damaged segment, and is longer, gets no advice.
+- A heartbeat after two refused dials may hide a dead leader. The wait for a damaged segment may not end while a majority lags.
+- Two checks have become weaker: `_has_unseen_round` excuses any later recovery, and `test_one_recovery_suffices_with_correct_clocks` has one fault only.
 - The recovery property's seeds 6105 and 6129 resume at 68% to 70% of their rate.
 
 **Membership and sites**
@@ -23,6 +25,7 @@ issue yet. Remove a lead when it has been tried.
 
 **Privacy budgets**
 
+- In a job of 0.3.0 or earlier, a site that has lost its record of patients accepts any import of such a release, even one that moves patients.
 - New pseudonyms and files for under half of the patients count as new patients.
 - Nobody but their author has checked the weights of rosters above 12.
 - No independent computation of epsilon has covered job updates and lifetime limits since the ledgers report lost costs.

@@ -16,3 +16,7 @@ Simulated hospitals also shared such a cache, so all trained on the first one's 
 **Cost.** Top-level code runs once more per private job, and once per simulated hospital. State in other installed libraries, in `__main__`, or in a package with an extension module still survives.
 
 **Tests.** `test_no_simulated_hospital_shares_the_global_variables_of_a_plugin` and `test_random_records_stay_in_no_global_variable`.
+
+**Still open,** from an independent test of this fix, by a model. Only the last hospital's modules stay in `sys.modules`, so the others cannot pickle their own classes, and all share a module
+that `train` imports. A call such as `torch.set_num_interop_threads` fails at the second import. An edit of the same size within a second is missed, probably because of cached bytecode.
+`test_simulated_plugin_behaves_as_in_a_process_of_its_own` is the expected failure for the pickle and the repeated call.

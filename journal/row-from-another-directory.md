@@ -17,3 +17,5 @@ nowhere and no row names the imported one, nothing distinguishes the table from 
 **Two faults of that fix** were found by another independent test, by a model. A rejected row of a `--metadata` table was dropped silently, so 26 of 30 test
 images lost their split. That is now an error unless the image has another row (`test_rejected_metadata_row_is_an_error_only_if_its_image_has_no_other`).
 And files of equal size and time counted as equal unread (`test_other_file_of_the_same_size_and_time_is_not_the_image`).
+
+**Still open.** That check looks up file names, so it misses a row whose study matches two directories (`test_metadata_row_of_an_ambiguous_study_is_refused`).

@@ -162,3 +162,18 @@ def test_plain_module_learns_the_real_xrays_under_default_privacy(tmp_path):
     prepare_dataset(Path(os.environ["PADSUM_TEST_DATA"], "pneumonia_96.npz"), tmp_path, "builtin", print)
     result = api.simulate_job(api.build_job(tmp_path, rounds=60, trainer=trainer), tmp_path)
     assert result.exact_metrics["pneumonia"].estimates["auc"].value > 0.89
+
+
+@pytest.mark.xfail(reason="simulated hospitals share one process", strict=True)
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "StatefulTrainer.train = lambda self, parameters, *_: pickle.dumps(self) and parameters",
+        "del os.environ['SINGLE_USE_VARIABLE']",
+    ],
+    ids=["pickle", "call that works once"],
+)
+def test_simulated_plugin_behaves_as_in_a_process_of_its_own(simulate_plugin, tmp_path, monkeypatch, statement):
+    monkeypatch.setenv("SINGLE_USE_VARIABLE", "1")
+    (tmp_path / "stateful_plugin.py").write_text(f"import os, pickle\n{STATEFUL_SOURCE}\n{statement}\n")
+    assert simulate_plugin().history.is_finished

@@ -398,3 +398,15 @@ def test_rejected_metadata_row_is_an_error_only_if_its_image_has_no_other(read_t
     with pytest.raises(DataError, match=r"line 3.*is outside of images/"):
         read_table(labels, metadata=metadata)
     assert read_table(labels, metadata=f"{metadata}images/b.png,train\n") == [[1], [0]]
+
+
+@pytest.mark.xfail(reason="the check of rejected rows looks up only file names", strict=True)
+def test_metadata_row_of_an_ambiguous_study_is_refused(tmp_path):
+    names = ["first/s1", "second/s1", "first/s2"]
+    for name in names:
+        (tmp_path / "images" / name).mkdir(parents=True)
+        write_images(tmp_path / "images" / name, ["a.png"])
+    (tmp_path / "images/labels.csv").write_text("file,mass\n" + "".join(f"{name}/a.png,1\n" for name in names))
+    (path := tmp_path / "metadata.csv").write_text("study_id,split\n1,test\n2,train\n")
+    with pytest.raises(DataError, match="more than one directory"):
+        check_source(tmp_path / "images", create_options(metadata_paths=(path,)))

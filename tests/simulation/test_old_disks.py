@@ -379,3 +379,26 @@ def test_one_recovery_suffices_with_correct_clocks(seed, kind):
     simulation.has_correct_clocks = True
 
     assert simulation.run(run_faults).counts["forced_generations"] == 1
+
+
+@pytest.mark.xfail(reason="an entry counts as work only once its commit is on disk", strict=True, raises=AssertionError)
+def test_last_job_change_stays_although_its_only_disk_has_not_recorded_the_commit():
+    def run_faults(disks):
+        coordinators = disks.simulation.coordinators
+        leader, *_ = run_until_healthy(disks.simulation)
+        disks.stop_machines([])
+        disks.wait(10)
+        backup = disks.back_up_log()
+        disks.change_job()
+        disks.stop_machines(coordinators)
+        version = leader.coordinator.replica.state.version
+        crashed_disk = {path: data for path, data in leader.disk.files.items() if not path.endswith("/commit")}
+        for machine in coordinators:
+            disks.mount_disk(machine, backup)
+        disks.start_machines(coordinators, 8)
+        leader.stop()
+        disks.mount_disk(leader, crashed_disk)
+        disks.start_machines([leader], 15)
+        assert leader.coordinator.replica.state.version == version
+
+    OldDisks(create_simulations("striped", 1)[0]).run(run_faults)
