@@ -34,6 +34,11 @@ def select_dataset(train=range(20), validation=range(20, 30), test=range(30, 40)
     return dataclasses.replace(build_dataset(1), **fields)
 
 
+def replace_importer(dataset, importer_version=""):
+    """The default is the version of a release up to 0.3.0."""
+    return dataclasses.replace(dataset, importer_version=importer_version)
+
+
 FIRST_DATASET = select_dataset()
 
 
@@ -179,8 +184,24 @@ def test_equal_fractions_say_nothing_if_most_images_have_changed(tmp_path, model
     [("0.4.0", (0, 1), False), ("", (0, 1), True), ("0.4.0", (1,), True)],
 )
 def test_job_of_an_earlier_release_has_not_read_a_later_import(tmp_path, importer_version, participant_ids, expected):
-    dataset = dataclasses.replace(select_dataset(), importer_version=importer_version)
+    dataset = replace_importer(select_dataset(), importer_version)
     assert is_accepted(tmp_path, dataset, save_round(create_model(build_job()), 1, participant_ids)) == expected
+
+
+@pytest.mark.parametrize("has_record", [False, True])
+def test_import_of_an_earlier_release_is_not_trusted_for_the_rounds_of_a_former_id(tmp_path, model, has_record):
+    if not has_record:
+        (tmp_path / PATIENTS_NAME).unlink()
+    model, dataset = save_round(model, 9, (7,)), replace_importer(select_dataset(test=range(30, 50)))
+    assert not is_accepted(tmp_path, dataset, model, (), (7,))
+    assert is_accepted(tmp_path, dataset, model, (dataset.revision,), (7,))
+
+
+@pytest.mark.xfail(reason="no earlier release has recorded what it read", strict=True, raises=AssertionError)
+def test_first_start_after_an_upgrade_refuses_an_earlier_releases_import_that_moves_patients(tmp_path, model):
+    (tmp_path / PATIENTS_NAME).unlink()
+    dataset = replace_importer(select_dataset(range(30, 40), test=range(20)))
+    assert not is_accepted(tmp_path, dataset, save_round(model, 9, (0,)))
 
 
 def test_next_job_accepts_moved_patients_and_a_return_to_the_earlier_one_does_not(tmp_path, model):

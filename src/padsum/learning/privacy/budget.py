@@ -125,10 +125,12 @@ class HospitalBudget:
         change, recorded_ids = patients.get_change(job_id), set(patients.get_import_ids(job_id))
         listed_ids = self._hospital_ids & {key for item in progress.participation.values() for key in item.listed_costs}
         # An old record lacks the patients of later imports. `logged_import_ids` omits those of former hospital IDs.
-        untraced_hospital_ids = listed_ids - {self._hospital_id} if recorded_ids else listed_ids
+        former_ids = listed_ids - {self._hospital_id}
+        untraced_hospital_ids = former_ids if recorded_ids else listed_ids
         is_record_complete = recorded_ids.issuperset(logged_import_ids) and not untraced_hospital_ids
-        # Releases up to 0.3.0 logged no data sets, and cannot have read a later release's.
-        is_import_read = dataset.revision in logged_import_ids if logged_import_ids else not dataset.importer_version
+        # Only releases up to 0.3.0 have listed the own ID without its data set, which no later release has imported.
+        is_upgraded = not (logged_import_ids or former_ids or dataset.importer_version)
+        is_import_read = is_upgraded or dataset.revision in logged_import_ids
         if change != "kept" or not (is_record_complete or is_import_read):
             raise JobRefusedError(
                 f"learning.data is another import than this job has read, and {_CHANGE_TEXTS[change]}, so their "
