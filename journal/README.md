@@ -144,6 +144,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A follower that could not dial the leader never caught up](follower-could-not-dial-its-leader.md)
 - [One site's crashes spent every hospital's budget](forfeited-reservations-charged-to-all.md)
 - [An old copy of the authority undid a removal](forked-rosters.md)
+- [A site that joined again with an import of 0.3.0 spent a budget twice](former-id-with-earlier-import.md)
 - [Sites with different frozen tensors trained different networks](frozen-tensors-differed.md)
 - [One hospital's random bytes were applied to the model](garbage-within-the-norm.md)
 - [The wait for absent hospitals grew while others dropped out](growing-wait-for-absent-sites.md)

@@ -25,8 +25,6 @@ issue yet. Remove a lead when it has been tried.
 
 **Privacy budgets**
 
-- In a job of 0.3.0 or earlier, a site that has lost its record of patients accepts any import of such a release, even one that moves patients.
-- New pseudonyms and files for under half of the patients count as new patients.
 - Nobody but their author has checked the weights of rosters above 12.
 - No independent computation of epsilon has covered job updates and lifetime limits since the ledgers report lost costs.
 
