@@ -164,16 +164,40 @@ def test_plain_module_learns_the_real_xrays_under_default_privacy(tmp_path):
     assert result.exact_metrics["pneumonia"].estimates["auc"].value > 0.89
 
 
-@pytest.mark.xfail(reason="simulated hospitals share one process", strict=True)
 @pytest.mark.parametrize(
     "statement",
     [
         "StatefulTrainer.train = lambda self, parameters, *_: pickle.dumps(self) and parameters",
         "del os.environ['SINGLE_USE_VARIABLE']",
+        "StatefulTrainer.train = lambda self, parameters, *_: __import__('lazy_module').check(self) or parameters",
     ],
-    ids=["pickle", "call that works once"],
+    ids=["pickle", "call that works once", "import in train"],
 )
 def test_simulated_plugin_behaves_as_in_a_process_of_its_own(simulate_plugin, tmp_path, monkeypatch, statement):
     monkeypatch.setenv("SINGLE_USE_VARIABLE", "1")
+    (tmp_path / "lazy_module.py").write_text(
+        "TRAINERS = set()\ndef check(trainer):\n    TRAINERS.add(trainer)\n    assert len(TRAINERS) == 1\n"
+    )
     (tmp_path / "stateful_plugin.py").write_text(f"import os, pickle\n{STATEFUL_SOURCE}\n{statement}\n")
+    assert simulate_plugin().history.is_finished
+
+
+def test_edit_that_keeps_the_size_and_the_modification_time_is_imported(simulate_plugin, tmp_path, monkeypatch):
+    monkeypatch.setattr(sys, "dont_write_bytecode", False)
+    importlib.import_module("stateful_package.state")
+    status = (path := tmp_path / "stateful_package/state.py").stat()
+    path.write_text(path.read_text().replace("1", "7"))
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    assert len(simulate_plugin().model.parameters) == 7
+
+
+def test_trainer_of_the_calling_script_is_simulated(simulate_plugin, monkeypatch):
+    module = importlib.import_module("stateful_plugin")
+    monkeypatch.setattr(sys.modules["__main__"], "ScriptTrainer", module.OverwritingTrainer, raising=False)
+    assert simulate_plugin("__main__:ScriptTrainer").history.is_finished
+
+
+def test_simulated_hospital_may_have_more_data_than_a_message_holds(simulate_plugin, monkeypatch):
+    monkeypatch.setattr("padsum.learning.plugins.messages.MAX_MESSAGE_BYTES", 20_000)
+    monkeypatch.setattr("padsum.api.simulation._MAX_COPIED_BYTES", 10_000)
     assert simulate_plugin().history.is_finished

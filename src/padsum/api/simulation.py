@@ -1,11 +1,14 @@
 """A job on a simulated federation, for tuning on public data."""
 
 import os
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+import uuid
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
 from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import TYPE_CHECKING, cast
+from tempfile import TemporaryDirectory
+from typing import TYPE_CHECKING, Any, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,20 +20,23 @@ from padsum.datasets.partition import partition_dataset
 from padsum.errors import ConfigError, check_range
 from padsum.learning.job import JobSpec
 from padsum.learning.model import create_model
-from padsum.learning.plugins.loading import load_trainer
-from padsum.learning.plugins.module_cache import isolate_modules, unload_modules
-from padsum.learning.plugins.prediction import create_predictor
+from padsum.learning.plugins.isolation import IsolatedTrainer
+from padsum.learning.plugins.loading import get_module_name, load_trainer
+from padsum.learning.plugins.messages import get_mapped_path
+from padsum.learning.plugins.prediction import LOCAL_TIMEOUT_S, create_predictor
 from padsum.learning.plugins.preparation import prepare_job, set_partition_count
 from padsum.learning.progress import JobProgress
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
 from padsum.learning.trainer import FloatArray, Plugin, PredictionUnsupportedError, Trainer, create_context
 from padsum.learning.weights import Weights, get_tested_weights
 from padsum.masking.policy import create_policy
+from padsum.resources import get_whole_core_count
 
 if TYPE_CHECKING:
     from padsum.learning.final.metrics import LabelMetrics
 
 DEFAULT_HOSPITAL_COUNT = 40
+_MAX_COPIED_BYTES = 2**26
 
 
 @dataclass(frozen=True)
@@ -52,11 +58,12 @@ def simulate_job(
     dropout_count: int = 0,
     seed: int = 0,
 ) -> SimulationResult:
-    """Run `job` in this process on uneven parts of the data set `data`, with real clipping, noise and quantization.
+    """Run `job` on uneven parts of the data set `data`, with real clipping, noise and quantization.
 
     `site_sizes` are the parts' relative sizes. `data` may also list one data set per hospital. Without either,
     `hospital_count` defaults to 40.
-    This uses no key and charges no budget, so the result is not private. It runs the code that `job.trainer` names.
+    This uses no key and charges no budget, so the result is not private. It runs the code that `job.trainer` names,
+    in a process per hospital, or in this process if `__main__` defines it.
     `seed` decides the parts and the dropouts, never the noise.
     """
     from padsum.learning.report.page import compute_test_metrics
@@ -66,7 +73,14 @@ def simulate_job(
     if hospital_count < (min_participants := create_policy(hospital_count).min_participants):
         raise ConfigError(f"hospital_count={hospital_count} is below min_participants={min_participants}")
     check_range("dropout_count", dropout_count, 0, hospital_count - min_participants)
-    with _open_plugins(job, hospital_count) as (job, parameters, plugins):
+    with ExitStack() as stack:
+        parameters, plugins = None, []
+        if job.has_plugin:
+            directory = stack.enter_context(TemporaryDirectory(prefix="padsum-simulation-"))
+            dataset, *sites = (_map_large_arrays(item, directory) for item in (dataset, *sites))
+            job = set_partition_count(job, hospital_count)
+            plugins = _open_plugins(job, hospital_count, stack)
+            job, parameters = prepare_job(job, plugins[0])
         model = create_model(job, parameters)
         contributors = create_contributors(job, sites, plugins)
         for saved_round in simulate_rounds(model, contributors, Participation(dropout_count, seed=seed)):
@@ -96,20 +110,34 @@ class _CopyingTrainer:
         return self.trainer.predict(parameters.copy(), np.array(features))
 
 
-@contextmanager
-def _open_plugins(job: JobSpec, hospital_count: int) -> Iterator[tuple[JobSpec, FloatArray | None, Sequence[Plugin]]]:
-    """Yield the prepared job, its initial parameters, and plug-ins that share no global variables."""
-    if not job.has_plugin:
-        yield job, None, ()
-        return
-    job, plugins = set_partition_count(job, hospital_count), []
-    with isolate_modules(job.trainer):
-        # A module has no state of its own hospital, so all share one.
-        for hospital_id in range(1 if job.has_module else hospital_count):
-            unload_modules(job.trainer)
-            plugins.append(load_trainer(job.trainer, replace(create_context(job), hospital_id=hospital_id)))
-        job, parameters = prepare_job(job, plugins[0])
-        yield job, parameters, plugins if job.has_module else [_CopyingTrainer(cast(Trainer, item)) for item in plugins]
+def _open_plugins(job: JobSpec, hospital_count: int, stack: ExitStack) -> list[Plugin]:
+    """Load the plug-in in a process per hospital. A module has no state of its own hospital, so all share one."""
+    hospital_ids = range(1 if job.has_module else hospital_count)
+    contexts = [replace(create_context(job), hospital_id=hospital_id) for hospital_id in hospital_ids]
+    if get_module_name(job.trainer) == "__main__":  # No other process can import a notebook's definitions.
+        plugins = [load_trainer(job.trainer, context) for context in contexts]
+        return plugins if job.has_module else [_CopyingTrainer(cast(Trainer, item)) for item in plugins]
+    executor = stack.enter_context(ThreadPoolExecutor(get_whole_core_count()))
+    processes = [stack.enter_context(closing(IsolatedTrainer(job.trainer, item, LOCAL_TIMEOUT_S))) for item in contexts]
+    processes[0].load_plugin()  # Alone, since it may fail, or download a file that the others then find.
+    list(executor.map(IsolatedTrainer.load_plugin, processes))
+    return list(processes)
+
+
+def _map_large_arrays(dataset: Dataset, directory: str) -> Dataset:
+    """Move large arrays into files in `directory`, which a plug-in's process maps. A message has a size limit."""
+
+    def map_array(array: NDArray[Any] | None) -> Any:
+        if array is None or array.nbytes <= _MAX_COPIED_BYTES or get_mapped_path(array):
+            return array
+        np.save(path := Path(directory, f"{uuid.uuid4()}.npy"), array)
+        return np.lib.format.open_memmap(path, mode="r")
+
+    train, validation, test = (
+        replace(item, features=map_array(item.features), images=map_array(item.images))
+        for item in dataset.splits.values()
+    )
+    return replace(dataset, train=train, validation=validation, test=test)
 
 
 def _load_sites(

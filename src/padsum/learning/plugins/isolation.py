@@ -101,7 +101,7 @@ class IsolatedTrainer:
     """
 
     def __init__(self, import_path: str, context: TrainerContext, timeout_s: float) -> None:
-        self._load_request = LoadRequest(import_path, context)
+        self._load_request = LoadRequest(import_path, context, list(map(str, sys.path)))
         self._timeout_s = timeout_s
         self._process: _TrainerProcess | None = None
         self._call_lock = threading.Lock()

@@ -56,6 +56,11 @@ def _describe_missing_extra(error: ModuleNotFoundError, extra: str) -> TrainerEr
     return TrainerError(f'needs {error.name}: run `pip install ".[{extra}]"` in the padsum source directory')
 
 
+def get_module_name(import_path: str) -> str:
+    """Return the MODULE or FILE.py of `import_path`."""
+    return import_path.rpartition(":")[0].removeprefix(FLOWER_PREFIX).removeprefix(MODULE_PREFIX)
+
+
 def import_object(import_path: str) -> Any:
     module_name, _, attribute_name = import_path.rpartition(":")
     if not module_name or not attribute_name.isidentifier():

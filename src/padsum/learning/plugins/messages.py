@@ -85,6 +85,7 @@ def decode_private_array(array: Array) -> NDArray[Any]:
 class LoadRequest(msgspec.Struct, frozen=True, tag=True):
     import_path: str
     context: TrainerContext
+    search_paths: list[str]  # The caller's `sys.path`.
     has_cache: bool = True
 
 
@@ -186,7 +187,7 @@ def copy_array(array: Any, dtype: DataType = "float32") -> InlineArray:
 
 
 def reference_array(array: NDArray[Any], dtype: DataType = "float32") -> Array:
-    if (path := _get_mapped_path(array)) is None:
+    if (path := get_mapped_path(array)) is None:
         return copy_array(array, "uint8" if np.ndim(array) == 3 else dtype)
     return MappedArray(f"/proc/self/fd/{pinned_descriptors[path]}" if path in pinned_descriptors else path)
 
@@ -195,11 +196,11 @@ def pin_files(dataset: Dataset) -> None:
     """Keep the files of `dataset` open for later trainer processes, since a new import deletes them."""
     for examples in dataset.splits.values():
         for array in (examples.features, examples.labels, examples.images):
-            if (path := _get_mapped_path(array)) is not None and path not in pinned_descriptors:
+            if (path := get_mapped_path(array)) is not None and path not in pinned_descriptors:
                 pinned_descriptors[path] = os.open(path, os.O_RDONLY)
 
 
-def _get_mapped_path(array: object) -> str | None:
+def get_mapped_path(array: object) -> str | None:
     # The base of a slice of a memory map is the parent array, so only the whole file passes this test.
     return str(array.filename) if isinstance(array, np.memmap) and isinstance(array.base, mmap.mmap) else None
 

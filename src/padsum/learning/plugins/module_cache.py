@@ -1,24 +1,43 @@
-"""Removes a plug-in's own modules from `sys.modules`, so that its next import has current code and new globals."""
+"""Makes the next import of a plug-in's own modules give current code and new globals."""
 
 import importlib.util
 import sys
-from collections.abc import Iterator
-from contextlib import contextmanager
+import sysconfig
+from collections.abc import Mapping
+from importlib import machinery
 from importlib.machinery import ExtensionFileLoader, ModuleSpec
 from pathlib import Path
-from types import ModuleType
-from typing import Final
+from typing import Any, Final
 
-from padsum.learning.job import MODULE_PREFIX
-from padsum.learning.plugins.loading import FLOWER_PREFIX
+from padsum.learning.plugins.loading import get_module_name
 
 _KEPT_PACKAGES: Final = sys.stdlib_module_names | {"__main__", "__mp_main__", "padsum"}
 _LIBRARY_DIRECTORY_NAMES: Final = ("site-packages", "dist-packages")
 
 
-def unload_modules(import_path: str) -> dict[str, ModuleType]:
-    """Remove and return the plug-in's top-level package and, unless it is installed, the packages beside it."""
-    module_name = import_path.rpartition(":")[0].removeprefix(FLOWER_PREFIX).removeprefix(MODULE_PREFIX)
+class _UncachedSourceLoader(machinery.SourceFileLoader):
+    def path_stats(self, path: str) -> Mapping[str, Any]:
+        """Without a file's modification time, the loader neither reads nor writes cached bytecode."""
+        is_installed = any(name in Path(path).parts for name in _LIBRARY_DIRECTORY_NAMES)
+        if is_installed or Path(path).is_relative_to(sysconfig.get_path("stdlib")):
+            return super().path_stats(path)
+        raise OSError(f"{path} is not installed")
+
+
+def disable_bytecode_cache() -> None:
+    """Compile all but installed modules from source. The cache misses an edit of the same size within a second."""
+    hook = machinery.FileFinder.path_hook(
+        (ExtensionFileLoader, machinery.EXTENSION_SUFFIXES),
+        (_UncachedSourceLoader, machinery.SOURCE_SUFFIXES),
+        (machinery.SourcelessFileLoader, machinery.BYTECODE_SUFFIXES),
+    )
+    sys.path_hooks.insert(0, hook)
+    sys.path_importer_cache.clear()
+
+
+def unload_modules(import_path: str) -> None:
+    """Remove the plug-in's top-level package and, unless it is installed, the packages beside it."""
+    module_name = get_module_name(import_path)
     # Attribute access would make a lazy module import its content.
     specs = {name: getattr(item, "__dict__", {}).get("__spec__") for name, item in sys.modules.copy().items()}
     if module_name.endswith(".py"):
@@ -34,18 +53,9 @@ def unload_modules(import_path: str) -> dict[str, ModuleType]:
     packages -= _KEPT_PACKAGES | {
         name.partition(".")[0] for name, spec in specs.items() if spec and isinstance(spec.loader, ExtensionFileLoader)
     }
-    return {name: sys.modules.pop(name) for name in specs if name.partition(".")[0] in packages}
-
-
-@contextmanager
-def isolate_modules(import_path: str) -> Iterator[None]:
-    """Hide the caller's own imports of the plug-in's modules during the context."""
-    modules = unload_modules(import_path)
-    try:
-        yield
-    finally:
-        unload_modules(import_path)
-        sys.modules.update(modules)
+    for name in specs:
+        if name.partition(".")[0] in packages:
+            del sys.modules[name]
 
 
 def _get_source_directories(spec: ModuleSpec | None) -> set[Path]:

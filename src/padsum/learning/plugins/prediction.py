@@ -18,7 +18,8 @@ from padsum.learning.plugins.isolation import IsolatedTrainer
 from padsum.learning.trainer import GradientTrainer, Inputs, Plugin, create_context
 from padsum.learning.weights import Weights
 
-_TIMEOUT_S: Final = 86_400.0  # A model on pixels may need hours for a whole data set, and the user can interrupt it.
+# A model on pixels may need hours for a whole data set, and the user can interrupt it.
+LOCAL_TIMEOUT_S: Final = 86_400.0
 
 Predictor: TypeAlias = Callable[[Inputs], NDArray[np.floating]]
 
@@ -51,7 +52,7 @@ def open_plugin(job: JobSpec, trainer_path: str | None) -> closing[IsolatedTrain
         raise ConfigError(
             f"the model was trained with the plug-in {job.trainer!r}; if you trust that code, name it with --trainer"
         )
-    return closing(IsolatedTrainer(trainer_path, create_context(job), _TIMEOUT_S))
+    return closing(IsolatedTrainer(trainer_path, create_context(job), LOCAL_TIMEOUT_S))
 
 
 def check_dataset(job: JobSpec, dataset: Dataset) -> None:

@@ -41,7 +41,7 @@ from padsum.learning.plugins.messages import (
     receive_payload,
     send_message,
 )
-from padsum.learning.plugins.module_cache import unload_modules
+from padsum.learning.plugins.module_cache import disable_bytecode_cache, unload_modules
 from padsum.learning.trainer import (
     Examples,
     GradientTrainer,
@@ -91,7 +91,8 @@ class RequestHandler:
 
     def _call_trainer(self, request: Request) -> Any:
         match request:
-            case LoadRequest(import_path, context, has_cache):
+            case LoadRequest(import_path, context, search_paths, has_cache):
+                sys.path[:0] = [path for path in search_paths if path not in sys.path]
                 vars(self).pop("_trainer", None)  # An earlier trainer may hold a GPU's memory.
                 clear_cached_arrays()
                 unload_modules(import_path)
@@ -150,6 +151,7 @@ def main() -> None:
     socket_descriptor, parent_pipe = map(int, sys.argv[1:])
     del sys.argv[1:]  # A trainer module may parse the command line when it is imported.
     terminate_with_parent(parent_pipe)
+    disable_bytecode_cache()
     decoder: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
     with socket.socket(fileno=socket_descriptor) as connection, contextlib.suppress(EOFError, ConnectionError):
         connection.set_inheritable(False)
