@@ -335,6 +335,22 @@ def test_spectral_norm_follows_the_trained_weight(spectral_norm):
     check_export(trainer, parameters)
 
 
+@pytest.mark.parametrize("spectral_norm", [nn.utils.spectral_norm, nn.utils.parametrizations.spectral_norm])
+def test_spectral_norm_in_evaluation_mode_keeps_its_vectors(spectral_norm):
+    def create_model(_):
+        torch.manual_seed(0)
+        return nn.Sequential(spectral_norm(nn.Linear(FEATURE_COUNT, 3, bias=False))).eval()
+
+    trainer, features = ModuleTrainer(create_model, CONTEXT), build_examples(7, 3).features
+    module, scale = create_model(None), trainer.describe_model().tensors[1].scale
+    (weight,) = module.requires_grad_(False).parameters()
+    weight += 0.1 * torch.randn(weight.shape, generator=torch.Generator().manual_seed(1))
+    parameters = np.append(np.zeros(FEATURE_COUNT, np.float32), weight.numpy() / scale)
+    expected = module(nn.functional.normalize(torch.tensor(features)) * FEATURE_COUNT**0.5)
+    np.testing.assert_allclose(trainer.compute_logits(parameters, features), expected, rtol=1e-3)
+    check_export(trainer, parameters)
+
+
 @pytest.mark.parametrize(
     "model",
     [
