@@ -19,8 +19,7 @@ JFIF version or zeroed scan parameters. The decoder stops at its first warning, 
 are now set to their standard values in every stream, since no pixel depends on them. The first attempt did that only for the check of a
 DICOM file, and GDCM then aborted the process on the original stream; it now gets the same stream.
 A further test found the same refusal for an incomplete ICC profile and for zeros between header segments. The header is now rebuilt without either.
+[Padding before the end marker](jpeg-padding-refused.md) was refused too.
 
-**Still open.** Padding before the end marker is refused. Damage that makes the decoder finish early leaves the same unread bytes, so no
-decoder can tell the two apart (`test_jpeg_with_padding_before_its_end_marker_is_read`).
-A CMYK file with subsampling is refused too, since TurboJPEG cannot describe its layout and Pillow has no strict mode
+**Still open.** A CMYK file with subsampling is refused, since TurboJPEG cannot describe its layout and Pillow has no strict mode
 (`test_subsampled_cmyk_jpeg_is_read`).

@@ -123,6 +123,8 @@ def _decode_png_or_jpeg(content: bytes, image_size: int) -> NDArray[Any]:
         # Pillow keeps only the high bytes of such a file.
         is_truncated = content[_PNG_BIT_DEPTH_OFFSET] == 16 and image.mode in ("RGB", "RGBA", "LA")
         pixels = _convert_image(image)
+    with Image.open(io.BytesIO(content), formats=("PNG",)) as image:
+        image.verify()  # Decoding checks no checksum of the pixels.
     if is_truncated and np.ptp(pixels) < _MIN_HIGH_BYTE_RANGE:
         raise ImageError("the 16-bit PNG file has color or alpha, and uses under half of its range; save it as gray")
     return pixels

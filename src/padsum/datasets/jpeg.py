@@ -11,6 +11,8 @@ from numpy.typing import NDArray
 
 _MARKER_PREFIX: Final = 0xFF
 _START_OF_IMAGE: Final = b"\xff\xd8"
+_END_OF_IMAGE: Final = b"\xff\xd9"
+_FINAL_ZEROS: Final = bytes(2)  # The last codes may end with these. The decoder accepts so few unused bytes.
 _SEGMENT_HEADER: Final = struct.Struct(">BBH")
 _SEGMENT_PATTERN: Final = re.compile(rb"[\0\xff]*\xff([^\0\xff])(..)", re.DOTALL)  # Padding, marker and length.
 _APPLICATION_MARKERS: Final = range(0xE0, 0xF0)
@@ -28,10 +30,21 @@ _Segment = tuple[int, bytearray]  # The marker and its parameters.
 
 
 def decode_jpeg(stream: bytes, color_space: str, min_width: int, min_height: int) -> NDArray[np.uint8]:
-    pixels: NDArray[np.uint8] = simplejpeg.decode_jpeg(
-        reset_unused_fields(stream), color_space, min_height=min_height, min_width=min_width, strict=True
-    )
-    return pixels
+    """Zeros before the end marker are padding if the image is complete without them. Zeroed data leaves it short."""
+
+    def decode_strictly(data: bytes) -> NDArray[np.uint8]:
+        pixels: NDArray[np.uint8] = simplejpeg.decode_jpeg(
+            reset_unused_fields(data), color_space, min_height=min_height, min_width=min_width, strict=True
+        )
+        return pixels
+
+    try:
+        return decode_strictly(stream)
+    except ValueError:
+        data = stream.rpartition(_END_OF_IMAGE)[0]
+        if not data.endswith(_FINAL_ZEROS):
+            raise
+        return decode_strictly(data.rstrip(b"\0") + _FINAL_ZEROS + _END_OF_IMAGE)
 
 
 def check_entropy_coding(stream: bytes) -> None:
