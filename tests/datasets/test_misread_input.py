@@ -300,11 +300,20 @@ def test_jpeg_with_an_unknown_jfif_version_or_zeroed_scan_parameters_is_read_unl
         decode_image(encode_file(edited_stream[:1000] + edited_stream[2000:]), 96)
 
 
-@pytest.mark.xfail(reason="damage also leaves unread bytes before the end marker", raises=ImageError, strict=True)
-def test_jpeg_with_padding_before_its_end_marker_is_read():
+@pytest.mark.parametrize("encode_file", [bytes, encode_compressed_dicom])
+@pytest.mark.parametrize("padding", [bytes(64), bytes(5000), b"\xff" * 64], ids=["zeros", "many zeros", "fill bytes"])
+def test_jpeg_with_padding_before_its_end_marker_is_read(encode_file, padding):
     stream = encode_image(PIXELS, "JPEG")
-    streams = stream, stream[:-2] + bytes(64) + stream[-2:]
-    np.testing.assert_array_equal(*(decode_image(each, 96).pixels for each in streams))
+    streams = stream, stream[:-2] + padding + stream[-2:]
+    np.testing.assert_array_equal(*(decode_image(encode_file(each), 96).pixels for each in streams))
+
+
+@pytest.mark.parametrize("zeroed_range", [slice(-1000, None), slice(-32, None), slice(1000, 2000)])
+def test_padding_hides_no_zeroed_jpeg_data(zeroed_range):
+    data = bytearray(encode_image(PIXELS, "JPEG")[:-2])
+    data[zeroed_range] = bytes(len(data[zeroed_range]))
+    with pytest.raises(ImageError):
+        decode_image(bytes(data) + bytes(64) + b"\xff\xd9", 96)
 
 
 @pytest.mark.xfail(reason="TurboJPEG has no name for this subsampling", raises=ImageError, strict=True)
@@ -400,7 +409,6 @@ def test_rejected_metadata_row_is_an_error_only_if_its_image_has_no_other(read_t
     assert read_table(labels, metadata=f"{metadata}images/b.png,train\n") == [[1], [0]]
 
 
-@pytest.mark.xfail(reason="the check of rejected rows looks up only file names", strict=True)
 def test_metadata_row_of_an_ambiguous_study_is_refused(tmp_path):
     names = ["first/s1", "second/s1", "first/s2"]
     for name in names:
@@ -410,3 +418,62 @@ def test_metadata_row_of_an_ambiguous_study_is_refused(tmp_path):
     (path := tmp_path / "metadata.csv").write_text("study_id,split\n1,test\n2,train\n")
     with pytest.raises(DataError, match="more than one directory"):
         check_source(tmp_path / "images", create_options(metadata_paths=(path,)))
+
+
+def test_rejected_metadata_row_is_an_error_even_if_the_filters_exclude_it(read_table):
+    metadata = "file,modality\nimages/a.png,DX\nother/b.png,CT\n"
+    with pytest.raises(DataError, match=r"line 3.*is outside of images/"):
+        read_table("file,mass\na,1\nb,0\n", metadata=metadata, modalities=("DX",))
+
+
+@pytest.mark.parametrize("options", [{}, {"findings_column": "diagnosis"}, {"absent": "negative"}])
+def test_label_column_that_the_findings_contradict_is_refused(read_table, options):
+    table, names = "file,diagnosis,effusion\na,pneumonia,{}\nb,effusion,1\n", ("pneumonia", "effusion")
+    with pytest.raises(DataError, match=r"line 2.*column 'effusion' has '1'"):
+        read_table(table.format(1), label_names=names, **options)
+    assert read_table(table.format(0), label_names=names, **options) == [[1, 0], [0, 1]]
+
+
+@pytest.mark.parametrize(
+    "table",
+    ["file,finding,Confirmed\na,pneumonia,0\nb,normal,1\n", "file,finding,dx\na,pneumonia,0\nb,pneumonia,1\n"],
+)
+def test_column_that_may_say_whether_a_finding_is_present_is_refused(read_table, table):
+    with pytest.raises(DataError, match="is ambiguous"):
+        read_table(table, label_names=("pneumonia",))
+
+
+def test_unrelated_binary_column_beside_findings_is_ignored(read_table):
+    assert read_table("file,finding,smoker\na,pneumonia,0\nb,normal,1\n", label_names=("pneumonia",)) == [[1], [0]]
+
+
+@pytest.mark.parametrize("finding", ["bronchopneumonia", "ViralPneumonia", "PneumoniaViral"])
+def test_compound_word_that_contains_a_label_is_refused(read_table, finding):
+    with pytest.raises(DataError, match="may or may not mean 'pneumonia'"):
+        read_table(f"file,findings\na,pneumonia\nb,{finding}\n", label_names=("pneumonia",))
+
+
+@pytest.mark.parametrize(("label_name", "finding"), [("mass", "massive effusion"), ("pneumonia", "NonPneumonia")])
+def test_word_that_only_looks_like_a_compound_of_a_label_is_negative(read_table, label_name, finding):
+    assert read_table(f"file,findings\na,{label_name}\nb,{finding}\n", label_names=(label_name,)) == [[1], [0]]
+
+
+def test_variant_of_a_label_in_a_second_column_of_findings_is_refused(read_table):
+    table = "file,diagnosis,{}\na,pneumonia,\nb,mass,viral pneumonia\n"
+    with pytest.raises(DataError, match="column 'diagnosis_2' names 'pneumonia'"):
+        read_table(table.format("diagnosis_2"), label_names=("pneumonia",))
+    assert read_table(table.format("indication"), label_names=("pneumonia",)) == [[1], [0]]
+
+
+@pytest.mark.parametrize("cell", ["edema; ruled out", "edema, not seen", "edema, none", "['edema', 'excluded']"])
+def test_negation_that_is_an_item_of_its_own_is_refused(read_table, cell):
+    with pytest.raises(DataError, match="may negate a finding"):
+        read_table(f'file,findings\na,edema\nb,"{cell}"\n')
+
+
+def test_png_with_a_wrong_checksum_of_its_pixels_is_refused():
+    Image.fromarray(PIXELS).save(file := io.BytesIO(), "PNG")
+    content = bytearray(file.getvalue())
+    content[content.rindex(b"IEND") - 5] ^= 1
+    with pytest.raises(ImageError, match="checksum"):
+        decode_image(bytes(content), 96)

@@ -3,6 +3,7 @@
 import re
 from collections import Counter
 from collections.abc import Iterator
+from itertools import chain
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -41,7 +42,7 @@ class _Attributes(NamedTuple):
 
 
 class _Row(NamedTuple):
-    """`problem` says why `image_indices` is empty, unless the filters exclude the row."""
+    """`problem` says why `image_indices` is empty. `study_directories` has the images of each matching directory."""
 
     line_number: int
     name: str
@@ -49,6 +50,7 @@ class _Row(NamedTuple):
     attributes: _Attributes
     reader: str
     problem: str | None
+    study_directories: list[list[int]]
 
 
 def open_directory_source(directory: Path, options: SourceOptions) -> Source:
@@ -72,7 +74,7 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
     # Per image and reader: the first line number, and the indices of the rows that together are the reading.
     readings: list[dict[str, tuple[int, list[int]]]] = [{} for _ in paths]
     for row_index, row in enumerate(_iterate_rows(table, directory, paths, options)):
-        if row.problem:
+        if row.problem and not describe_exclusion(row.attributes.view, row.attributes.modality, options):
             problems.append(f"{table.path.name} line {row.line_number}: {row.problem}")
         # Without a reader, each complete row is a vote.
         reader = row.reader or (f"#{row_index}" if options.vote != "none" and labels.is_normal is None else "")
@@ -94,14 +96,15 @@ def open_directory_source(directory: Path, options: SourceOptions) -> Source:
         for row in _iterate_rows(metadata_table, directory, paths, options):
             matched_indices.update(row.image_indices)
             if row.problem:
-                unmatched_rows.append((row.name, row.line_number, row.problem))
+                unmatched_rows.append(row)
             for index in row.image_indices:
                 add_attributes(index, row, metadata_table)
         # The table may describe other images too, but no rejected row may be an image's only one.
         unmatched_images = ImageIndex([path for index, path in enumerate(paths) if index not in matched_indices])
-        for name, line_number, problem in unmatched_rows:
-            if unmatched_images.find_image(name) is not None:
-                raise metadata_table.create_error(line_number, problem)
+        for row in unmatched_rows:
+            is_matched = matched_indices.issuperset(chain.from_iterable(row.study_directories))
+            if not is_matched or unmatched_images.find_image(row.name) is not None:
+                raise metadata_table.create_error(row.line_number, str(row.problem))
         if not matched_indices:
             raise DataError(f"no row of {metadata_table.path} matches an image, such as {paths[0]}")
         if unmatched_count := len(paths) - len(matched_indices):
@@ -172,7 +175,7 @@ def _iterate_rows(table: LabelTable, directory: Path, paths: list[str], options:
 
     for line_number, cells in table.iterate_rows():
         name, patient_id = cells[table.key_index], get_cell(cells, patient_indices)
-        problem = None
+        problem, directories = None, []
         if table.has_row_per_study:
             directories = study_index.find_directories(normalize_id(name), normalize_id(patient_id), patient_ids)
             if image_indices := directories[0] if len(directories) == 1 else []:
@@ -207,9 +210,8 @@ def _iterate_rows(table: LabelTable, directory: Path, paths: list[str], options:
             next(filter(None, (normalize_view(cells[index]) for index in view_indices)), ""),
             normalize_modality(get_cell(cells, modality_indices)),
         )
-        if problem and describe_exclusion(attributes.view, attributes.modality, options):
-            problem = None
-        yield _Row(line_number, name, image_indices, attributes, get_cell(cells, reader_indices).casefold(), problem)
+        reader = get_cell(cells, reader_indices).casefold()
+        yield _Row(line_number, name, image_indices, attributes, reader, problem, directories)
 
 
 def _check_columns_exist(tables: list[LabelTable], options: SourceOptions) -> None:

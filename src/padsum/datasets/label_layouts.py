@@ -25,17 +25,18 @@ from padsum.datasets.label_cells import (
 )
 from padsum.datasets.label_map import LabelMap
 from padsum.datasets.label_table import LabelTable
-from padsum.datasets.names import get_name_key, normalize_name, record_spelling
+from padsum.datasets.names import contains_name, get_name_key, is_negation, normalize_name, record_spelling
 from padsum.datasets.policy import LabelPolicy
 from padsum.datasets.source import LABEL_VALUES, NIH_LABEL_NAMES, SourceOptions
 from padsum.datasets.voting import apply_vote, merge_findings
 from padsum.formatting import format_names
 
 NO_FINDING_NAMES: Final = frozenset({"no_finding", "no_findings", "nofinding", "normal", "none"})
-# A longer phrase may assert the finding, as "non-COVID pneumonia" and "no change in effusion" do.
-_NEGATION_PREFIXES: Final = ("no_", "non_", "not_", "no_evidence_of_", "no_sign_of_", "no_signs_of_")
 _SIGN_PATTERN: Final = re.compile(r"^[-\u2010-\u2015\u2212!~#]|[-\u2010-\u2015\u2212\u00b1]\)?$")
 _DETACHED_NEGATION_PATTERN: Final = re.compile(r"(?i),\s*(absent|negative|excluded|ruled out|resolved)\b")
+_NEGATION_ITEM_PATTERN: Final = re.compile(
+    r"excluded|ruled_out|resolved|unlikely|none|neg|no_evidence|not_[a-z]+ed|not_(seen|present|found|visible)"
+)
 _MIN_MISSPELLING_SIMILARITY: Final = 0.87  # "pneumonia" scores 0.89 with "pnuemonia" and 0.80 with "pneumonitis".
 _MAX_FINDING_COUNT: Final = 10_000
 _MAX_NAMES_IN_MESSAGE: Final = 30
@@ -168,7 +169,9 @@ def _parse_findings(cell: str, spellings: dict[str, str]) -> tuple[dict[str, int
         UNCERTAIN,
     ):
         return {}, code
-    if _DETACHED_NEGATION_PATTERN.search(cell):
+    names = set(map(normalize_name, split_findings(cell)))
+    negations = set(filter(_NEGATION_ITEM_PATTERN.fullmatch, names))
+    if _DETACHED_NEGATION_PATTERN.search(cell) or (negations and names - negations - NO_FINDING_NAMES):
         raise ValueError(f"has the value {cell!r}, which may negate a finding; list only findings that are present")
     codes: dict[str, int] = {}
     for text in (unicodedata.normalize("NFKC", item) for item in split_findings(cell)):
@@ -243,12 +246,11 @@ def _check_unused_findings(
 def _check_spelling(table: LabelTable, names: list[str], other_names: list[str], is_symmetric: bool = False) -> None:
     """Refuse `other_names` that resemble or contain one of `names` or, with `is_symmetric`, are part of one."""
     for name in names:
-        negations = {prefix + name for prefix in _NEGATION_PREFIXES}
-        candidates = [other for other in other_names if other and other not in negations]
+        candidates = [other for other in other_names if other and not is_negation(other, name)]
         matches = {
             other
             for other in candidates
-            if f"_{name}_" in f"_{other}_" or (is_symmetric and f"_{other}_" in f"_{name}_")
+            if contains_name(other, name) or (is_symmetric and f"_{other}_" in f"_{name}_")
         }
         if matches := matches.union(difflib.get_close_matches(name, candidates, cutoff=_MIN_MISSPELLING_SIMILARITY)):
             raise DataError(

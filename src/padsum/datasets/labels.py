@@ -16,7 +16,7 @@ from padsum.datasets.label_layouts import (
 )
 from padsum.datasets.label_map import LabelMap, read_label_map
 from padsum.datasets.label_table import FILE_COLUMNS, STUDY_COLUMNS, LabelTable
-from padsum.datasets.names import get_name_key
+from padsum.datasets.names import contains_name, get_name_key, is_negation, normalize_name
 from padsum.datasets.source import NIH_LABEL_NAMES, SourceOptions
 
 # Each in order of preference.
@@ -38,7 +38,11 @@ _FINDING_COLUMNS: Final = (
     *("finding_labels", "findings", "finding", "labels", "label", "class", "class_name"),
     *("diagnosis", "pathology", "disease", "observation"),
 )
-_VALUE_COLUMNS: Final = ("value", "label", "present", "presence", "positive", "status", "result", "target", "answer")
+_VALUE_COLUMNS: Final = (
+    *("value", "label", "present", "presence", "positive", "status", "result", "target", "answer", "outcome", "flag"),
+    *("confirmed", "verified", "validated", "detected", "found", "seen", "exists", "truth", "ground_truth", "gt"),
+    *("absent", "negative", "negated", "excluded", "ruled_out", "uncertain", "suspected"),
+)
 _METADATA_COLUMNS: Final = (
     *(*FILE_COLUMNS, *STUDY_COLUMNS, *PATIENT_COLUMNS, *SPLIT_COLUMNS, *READER_COLUMNS, *VIEW_COLUMNS),
     *(*MODALITY_COLUMNS, "age", "patient_age", "sex", "gender", "patient_sex", "patient_gender", "male", "female"),
@@ -53,14 +57,14 @@ def read_labels(table: LabelTable, options: SourceOptions) -> Labels:
     """Without `options.label_names`, labels are in NIH order for that layout and otherwise sorted by name."""
     names, label_map = options.label_names, read_label_map(options.label_map_path)
     if options.findings_column:
-        return read_finding_lists(table, table.get_column_index(options.findings_column), label_map, options)
+        return _read_findings(table, table.get_column_index(options.findings_column), label_map, options)
     all_columns = [column for index, column in enumerate(table.columns) if column and index != table.key_index]
     columns_by_key = group_sources(all_columns, label_map)
     if names and all(get_name_key(name) in columns_by_key for name in names):
         return read_label_columns(table, all_columns, label_map, options)
     binary_columns, text_columns, empty_columns = _classify_columns(table, options)
     if (finding_index := _choose_finding_column(table, binary_columns, text_columns, bool(names))) is not None:
-        labels = read_finding_lists(table, finding_index, label_map, options)
+        labels = _read_findings(table, finding_index, label_map, options)
         other_columns = [column for column in text_columns if column != table.columns[finding_index]]
         _check_other_columns(table, other_columns, labels, label_map)
         return labels
@@ -80,6 +84,33 @@ def read_labels(table: LabelTable, options: SourceOptions) -> Labels:
     return labels
 
 
+def _read_findings(table: LabelTable, column_index: int, label_map: LabelMap, options: SourceOptions) -> Labels:
+    """Read a column of findings. A label's own column of 1 and 0 is not read, so it must agree with that column."""
+    labels = read_finding_lists(table, column_index, label_map, options)
+    columns_by_key = group_sources([column for column in table.columns if column], label_map)
+    pairs = [
+        (label_index, table.columns.index(column))
+        for label_index, name in enumerate(labels.names)
+        for column in columns_by_key.get(get_name_key(name), ())
+    ]
+    if not pairs:
+        return labels
+    # One image may have a row per finding.
+    rows = list(zip(table.iterate_rows(), labels.values, strict=True))
+    for label_index, index in pairs:
+        positive_keys = {cells[table.key_index] for (_, cells), values in rows if values[label_index] == POSITIVE}
+        for (line_number, cells), values in rows:
+            is_missed = values[label_index] == NEGATIVE and cells[table.key_index] not in positive_keys
+            if parse_code(cells[index]) == POSITIVE and is_missed:
+                raise table.create_error(
+                    line_number,
+                    f"column {table.columns[index]!r} has {cells[index]!r}, but column "
+                    f"{table.columns[column_index]!r} does not name it; "
+                    "give each label a column of 1 and 0, or remove one of these columns",
+                )
+    return labels
+
+
 def _check_other_columns(table: LabelTable, columns: list[str], labels: Labels, label_map: LabelMap) -> None:
     """A second column of findings, such as a secondary diagnosis, would be dropped. "Normal" there adds no finding."""
     label_indices = {
@@ -87,14 +118,22 @@ def _check_other_columns(table: LabelTable, columns: list[str], labels: Labels, 
     }
     column_indices = {column: table.columns.index(column) for column in columns}
 
+    # Other text, such as an indication, may mention a finding without asserting it.
+    finding_columns = {column for column in columns if any(contains_name(column, name) for name in _FINDING_COLUMNS)}
+
     @lru_cache(maxsize=4096)
-    def list_label_indices(cell: str) -> list[int]:
-        keys = group_sources(split_findings(cell), label_map)
-        return [label_indices[key] for key in keys if key in label_indices]
+    def list_label_indices(cell: str, has_variants: bool) -> list[int]:
+        keys = group_sources(findings := split_findings(cell), label_map)
+        names = [name for name in findings if not label_map.find_source(normalize_name(name))] if has_variants else []
+        return [
+            index
+            for key, index in label_indices.items()
+            if key in keys or any(contains_name(name, key) and not is_negation(name, key) for name in names)
+        ]
 
     for (line_number, cells), values in zip(table.iterate_rows(), labels.values, strict=True) if columns else ():
         for column, column_index in column_indices.items():
-            for index in list_label_indices(cells[column_index]):
+            for index in list_label_indices(cells[column_index], column in finding_columns):
                 if values[index] == NEGATIVE:
                     raise table.create_error(
                         line_number,
@@ -146,10 +185,11 @@ def _choose_finding_column(
         return index
     rows = [(cells[table.key_index], cells[index]) for _, cells in table.iterate_rows()]
     keys, cells = {key for key, _ in rows}, {cell for _, cell in rows}
-    has_values = any(column in _VALUE_COLUMNS for column in binary_columns)
+    has_values = any(column.removeprefix("is_") in _VALUE_COLUMNS for column in binary_columns)
     if len(candidates) == 1 and not has_values:
-        # With several rows per image, a column of 1 and 0 under any name may say whether the row's finding is present.
-        if any(map(is_list_literal, cells)) or (has_label_names and len(keys) == len(rows)):
+        # With several rows per image, or one finding in all rows, a column of 1 and 0 under any name may say whether
+        # the row's finding is present.
+        if any(map(is_list_literal, cells)) or (has_label_names and len(keys) == len(rows) and len(cells) > 1):
             return index
         listed_keys = {get_name_key(name) for cell in cells for name in split_findings(cell)}
         if listed_keys.issuperset(map(get_name_key, binary_columns)):
