@@ -105,6 +105,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A replica without room for a checkpoint counted as healthy](checkpoint-larger-than-free-space.md)
 - [`job wait` and `job stop` followed whichever job was current](command-followed-another-job.md)
 - [`prune` and `job wait` trusted an old log](commands-trusted-an-old-log.md)
+- [`bronchopneumonia` was a negative for pneumonia](compound-finding-was-negative.md)
 - [`move-coordinator` undid a concurrent change](concurrent-coordinator-move.md)
 - [ONNX, `predict` and the report disagreed for a confident model](confident-model-answers.md)
 - [Sites' views and label maps were never compared](contradicting-views-and-label-maps.md)
@@ -119,6 +120,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A damaged ledger was accepted, and a restored one was not shown](damaged-ledger.md)
 - [A replica never joined if the log that a recovery gave up had a damaged segment](damaged-log-blocked-a-join.md)
 - [Damaged lossless JPEG data in a DICOM file was accepted](damaged-lossless-jpeg.md)
+- [A damaged PNG file was accepted](damaged-png.md)
 - [One damaged file excluded a hospital, or hid all of its jobs](damaged-site-files.md)
 - [The dashboard mixed the leader's figures with an older history](dashboard-mixed-sources.md)
 - [Destroyed key was understated after a leader's crash](destroyed-key-understated.md)
@@ -159,8 +161,10 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [The report's 95% intervals covered less](intervals-covered-too-little.md)
 - [The job index kept its own account of a job](job-index-own-account.md)
 - [`padsum join` restored a replaced token and an earlier certificate](join-restored-stale-files.md)
+- [JPEG data with padding before its end marker was refused](jpeg-padding-refused.md)
 - [An ONNX export's recipe for preprocessing was wrong for large JPEG files](jpeg-preprocessing-recipe.md)
 - [Links whose key arrives in blocks counted as dead](key-in-blocks.md)
+- [A selected label column was ignored beside a column of findings](label-column-beside-findings.md)
 - [A replica that missed a prune deleted its only model](lagging-replica-deleted-its-model.md)
 - [A restarted coordinator did not know that its last entry was committed](last-commit-forgotten.md)
 - [Copying an authority's files over a bundle accepted weaker limits](limits-overwritten-by-copy.md)
@@ -176,6 +180,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A module without any gradient finished its job as a success](module-without-gradient.md)
 - [`move-coordinator` failed for the leader](moved-leader-unreachable.md)
 - [Findings that differed only by `<` and `>` were merged](names-that-differ-by-symbols.md)
+- [`pneumonia; ruled out` was a positive](negation-as-list-item.md)
 - ["Non-COVID pneumonia" was a negative for pneumonia](negation-of-another-finding.md)
 - [A running daemon mixed its new TLS key with its old signing key](new-tls-key-with-old-signing-key.md)
 - [After a removal, `join` refused every newcomer](newcomer-refused-after-removal.md)
@@ -219,6 +224,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A coordinator whose dials were refused lost its leader several times a second](refused-dials-hid-a-leader.md)
 - [A refused job change was committed later, and a committed one was reported as failed](refused-job-change-was-committed.md)
 - [A new import moved patients between splits](reimport-moves-patients.md)
+- [A rejected row of `--metadata` was dropped](rejected-metadata-row.md)
 - [An operator's new key cut the authority off from the cluster](rekeyed-operator-blocked-the-authority.md)
 - [Lost centering rounds multiplied every later step](repeated-centering-step.md)
 - [Repeated key offers filled a slow line](repeated-key-offers.md)
@@ -252,6 +258,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A restored device's short replay masked two updates](shifted-replay.md)
 - [A Unicode minus after a finding was a positive](sign-after-a-finding.md)
 - [`job wait` waited silently for a paused job](silent-wait-for-a-paused-job.md)
+- [Simulated hospitals shared one process](simulated-hospitals-shared-a-process.md)
 - [A second simulation trained a module's old code](simulation-of-an-edited-module.md)
 - [A simulation's trace depended on earlier tests](simulation-process-state.md)
 - [After a crash, a site went back to an older model than it had shown](site-model-rollback.md)
@@ -261,9 +268,11 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A slow plug-in spent a job on noise](slow-plugin-sends-noise.md)
 - [In a small federation, every round waited for the slowest site's training](slow-site-sets-the-pace.md)
 - [One slow upload stopped a key-limited job for good](slow-upload-outlasts-key.md)
+- [A model of 0.3.0 with `spectral_norm` gave other probabilities](spectral-norm-in-evaluation-mode.md)
 - [A module with `spectral_norm` was refused](spectral-norm-refused.md)
 - [Ledgers that missed uploads](spent-budget.md)
 - [A spoiled centering round lowers the whole job's AUC (open, and small)](spoiled-centering-round.md)
+- [An edited plug-in ran its cached bytecode](stale-plugin-bytecode.md)
 - [A leader with a hung disk answered with old counters](stale-status-on-slow-disk.md)
 - [A suspended hospital uploaded an update older than `max_staleness_s`](stale-update-after-suspension.md)
 - [With hung disks at two sites, a stall never became critical](stall-never-critical.md)
@@ -287,6 +296,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [An update left the site after a pause, a refusal or a departure](update-sent-after-decision.md)
 - [An updated job lost its best version or its test](updated-job-loses-best.md)
 - [The upgrade voided every site's approval of the running job](upgrade-voided-approvals.md)
+- [The row `pneumonia,0` was a positive](value-column-beside-findings.md)
 - [A paused site sent updates while its bundle was unavailable](vanished-decisions.md)
 - [`padsum verify` reported violations for a correct deployment](verify-false-violations.md)
 - [`padsum verify --merge` missed a key ID that servers on two machines had delivered](verify-missed-a-key-from-two-machines.md)

@@ -35,9 +35,7 @@ issue yet. Remove a lead when it has been tried.
 
 **Import and models**
 
-- An export of 0.3.0 with `spectral_norm` in evaluation mode gave other probabilities, 0.28 for 0.39.
 - A plug-in that is edited during a job.
 - Modules with a bare `squeeze()` or a GRU fail with an error, and so does the ONNX export of an `orthogonal` layer.
-- A label column whose cells all carry units is dropped.
 
 **Not covered by any recorded history:** key devices, prunes and restores, exhausted inodes, and 100 hospitals or more.

@@ -6,7 +6,7 @@ and `predict` ran its parameters in the new one.
 **Cause.** A simulation imports the trainer into the caller's process, where Python caches it. Every other use starts a new
 process.
 
-**Fix.** Each simulation [imports the modules of the trainer's directory anew](plugin-global-variables.md). An edit
-in another directory still needs a new process.
+**Fix.** A simulation starts [new processes](simulated-hospitals-shared-a-process.md) too. The first fix imported the trainer's directory anew, which missed
+an edit in any other directory.
 
 **Test.** `test_edited_file_is_imported_anew`.
