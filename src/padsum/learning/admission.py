@@ -99,6 +99,14 @@ def check_model_format(progress: JobProgress) -> None:
         )
 
 
+def check_split_budgets(progress: JobProgress) -> None:
+    if progress.has_additive_splits and not progress.is_finished:
+        raise JobRefusedError(
+            f"an earlier release has started this job of job.trainer={progress.job.trainer!r}, in which training and "
+            "statistics each had a patient's whole budget; export it and start a new one with --initial-model"
+        )
+
+
 def get_data_fields(job: JobSpec, dataset: Dataset) -> dict[str, object]:
     """Return the values that fields of `job` must have for `dataset`. Raise if it lacks the images that `job` reads."""
     if job.image_size is None:

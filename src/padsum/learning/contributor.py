@@ -15,7 +15,13 @@ from numpy.typing import NDArray
 from padsum.datasets.dataset import Dataset, load_dataset
 from padsum.errors import PadsumError
 from padsum.learning import encoding
-from padsum.learning.admission import JobRefusedError, JobVerifier, check_compatibility, check_model_format
+from padsum.learning.admission import (
+    JobRefusedError,
+    JobVerifier,
+    check_compatibility,
+    check_model_format,
+    check_split_budgets,
+)
 from padsum.learning.balancing import jitter_label_weights
 from padsum.learning.feedback import Feedback
 from padsum.learning.head import COUNT_WEIGHT, FEATURE_WEIGHT
@@ -25,6 +31,7 @@ from padsum.learning.model import GlobalModel
 from padsum.learning.optimizers import compute_staleness_weight
 from padsum.learning.patient_scores import PatientPredictor
 from padsum.learning.plugins.messages import pin_files
+from padsum.learning.privacy.accounting import get_overlap_weight
 from padsum.learning.privacy.budget import HospitalBudget
 from padsum.learning.privacy.hospital_bound import compute_list_weight, compute_training_weight, get_max_norm
 from padsum.learning.privacy.noise import NoiseSource
@@ -135,6 +142,7 @@ class Contributor:
         self._budget.synchronize_ledger(model.progress, closed_round_count)
         self._budget.accept_revision(model.progress.signed_job)
         self._revert_rejected_upload(model)
+        check_split_budgets(model.progress)
         check_model_format(model.progress)
         check_compatibility(model.job, self._settings, self._dataset, self._given_trainer)
         if not model.is_finished and (reason := self._budget.find_shortage(model.progress)):
@@ -199,6 +207,7 @@ class Contributor:
         contribution.is_charged = True
         min_participants = honest_count + self._collusion_threshold
         weight *= compute_list_weight(progress.job, progress.kind, min_participants, self.hospital_count)
+        weight *= get_overlap_weight(progress.job)
         if progress.split != "train" and progress.job.hospital_level == "label":
             values = jitter_label_weights(values, len(progress.job.labels), progress.kind, NoiseSource())
         if progress.kind == "centering" and (center := self._known_centers.get(progress.job_id)) is not None:

@@ -12,6 +12,7 @@ from padsum.errors import ConfigError, check_range
 BUILTIN_TRAINER: Final = "builtin"
 NO_BACKBONE: Final = "none"
 MODULE_PREFIX: Final = "torch:"
+FLOWER_PREFIX: Final = "flower:"
 IMAGE_BACKBONE_PREFIX: Final = "images@"  # Followed by the image size, for a model that reads pixels.
 MAX_PARAMETER_COUNT: Final = 32_000_000
 MAX_ROUNDS: Final = 100_000_000
@@ -188,6 +189,11 @@ class JobSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def hospital_level(self) -> HospitalLevel:
         return self.privacy.hospital_level if self.privacy.enabled else "off"
+
+    @property
+    def has_overlapping_splits(self) -> bool:
+        """Whether one budget must cover training and statistics: a Flower client trains on patients of any split."""
+        return self.privacy.enabled and self.has_data and self.trainer.startswith(FLOWER_PREFIX)
 
     @property
     def balances_classes(self) -> bool:

@@ -128,6 +128,13 @@ class JobProgress(msgspec.Struct, frozen=True):
         return self.format_version == 1 if signed_job is None else not signed_job.decode_statement().parameter_digest
 
     @property
+    def has_additive_splits(self) -> bool:
+        """Whether an earlier release has let patients spend a whole budget in training and another in statistics."""
+        if not self.job.has_overlapping_splits:
+            return False
+        return self.signed_job is None or not self.signed_job.decode_statement().has_overlap_weight
+
+    @property
     def effective_job(self) -> JobSpec:
         """The job, with the `hospital_level` that has held in all of its rounds."""
         job = self.job
@@ -282,10 +289,16 @@ class JobProgress(msgspec.Struct, frozen=True):
         )
 
     def get_job_cost(self, closed_round_count: int = 0) -> float:
-        """Return the cost of the most expensive split. Only a lost revision with a higher epsilon exceeds `budget`."""
+        """Return a patient's highest cost. Only a lost revision or `has_additive_splits` exceeds `budget`."""
         closed_round_count = max(closed_round_count, self.logged_closed_count)
-        cost = min(max(self.get_spent_cost(split, closed_round_count) for split in SPLITS), self.budget)
-        return max([cost, *self.lost_costs.get(self.job_id, {}).values()])
+        costs = {split: min(self.get_spent_cost(split, closed_round_count), self.budget) for split in SPLITS}
+        return max([*self.get_patient_costs(costs).values(), *self.lost_costs.get(self.job_id, {}).values()])
+
+    def get_patient_costs(self, costs: dict[Split, float]) -> dict[Split, float]:
+        """Return what the rounds on each split, which have cost `costs`, have cost the patients of that split."""
+        if not self.has_additive_splits:
+            return costs
+        return {split: cost + costs["train"] * (split != "train") for split, cost in costs.items()}
 
     def record_closed_count(self, closed_round_count: int) -> "JobProgress":
         """Make `get_job_cost` include the rounds that were closed since this version, for readers without the log."""

@@ -48,6 +48,8 @@ class JobStatement(msgspec.Struct, frozen=True):
     earlier_participation: dict[JobId, dict[Split, ParticipationCosts]] = {}
     # The job's number in `padsum job list`, which a hospital that has missed earlier jobs cannot count.
     job_number: Annotated[int, msgspec.Meta(ge=1)] | msgspec.UnsetType = msgspec.UNSET
+    # Set if `job.has_overlapping_splits`, except by releases up to 0.3.0, whose uploads had their full weight.
+    has_overlap_weight: bool | msgspec.UnsetType = msgspec.UNSET
 
 
 class SignedJob(msgspec.Struct, frozen=True):

@@ -4,14 +4,12 @@ import contextlib
 import importlib
 import sys
 from pathlib import Path
-from typing import Any, Final
+from typing import Any
 
 import numpy as np
 
-from padsum.learning.job import MODULE_PREFIX, is_module_path
+from padsum.learning.job import FLOWER_PREFIX, MODULE_PREFIX, is_module_path
 from padsum.learning.trainer import Plugin, Trainer, TrainerContext, TrainerError
-
-FLOWER_PREFIX: Final = "flower:"
 
 
 def load_trainer(import_path: str, context: TrainerContext) -> Plugin:

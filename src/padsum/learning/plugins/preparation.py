@@ -2,8 +2,7 @@
 
 from msgspec.structs import replace
 
-from padsum.learning.job import IMAGE_BACKBONE_PREFIX, JobSpec
-from padsum.learning.plugins.loading import FLOWER_PREFIX
+from padsum.learning.job import FLOWER_PREFIX, IMAGE_BACKBONE_PREFIX, JobSpec
 from padsum.learning.trainer import FloatArray, Plugin, describe_plugin
 
 

@@ -232,6 +232,7 @@ class HospitalBudget:
         if progress.signed_job is not None:
             bounds = progress.signed_job.decode_statement().earlier_participation | bounds
         own_costs = {key: self._limit_costs(costs, bounds.get(key, {})) for key, costs in logged_costs.items()}
+        own_costs[progress.job_id] = progress.get_patient_costs(own_costs[progress.job_id])
         unsigned_costs = {}
         for key, costs in progress.lost_costs.items():
             own, logged = own_costs.get(key, {}), logged_costs.get(key, {})
