@@ -143,6 +143,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A finished job left the status degraded](finished-job-looked-degraded.md)
 - [After an upgrade between jobs, every hospital reported a problem](finished-job-reported-as-problem.md)
 - [Flower exports held negative variances](flower-negative-variances.md)
+- [A Flower client's patients spent two budgets](flower-patients-in-two-splits.md)
 - [A follower that could not dial the leader never caught up](follower-could-not-dial-its-leader.md)
 - [One site's crashes spent every hospital's budget](forfeited-reservations-charged-to-all.md)
 - [An old copy of the authority undid a removal](forked-rosters.md)
