@@ -36,9 +36,44 @@ Seeds start at 500, and also guided the choice. These runs left out three schedu
 
 **Cost.** With 40 hospitals the X-rays keep their AUC: 0.925 in 20 simulations, and 0.918 in one demo. A cohort at 3% prevalence falls from 0.84 to 0.81, and one with 14 labels from 0.852 to 0.815. With one label at 20% to 60%, the median AUC interval widens from 0.055 to 0.086, so only a third stay within 0.08, which is an [expected failure](intervals-covered-too-little.md#the-width-of-the-aucs-interval). Above 40 hospitals the weights fall no further.
 
-**Still open.** Rosters of up to 12 keep the figures under "before", and those up to 40 lie between. A rare or chosen label stays slightly above the target. Modules get the factor, but still have no class contrast.
+## A second reduction
+
+With shared noise, the factor in training is now squared, down to 0.51 with one label and 0.22 with 14. With 40 hospitals and one label, the limit is 3 in evaluations and 1.5 in calibration.
+
+| | First fix | Now |
+|---|---|---|
+| Lying; 2%, equal sizes, 40 hospitals, 6 splits | 0.53 | 0.50 ± 0.03 |
+| Lying; the chosen label of 14, 40 hospitals, 3 splits | 0.59 | 0.48 ± 0.03 |
+| AUC on the X-rays, 40 hospitals, 12 simulated jobs | 0.928 | 0.925, at least 0.914 |
+| The same with a module; 4 and 12 jobs | 0.927 | 0.919, at least 0.910 |
+| AUC at 3% prevalence, 40 hospitals, 4 jobs | 0.796 | 0.785 |
+| AUC with 14 labels, 24 and 40 hospitals, 2 or 3 jobs | 0.827, 0.816 | 0.784, 0.790 |
+
+The seeds are those above. The built-in heads had 2,000 or 5,000 parameters.
+
+**The cluster test with 14 labels** has a roster of 15, and demanded a test AUC above 0.69 under the daemons' unseeded noise. It gave 0.672, so this reduction was undone once. Simulations of its job show that the first fix had already made it unreliable:
+
+| Training weight | Test AUC in 40 jobs | At or below 0.69 | Train AUC in 16 jobs |
+|---|---|---|---|
+| 1, when the limit was set | 0.732 ± 0.011 | 0 | 0.790 ± 0.006 |
+| 0.83, first fix | 0.713 ± 0.013 | 2 | |
+| 0.68, now | 0.697 ± 0.014 | 14 | 0.749 ± 0.007 |
+
+That loss is the defence's intended cost. A rule that spared rosters of 15 would have given them less protection than the first fix. The test now has two limits, each closer to its mean than the old one was (0.042):
+0.715 on the cluster's train AUC (0.736 to 0.759 in four runs), and 0.72 on the test AUC of a simulation of the same job and import, with seeded noise and full weight (0.752 ± 0.004).
+
+## Still open
+
+Rosters of up to 12 keep the figures under "before", and those up to 40 lie between. Modules get the factor, but have no class contrast. These attempts were built and simulated:
+
+| Attempt | Test AUC without | With it |
+|---|---|---|
+| The first fix's weights of 40 hospitals for 12; X-rays, 12 jobs | 0.912 | 0.876, at least 0.806; four jobs had no calibration |
+| A training factor of 0.27 for 12 hospitals; 14 labels, 2 jobs | 0.838 | 0.704 |
+| Row weights that balance a module's classes; X-rays, 40 hospitals, 4 jobs | 0.919 | 0.899, at least 0.886 |
+| The same with 12 hospitals | 0.897 | 0.891, at least 0.852 |
+
+The X-rays must keep 0.90, so the first and the last two were not kept. The second lost 40% of the AUC above chance, and leaves the statistic rounds as they are. The row weights raised a module's AUC at 3% prevalence from 0.68 to 0.76,
+but one weight per row can balance only one label.
 
 **Tests.** `tests/learning/privacy/test_case_mix.py`, with an expected failure for each open part.
-
-**A second attempt was undone.** Squaring the roster's factor in training lowered the worst correlation with 40 hospitals from 0.59 to 0.50, and the X-ray demo still gave 0.923.
-But 14 labels fell to 0.79, and the cluster test with 14 labels and a small roster then gave 0.672, below its limit of 0.69. With 12 hospitals, lower weights gave X-ray AUCs of 0.876 and 0.899.

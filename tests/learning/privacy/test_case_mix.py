@@ -18,11 +18,12 @@ from padsum.learning.privacy.noise import NoiseSource
 from padsum.learning.trainer import ClipSettings, TrainerContext
 from tests.support.learning import advance_to, build_dataset, simulate_job
 
-
-@pytest.mark.parametrize(
-    "hospital_count",
-    [40, pytest.param(12, marks=pytest.mark.xfail(reason="a small roster keeps its full weight", strict=True))],
+SMALL_ROSTER = pytest.param(
+    12, marks=pytest.mark.xfail(reason="a small roster keeps its full weight", strict=True, raises=AssertionError)
 )
+
+
+@pytest.mark.parametrize("hospital_count", [40, SMALL_ROSTER])
 def test_model_that_recognizes_a_scanner_learns_little_from_the_test_sum(hospital_count):
     """The target's scores are all high and the others' all low, so that one sum separates their vectors."""
     generator, correlations = np.random.default_rng(0), []
@@ -44,8 +45,8 @@ def test_model_that_recognizes_a_scanner_learns_little_from_the_test_sum(hospita
     assert np.mean(correlations) < 0.5
 
 
-@pytest.mark.xfail(reason="the units of all labels can watch one", strict=True, raises=AssertionError)
-def test_training_sums_of_24_hospitals_show_little_of_one_chosen_label(monkeypatch):
+@pytest.mark.parametrize("hospital_count", [40, 24, SMALL_ROSTER])
+def test_training_sums_show_little_of_one_chosen_label(monkeypatch, hospital_count):
     """The observer knows the others' values, and the direction in which a hospital's values follow its surplus."""
     monkeypatch.setattr(forged_models, "SLOPES", (3,))
     monkeypatch.setattr(forged_models, "OFFSETS", (0,))
@@ -57,7 +58,7 @@ def test_training_sums_of_24_hospitals_show_little_of_one_chosen_label(monkeypat
         np.array([compute_values(model, item, None) for item in items]) for items in (hospitals, shadows)
     )
     direction = compute_surplus(shadows)[:, 13] @ shadow_values
-    signals = values @ direction / np.linalg.norm(direction) * compute_training_weight(model.job, 24)
+    signals = values @ direction / np.linalg.norm(direction) * compute_training_weight(model.job, hospital_count)
     estimates = generator.normal(signals, 1 / math.sqrt(model.progress.budget), (20, 40))
     assert np.mean([np.corrcoef(row, compute_surplus(hospitals)[:, 13])[0, 1] for row in estimates]) < 0.5
 

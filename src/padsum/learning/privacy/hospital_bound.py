@@ -30,9 +30,10 @@ _FULL_WEIGHT_OMITTED_SHARE: Final = 0.25
 # that hides a case mix from a model that recognizes the hospital's images (journal/roster-weight.md).
 FULL_WEIGHT_HOSPITAL_COUNT: Final = 12
 _MIN_ROSTER_SHARE: Final = 0.3
-# Lower factors leave small sites without a calibration, or widen the AUC interval. Evaluations need their full weight.
-_FINAL_SHARE_FACTORS: Final = {"calibration": 1.5, "test": 1.25}
+# Lower factors leave small sites without a defined evaluation or a calibration, or widen the AUC interval.
+_STATISTIC_SHARE_FACTORS: Final = {"evaluation": 2.25, "calibration": 1.1, "test": 1.25}
 _TRAINING_SHARE_FACTOR: Final = 2.0  # Up to 24 hospitals with one label need their full weight to learn.
+_MIN_TRAINING_SHARE_EXPONENT: Final = 1.3  # Gives a least weight of 0.51 with one label, and 0.22 with 14.
 
 
 def compute_patient_weight(patient_count: float, max_weight: float) -> float:
@@ -59,15 +60,18 @@ def compute_training_weight(job: JobSpec, hospital_count: int) -> float:
         return 1.0
     # The units of several labels can all be made to detect one, so they get less.
     factor = max(_TRAINING_SHARE_FACTOR / _get_label_factor(job), 1)
-    return min(_get_roster_share(hospital_count) * factor, 1)
+    share = min(_get_roster_share(hospital_count) * factor, 1)
+    min_weight = math.pow(_MIN_ROSTER_SHARE * factor, _MIN_TRAINING_SHARE_EXPONENT)
+    # Without shared noise, a long list already has more variance than the bound assumes.
+    return max(share * share, min_weight) if job.can_share_noise else share
 
 
 def get_max_label_weight(job: JobSpec, kind: RoundKind, hospital_count: int) -> float:
     """Return a hospital's largest weight per label in an evaluation, calibration or test round."""
-    if job.hospital_level != "label" or kind not in _FINAL_SHARE_FACTORS:
+    if job.hospital_level != "label" or kind not in _STATISTIC_SHARE_FACTORS:
         return get_max_norm(job, kind)
     # With several labels each has more noise, which hides as much at a higher weight.
-    share = _get_roster_share(hospital_count) * _get_label_factor(job) * _FINAL_SHARE_FACTORS[kind]
+    share = _get_roster_share(hospital_count) * _get_label_factor(job) * _STATISTIC_SHARE_FACTORS[kind]
     return get_max_norm(job, kind) * min(share, 1)
 
 
