@@ -25,7 +25,6 @@ issue yet. Remove a lead when it has been tried.
 
 **Privacy budgets**
 
-- Nobody but their author has checked the weights of rosters above 12.
 - No independent computation of epsilon has covered job updates and lifetime limits since the ledgers report lost costs.
 
 **Key**
