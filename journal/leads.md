@@ -13,7 +13,6 @@ issue yet. Remove a lead when it has been tried.
 - A restored log that forks before the end of the newest log's damaged segment, and is longer, gets no advice.
 - A heartbeat after two refused dials may hide a dead leader. The wait for a damaged segment may not end while a majority lags.
 - Two checks have become weaker: `_has_unseen_round` excuses any later recovery, and `test_one_recovery_suffices_with_correct_clocks` has one fault only.
-- The recovery property's seeds 6105 and 6129 resume at 68% to 70% of their rate.
 
 **Membership and sites**
 

@@ -41,6 +41,15 @@ def test_reservation_debits_the_direction_of_its_sender_until_a_report_includes_
     assert count_pads(table) == ([4, 4, 4], [4, 4, 4])
 
 
+def test_small_pad_is_debited_with_its_overhead_on_a_split_link():
+    """The buffers hold two pads of up to 100 bytes each, since a smaller one takes as much key."""
+    table = StockTable()
+    report_links(table, [400, 400, 400], [200, 200, NAN])
+    for round_id in (1, 2):
+        table.reserve_round(round_id, Layout("graph", (0, 1, 3), (0, 1, 3), recipients={0: (1, 3)}), 10, 100)
+    assert count_pads(table) == ([0, 4, 3], [4, 4, 3])
+
+
 def test_successor_gets_the_capacities_but_no_stock_and_no_report():
     table, successor = StockTable(), StockTable()
     for now in range(0, 200, 2):

@@ -72,7 +72,6 @@ def test_small_federation_recovers_despite_slow_and_hung_parts(seed):
     assert SmallRecoverySimulation(seed).run().counts["saved_rounds"] > 10
 
 
-@pytest.mark.xfail(reason="a late change of leader costs a round and the buffered key", raises=ViolationError)
 def test_federation_with_devices_keeps_its_rate_when_the_leaders_disk_hangs():
     assert SmallRecoverySimulation(148).run().counts["saved_rounds"] > 10
 

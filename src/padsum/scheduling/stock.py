@@ -24,6 +24,8 @@ SATURATION_S = 10.0
 MAX_SATURATION_S = 160.0
 MAX_KEY_BYTES = 1024
 CAPACITY_TOLERANCE = 0.1
+# Beside its size, a buffered pad takes at most this fraction of the required pad size, plus MAX_KEY_BYTES.
+MAX_OVERHEAD_FRACTION = 1 / 64
 
 
 class LinkStock(NamedTuple):
@@ -53,11 +55,13 @@ class _Reservation:
     # zero, and stand for all higher IDs.
     has_pad: Mask
     pad_bytes: float
+    split_pad_bytes: float
     ended_at: float = math.inf
 
-    def get_debits(self, hospital_id: int, peer_ids: Indexes) -> Floats:
+    def get_debits(self, hospital_id: int, peer_ids: Indexes, is_split: Mask) -> Floats:
         rows = self.has_pad[:, min(hospital_id, self.has_pad.shape[1] - 1)]
-        return np.where(rows.take(peer_ids, axis=1, mode="clip"), self.pad_bytes, 0.0)
+        pad_bytes = np.where(is_split, self.split_pad_bytes, self.pad_bytes)
+        return np.where(rows.take(peer_ids, axis=1, mode="clip"), pad_bytes, 0.0)
 
 
 class _ReportedLinks:
@@ -177,7 +181,7 @@ class StockTable:
         if links is None or not np.array_equal(links.peer_ids, peers):
             links = self._links_by_reporter[hospital_id] = _ReportedLinks(peers)
         debits = [
-            reservation.get_debits(hospital_id, peers)
+            reservation.get_debits(hospital_id, peers, is_split)
             for round_id, reservation in self._reservations.items()
             if round_id > drawn_round_id
         ]
@@ -189,15 +193,20 @@ class StockTable:
             known_ids = self._failed_peer_ids.get(hospital_id, np.zeros(0, np.intp))
             self._failed_peer_ids[hospital_id] = np.union1d(known_ids, np.fromiter(peer_ids, np.intp))
 
-    def reserve_round(self, round_id: int, layout: Layout, pad_bytes: int) -> float:
-        """Debit every link that `layout` uses. Return the time in which all links together generate that much key."""
+    def reserve_round(self, round_id: int, layout: Layout, pad_bytes: int, required_pad_bytes: int = 0) -> float:
+        """Debit every link that `layout` uses. Return the time in which all links together generate that much key.
+
+        The stock of a split link lacks the overhead of pads of `required_pad_bytes`. Smaller pads have relatively more.
+        """
         sender_ids, recipient_ids = list_pads(layout)
         lower_ids, higher_ids = np.minimum(sender_ids, recipient_ids), np.maximum(sender_ids, recipient_ids)
         has_pad = np.zeros((2, lower_ids.max() + 2, higher_ids.max() + 2), np.bool_)
         has_pad[(sender_ids > recipient_ids).astype(np.intp), lower_ids, higher_ids] = True
-        reservation = self._reservations[round_id] = _Reservation(has_pad, float(pad_bytes))
+        max_drawn_bytes = pad_bytes + MAX_KEY_BYTES + MAX_OVERHEAD_FRACTION * required_pad_bytes
+        split_pad_bytes = max(pad_bytes, min(max_drawn_bytes, required_pad_bytes))
+        reservation = self._reservations[round_id] = _Reservation(has_pad, float(pad_bytes), float(split_pad_bytes))
         for hospital_id, links in self._links_by_reporter.items():
-            links.subtract_debits(reservation.get_debits(hospital_id, links.peer_ids))
+            links.subtract_debits(reservation.get_debits(hospital_id, links.peer_ids, links.is_split))
         total_rate = sum(float(links.rates.sum()) for links in self._links_by_reporter.values())
         return len(sender_ids) * pad_bytes / total_rate if total_rate else 0.0
 
