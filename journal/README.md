@@ -213,6 +213,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [The ONNX export of a quantized backbone differed from `predict`](quantized-backbone-export.md)
 - [A hospital that spoiled 5% of its rounds was not found](rare-fault-never-found.md)
 - [An import into an existing directory was readable by every user](readable-data-set.md)
+- [With key devices, a site that kept reconnecting never contributed](reconnecting-site.md)
 - [`padsum recover` kept another log than it listed](recover-kept-another-log-than-it-listed.md)
 - [`padsum recover` omitted losses, misdated the log, and acted on a healthy cluster](recover-omitted-and-misdated-losses.md)
 - [A recovery could continue from a log whose model nobody could rebuild](recovered-log-without-model.md)
@@ -270,6 +271,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [In a small federation, every round waited for the slowest site's training](slow-site-sets-the-pace.md)
 - [One slow upload stopped a key-limited job for good](slow-upload-outlasts-key.md)
 - [A model of 0.3.0 with `spectral_norm` gave other probabilities](spectral-norm-in-evaluation-mode.md)
+- [With key devices, overlapping rounds were planned with key that was gone](small-pads-overdrew-buffers.md)
 - [A module with `spectral_norm` was refused](spectral-norm-refused.md)
 - [Ledgers that missed uploads](spent-budget.md)
 - [A spoiled centering round lowers the whole job's AUC (open, and small)](spoiled-centering-round.md)

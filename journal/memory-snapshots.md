@@ -21,37 +21,50 @@ session, as after a job change, destroys nothing.
 |---|---|
 | Ask the peer which keys are used | It may never have heard of the other run's last upload. |
 | Keep the key if the leader has opened no round meanwhile | A new leader cannot know, and a lying one would say so. |
-| Fix each update's noise in advance | Two runs could scale the same noise differently, which would reveal the update. |
+| Fix each update's noise in advance, whatever the plan | Two runs could scale the same noise differently, which would reveal the update. |
 | The clock or the disk | A virtual machine's snapshot restores both. |
-
-**What remains.** A snapshot in the milliseconds between the arrival of a plan, or of a key server's reply, and the masking. Both runs
-then mask the same update for the same round, with different noise. The second upload leaves only if the round is still open and the
-leader asks for it again. Only hardware that masks outside the snapshot would close that. A resumed process also has the privacy
-ledger of its snapshot.
 
 **Cost.** With devices, every reconnection, move between aggregators and change of leader loses the buffer: 1.1 pads and 10 s of use
 per link. With 12 hospitals and full devices, unpaced rounds then pause for about 2 s more.
-A site whose sessions are shorter than a refill from its device does not contribute. Each link message has one more integer.
+Each link message has one more integer. The fix also [kept out a site that kept reconnecting](reconnecting-site.md).
 
-**Tests.** `test_resumed_memory_snapshot_repeats_no_pad`, whose case without a new session is an expected failure,
+**Tests.** `test_resumed_memory_snapshot_repeats_no_pad`,
 `test_hospital_with_buffered_key_is_ready_only_after_the_stock_report_of_its_session` and
 `test_job_trains_on_standard_only_key_servers`.
 
-## A site that keeps reconnecting
+## A snapshot between a plan's arrival and its masking
 
-An independent test of key delivery, by a model, confirmed that cost: with a refill of 17 s and a reset every 7 s, a site was in none of 10 rounds. It stays open.
+Both runs have the plan and the pads, and no check can stop the second: the snapshot may follow the check. They masked the same update with different
+noise, so the two uploads revealed the difference.
 
-**A failed attempt** left the key in the device, after such a short session, until it completed a pad. The site was in none of 9 rounds. Probably the next reset destroyed each whole pad
-before a round opened, since a hospital does not know when the others will have their key. Keeping the buffer would bring the reuse back.
+**Fix.** Make the second upload equal to the first. Each update has a secret, and its noise is drawn under a keyed hash of the plan, the values, the weight and the
+quantizer. Equal inputs give equal bytes. Any other input gives independent noise, which answers the objection to fixed noise above.
 
-**Test.** `test_pad_accumulates_over_sessions_that_are_shorter_than_its_refill`, an expected failure.
+**Cost.** One SHA-256 pass over each update. This was not run with real snapshots, since CRIU 3.17 does not start on the test machine's kernel.
+
+**What remains** is a run whose inputs change within that interval: it loses one key server's reply and skips those links, or it gets a newer model or update first.
+Its upload then differs, with some of the same pads. That upload reaches someone who captures the dead connection, or a leader that asks for it while the round is open.
+A resumed process also has the privacy ledger of its snapshot.
+
+An attempt declined the round whenever a key server did not reply. In 16 simulated federations with cut key servers, it lost 41 of 857 rounds instead of 38 of 842. It was
+not kept: it ends the tested rule that a failed server costs only its links, and the newer model or update would remain. Closing both would take one more call to a key server
+in every round, after the vector and the skips are fixed. With devices, every site would need [tokens](reconnecting-site.md), and lose its buffers in a device's outage.
+
+**Tests.** `tests/learning/test_upload_noise.py`, and `test_run_from_a_snapshot_after_the_draw_sends_no_other_upload`, whose case with a lost reply is an expected failure.
 
 ## Swap
 
 The systemd unit and the Compose file forbid swap. Elsewhere, a hospital or key server now calls `mlockall` if the machine has swap.
 Locked pages are not trimmed from inside the heap. The test checks the lock, on a machine without swap.
 
-That stays open for an ordinary user with the usual limit of 8 MiB: the call fails with ENOMEM right after the imports, and the daemon
-warns. Locking single pads would miss their copies in the TLS and HTTP buffers. Refusing to start would also refuse encrypted swap.
+That stays open for an ordinary user with the usual limit of 8 MiB, and the daemon warns. Tried as such a user, right after the imports, with 42 MB of anonymous memory:
 
-**Test.** `test_hospital_locks_its_memory_against_swap_or_warns`.
+| Attempt | Result |
+|---|---|
+| Lock all pages | ENOMEM |
+| Lock only future pages | The call succeeds, and the next allocation of 16 MB raises `MemoryError`. Buffers may hold 512 MiB |
+
+Locking single pads would miss their copies in the TLS and HTTP buffers. Refusing to start would stop sites that follow the documents of 0.3.0: a
+process cannot see that a hypervisor or a drive encrypts its swap. The limit exists so that an unprivileged process cannot keep its memory out of swap.
+
+**Tests.** `test_hospital_locks_its_memory_against_swap_or_warns`, and the expected failure `test_memory_is_locked_under_an_ordinary_users_limit`.

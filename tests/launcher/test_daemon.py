@@ -1,5 +1,6 @@
 import json
 import re
+import subprocess
 import sys
 from pathlib import Path
 
@@ -36,6 +37,15 @@ async def serve():
     print("serving", flush=True)
     await asyncio.Event().wait()
 daemon.run_node(load_hospital_config(pathlib.Path(sys.argv[1])), serve)
+"""
+UNPRIVILEGED_LOCK_SCRIPT = """
+import contextlib, os, resource
+from padsum.launcher.daemon import lock_memory
+with contextlib.suppress(ValueError):
+    resource.setrlimit(resource.RLIMIT_MEMLOCK, (8 << 20, 8 << 20))
+with contextlib.suppress(OSError):
+    os.setuid(65534)
+print(lock_memory())
 """
 
 
@@ -84,3 +94,8 @@ def test_hospital_locks_its_memory_against_swap_or_warns(hospital, has_swap):
     """The lock needs CAP_IPC_LOCK or an unlimited RLIMIT_MEMLOCK, so the outcome depends on who runs the test."""
     is_locked = bool(re.search(r"VmLck:\s+[1-9]", Path(f"/proc/{hospital.pid}/status").read_text()))
     assert is_locked + ("pads may reach swap" in hospital.read_log_tail()) == has_swap
+
+
+@pytest.mark.xfail(reason="a daemon needs more memory than RLIMIT_MEMLOCK allows", strict=True, raises=AssertionError)
+def test_memory_is_locked_under_an_ordinary_users_limit():
+    assert subprocess.check_output([sys.executable, "-c", UNPRIVILEGED_LOCK_SCRIPT], text=True) == "True\n"

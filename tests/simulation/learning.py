@@ -96,7 +96,7 @@ class Contributor:
         random_values = [self._generator.randint(-bound, bound) for _ in range(length)]
         return self._generator.choice([[0] * length, [bound] * length, *[random_values] * 3])
 
-    def encode(self, contribution, model, encoding=b"", honest_count=None):
+    def encode(self, contribution, model, encoding=b"", honest_count=None, plan_hash=b""):
         self._checker.observe_update(self._process, contribution)
         return np.array(contribution)
 

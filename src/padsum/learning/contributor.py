@@ -1,6 +1,7 @@
 """The hospital's side of learning: it vets a job, computes on local records and turns the result into integers."""
 
 import math
+import secrets
 import threading
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
@@ -34,12 +35,12 @@ from padsum.learning.plugins.messages import pin_files
 from padsum.learning.privacy.accounting import get_overlap_weight
 from padsum.learning.privacy.budget import HospitalBudget
 from padsum.learning.privacy.hospital_bound import compute_list_weight, compute_training_weight, get_max_norm
-from padsum.learning.privacy.noise import NoiseSource
 from padsum.learning.privacy.readiness import ReadinessSchedule
 from padsum.learning.progress import RoundKind
 from padsum.learning.quantizer import CLIP_SYMBOL_COUNT, Quantizer
 from padsum.learning.settings import LearningSettings
 from padsum.learning.trainer import FloatArray, Plugin, Trainer, TrainerContext, create_context, describe_plugin
+from padsum.learning.upload_noise import UploadNoise
 from padsum.masking.policy import Policy
 from padsum.protocol.messages import LedgerSummary
 from padsum.protocol.roster import Roster
@@ -65,6 +66,7 @@ class Contribution:
     private_kind: RoundKind | None = None
     padding_s: float | None = field(default=None, repr=False)
     is_charged: bool = False
+    noise_secret: bytes = field(default_factory=partial(secrets.token_bytes, 32), repr=False)
 
 
 class Contributor:
@@ -182,6 +184,7 @@ class Contributor:
         model: GlobalModel,
         round_encoding: bytes = b"",
         honest_count: int | None = None,
+        plan_hash: bytes = b"",
         /,
     ) -> NDArray[np.int8]:
         """Return the noisy integers for `model.task` and charge the budget. This does no I/O.
@@ -190,6 +193,7 @@ class Contributor:
         `min_participants` less its `collusion_threshold`; the default is that of this hospital's own policy.
         """
         values, contribution.values = contribution.values, None
+        noise, contribution.noise_secret = UploadNoise(contribution.noise_secret, plan_hash), b""
         if values is None:
             raise PadsumError(f"the contribution to task_id={contribution.task_id} is already encoded")
         if contribution.task_id != model.task.task_id:
@@ -202,14 +206,15 @@ class Contributor:
         quantizer.check_step()
         if (weight_limit := encoding.get_weight_limit(round_encoding)) == PROBE_LIMIT:
             value_count = model.task.length - CLIP_SYMBOL_COUNT * quantizer.counts_clipping
-            return quantizer.quantize(np.zeros(value_count, np.float32), NoiseSource())
+            return noise.quantize_values(quantizer, np.zeros(value_count, np.float32))
         weight = self._budget.charge_upload(progress, weight_limit)
         contribution.is_charged = True
         min_participants = honest_count + self._collusion_threshold
         weight *= compute_list_weight(progress.job, progress.kind, min_participants, self.hospital_count)
         weight *= get_overlap_weight(progress.job)
         if progress.split != "train" and progress.job.hospital_level == "label":
-            values = jitter_label_weights(values, len(progress.job.labels), progress.kind, NoiseSource())
+            source = noise.create_source("label weights", values)
+            values = jitter_label_weights(values, len(progress.job.labels), progress.kind, source)
         if progress.kind == "centering" and (center := self._known_centers.get(progress.job_id)) is not None:
             values, weight = weight * values + (1 - weight) * _build_centering_values(progress.job, center), 1.0
         if progress.kind != "training":
@@ -219,8 +224,9 @@ class Contributor:
             lag = progress.training_count - contribution.training_count
             weight *= max(compute_staleness_weight(progress.job, lag), _MIN_STALENESS_WEIGHT)
             if progress.job.has_feedback:
-                return self._encode_with_feedback(np.multiply(values, weight, dtype=np.float32), model, quantizer)
-        return quantizer.quantize(values, NoiseSource(), weight)
+                update = np.multiply(values, weight, dtype=np.float32)
+                return self._encode_with_feedback(update, model, quantizer, noise)
+        return noise.quantize_values(quantizer, values, weight)
 
     def record_round_outcome(self, included: bool) -> None:
         """Report whether the last encoded vector is part of a saved round."""
@@ -304,9 +310,11 @@ class Contributor:
                 data = self._feedback.serialize()
             write_durably(self._feedback_path, data)
 
-    def _encode_with_feedback(self, update: FloatArray, model: GlobalModel, quantizer: Quantizer) -> NDArray[np.int8]:
+    def _encode_with_feedback(
+        self, update: FloatArray, model: GlobalModel, quantizer: Quantizer, noise: UploadNoise
+    ) -> NDArray[np.int8]:
         progress, job = model.progress, model.job
-        quantize = partial(quantizer.quantize, source=NoiseSource())
+        quantize = partial(noise.quantize_values, quantizer)
         with self._feedback_lock:
             feedback = self._feedback
             if feedback is None or feedback.task_id != _get_feedback_id(model):

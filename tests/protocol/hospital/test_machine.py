@@ -1,3 +1,7 @@
+import itertools
+import random
+
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -7,8 +11,11 @@ from padsum.protocol.hospital.effects import DrawPads, Send
 from padsum.protocol.log import ModelVersion
 from padsum.protocol.messages import Publish, Resend, Snapshot
 from padsum.protocol.round_messages import Decline, Open, Upload
-from tests.protocol.scripting import Script, TrainingModel
+from padsum.scheduling.stock import LinkStock
+from tests.protocol.scripting import Encoder, Script, TrainingModel
 from tests.support.planting import plant_wrappers
+
+NOISE_SEEDS = itertools.count()
 
 
 class SlowDrawScript(Script):
@@ -42,6 +49,53 @@ def test_update_on_a_model_that_replaced_the_plans_is_not_masked(is_replaced):
     assert hospital.welcome.version == version
     assert len(script.get_in_transit(0, Upload)) == (not is_replaced)
     assert len(script.get_in_transit(0, Decline)) == is_replaced
+
+
+class NoisyEncoder(Encoder):
+    """Its noise is fresh unless it gets a plan's hash, like the product's."""
+
+    def encode(self, contribution, model, encoding, honest_count, plan_hash=b""):
+        generator = random.Random(plan_hash or next(NOISE_SEEDS))
+        return np.array([generator.randint(-model.task.bound, model.task.bound) for _ in contribution])
+
+
+class NoisyScript(SlowDrawScript):
+    encoder_type = NoisyEncoder
+
+    def read_stock(self, hospital_id, peer_ids):
+        """Some dead links make the plan allow skips."""
+        stock = super().read_stock(hospital_id, peer_ids)
+        return LinkStock(
+            *(
+                [value * (hospital_id != 1 or key > 3) for value, key in zip(row, peer_ids, strict=True)]
+                for row in stock[:2]
+            )
+        )
+
+
+@pytest.mark.parametrize(
+    "lost_pad_count",
+    [
+        0,
+        pytest.param(
+            1,
+            marks=pytest.mark.xfail(
+                reason="a lost reply is an input after the snapshot", strict=True, raises=AssertionError
+            ),
+        ),
+    ],
+)
+def test_run_from_a_snapshot_after_the_draw_sends_no_other_upload(lost_pad_count):
+    """Two equal scripts stand for the two runs. The second one may lose the reply of one key server."""
+    payloads = set()
+    for index in range(2):
+        script = NoisyScript()
+        script.run_until(lambda script=script: script.draw)
+        request, key_ids = script.draw
+        script.draw = request, dict(list(key_ids.items())[index * lost_pad_count :])
+        script.finish_draw()
+        payloads |= {bytes(upload.payload) for upload in script.get_in_transit(0, Upload)}
+    assert len(payloads) == 1
 
 
 def test_resent_upload_keeps_its_job_and_the_expiry_of_its_pads():

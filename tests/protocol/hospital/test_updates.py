@@ -22,7 +22,7 @@ def run_hospital(min_period, trains_ahead=True):
     updates, model, plan = (
         Updates(encoder, 1e9),
         TrainingModel(),
-        SimpleNamespace(round_id=1, encoding=b"", policy=POLICY),
+        SimpleNamespace(round_id=1, encoding=b"", plan_hash=b"plan", policy=POLICY),
     )
     updates.trains_ahead = trains_ahead
     plan_times, ages, computation_count, plan_at = [], [], 0, None

@@ -13,7 +13,7 @@ _TAIL_WORD: Final = 1 << 16
 
 
 class NoiseSource:
-    """AES-CTR under a fresh key from the operating system. Use one source for one upload; only tests pass `key`."""
+    """AES-CTR under `key`, or else a fresh key from the operating system. Use one source for one upload."""
 
     def __init__(self, key: bytes | None = None) -> None:
         self._encryptor = Cipher(algorithms.AES(key or secrets.token_bytes(32)), modes.CTR(bytes(16))).encryptor()

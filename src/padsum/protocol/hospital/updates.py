@@ -37,7 +37,10 @@ class Encoder(Protocol):
 
     def summarize_ledger(self, model: Any) -> LedgerSummary | None: ...
 
-    def encode(self, contribution: Any, model: Any, encoding: bytes, honest_count: int) -> IntegerVector: ...
+    def encode(
+        self, contribution: Any, model: Any, encoding: bytes, honest_count: int, plan_hash: bytes
+    ) -> IntegerVector:
+        """Two copies of this process return the same vector for the same arguments."""
 
     def choose_duration(self, contribution: Any, duration_s: float) -> float:
         """Return how long after its start a computation that took `duration_s` may count as finished."""
@@ -238,7 +241,7 @@ class Updates:
         """Quantize the pending update and forget it, so that it is masked once at most."""
         update = self._pending.pop(model.task.task_id)
         vector = self._encoder.encode(
-            update.contribution, model, plan.encoding or b"", plan.policy.min_honest_participants
+            update.contribution, model, plan.encoding or b"", plan.policy.min_honest_participants, plan.plan_hash
         )
         self._pending_round_id = plan.round_id
         self._foreign_uploads.own_round_ids.append(plan.round_id)
