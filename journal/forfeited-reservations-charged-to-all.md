@@ -7,9 +7,12 @@
 **Fix.** `add_lost_costs` applies that rule for every caller. A model of an earlier format still takes the reports until it is converted, since the leader commits none for it.
 The refusal of `job resume` also advised `--weights`, and now names `--initial-model`.
 
-**What remains.** Forfeited reservations still count for all between a recovery and the next saved round, and for an earlier job if two sites report them. That overstates the cost, by at most the job's budget.
-After a crash, a ledger cannot tell whether a reservation was uploaded in a lost round, so ignoring it could understate the cost. Exempting earlier jobs that began after the recovery needs a new field in the log's state, and was not built.
+The reports still counted once the next job had started, if two sites made them: on real processes, a job of cost 0.155 became 0.197 for everybody. The leader now records in the model which jobs
+have started since the last forced recovery, and ignores reports on those. The record names that recovery's term, because a later one may return to a log that lacks such a job's last rounds.
 
-**Cost.** None: `job resume` already awaits the witnesses of the lost rounds.
+**What remains.** In a job that began before the recovery, forfeited reservations count for all until a round is saved, and after the job's end if two sites report them. That overstates the cost, by at most the job's budget.
+No fix is possible: a write cannot be atomic with a send, so a crash before an upload and one after it leave the same ledger, and the log that could tell them apart is lost. Ignoring the reservation could understate the cost.
 
-**Tests.** `test_forfeited_reservations_are_not_lost_costs_once_rounds_are_saved_again`, and the expected failure after it.
+**Cost.** `job resume` already awaits the witnesses of the lost rounds. The model has one optional field, which only a federation with a forced recovery stores.
+
+**Tests.** `test_forfeited_reservations_are_not_lost_costs_once_rounds_are_saved_again`, the test after it, and the expected failure after that.

@@ -49,7 +49,8 @@ With shared noise, the factor in training is now squared, down to 0.51 with one 
 | AUC at 3% prevalence, 40 hospitals, 4 jobs | 0.796 | 0.785 |
 | AUC with 14 labels, 24 and 40 hospitals, 2 or 3 jobs | 0.827, 0.816 | 0.784, 0.790 |
 
-The seeds are those above. The built-in heads had 2,000 or 5,000 parameters. Six new splits, from seed 900, gave 0.47 ± 0.02 in the first row, and 20 jobs on the X-rays a mean of 0.922, at least 0.899.
+The seeds are those above. The built-in heads had 2,000 or 5,000 parameters. New splits, from seed 900, gave 0.47 ± 0.02 in the first row (six) and 0.43 ± 0.02 in the second (four), under all schedules.
+On the X-rays, 20 simulated jobs had a mean of 0.922, at least 0.899, and `padsum demo` with 40 hospitals gave 0.926, with five defined evaluations.
 
 **The cluster test with 14 labels** has a roster of 15, and demanded a test AUC above 0.69 under the daemons' unseeded noise. It gave 0.672, so this reduction was undone once. Simulations of its job show that the first fix had already made it unreliable:
 

@@ -33,13 +33,15 @@ def add_lost_costs(leader: Leader, progress: JobProgress) -> JobProgress:
 
     Once rounds run again, a ledger is ahead of its job's model by active rounds and forfeited reservations, so that
     job is omitted. The recovery of a model of an earlier format has committed no costs, however long ago it was.
+    Jobs that have started since the last recovery have lost nothing.
     """
     is_earlier_format = progress.format_version < FORMAT_VERSION
     is_job_included = is_earlier_format or (not leader.rounds and is_recovery_recent(leader.state))
+    complete_ids = _select_complete_jobs(leader.state, progress)
     reports: dict[str, list[Mapping[str, float]]] = defaultdict(list)
     for summary in collect_summaries(leader).values():
         for job_id, costs in (summary.unlogged_costs | {summary.job_id: summary.costs}).items():
-            if is_job_included or job_id != progress.job_id:
+            if job_id not in complete_ids and (is_job_included or job_id != progress.job_id):
                 reports[job_id].append(costs)
     costs_by_job = {
         job_id: _choose_costs(items, progress.budget if job_id == progress.job_id else 0.0)
@@ -51,6 +53,16 @@ def add_lost_costs(leader: Leader, progress: JobProgress) -> JobProgress:
     settled = progress.charge_unsaved_rounds(leader.state.job_closed_round_count)
     raised = settled.raise_costs(costs_by_job)
     return progress if raised == settled else raised
+
+
+def record_job_start(leader: Leader, model: GlobalModel) -> GlobalModel:
+    """Return the first version `model` of a new job, with the `start_recovery_terms` of this log."""
+    if not (term := leader.state.forced_recovery_term):
+        return model
+    previous = leader.history.model if leader.history is not None else None
+    terms = _select_complete_jobs(leader.state, previous.progress) if isinstance(previous, GlobalModel) else {}
+    terms[model.progress.job_id] = term
+    return model.replace_progress(msgspec.structs.replace(model.progress, start_recovery_terms=terms))
 
 
 def get_reported_progress(leader: Leader, progress: JobProgress) -> JobProgress:
@@ -103,6 +115,13 @@ def check_revision(leader: Leader, progress: JobProgress, min_participants: int)
             f"hospitals have accepted up to revision={max(revisions)}; first repeat the lost changes, such as a "
             "lowered epsilon, with `padsum job update`"
         )
+
+
+def _select_complete_jobs(state: LogState, progress: JobProgress) -> dict[str, int]:
+    """Return the `start_recovery_terms` of the jobs that no forced recovery has followed."""
+    return {
+        key: term for key, term in (progress.start_recovery_terms or {}).items() if term == state.forced_recovery_term
+    }
 
 
 def _choose_costs(reports: list[Mapping[str, float]], trusted_cost: float) -> dict[Split, float]:

@@ -320,7 +320,7 @@ class OperatorService:
                 progress = _require_model(term).progress.charge_unsaved_rounds(term.leader.state.job_closed_round_count)
                 if progress.position != request.previous_position:
                     raise requests.OutdatedCostsError(f"job {progress.job.name!r} has changed meanwhile")
-            model = load_model(request.model)
+            model = ledgers.record_job_start(term.leader, load_model(request.model))
             choose_round_field(model.task, len(term.leader.sessions.member_ids))
             await term.commit_change(JobChanged("running", model.digest, is_new_job=True), model)
             return

@@ -111,6 +111,8 @@ class JobProgress(msgspec.Struct, frozen=True):
     lost_costs: dict[JobId, dict[Split, Amount]] = {}
     # The log's count at the last job change that followed an abandoned round. The next saved round charges those.
     logged_closed_count: Count = 0
+    # For each job that has started after a forced recovery, that recovery's term. Only a later one can lose its rounds.
+    start_recovery_terms: dict[JobId, Count] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def is_finished(self) -> bool:

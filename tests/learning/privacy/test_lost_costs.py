@@ -7,7 +7,13 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from padsum.coordinator.ledgers import add_lost_costs, find_raised_model, get_reported_progress, wait_for_summaries
+from padsum.coordinator.ledgers import (
+    add_lost_costs,
+    find_raised_model,
+    get_reported_progress,
+    record_job_start,
+    wait_for_summaries,
+)
 from padsum.coordinator.requests import JobStateError
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.job import PrivacySettings, create_vector_job
@@ -135,6 +141,20 @@ def test_forfeited_reservations_are_not_lost_costs_once_rounds_are_saved_again(t
     leader = create_leader(model, [contributor.summarize_ledger(model)], last_saved_id=1001)
     progress = replace(model.progress, format_version=3) if is_earlier_format else model.progress
     assert (add_lost_costs(leader, progress) != progress) == is_earlier_format
+
+
+@pytest.mark.parametrize("later_job_count", [0, 1, 2])
+def test_forfeited_reservations_of_a_job_count_only_if_a_recovery_has_followed_its_start(tmp_path, later_job_count):
+    model = run_rounds(record_job_start(create_leader(create_model(JOB), []), create_model(JOB)), [], 2)
+    for _ in range(3):
+        (contributor := build_contributor(tmp_path, ConstantTrainer(1))).compute(model)
+    for _ in range(later_job_count):
+        model = record_job_start(create_leader(model, []), create_model(JOB, previous=model.progress))
+        contributor.check_job(model)
+    leader = create_leader(load_model(model.serialize()), [contributor.summarize_ledger(model)] * 2)
+    assert find_raised_model(leader) is None
+    leader.state = replace(leader.state, forced_recovery_term=2)
+    assert find_raised_model(leader) is not None
 
 
 @pytest.mark.xfail(strict=True, reason="a report does not tell forfeited reservations from lost uploads")
