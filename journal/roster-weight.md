@@ -60,7 +60,7 @@ On the X-rays, 20 simulated jobs had a mean of 0.922, at least 0.899, and `padsu
 | 0.83, first fix | 0.713 ± 0.013 | 2 | |
 | 0.68, now | 0.697 ± 0.014 | 14 | 0.749 ± 0.007 |
 
-That loss is the defence's intended cost. A rule that spared rosters of 15 would have given them less protection than the first fix. The test now has two limits, each closer to its mean than the old one was (0.042):
+That loss is the defence's intended cost. To pass reliably, a roster of 15 would need more weight than the first fix gave it. The test now has two limits, each closer to its mean than the old one was (0.042):
 0.715 on the cluster's train AUC (0.736 to 0.759 in four runs), and 0.72 on the test AUC of a simulation of the same job and import, with seeded noise and full weight (0.752 ± 0.004).
 
 ## Still open
