@@ -14,6 +14,7 @@ Without the excluded coordinator, the status also does not present the leader's 
 
 **What cannot be fixed.** If all coordinators start from snapshots of one moment, their disks, clocks aside, and all that they hear equal those after a power failure, when every coordinator must answer without hospitals.
 Empty disks at all of them equal a first start. Hospitals whose disks are as old confirm an old log too.
+`test_coordinators_that_all_start_from_snapshots_answer_no_operator` is the expected failure.
 
 **Cost.** After a restore, or a restart without one coordinator, job commands need some hospitals, that coordinator or `padsum recover`. Queries wait 15 s, and then warn.
 

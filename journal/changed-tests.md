@@ -106,6 +106,13 @@ section lists keep their verdicts. Signatures, format numbers and message texts 
 
 The five weaker changes were then tightened as the checker proposed; those corrections have had no further check.
 
+Two checks of the simulation became weaker after that, and were tightened again:
+
+| Check | Weakness | Now |
+|---|---|---|
+| The advice to recover, with the newest log present | Any advice was excused once a disk had been replaced during a round that no hospital saw | Only that of a fork, if the disks do fork, at a round that no hospital ever saw. Of 100 seeds, only 21 has one: its hospitals stopped between their responses and the round's publication |
+| One recovery suffices with correct clocks | One fault only | Also the overlapping faults from seed 8 on, until three seeds have forced a recovery. All of the seeds 6 to 89 pass |
+
 ## A spoiled centering round
 
 Its repeat has a third of the weight. It also ran during the search: on the short list of a random exclusion, which lowers

@@ -13,6 +13,18 @@ When it joined, the entry counted as unconfirmed and was replaced. Hospitals tha
 
 **What cannot be fixed.** A coordinator that crashed before it heard of the commit, whose disk is the only one left, and whose entry no hospital has seen, holds nothing that tells the two cases apart. The entry stays in `replaced/`.
 
+Two histories give the coordinators the same disks in the same order. First all start without the entry, and then one returns with it, unconfirmed:
+
+| History | Old disks | Required |
+|---|---|---|
+| The entry was committed, and all three disks were rolled back to just before it | 3 | Keep it |
+| It reached only the leader's disk and the command failed. That disk was rolled back, and later put back | 1 | Drop it: the operator has since seen, from a complete log, that it took no effect |
+
+Any rule treats both alike, and the second is within the minority of old disks for which every answer must hold.
+
+**Failed attempt.** An unconfirmed entry of an earlier generation outranked a log with the same committed work. That kept the entry in the first history, and revived the failed command in the second.
+
 **Cost.** A job command takes up to one more report interval of 0.25 s. The exhaustive search has no step for taking entries back; it covers restarts with a spare disk.
 
-**Test.** `test_last_job_change_stays_although_its_only_disk_has_crashed_at_once`.
+**Tests.** `test_last_job_change_stays_although_its_only_disk_has_crashed_at_once`. The two histories are the expected failure
+`test_last_job_change_stays_although_its_only_disk_has_not_recorded_the_commit`, and `test_job_change_that_was_never_committed_does_not_return_with_an_old_disk`.

@@ -113,6 +113,10 @@ class Checker:
             self.require(round_id in self.saved_rounds, "P3", f"{name} shows round_id={round_id}, which is not saved")
             self.shown_round_ids[name] = round_id
 
+    def is_round_seen(self, round_id):
+        """Return whether any hospital has adopted or shown that version."""
+        return round_id in self._model_digests
+
     def observe_message(self, sender, recipient, message):
         if message["type"] == "Hello":
             self._hello_times.setdefault((sender, recipient, message["term"]), self._timeline.now)

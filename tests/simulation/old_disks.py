@@ -4,12 +4,14 @@ The clocks are correct. The operator runs `padsum recover` only when the status 
 """
 
 import contextlib
+from itertools import combinations
 
 import pytest
 
 from padsum.protocol.log import JobChanged, RoundSaved
 from padsum.replication.errors import ReplicationError
 from padsum.replication.store import ReplicaStore
+from tests.simulation.retention import list_work
 from tests.simulation.test_sequences import run_until_healthy
 
 EPISODE_COUNT = 3
@@ -26,8 +28,6 @@ class OldDisks:
         self._recovered_at = self._changed_at = 0.0
         self._spare_disks = {machine: [{}] for machine in simulation.coordinators}
         self._backups = []
-        # A disk was replaced while no hospital had seen the last saved round, so an old log can save other rounds.
-        self._has_unseen_round = False
         # The latest saved round, when it was noted, and a disk that held it as committed.
         self._saved_round_id, self._saved_at, self._newest_disk = 0, 0.0, None
 
@@ -100,9 +100,6 @@ class OldDisks:
         self.simulation.log(f"  {machine.name} gets a disk with file_count={len(files)}")
         self._spare_disks[machine].append(dict(machine.disk.files))
         machine.disk.restore(files)
-        self._has_unseen_round |= self._saved_round_id > max(
-            self.simulation.checker.shown_round_ids.values(), default=0
-        )
         # An old log may lead until a hospital contradicts it.
         self.simulation.checker.forget_saved_rounds()
 
@@ -148,20 +145,30 @@ class OldDisks:
             machine.stop()
             self.mount_disk(machine, files)
         is_required = self._saved_at > self._recovered_at
-        is_forked = self.recovery_count or self._changed_at or self._has_unseen_round
+        is_forked = self.recovery_count or self._changed_at
         self.start_machines(coordinators, self._generator.choice((0, 8)))
         self.start_machines(simulation.hospitals, 0)
         deadline = self._timeline.now + SETTLING_TIMEOUT_S
         while not self._has_resumed(round_id) and self._timeline.now < deadline:
             self.wait(5)
             if advice := simulation.faults.get_recovery_advice():
-                is_expected = is_forked or "empty disks" in advice
+                is_unseen_fork = "that the other lacks" in advice and self._has_fork_at_unseen_round()
+                is_expected = is_forked or is_unseen_fork or "empty disks" in advice
                 simulation.checker.require(is_expected, "R1", f"the newest log is present, but {advice}")
                 self.recover_log()
         simulation.checker.require(self._has_resumed(round_id), "progress", "the rounds have not resumed")
         [leader] = [machine.term.leader for machine in coordinators if machine.term]
         is_kept = round_id in dict(leader.history.model.steps)
         simulation.checker.require(is_kept or not is_required, "R1", f"the final model lacks round_id={round_id}")
+
+    def _has_fork_at_unseen_round(self):
+        """Return whether an old log has saved other rounds after it lost one that no hospital has seen."""
+        logs = [
+            {entry.body.round_id for entry in list_work(machine.disk, "log") if isinstance(entry.body, RoundSaved)}
+            for machine in self.simulation.coordinators
+        ]
+        lost_ids = [min(one ^ other) for one, other in combinations(logs, 2) if one - other and other - one]
+        return bool(lost_ids) and not any(map(self.simulation.checker.is_round_seen, lost_ids))
 
     def _has_resumed(self, round_id):
         machines = self.simulation.coordinators

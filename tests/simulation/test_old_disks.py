@@ -18,6 +18,7 @@ from tests.simulation.federation import Simulation
 from tests.simulation.machines import AUTHORITY_KEY
 from tests.simulation.old_disks import OldDisks
 from tests.simulation.retention import list_work
+from tests.simulation.test_outcomes import change_job
 from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy, run_until_sent
 from tests.support.recovery import build_permit
 
@@ -238,6 +239,23 @@ def test_restored_log_answers_no_operator_until_hospitals_have_confirmed_it():
     OldDisks(create_simulations("striped", 1)[0]).run(run_faults)
 
 
+@pytest.mark.xfail(reason="snapshots of all disks equal a power failure", strict=True, raises=AssertionError)
+def test_coordinators_that_all_start_from_snapshots_answer_no_operator():
+    def run_faults(disks):
+        simulation, coordinators = disks.simulation, disks.simulation.coordinators
+        snapshots = [dict(machine.disk.files) for machine in coordinators]
+        disks.wait(6)
+        disks.stop_machines(coordinators)
+        for machine, files in zip(coordinators, snapshots, strict=True):
+            disks.mount_disk(machine, files)
+        disks.start_machines(coordinators, 8)
+        refusals.append(find_refusal(simulation, GetRounds(1)))
+
+    refusals = []
+    OldDisks(create_simulations("striped", 1)[0]).run(run_faults)
+    assert all(refusals)
+
+
 @pytest.mark.parametrize("is_witnessed", [True, False])
 def test_last_job_change_stays_although_its_only_disk_has_crashed_at_once(is_witnessed):
     """Either that disk has not recorded the commit and the hospitals hold it, or the operator has had the reply."""
@@ -381,6 +399,19 @@ def test_one_recovery_suffices_with_correct_clocks(seed, kind):
     assert simulation.run(run_faults).counts["forced_generations"] == 1
 
 
+def test_one_recovery_suffices_among_overlapping_faults():
+    """Every seed must resume. In only some do the faults leave the coordinators a reason for `padsum recover`."""
+    recovered_count = 0
+    for seed in range(8, 60):
+        simulation = Simulation(seed, fault_kinds=("forced_recovery", "interrupted_recovery"))
+        simulation.has_correct_clocks = True
+        generation_count = simulation.run().counts["forced_generations"]
+        assert generation_count <= 1
+        if (recovered_count := recovered_count + generation_count) == 3:
+            return
+    pytest.fail(f"only {recovered_count} seeds have forced a recovery")
+
+
 @pytest.mark.xfail(reason="an entry counts as work only once its commit is on disk", strict=True, raises=AssertionError)
 def test_last_job_change_stays_although_its_only_disk_has_not_recorded_the_commit():
     def run_faults(disks):
@@ -402,3 +433,31 @@ def test_last_job_change_stays_although_its_only_disk_has_not_recorded_the_commi
         assert leader.coordinator.replica.state.version == version
 
     OldDisks(create_simulations("striped", 1)[0]).run(run_faults)
+
+
+def test_job_change_that_was_never_committed_does_not_return_with_an_old_disk():
+    """The coordinators get the same disks as in the previous test, but only one of them has lost writes."""
+
+    def run_faults(simulation):
+        def stop_followers():
+            for machine in followers:
+                machine.stop()
+
+        leader, *followers = run_until_healthy(simulation)
+        for machine in simulation.hospitals:
+            machine.stop()
+        simulation.timeline.run_until(simulation.timeline.now + 12)
+        version, earlier_disk = leader.coordinator.replica.state.version, dict(leader.disk.files)
+        assert "outcome is unknown" in change_job(simulation, leader, stop_followers)
+        assert leader.coordinator.replica._store.head_state.version != version
+        for files in (earlier_disk, dict(leader.disk.files)):
+            leader.stop()
+            leader.disk.restore(files)
+            for machine in simulation.coordinators:
+                machine.start()
+            simulation.timeline.run_until(simulation.timeline.now + 15)
+            assert all(machine.coordinator.replica.state.version == version for machine in simulation.coordinators)
+        for machine in simulation.hospitals:
+            machine.start()
+
+    create_simulations("striped", 1)[0].run(run_faults)
