@@ -8,7 +8,6 @@
 
 **The only newest log.** If that has a damaged segment which no peer holds, nobody can copy it. In the simulation the coordinators then started a generation every 2 s without end,
 the status said "electing a leader", and `padsum recover` changed nothing. Reports now carry the last damaged segment. If no majority has passed it, the replicas wait, and the status names
-the file and both remedies. The entries after the damage are not salvaged: the hash chain has a gap, and every reader of the log assumes none.
-They stay on disk. A fix is conceivable and was not tried, since each later segment starts with the whole state. `test_entries_after_a_damaged_frame_of_the_only_log_can_be_copied` is an expected failure.
+the file and both remedies. Only damage that [cannot be corrected](entries-behind-a-damaged-frame.md) leads there.
 
 **Tests.** `test_replica_joins_although_the_log_that_a_recovery_gave_up_has_a_damaged_segment` and `test_advice_works_if_the_only_newest_log_has_a_damaged_segment`.

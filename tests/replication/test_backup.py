@@ -29,7 +29,7 @@ from padsum.replication.messages import FetchRecords
 from padsum.replication.records import Ballot, Record
 from padsum.replication.transfer import copy_log
 from tests.replication.test_generations import force_recovery
-from tests.replication.test_store import append_entries
+from tests.replication.test_store import append_entries, invert_bytes
 from tests.support.interruptions import iterate_interruptions, read_tree
 from tests.support.planting import plant_wrappers
 from tests.support.replicas import close_round
@@ -115,6 +115,23 @@ async def test_backup_repairs_corrupt_and_missing_log_segments(cluster, tmp_path
 
     assert {path: path.read_bytes() for path in contents} == contents
     assert blob_path.exists()
+
+
+async def test_backup_with_a_wrong_byte_in_each_segment_is_restored_and_repaired(cluster, tmp_path):
+    operator, backup_directory = load_operator_config(cluster.directory), tmp_path / "backup"
+    await cluster.save_rounds(6)
+    await create_backup(operator, backup_directory)
+    contents = read_tree(backup_directory / "log")
+    for path in backup_directory.glob("log/*"):
+        invert_bytes(path, path.stat().st_size - 100, 1)
+    await cluster.stop(0)
+    cluster.wipe_disk(0)
+
+    await restore_backup(cluster.configs[0], backup_directory)
+    await create_backup(operator, backup_directory)
+
+    assert read_tree(cluster.get_directory(0) / "log") == contents
+    assert all(read_tree(backup_directory / "log")[name].startswith(data) for name, data in contents.items())
 
 
 async def test_directory_that_is_no_backup_keeps_its_temporary_files(cluster, tmp_path):

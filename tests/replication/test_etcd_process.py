@@ -10,10 +10,11 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from padsum.replication.etcd.client import build_put
+from padsum.replication.errors import EtcdError
+from padsum.replication.etcd.client import EtcdClient, build_put
 from padsum.replication.etcd.process import UNRESPONSIVE_TIMEOUT_S
 from padsum.transport.tls import Address
-from tests.support.waiting import wait_until_async
+from tests.support.waiting import WAIT_TIMEOUT_S, wait_until_async
 
 
 async def read_fsync_count(replica):
@@ -79,6 +80,54 @@ async def test_new_member_votes_before_it_answers_clients(cluster, monkeypatch):
     await cluster.assert_no_loss()
 
     assert etcd.status is None and etcd.voter_id is not None
+
+
+async def restart_without_client_port(cluster, monkeypatch, replica_id):
+    """Return an event that opens the port, as for a member that has joined by snapshot."""
+
+    async def send_request(client, *arguments, **options):
+        if client is etcd._client and not is_open.is_set():
+            raise EtcdError("the client port is closed")
+        return await send_original(client, *arguments, **options)
+
+    await cluster.stop(replica_id)
+    cluster.start(replica_id)
+    etcd, is_open, send_original = cluster.replicas[replica_id]._etcd, asyncio.Event(), EtcdClient._post_json
+    monkeypatch.setattr(EtcdClient, "_post_json", send_request)
+    monkeypatch.setattr("padsum.replication.etcd.process.UNRESPONSIVE_TIMEOUT_S", WAIT_TIMEOUT_S)
+    await cluster.wait_until_healthy()
+    return is_open
+
+
+async def test_coordinator_leads_before_its_member_answers_clients(cluster, monkeypatch):
+    await cluster.wait_until_healthy()
+    leader_id, follower_id, _ = await cluster.save_rounds(1)
+    await restart_without_client_port(cluster, monkeypatch, follower_id)
+    leader = cluster.replicas[leader_id]
+    await wait_until_async(lambda: len(leader._machine.leader.list_candidates(leader._machine.view)) == 2)
+
+    assert await leader.hand_over(follower_id, 0) == follower_id
+
+    await cluster.save_rounds(1)
+    assert cluster.replicas[follower_id]._etcd.status is None
+
+
+async def test_stop_waits_until_another_member_answers_clients(cluster, monkeypatch):
+    await cluster.wait_until_healthy()
+    leader_id, *follower_ids = await cluster.save_rounds(1)
+    events = [await restart_without_client_port(cluster, monkeypatch, key) for key in follower_ids]
+    monkeypatch.setattr("padsum.coordinator.replica.STOP_STEP_TIMEOUT_S", WAIT_TIMEOUT_S)
+    leader = cluster.replicas[leader_id]
+    await wait_until_async(lambda: len(leader._machine.leader.list_candidates(leader._machine.view)) == 2)
+
+    task = asyncio.create_task(leader.prepare_stop())
+
+    await cluster.save_rounds(1)
+    assert leader.is_stopping and leader._leadership.successor_id is None and leader.leader_id == leader_id
+    for event in events:
+        event.set()
+    await task
+    assert leader.leader_id in follower_ids
 
 
 async def test_members_dial_names_through_a_relay_that_is_restarted(cluster):

@@ -55,3 +55,20 @@ def test_short_silence_is_a_failure_only_if_etcd_agrees_and_the_link_is_not_loss
     assert (report in peer_set.get_reports()) == is_live
     peer_set.receive_heartbeat(1, heartbeat)
     assert report in peer_set.get_reports() and not peer_set.by_id[1].is_suspected
+
+
+def test_late_heartbeat_of_a_dead_peer_hides_it_for_one_failure_timeout(tmp_path, monkeypatch):
+    provision_federation(Federation(hospital_count=11), tmp_path)
+    now = 0.0
+    monkeypatch.setattr(peers, "get_monotonic_time", lambda: now)
+    peer_set = peers.PeerSet(load_coordinator_config(tmp_path / "coordinator-0"), Environment(), [0], lambda: None)
+    for sequence in range(2):
+        status = ReplicaStatus(coordinator_id=1, state="leader")
+        peer_set.receive_heartbeat(1, Heartbeat(Report(replica_id=1, incarnation=("", 0)), sequence, 0, status))
+        peer_set.by_id[1].refusal_count = 2
+    assert peer_set.get_reports()
+
+    while now < peers.MIN_FAILURE_TIMEOUT_S + Environment.tick_s:
+        peer_set.handle_tick(now := now + Environment.tick_s, 0.0)
+
+    assert (peer_set.get_reports(), peer_set.get_down_ids()) == ((), {1})

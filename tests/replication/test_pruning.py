@@ -1,6 +1,7 @@
 """A replica deletes only what its own log and checkpoints replace."""
 
 import asyncio
+import contextlib
 import errno
 import os
 from types import SimpleNamespace
@@ -60,11 +61,11 @@ class Log(ReplicaStore):
         model = model or f"job after {self.head_state.head_hash}".encode()
         return await self.commit(JobChanged("running", compute_digest(model), True), model)
 
-    async def save_round(self, has_checkpoint=False):
+    async def save_round(self, has_checkpoint=False, padding=b""):
         plan = build_opening(self.state.last_round_id + 1).plan
         await self.commit(build_opening(plan.round_id))
         await self.commit(RoundClosed(plan.round_id, plan.plan_hash, HOSPITAL_IDS, b""))
-        aggregate, model = f"{self.directory.name} {plan.round_id}".encode(), self.build_model(plan.round_id)
+        aggregate, model = f"{self.directory.name} {plan.round_id}".encode() + padding, self.build_model(plan.round_id)
         body = RoundSaved(plan.round_id, HOSPITAL_IDS, 1, *map(compute_digest, (aggregate, model)), has_checkpoint)
         return await self.commit(body, aggregate, model)
 
@@ -228,6 +229,26 @@ async def test_replica_without_room_for_a_blob_stays_full_and_fetches_it_once(mo
 
     await follower.fill_disk(4 * 2**20)
     await follower.copy_from(leader)
+
+
+async def test_full_replica_has_room_for_the_large_checkpoint_of_a_missed_prune(monkeypatch, leader, follower):
+    async def copy_entries():
+        with contextlib.suppress(DiskWriteError):
+            await follower.copy_from(leader)
+        await follower.fill_disk(10 * 2**20 - sum(path.stat().st_size for path in follower.directory.glob("blobs/*/*")))
+
+    monkeypatch.setattr("padsum.replication.store.RESERVED_BYTES", 2**19)
+    monkeypatch.setattr(leader, "build_model", lambda round_id: bytes([round_id]) * 2**20)
+    await leader.start_job(bytes(2**20))
+    while follower.has_space:
+        await leader.save_round(padding=bytes(2**18))
+        await copy_entries()
+    await leader.prune(checkpoint := await leader.save_round(has_checkpoint=True))
+
+    await follow_peer(monkeypatch, follower, leader)
+    await copy_entries()
+
+    assert follower.list_intact([checkpoint]) == [True]
 
 
 async def test_pruned_entries_of_an_interrupted_copy_count_as_committed(leader, follower):

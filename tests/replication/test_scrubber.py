@@ -2,8 +2,11 @@ import shutil
 
 import pytest
 
+from padsum.protocol.log import TermStarted
 from padsum.replication import scrubber
+from padsum.replication.segments import split_frames
 from tests.replication.test_generations import force_recovery
+from tests.replication.test_store import invert_bytes
 from tests.support.waiting import wait_until_async
 
 
@@ -97,7 +100,7 @@ async def test_replica_joins_although_the_log_that_a_recovery_gave_up_has_a_dama
     await cluster.wait_until_healthy()
     await cluster.stop()
     lost_entry, cluster.saved_entries[1:] = cluster.saved_entries[-1], []
-    flip_byte(sorted((cluster.get_directory(0) / "log").iterdir())[2])
+    invert_bytes(sorted((cluster.get_directory(0) / "log").iterdir())[2], 2000, 16)
     for restore_disk in restore_disks:
         restore_disk()
     cluster.start(1, 2)
@@ -111,3 +114,60 @@ async def test_replica_joins_although_the_log_that_a_recovery_gave_up_has_a_dama
     [path] = cluster.get_directory(0).glob("replaced/*.damaged")
     assert lost_entry.signature in path.read_bytes()
     assert cluster.get_blob_path(0, lost_entry.body.aggregate_digest).exists()
+
+
+@pytest.mark.parametrize(("segment_index", "byte_count"), [(1, 16), (2, 1), (-1, 1)])
+async def test_only_newest_log_survives_its_damage(cluster, segment_index, byte_count):
+    """The old disks end inside the second segment, after the 16 wrong bytes."""
+    await cluster.save_rounds(3)
+    await cluster.wait_until_healthy()
+    restore_disks = [cluster.copy_disk(key) for key in (1, 2)]
+    await cluster.save_rounds(12)
+    await cluster.wait_until_healthy()
+    await cluster.stop()
+    path = sorted((cluster.get_directory(0) / "log").iterdir())[segment_index]
+    content = path.read_bytes()
+    invert_bytes(path, len(split_frames(content)[0]) + 50, byte_count)
+    for restore_disk in restore_disks:
+        restore_disk()
+
+    cluster.start()
+
+    await cluster.assert_no_loss()
+    await wait_until_async(lambda: path.read_bytes().startswith(content), "the segment was repaired")
+
+
+async def test_last_segment_is_rewritten_from_memory_if_no_peer_has_it(cluster):
+    await cluster.save_rounds(2)
+    await cluster.wait_until_healthy()
+    await cluster.stop(1, 2)
+    path = max((cluster.get_directory(0) / "log").iterdir())
+    content = path.read_bytes()
+
+    invert_bytes(path, len(content) - 16, 16)
+
+    await wait_until_async(lambda: path.read_bytes().startswith(content), "the segment was rewritten")
+
+
+async def test_status_names_the_damaged_segment_although_the_forked_logs_are_longer(cluster):
+    await cluster.save_rounds(1)
+    await cluster.wait_until_healthy()
+    restore_disks = [cluster.copy_disk(key) for key in range(3)]
+    await cluster.save_rounds(10)
+    await cluster.wait_until_healthy()
+    await cluster.stop()
+    invert_bytes(path := sorted((cluster.get_directory(0) / "log").iterdir())[1], path.stat().st_size - 16, 16)
+    restore_newest_disk = cluster.copy_disk(0)
+    for restore_disk in restore_disks:
+        restore_disk()
+    cluster.start()
+    _, leadership = await cluster.find_leader()
+    for _ in range(20):
+        entry = await leadership.commit(TermStarted())
+    await wait_until_async(lambda: all(item.state.index >= entry.index for item in cluster.replicas.values()))
+    await cluster.stop()
+    restore_newest_disk()
+
+    cluster.start()
+
+    await cluster.wait_for_reason(f"{path.name} of coordinator 0 is damaged")

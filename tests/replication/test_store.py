@@ -1,8 +1,10 @@
 import asyncio
+import itertools
 import os
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from padsum.coordinator.round_log import RoundStore
 from padsum.protocol.log import JobChanged, TermStarted, VotersChanged, create_entry
@@ -174,14 +176,72 @@ async def test_entry_of_a_cancelled_write_is_archived_before_its_replacement(tmp
         assert await store.read_replaced_records() == [[record]]
 
 
-@pytest.mark.xfail(reason="a copy cannot pass a gap in the hash chain", strict=True, raises=DamagedLogError)
-async def test_entries_after_a_damaged_frame_of_the_only_log_can_be_copied(tmp_path):
+def invert_bytes(path, offset, count):
+    data = bytearray(path.read_bytes())
+    data[offset : offset + count] = bytes(value ^ 255 for value in data[offset : offset + count])
+    path.write_bytes(data)
+
+
+@pytest.mark.parametrize(
+    "byte_count",
+    [
+        1,
+        pytest.param(
+            16, marks=pytest.mark.xfail(reason="no disk holds the frame's entry", strict=True, raises=DamagedLogError)
+        ),
+    ],
+)
+async def test_entries_after_a_damaged_frame_of_the_only_log_can_be_copied(tmp_path, byte_count):
     async with RoundStore(tmp_path / "source") as source:
         await append_entries(source, 30)
-    data = bytearray((path := source.segments.get_path(9)).read_bytes())
-    data[-1] ^= 1
-    path.write_bytes(data)
+        records = await source.read_records(17, 14)
+    path = source.segments.get_path(9)
+    invert_bytes(path, path.stat().st_size - byte_count, byte_count)
 
     async with RoundStore(source.directory) as source, RoundStore(tmp_path / "target") as target:
         await copy_log(target, LocalSource(source), 30, source.head_state.head_hash, None)
-        assert await target.read_records(17, 14) == await source.read_records(17, 14)
+        assert await target.read_records(17, 14) == records
+
+
+@pytest.mark.parametrize("first_index", [1, 9])
+async def test_any_wrong_byte_of_a_segment_is_corrected(tmp_path, first_index):
+    """The headers of all frames get every offset, and their payloads every seventh."""
+    async with RoundStore(tmp_path) as store:
+        await append_entries(store, 10)
+        records = await store.read_records(1, 10)
+        await store.save_commit(records[-1].position)
+    data, last = (path := store.segments.get_path(first_index)).read_bytes(), records[: first_index + 7][-1].position
+    starts = itertools.accumulate((8 + len(payload) for payload in segments.split_frames(data)[:-1]), initial=0)
+    for offset in sorted({*range(0, len(data), 7), *(start + step for start in starts for step in range(8))}):
+        path.write_bytes(data[:offset] + bytes([data[offset] ^ (offset % 255 + 1)]) + data[offset + 1 :])
+        async with RoundStore(tmp_path) as store:
+            assert await store.read_records(1, 20) == records
+            with pytest.raises(DamagedLogError):
+                store.segments.verify_segment(first_index, last.index, last.entry_hash)
+            assert store.segments.merge_copies(first_index, [path.read_bytes()]) == data
+
+
+async def test_log_grows_after_a_corrected_frame(tmp_path):
+    async with RoundStore(tmp_path) as store:
+        await append_entries(store, 5)
+    invert_bytes(path := store.segments.get_path(1), path.stat().st_size // 2, 1)
+
+    async with RoundStore(tmp_path) as store:
+        await append_entries(store, 5)
+    async with RoundStore(tmp_path) as store:
+        assert [record.entry.index for record in await store.read_records(1, 20)] == list(range(1, 11))
+
+
+@pytest.mark.parametrize("index", [3, 5])
+async def test_correction_that_no_hash_confirms_is_discarded(tmp_path, index):
+    """The checksum is that of another entry, from which the frame differs in one byte."""
+    async with RoundStore(tmp_path) as store:
+        await append_entries(store, 5)
+        records = await store.read_records(1, 5)
+        await store.save_commit(records[-1].position)
+    record, path = records[index - 1], store.segments.get_path(1)
+    frame, other = encode_frame(record), encode_frame(replace(record, entry=replace(record.entry, term=2)))
+    path.write_bytes(path.read_bytes().replace(frame, other[:8] + frame[8:]))
+
+    async with RoundStore(tmp_path) as store:
+        assert await store.read_records(1, 5) == records[: index - 1]

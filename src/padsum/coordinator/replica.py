@@ -172,7 +172,9 @@ class RoundReplica(Replica[Entry, LogState]):
             return
         self._machine.is_stopping = True
         self._advance_machine()
-        await self._polled.wait_until(lambda: not self._is_needed_for_join(), STOP_STEP_TIMEOUT_S)
+        await self._polled.wait_until(
+            lambda: not (self._is_needed_for_join() or self._is_needed_for_transactions()), STOP_STEP_TIMEOUT_S
+        )
         await self._polled.wait_until(lambda: not self._machine.is_taking_term, STOP_STEP_TIMEOUT_S)
         if self._leadership is not None and self._leadership.is_ready:
             await self._give_up_term(self.get_round_leadership())
@@ -289,6 +291,13 @@ class RoundReplica(Replica[Entry, LogState]):
         voter_count = states.count("leader") + states.count("follower")
         is_voter = status.own_replica.state in ("leader", "follower")
         return is_voter and "joining" in states and voter_count < self._machine.view.majority
+
+    def _is_needed_for_transactions(self) -> bool:
+        """An etcd member that has joined by snapshot votes at once, but may answer clients only 6 s later."""
+        view = self._machine.view
+        others = [item.local for item in view.reports if item is not view.own and item.local.etcd_member_id]
+        is_only_answering = view.own.local.etcd_leader_id and not any(local.etcd_leader_id for local in others)
+        return bool(is_only_answering) and len(others) >= view.majority
 
     def get_round_leadership(self) -> RoundLeadership:
         if self._term is None or self._term.is_lost:

@@ -214,12 +214,13 @@ async def _extend_backup(client: OperatorClient, store: RoundStore, position: Lo
 
 
 async def _repair_segments(store: RoundStore, source: Source) -> None:
-    """Rewrite the unreadable segments, the oldest first, because each header is the state after the previous one."""
+    """Rewrite the damaged segments, the oldest first, because each header is the state after the previous one."""
     end_index = store.head_state.index + 1
     for first_index in reversed(list_segments(store)):
         entry_count = min(store.segments.entry_count, end_index - first_index)
         try:
-            await store.run_in_thread(partial(store.segments.read_state, first_index + entry_count - 1))
+            state = (await store.run_in_thread(partial(store.segments.read_state, first_index + entry_count - 1))).state
+            await store.run_in_thread(partial(store.segments.verify_segment, first_index, state.index, state.head_hash))
         except DamagedLogError:
             records = await fetch_records(source, first_index, entry_count)
             await store.run_write(partial(store.segments.rewrite_segment, records))

@@ -59,6 +59,7 @@ class BackupLog:
         self.state = read_manifest(directory, config)
         store = RoundStore(directory)
         self.segments, self._blobs = store.segments, store.blobs
+        self.segments.known_hashes = {self.state.entry_hash}
 
     async def check_last_entry(self) -> None:
         try:

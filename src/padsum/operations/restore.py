@@ -50,7 +50,7 @@ async def _copy_verified(backup: BackupLog, staging_directory: Path) -> None:
     for first_index in range(1, backup.state.index + 1, store.segments.entry_count):
         last_index = min(first_index + store.segments.entry_count - 1, backup.state.index)
         (last_entry,) = await backup.read_entries(last_index, 1)
-        data = backup.segments.get_path(first_index).read_bytes()
+        data = backup.segments.merge_copies(first_index, [backup.segments.get_path(first_index).read_bytes()])
         store.segments.replace_segment(first_index, last_index, last_entry.entry_hash, data)
     async with store:
         store.mark_committed(store.head_state.index)

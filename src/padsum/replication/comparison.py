@@ -1,7 +1,7 @@
 """Looks up in this replica's log the entries that its peers name, so that the machine can order the logs."""
 
 import asyncio
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Sequence
 
 from padsum.replication.errors import DamagedLogError
 from padsum.replication.machine.context import RETRY_INTERVAL_S
@@ -26,13 +26,14 @@ class LogComparer:
         self._has_pending = Notifier()
         self._reset_count = 0
 
-    def compare_reports(self, reports: Iterable[Report], generation: Generation | None) -> None:
+    def compare_reports(self, reports: Sequence[Report], generation: Generation | None) -> None:
         """Call before each poll. The voters of the own `generation` were compared when they joined it."""
         last = self._store.snapshots[-1].position
         lineages = [(report.local.lineage, generation is None or report.generation != generation) for report in reports]
         witnessed = [item for item in (self.witnessed, *(lineage.missing for lineage, _ in lineages)) if item]
         entries = witnessed + [lineage.work for lineage, is_foreign in lineages if is_foreign]
-        positions = dict.fromkeys(entry.position for entry in entries if entry.position.index <= last.index)
+        named = [*(entry.position for entry in entries), *(report.local.damaged_end for report in reports)]
+        positions = dict.fromkeys(position for position in named if position and position.index <= last.index)
         self._answers = {
             key: item for key, item in self._answers.items() if key in positions and item[1] in (None, last)
         }

@@ -136,6 +136,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
             forked_positions=comparer.forked_positions,
             excluded_id_sets=tuple([snapshot.excluded_ids for snapshot in store.snapshots]),
             damaged_range=store.damaged_range,
+            damaged_end_hash=store.segment_end_hashes.get(store.damaged_range[1]),
             is_writable=store.write_error is None,
             has_space=store.has_space,
             is_disk_stalled=store.is_stalled,

@@ -119,12 +119,14 @@ class LocalState(Struct, frozen=True, kw_only=True):
     last: LogPosition = LogPosition()
     committed: LogPosition = LogPosition()
     lineage: Lineage = Lineage()
-    # The positions in the peers' lineages at which this log has another entry.
+    # The positions in the peers' reports at which this log has another entry.
     forked_positions: tuple[LogPosition, ...] = ()
     # The replicas that are no voters, after the last committed entry and after each later one.
     excluded_id_sets: tuple[tuple[int, ...], ...] = ((),)
     # The first and last index of the log's last damaged segment, until a peer has repaired it.
     damaged_range: tuple[int, int] = (0, 0)
+    # The hash of that last entry, once it is known.
+    damaged_end_hash: bytes | None = None
     is_writable: bool = True
     has_space: bool = True
     # The disk is not writable because a write has not ended, so more space would not help.
@@ -136,6 +138,10 @@ class LocalState(Struct, frozen=True, kw_only=True):
     # Set while the etcd member votes.
     etcd_member_id: str | None = None
     etcd_leader_id: str | None = None
+
+    @property
+    def damaged_end(self) -> LogPosition | None:
+        return None if self.damaged_end_hash is None else LogPosition(self.damaged_range[1], self.damaged_end_hash)
 
     def can_write(self, has_blobs: bool) -> bool:
         return self.has_space if has_blobs else self.is_writable

@@ -89,17 +89,39 @@ async def _repair_segment(store: AnyStore, peers: PeerSet, first_index: int) -> 
         with contextlib.suppress(DamagedLogError):
             if first_index <= store.head_state.index:
                 end = await _read_segment_end(store, first_index)
+                store.segment_end_hashes.update([end])
                 await store.run_in_thread(partial(store.segments.verify_segment, first_index, *end))
             store.damaged_segments.discard(first_index)
             return
+        own_data = b""
+        with contextlib.suppress(OSError):
+            own_data = await store.run_in_thread(store.segments.get_path(first_index).read_bytes)
         for peer in peers.get_live_peers():
             with contextlib.suppress(PadsumError):
                 data = await peer.call(FetchSegment(first_index), bytes)
-                end = await _read_segment_end(store, first_index)
-                await store.run_write(partial(store.segments.replace_segment, first_index, *end, data))
-                store.damaged_segments.discard(first_index)
-                logger.warning("repaired the log segment with first_index=%d from a peer", first_index)
-                return
+                if await _replace_segment(store, first_index, [[data], [own_data, data]]):
+                    logger.warning("repaired the log segment with first_index=%d from a peer", first_index)
+                    return
+        if await _replace_segment(store, first_index, [[own_data]]):
+            logger.warning("corrected the log segment with first_index=%d by its checksums", first_index)
+            return
+        # The latest records are still in memory, and those that are not committed may be on no other disk.
+        with contextlib.suppress(DamagedLogError):
+            records = await store.read_records(first_index, store.segments.entry_count)
+            if records[-1].entry.entry_hash == store.segment_end_hashes.get(records[-1].entry.index):
+                await store.run_write(partial(store.segments.rewrite_segment, records))
+
+
+async def _replace_segment(store: AnyStore, first_index: int, copy_sets: list[list[bytes]]) -> bool:
+    """Store the first merge of one of `copy_sets` that leads to the segment's end. Return whether there is one."""
+    for copies in copy_sets:
+        with contextlib.suppress(DamagedLogError):
+            end = await _read_segment_end(store, first_index)
+            data = await store.run_in_thread(partial(store.segments.merge_copies, first_index, copies))
+            await store.run_write(partial(store.segments.replace_segment, first_index, *end, data))
+            store.damaged_segments.discard(first_index)
+            return True
+    return False
 
 
 async def watch_disk(store: AnyStore, is_caught_up: Callable[[], bool], interval_s: float) -> None:

@@ -8,13 +8,14 @@ import contextlib
 import itertools
 import struct
 import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, Generic
 
 import msgspec
 
 from padsum.errors import PadsumError, check_format_version
+from padsum.replication.correction import correct_payload
 from padsum.replication.disk import Disk
 from padsum.replication.errors import DamagedLogError, FormatVersionError
 from padsum.replication.records import EntryT, LogFormat, Record, Snapshot, StateT, bind_entry_type, get_segment_name
@@ -41,22 +42,29 @@ class _Voters(msgspec.Struct):
 
 
 def encode_frame(value: object) -> bytes:
-    payload = msgspec.msgpack.encode(value)
+    return _add_frame_header(msgspec.msgpack.encode(value))
+
+
+def _add_frame_header(payload: bytes | memoryview) -> bytes:
     return FRAME_HEADER.pack(len(payload), zlib.crc32(payload)) + payload
 
 
 def split_frames(data: bytes) -> list[memoryview]:
     """Return the payloads before the first frame that is incomplete or corrupt."""
-    payloads, offset, view = [], 0, memoryview(data)
-    while offset + FRAME_HEADER.size <= len(data):
-        size_bytes, checksum = FRAME_HEADER.unpack_from(data, offset)
-        offset += FRAME_HEADER.size
-        payload = view[offset : offset + size_bytes]
-        if not 0 < size_bytes == len(payload) or zlib.crc32(payload) != checksum:
-            break
+    payloads, offset = [], 0
+    while payload := _get_payload(data, offset):
         payloads.append(payload)
-        offset += size_bytes
+        offset += FRAME_HEADER.size + len(payload)
     return payloads
+
+
+def _get_payload(data: bytes, offset: int) -> memoryview | None:
+    """Return that of the frame at `offset`, if the frame is intact."""
+    if (start := offset + FRAME_HEADER.size) > len(data):
+        return None
+    size_bytes, checksum = FRAME_HEADER.unpack_from(data, offset)
+    payload = memoryview(data)[start : start + size_bytes]
+    return payload if 0 < size_bytes == len(payload) and zlib.crc32(payload) == checksum else None
 
 
 def read_frames(path: Path, read_file: Callable[[Path], bytes] | None = None) -> list[memoryview]:
@@ -88,6 +96,8 @@ class SegmentFiles(Generic[EntryT, StateT]):
         self.decode_record = msgspec.msgpack.Decoder(bind_entry_type(Record, log_format.entry_type)).decode
         # (index of the last entry, size of its file), unless the last write has failed.
         self._end: tuple[int, int] | None = None
+        # Hashes from outside the segments. They confirm the correction of a record that no other one follows.
+        self.known_hashes: set[bytes] = set()
 
     def get_path(self, first_index: int) -> Path:
         return self.directory / get_segment_name(first_index)
@@ -106,12 +116,12 @@ class SegmentFiles(Generic[EntryT, StateT]):
     def load_tail(self) -> tuple[Snapshot[StateT], list[Record[EntryT]]]:
         """Return a committed state and the records after it. The time does not depend on the log's length.
 
-        The log ends before a damaged record of its last segments, which the next write removes. They are read
-        from the device, because after a failed fsync the page cache holds data that will never be written.
+        The log ends before an uncorrectable record of its last segments, which the next write removes. They are
+        read from the device, because after a failed fsync the page cache holds data that will never be written.
         """
         remove_temporary_files(self.directory)
         for first_index in reversed(self._list_segments()):
-            payloads = read_frames(self.get_path(first_index), self._disk.read_uncached)
+            payloads = self._read_payloads(first_index, self.entry_count, self._disk.read_uncached)
             if len(payloads) < 2:
                 continue
             last = self.decode_record(payloads[-1])
@@ -172,15 +182,38 @@ class SegmentFiles(Generic[EntryT, StateT]):
 
     def verify_segment(self, first_index: int, last_index: int, last_hash: bytes) -> None:
         """Raise DamagedLogError unless the hash chain on the device leads to `last_hash` at `last_index`."""
-        payloads = self._read_segment(first_index, last_index + 1 - first_index, self._disk.read_uncached)
-        if self._replay_segment(first_index, payloads).state.head_hash != last_hash:
-            raise DamagedLogError(first_index)
+        payloads = read_frames(self.get_path(first_index), self._disk.read_uncached)
+        self._verify_payloads(first_index, payloads[: last_index + 2 - first_index], last_hash)
+
+    def merge_copies(self, first_index: int, copies: Sequence[bytes]) -> bytes:
+        """Return the frames of a segment that are intact in one of `copies`, or correctable, up to the first other one.
+
+        A corrected frame counts only if the hash chain confirms it.
+        """
+        frames: list[bytes] = []
+        offset, confirmed_count, last_hash = 0, 0, b""
+        while True:
+            for payload, is_intact in self._list_candidates(first_index, copies, offset):
+                with contextlib.suppress(PadsumError, msgspec.DecodeError):
+                    if not frames:
+                        last_hash = self._decode_header(payload).state.head_hash
+                        break
+                    if (entry := self.decode_record(payload).entry).previous_hash == last_hash:
+                        last_hash = entry.entry_hash
+                        confirmed_count = len(frames) + is_intact
+                        break
+            else:
+                break
+            frames.append(_add_frame_header(payload))
+            offset += len(frames[-1])
+        next_headers = read_frames(self.get_path(first_index + self.entry_count))[:1]
+        end_hashes = self.known_hashes.union(self._decode_header(item).state.head_hash for item in next_headers)
+        return b"".join(frames if len(frames) > 1 and last_hash in end_hashes else frames[:confirmed_count])
 
     def replace_segment(self, first_index: int, last_index: int, last_hash: bytes, data: bytes) -> None:
         """Store a peer's copy of a segment, up to `last_index`. Raise DamagedLogError if it differs from this log."""
         payloads = split_frames(data)[: last_index + 2 - first_index]
-        if not payloads or self._replay_segment(first_index, payloads).state.head_hash != last_hash:
-            raise DamagedLogError(first_index)
+        self._verify_payloads(first_index, payloads, last_hash)
         self._end = None
         self._disk.create_directory(self.directory)
         self._disk.write_durably(self.get_path(first_index), data[: _get_size(payloads)])
@@ -194,14 +227,51 @@ class SegmentFiles(Generic[EntryT, StateT]):
     def _list_segments(self) -> list[int]:
         return sorted(int(path.stem) for path in self.directory.glob("[0-9]" * 12 + ".log"))
 
-    def _read_segment(
-        self, first_index: int, count: int, read_file: Callable[[Path], bytes] | None = None
-    ) -> list[memoryview]:
+    def _read_segment(self, first_index: int, count: int) -> list[memoryview]:
         """Return the header and the first `count` records."""
-        payloads = read_frames(self.get_path(first_index), read_file)
+        payloads = self._read_payloads(first_index, count, lambda path: path.read_bytes())
         if len(payloads) <= count:
             raise DamagedLogError(first_index)
         return payloads[: count + 1]
+
+    def _read_payloads(self, first_index: int, count: int, read_file: Callable[[Path], bytes]) -> list[memoryview]:
+        """Correct the frames in memory if fewer than `count` records are intact. Their offsets stay the same."""
+
+        def read_corrected(path: Path) -> bytes:
+            data = read_file(path)
+            return self.merge_copies(first_index, [data]) if len(data) > _get_size(payloads) else b""
+
+        payloads = read_frames(path := self.get_path(first_index), read_file)
+        return payloads if len(payloads) > count else max(payloads, read_frames(path, read_corrected), key=len)
+
+    def _list_candidates(
+        self, first_index: int, copies: Sequence[bytes], offset: int
+    ) -> Iterator[tuple[memoryview, bool]]:
+        """Yield each possible payload of the frame at `offset`, and whether a copy has it intact."""
+        start = offset + FRAME_HEADER.size
+        for data in copies:
+            if payload := _get_payload(data, offset):
+                yield payload, True
+            elif 0 < offset < start < len(data) and (
+                corrected := correct_payload(memoryview(data)[start:], *FRAME_HEADER.unpack_from(data, offset))
+            ):
+                yield memoryview(corrected), False
+        if offset == 0 and (header := self._derive_header(first_index)):
+            yield memoryview(header)[start:], False
+
+    def _derive_header(self, first_index: int) -> bytes | None:
+        """No hash covers a header, so a damaged one is computed from the previous segment instead of corrected."""
+        if first_index == 1:
+            return _encode_header(Snapshot(self._log_format.initial_state))
+        start = first_index - self.entry_count
+        with contextlib.suppress(DamagedLogError):
+            if len(payloads := read_frames(self.get_path(start))) > self.entry_count:
+                return _encode_header(self._replay_segment(start, payloads))
+        return None
+
+    def _verify_payloads(self, first_index: int, payloads: Sequence[memoryview], last_hash: bytes) -> None:
+        if not payloads or self._replay_segment(first_index, payloads).state.head_hash != last_hash:
+            raise DamagedLogError(first_index)
 
     def _remove_segments_after(self, index: int) -> None:
         for first_index in reversed(self._list_segments()):

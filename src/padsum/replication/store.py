@@ -32,6 +32,9 @@ RECENT_BLOB_COUNT = 512
 MAX_FOREIGN_MARKER_COUNT = 8
 # Blobs are refused below this much free space. The rest lets etcd allocate a 64 MB log file and a prune be committed.
 RESERVED_BYTES = 96 * 2**20
+# The reserve is at least this many of the largest recent blob. One write may take the free space below it, and the
+# aggregate and checkpoint of a peer's prune must then still fit.
+RESERVED_BLOB_COUNT = 3
 # A write counts as failed after this long, plus the time for its blob at the minimum rate.
 WRITE_TIMEOUT_S = 20.0
 MIN_WRITE_BYTES_PER_S = 1e6
@@ -98,6 +101,8 @@ class ReplicaStore(Generic[EntryT, StateT]):
         # What a reader has found damaged and the scrubber has not yet repaired.
         self.damaged_segments: set[int] = set()
         self.damaged_blobs: dict[bytes, EntryT] = {}
+        # By index, the hashes at which the scrubber has found that damaged segments must end.
+        self.segment_end_hashes: dict[int, bytes] = {}
         self.recent_blob_sizes = deque([0], maxlen=RECENT_BLOB_COUNT)
         self._observer = observer
         # The uncommitted records and the latest committed ones, by index.
@@ -147,7 +152,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
 
     @property
     def has_space(self) -> bool:
-        return self._has_free_bytes(RESERVED_BYTES)
+        return self._has_free_bytes(max(RESERVED_BYTES, RESERVED_BLOB_COUNT * max(self.recent_blob_sizes)))
 
     @property
     def pruned_index(self) -> int:
@@ -161,7 +166,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
 
     def has_space_for(self, index: int) -> bool:
         """Return whether the blobs of the entry `index` may be stored."""
-        return self._has_free_bytes(0 if index <= self.awaited_checkpoint_index else RESERVED_BYTES)
+        return self._has_free_bytes(0) if index <= self.awaited_checkpoint_index else self.has_space
 
     def require_space(self, index: int) -> None:
         if not self.has_space_for(index):
@@ -195,12 +200,15 @@ class ReplicaStore(Generic[EntryT, StateT]):
         # The previous process may have ended between a write and its fsync, or after a failed fsync.
         with contextlib.suppress(DiskWriteError):
             await self.run_write(self.segments.sync_tail)
+        payloads = await self.run_in_thread(lambda: read_frames(self.directory / COMMIT_FILE_NAME))
+        commits = [msgspec.msgpack.decode(payload, type=CommitMarker).position for payload in payloads]
+        self.segments.known_hashes = {position.entry_hash for position in commits}
         snapshot, records = await self.run_in_thread(self.segments.load_tail)
         self.snapshots = self._apply_records(snapshot, records)
         self._records = {item.entry.index: item for item in (*await self.read_records(self.state.index, 1), *records)}
         self._unreadable_data = await self.run_in_thread(lambda: self.segments.read_remainder(self.head_state.index))
         await self._load_progress()
-        await self._load_commits()
+        await self._load_commits(commits)
         await self.run_in_thread(lambda: remove_temporary_files(self.directory))
 
     async def close(self) -> None:
@@ -419,9 +427,9 @@ class ReplicaStore(Generic[EntryT, StateT]):
     def _has_free_bytes(self, reserved_bytes: int) -> bool:
         return self.write_error is None and self.free_bytes >= reserved_bytes + self._refused_bytes
 
-    async def _load_commits(self) -> None:
-        for payload in await self.run_in_thread(lambda: read_frames(self.directory / COMMIT_FILE_NAME)):
-            self.commit_position(position := msgspec.msgpack.decode(payload, type=CommitMarker).position)
+    async def _load_commits(self, positions: Sequence[LogPosition]) -> None:
+        for position in positions:
+            self.commit_position(position)
             with contextlib.suppress(DamagedLogError):
                 if position == self.snapshots[0].position:
                     self._saved_commit = position

@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from padsum.formatting import format_ids
 from padsum.replication.machine.ordering import lacks_entry, list_uncovered, select_source
-from padsum.replication.messages import ForcePermit, Milestone, RecoveryBasis, Report
+from padsum.replication.messages import ForcePermit, LocalState, Milestone, RecoveryBasis, Report
 from padsum.replication.records import get_segment_name
 
 # A forced recovery raises the application's IDs, the terms and the generation numbers to RECOVERY_JUMP, plus
@@ -107,7 +107,7 @@ def decide_recovery(
     if len(reports) < majority:
         return RecoveryWait(f"waiting for {absent}: {majority} of {len(replica_ids)} coordinators are needed")
     newest = select_source(reports)
-    if sum(report.local.last.index >= newest.local.damaged_range[1] for report in reports) < majority:
+    if sum(_is_past_damage(report.local, newest.local) for report in reports) < majority:
         return RecoveryWait(_describe_damage(newest))
     if is_forced:
         decision = decide_recovery(replica_ids, reports, evidence)
@@ -156,6 +156,11 @@ def find_force_problem(replica_ids: frozenset[int], reports: Sequence[Report], p
     if unlisted_ids := [item.replica_id for item in uncovered if item.local.lineage.work.position not in permit.listed]:
         return f"entries that were not listed would be lost at {format_ids('coordinator', unlisted_ids)}"
     return None
+
+
+def _is_past_damage(local: LocalState, source: LocalState) -> bool:
+    """Return whether `local` can copy the log of `source` without its damaged segment."""
+    return local.last.index >= source.damaged_range[1] and source.damaged_end not in local.forked_positions
 
 
 def _describe_damage(source: Report) -> str:

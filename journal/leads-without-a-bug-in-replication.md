@@ -1,0 +1,9 @@
+# Suspicions about the replication that showed no bug
+
+Each came from an independent test by a model.
+
+| Suspicion | Test | Result |
+|---|---|---|
+| Hung disks cause gaps of 14 s or more | On real processes, every fsync of the leader or of a follower hung for 26 s, twice each | The longest gap was 0.9 s |
+| With every disk hung, `job resume` is silent for 120 s | The same at all three, three times | An error after 21 to 23 s, the write timeout. A leader that sends nothing at all costs the client's 120 s |
+| A heartbeat after two refused dials hides a dead leader | `test_late_heartbeat_of_a_dead_peer_hides_it_for_one_failure_timeout` | For one failure timeout, like a leader that falls silent |
