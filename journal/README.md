@@ -133,12 +133,14 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A stopping key server kept overdue copies, and its limit on copies could be exceeded](draining-key-server.md)
 - [A label column whose cells were all invalid was dropped](dropped-label-column.md)
 - [A coordinator that holds its own keys could not be moved](enrolled-coordinator-could-not-move.md)
+- [One wrong byte in the only newest log cost all later rounds](entries-behind-a-damaged-frame.md)
 - [Error feedback spent budget that a restored ledger missed](error-feedback-undercount.md)
 - [A restarted coordinator could not join etcd while another one was paused](etcd-join-with-absent-member.md)
 - [An expired operator certificate still signed jobs](expired-operator-signature.md)
 - [`export --best` advised `export --best`](export-advised-itself.md)
 - [A `site resume` that had failed took effect at the next start](failed-command-applied-later.md)
 - [A site never stored a job's last model once its signer's key was replaced](final-model-after-key-replacement.md)
+- [A revoked operator's finished job could not be signed again](finished-job-could-not-be-signed-again.md)
 - [A site listed a finished job as stopped](finished-job-listed-as-stopped.md)
 - [A finished job left the status degraded](finished-job-looked-degraded.md)
 - [After an upgrade between jobs, every hospital reported a problem](finished-job-reported-as-problem.md)
@@ -146,6 +148,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A Flower client's patients spent two budgets](flower-patients-in-two-splits.md)
 - [A follower that could not dial the leader never caught up](follower-could-not-dial-its-leader.md)
 - [One site's crashes spent every hospital's budget](forfeited-reservations-charged-to-all.md)
+- [Longer forked logs hid the advice for a damaged segment](forked-log-hid-a-damaged-segment.md)
 - [An old copy of the authority undid a removal](forked-rosters.md)
 - [A site that joined again with an import of 0.3.0 spent a budget twice](former-id-with-earlier-import.md)
 - [Sites with different frozen tensors trained different networks](frozen-tensors-differed.md)
@@ -168,12 +171,14 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A selected label column was ignored beside a column of findings](label-column-beside-findings.md)
 - [A replica that missed a prune deleted its only model](lagging-replica-deleted-its-model.md)
 - [A restarted coordinator did not know that its last entry was committed](last-commit-forgotten.md)
+- [Suspicions about the replication that showed no bug](leads-without-a-bug-in-replication.md)
 - [Copying an authority's files over a bundle accepted weaker limits](limits-overwritten-by-copy.md)
 - [Entries in the page cache counted as stored](log-in-page-cache-only.md)
 - [A recovery undid a lowered epsilon](lost-revision.md)
 - [A returning coordinator deleted the aggregates of the rounds that a recovery had dropped](lost-rounds-deleted-by-another-log.md)
 - [A restarted hospital was never invited while another had no key](low-weight-site-never-invited.md)
 - [A resumed snapshot of a hospital's memory repeated its pads](memory-snapshots.md)
+- [A merge of rosters dropped a coordinator that had been admitted again](merge-dropped-a-readmitted-coordinator.md)
 - [The modality column overrode DICOM](modality-column-against-dicom.md)
 - [Two defects of a module passed its checks](module-defects-behind-a-gate.md)
 - [A module's time or memory limit zeroed a whole sum](module-failure-zeroes-sum.md)
@@ -234,8 +239,10 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A running replica ignored a leader of a lower generation](replica-of-a-forgotten-generation.md)
 - [Coordinators that ran but hung stopped the rounds](replicas-that-run-but-hang.md)
 - [The report omitted abandoned rounds](report-omitted-abandoned-rounds.md)
+- [A full coordinator could not follow a prune if a checkpoint exceeded its reserve](reserve-smaller-than-a-checkpoint.md)
 - [The check before a restart passed a bundle that could not start](restart-check-gaps.md)
 - [A requested restart went ahead although another coordinator had just failed](restart-during-another-failure.md)
+- [A rolling restart paused the rounds for seconds](restart-left-no-etcd-member-answering.md)
 - [A restart loop erased a node's audit log](restart-loop-erased-audit-log.md)
 - [Restarted coordinators waited for one that had just been removed](restart-waited-for-a-removed-coordinator.md)
 - [`padsum restore` deleted a backup in `data/restore`](restore-deleted-its-backup.md)
@@ -244,6 +251,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A removed coordinator kept writing to etcd](revoked-coordinator-in-etcd.md)
 - [A revoked hospital key got a session through a follower](revoked-key-through-a-follower.md)
 - [A revoked operator had full access after a restore](revoked-operator-after-restore.md)
+- [A change of the roster cost a round, and its repetition waited for one](roster-change-cost-a-round.md)
 - [A member that was added on a restored log forced a recovery](roster-entry-vetoed-a-log.md)
 - [Less weight per hospital in a large roster](roster-weight.md)
 - [A recovery committed a round whose aggregate was on no disk](round-committed-without-its-aggregate.md)

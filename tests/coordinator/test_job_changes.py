@@ -1,10 +1,13 @@
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
-from padsum.coordinator import job_changes
+from padsum.coordinator import job_changes, operator, requests
+from padsum.learning.model import create_model, sign_update
 from padsum.protocol.log import Entry, JobChanged, LogRecovered, LogState, ModelVersion
 from padsum.replication.errors import BlobUnavailableError
+from tests.support.learning import build_job
 
 
 @pytest.mark.parametrize("status", ["paused", "stopped"])
@@ -19,3 +22,21 @@ async def test_lost_checkpoint_is_stored_again_if_earlier_blobs_give_the_same_mo
     await job_changes.pause_recovered_job(leadership, state, models)
 
     leadership.commit.assert_awaited_once_with(JobChanged(status, b"digest", is_new_job=False), [b"model"])
+
+
+async def test_stopped_job_can_be_signed_again_but_not_changed(monkeypatch):
+    async def update_job(job):
+        request = requests.UpdateJob(sign_update(model.progress, job, None))
+        await operator.OperatorService._change_job(mock.Mock(), term, request)
+
+    model = create_model(build_job())
+    leader = mock.Mock(state=LogState(job_status="stopped"), history=mock.Mock(model=model))
+    term = mock.AsyncMock(leader=leader)
+    monkeypatch.setattr(operator.ledgers, "add_lost_costs", lambda _, progress: progress)
+
+    with pytest.raises(requests.JobStateError, match="is stopped"):
+        await update_job(replace(model.job, learning_rate=0.123))
+    await update_job(model.job)
+
+    body, updated = term.commit_change.call_args.args
+    assert (body.status, updated.progress.revision) == ("stopped", 1)

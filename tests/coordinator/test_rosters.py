@@ -82,6 +82,17 @@ async def test_roster_change_that_loses_its_term_goes_to_the_next_leader(config,
         await service.handle_request(requests.ChangeRoster(authority.read_roster()))
 
 
+async def test_committed_roster_is_confirmed_without_a_wait_for_the_active_round(config, monkeypatch):
+    membership.remove_member(authority := load_authority(config.bundle_directory.parent), "hospital-7")
+    term = mock.MagicMock(leader=mock.Mock(state=LogState(signed_roster=authority.read_roster())))
+    service = operator.OperatorService(config, mock.AsyncMock(state=LogState()), mock.Mock(), lambda: term)
+    monkeypatch.setattr(service, "_confirm_term", mock.AsyncMock(return_value=term))
+
+    await service.handle_request(requests.ChangeRoster(authority.read_roster()))
+
+    term.hold_rounds.assert_not_called()
+
+
 @pytest.mark.parametrize(
     "is_isolated",
     [

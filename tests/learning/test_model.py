@@ -138,6 +138,20 @@ def test_invalid_update_is_refused(changes, message):
         model.update_job(replace(model.job, **changes))
 
 
+def test_finished_job_can_be_signed_again_but_not_changed():
+    model = create_model(build_job(rounds=8))
+    while not model.is_finished:
+        model = advance_model(model)
+
+    updated = load_model(model.update_job(model.job).serialize())
+
+    assert updated.progress.signed_job.decode_statement().revision == updated.progress.revision == 1
+    progress = replace(updated.progress, revision=0, signed_job=model.progress.signed_job)
+    assert updated.replace_progress(progress).digest == model.digest
+    with pytest.raises(ConfigError, match="already saved"):
+        model.update_job(replace(model.job, learning_rate=0.123))
+
+
 def test_new_job_repeats_no_more_than_the_previous_budget():
     previous = create_model(build_job()).progress
     forged = replace(previous, job_id="ab", budget=1e9, spent_costs={"train": 1e9})

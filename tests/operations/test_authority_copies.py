@@ -122,6 +122,22 @@ def test_removal_by_an_old_copy_revokes_the_key_that_has_replaced_the_known_one(
         assert f"{serial_number:x}" in published.roster.revoked_etcd_serials
 
 
+@pytest.mark.parametrize("is_removed_again", [False, True])
+def test_merge_keeps_a_coordinator_that_was_admitted_again_after_the_copy(latest, tmp_path, is_removed_again):
+    membership.remove_member(latest, "coordinator-2")
+    restored = load_authority(shutil.copytree(latest.directory, tmp_path / "restored/authority").parent)
+    config, committed = membership.replace_key(latest, "coordinator-2"), latest.read_roster()
+    CHANGES["remove"](restored)
+    if is_removed_again:
+        membership.replace_key(restored, "coordinator-2"), membership.remove_member(restored, "coordinator-2")
+
+    reconcile_rosters(restored, [committed, committed])
+
+    roster = restored.read_roster().roster
+    assert roster.coordinators == committed.roster.coordinators[: 3 - is_removed_again]
+    assert config.is_revoked(roster) == is_removed_again
+
+
 def test_one_coordinator_cannot_cause_a_merge(latest, restored):
     CHANGES["add"](latest), CHANGES["remove"](restored)
     own = latest.read_roster()

@@ -56,7 +56,8 @@ def update_job(
         directory, lambda client: jobs.update_job(client, job_path, assignments, typer.echo, _review_job)
     )
     typer.echo(f"Updated job {progress.job.name!r} at round {progress.round_count} of {progress.job.rounds}.")
-    typer.echo(_describe_privacy(progress))
+    if not progress.is_finished:
+        typer.echo(_describe_privacy(progress))
 
 
 @app.command("pause")

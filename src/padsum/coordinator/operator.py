@@ -22,7 +22,7 @@ from padsum.coordinator.status import FederationStatus
 from padsum.coordinator.term import LeaderTerm
 from padsum.datapath.status import AggregatorStatus
 from padsum.errors import PadsumError
-from padsum.learning.model import GlobalModel, load_model
+from padsum.learning.model import GlobalModel, has_settings, load_model
 from padsum.masking.layout import choose_round_field
 from padsum.protocol.log import JobChanged, RosterChanged
 from padsum.protocol.operators import compute_key_digest, get_common_name, is_read_only
@@ -300,10 +300,16 @@ class OperatorService:
 
     async def _change_roster(self, term: LeaderTerm, signed_roster: SignedRoster) -> None:
         roster = verify_roster(signed_roster, self._config.authority_public_key)
-        async with term.hold_rounds():
+
+        def is_committed() -> bool:
             committed = term.leader.state.signed_roster or self._config.signed_roster
             is_newer = check_successor(committed, signed_roster, self._config.authority_public_key)
-            if not is_newer and roster.version == committed.roster.version:
+            return not is_newer and roster.version == committed.roster.version
+
+        if is_committed():
+            return
+        async with term.hold_rounds():
+            if is_committed():
                 return
             if term.leader.history is not None:
                 choose_round_field(term.leader.history.model.task, len(roster.hospitals))
@@ -329,7 +335,11 @@ class OperatorService:
             if request.job_id not in (None, model.progress.job_id):
                 raise requests.JobStateError(f"job {model.job.name!r} has replaced job_id={request.job_id}")
             request = requests.SetJobStatus(request.status)
-        if status is None or (status == "stopped" and request != requests.SetJobStatus("stopped")):
+        is_neutral = request == requests.SetJobStatus("stopped") or (
+            isinstance(request, requests.UpdateJob)
+            and has_settings(model.progress, request.signed_job.decode_statement().job)
+        )
+        if status is None or (status == "stopped" and not is_neutral):
             raise requests.JobStateError(f"job {model.job.name!r} is stopped; start a new one")
         if request == requests.SetJobStatus("running"):
             await ledgers.wait_for_summaries(term.leader, model.progress, self._config.policy.min_participants)

@@ -177,6 +177,8 @@ class GlobalModel:
                 f"job_id={self.progress.job_id} and revision={self.progress.revision}; the job has changed meanwhile"
             )
         _check_update(self.progress.charge_unsaved_rounds(closed_round_count), job)
+        if self.is_finished and has_settings(self.progress, job):
+            return self.replace_progress(replace(self.progress, revision=revision, signed_job=signed_job))
         progress = replace(
             self.progress,
             job=job,
@@ -301,11 +303,22 @@ def load_model(data: bytes) -> GlobalModel:
     return GlobalModel(replace(stored.progress, format_version=version), arrays)
 
 
+def has_settings(progress: JobProgress, job: JobSpec) -> bool:
+    """Return whether an update to `job` only replaces the job's signature."""
+    return progress.signed_job is not None and _is_equal(job, progress.job)
+
+
+def _is_equal(first: object, second: object) -> bool:
+    """A trainer option may be NaN, which equals itself only in its encoding."""
+    return first == second or len({msgspec.msgpack.encode(item, order="sorted") for item in (first, second)}) == 1
+
+
 def _check_update(progress: JobProgress, job: JobSpec) -> None:
+    if progress.is_finished and has_settings(progress, job):
+        # A hospital that has missed the last model stores it only with a valid signature.
+        return
     for name in FIXED_FIELDS:
-        values = getattr(job, name), getattr(progress.job, name)
-        # A trainer option may be NaN, which equals itself only in its encoding.
-        if values[0] != values[1] and len({msgspec.msgpack.encode(item, order="sorted") for item in values}) > 1:
+        if not _is_equal(getattr(job, name), getattr(progress.job, name)):
             raise ConfigError(
                 f"job.{name}={getattr(job, name)!r} differs from {getattr(progress.job, name)!r}; start a new job"
             )

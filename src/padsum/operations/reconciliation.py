@@ -43,7 +43,9 @@ def merge_rosters(base: SignedRoster, fork: SignedRoster, signer: Signer) -> Sig
     digests.update(compute_name_digest(name) for name in unrecorded_names if name.startswith(OPERATOR_NAME_PREFIX))
     serials = {*(kept.revoked_etcd_serials or ()), *(other.revoked_etcd_serials or ())}
     serials.update(*(key.etcd_serials for key in void_keys))
-    other_coordinator_ids = {member.member_id for member in other.coordinators}
+    # If `base` knows every removal of a coordinator that it lists, it has admitted that one again.
+    readmitted_names = {name for name, _ in fork.removals} - removed_names
+    coordinator_names = {member.name for member in other.coordinators} | readmitted_names
     other_endpoints = {(item.role, item.node_id): item for item in other.endpoints or ()}
     endpoints = [
         add_former_addresses(item, other_endpoints.get((item.role, item.node_id), item))
@@ -54,7 +56,7 @@ def merge_rosters(base: SignedRoster, fork: SignedRoster, signer: Signer) -> Sig
         kept,
         version=max(kept.version, other.version) + 1,
         hospitals=tuple(member for member in kept.hospitals if member.member_id not in other.removed_ids),
-        coordinators=tuple(member for member in kept.coordinators if member.member_id in other_coordinator_ids),
+        coordinators=tuple(member for member in kept.coordinators if member.name in coordinator_names),
         next_hospital_id=max(kept.next_hospital_id, other.next_hospital_id),
         revoked_keys=tuple(sorted(digests)) or msgspec.UNSET,
         revoked_etcd_serials=tuple(sorted(serials)) or msgspec.UNSET,

@@ -14,7 +14,7 @@ from padsum.coordinator.requests import GetLatestRoster, OfferRoster
 from padsum.errors import ConfigError, PadsumError
 from padsum.keys.wire import ROSTER_PATH
 from padsum.operations.authority import Authority, load_authority
-from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient, use_operator_proxy
+from padsum.operations.client import CoordinatorsUnavailableError, OperatorClient
 from padsum.operations.reconciliation import reconcile_rosters
 from padsum.operations.renewal import check_credentials
 from padsum.operations.transaction import complete_transaction
@@ -26,6 +26,8 @@ from padsum.transport.rpc import AccessDeniedError
 from padsum.transport.tls import create_client_context
 
 KEY_SERVER_TIMEOUT_S = 5.0
+# The other nodes get a roster after this long, even if the leader has not committed it.
+FIRST_COMMIT_TIMEOUT_S = 1.0
 
 
 class UnpublishedRosterError(PadsumError):
@@ -146,9 +148,12 @@ async def _send_roster(config: OperatorConfig, signed_roster: SignedRoster, repo
             cause = str(error) or f"no reply in {KEY_SERVER_TIMEOUT_S:g} s"
             report(f"key-server-{shard.key_server_id} will get the roster from the hospitals later: {cause}")
 
-    with use_operator_proxy(config):
-        await asyncio.gather(*map(send_to_key_server, config.key_shards))
     async with OperatorClient(config) as client:
+        # A hospital with the new roster refuses the plans of the old one, so the leader must first stop opening rounds.
+        with contextlib.suppress(PadsumError, TimeoutError):
+            async with asyncio.timeout(FIRST_COMMIT_TIMEOUT_S):
+                await client.change_roster(signed_roster)
+        await asyncio.gather(*map(send_to_key_server, config.key_shards))
         # The others then disconnect from a revoked leader, which might never commit its own revocation.
         reached_ids = await client.call_all(OfferRoster(signed_roster), type(None))
         for member in signed_roster.roster.coordinators:
