@@ -13,10 +13,6 @@ issue yet. Remove a lead when it has been tried.
 - Under 0.2.0, a site's `job list` fails while it holds a model of a later format.
 - A 0.1.0 job whose abandoned evaluations have spent the validation budget may not be convertible by `job update`.
 
-**Privacy budgets**
-
-- No independent computation of epsilon has covered job updates and lifetime limits since the ledgers report lost costs.
-
 **Key**
 
 - A job of 32 million parameters briefly showed that key expires, before its first training round.

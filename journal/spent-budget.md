@@ -56,6 +56,9 @@ already exceeded; the leader now counts those rounds. The tests are in the same 
 A later test found [gaps after a lost ledger](costs-lost-with-a-ledger.md), and left two leads that unit tests confirmed. A copy that uploaded only in abandoned rounds was not noticed, so a Welcome now names the last closed round
 that lists the hospital. And each restart gave three more attempts at full weight, although the log charges six per version.
 
+Another model's check then measured each upload's signal and noise on 14 hospitals' processes, under random imports and lost ledgers. One run of 400 s, with 6 job starts, 28 job updates and 3 recoveries, found no status
+below a patient's epsilon in 96 comparisons, and no exceeded job or lifetime budget.
+
 ## Lying coordinators
 
 They can replay a signed job to a hospital whose ledger is lost or old, or run it at two copies. No local rule prevents either. A process that starts from a copy of a disk has exactly the state that the original
