@@ -4,8 +4,8 @@
 
 **Cause.** Pillow checks no checksum of the pixel chunks, and stops before zlib's own once it has all rows.
 
-**Fix.** `Image.verify` checks every chunk. It runs after the decoding, whose error for a truncated file is clearer.
+**Fix.** The checksum of each pixel chunk is compared. The first fix called `Image.verify`, which also refused intact pixels before a damaged text chunk or a missing end.
 
-**Cost.** One more pass over the compressed bytes. A file without its final chunk is refused.
+**Cost.** One more pass over the compressed bytes.
 
 **Test.** `test_png_with_a_wrong_checksum_of_its_pixels_is_refused`.

@@ -5,7 +5,8 @@ If no diagnosis was an effusion, the error advised `--absent negative`, which ma
 
 **Cause.** A table has one layout, and `--label` chose the findings unless every label had a column.
 
-**Fix.** A label's own column must agree with the findings, also under `--findings-column`. Merging the two was rejected, since an empty cell or a 0 beside a named finding has no certain meaning.
+**Fix.** The findings must name each case in a column that is named after a selected label, such as `effusion` or `has_effusion`. `--findings-column` overrides that, unless the findings never name the label.
+The first fix checked unselected labels too, and so refused the NIH table with Google's adjudicated columns. Merging the two was rejected, since an empty cell or a 0 beside a named finding has no certain meaning.
 
 **Cost.** Such a table needs a column for each label.
 

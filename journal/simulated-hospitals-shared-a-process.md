@@ -15,3 +15,12 @@ Forking from a loaded plug-in would save memory, but breaks GPUs and thread pool
 A trainer that `__main__` defines, as in a notebook, can be imported by no other process, so its hospitals still share its global variables.
 
 **Test.** `test_simulated_plugin_behaves_as_in_a_process_of_its_own`.
+
+**Faults of that fix,** from an independent test of it, by a model:
+
+- The caller's paths were put before the process's own, so a directory that the caller had appended came first, and another module of the same name was trained. A simulation's
+  process now has exactly the caller's `sys.path` (`test_simulated_plugin_is_searched_in_the_order_of_the_callers_paths`).
+- A script that named itself as the trainer, without a `__main__` guard, started processes without end. It now gets an error (`test_plugin_that_starts_a_simulation_at_its_import_is_refused`).
+- One score of NaN ended the simulation (`test_failed_score_of_a_simulated_plugin_ends_no_private_job`).
+
+Two more costs remain, both as at a real hospital: the plug-in does not see what the caller assigns to its module, and each failure of `train` restarts its process.

@@ -201,3 +201,28 @@ def test_simulated_hospital_may_have_more_data_than_a_message_holds(simulate_plu
     monkeypatch.setattr("padsum.learning.plugins.messages.MAX_MESSAGE_BYTES", 20_000)
     monkeypatch.setattr("padsum.api.simulation._MAX_COPIED_BYTES", 10_000)
     assert simulate_plugin().history.is_finished
+
+
+def test_simulated_plugin_is_searched_in_the_order_of_the_callers_paths(simulate_plugin, tmp_path, monkeypatch):
+    (tmp_path / "older").mkdir()
+    (tmp_path / "older/stateful_plugin.py").write_text(f"{STATEFUL_SOURCE}WIDTH = 2\n")
+    monkeypatch.chdir(tmp_path)
+    sys.path.append(str(tmp_path / "older"))  # The fixture restores the list.
+    assert len(simulate_plugin("stateful_plugin:StatefulTrainer").model.parameters) == 1
+
+
+def test_plugin_that_starts_a_simulation_at_its_import_is_refused(simulate_plugin, tmp_path, data):
+    (tmp_path / "stateful_plugin.py").write_text(
+        f"{STATEFUL_SOURCE}\nimport os\nfrom padsum import api\n"
+        "os.environ['DEPTH'] = os.environ.get('DEPTH', '') + '+'\nassert len(os.environ['DEPTH']) < 3\n"
+        f"api.simulate_job(api.build_job({str(data)!r}, trainer=__file__ + ':StatefulTrainer'), {str(data)!r})\n"
+    )
+    with pytest.raises(PadsumError, match="__main__"):
+        simulate_plugin()
+
+
+def test_failed_score_of_a_simulated_plugin_ends_no_private_job(simulate_plugin, tmp_path, data):
+    statement = "StatefulTrainer.predict = lambda self, _, rows: np.where(rows[:, :1] > 0, np.nan, 0.5)"
+    (tmp_path / "stateful_plugin.py").write_text(f"{STATEFUL_SOURCE}\n{statement}\n")
+    job = api.build_job(data, rounds=3, trainer="stateful_plugin:StatefulTrainer")
+    assert api.simulate_job(job, data, hospital_count=12).history.is_finished

@@ -426,7 +426,7 @@ def test_rejected_metadata_row_is_an_error_even_if_the_filters_exclude_it(read_t
         read_table("file,mass\na,1\nb,0\n", metadata=metadata, modalities=("DX",))
 
 
-@pytest.mark.parametrize("options", [{}, {"findings_column": "diagnosis"}, {"absent": "negative"}])
+@pytest.mark.parametrize("options", [{}, {"absent": "negative"}])
 def test_label_column_that_the_findings_contradict_is_refused(read_table, options):
     table, names = "file,diagnosis,effusion\na,pneumonia,{}\nb,effusion,1\n", ("pneumonia", "effusion")
     with pytest.raises(DataError, match=r"line 2.*column 'effusion' has '1'"):
@@ -436,7 +436,7 @@ def test_label_column_that_the_findings_contradict_is_refused(read_table, option
 
 @pytest.mark.parametrize(
     "table",
-    ["file,finding,Confirmed\na,pneumonia,0\nb,normal,1\n", "file,finding,dx\na,pneumonia,0\nb,pneumonia,1\n"],
+    ["file,finding,Confirmed\na,pneumonia,0\nb,normal,1\n", "file,finding,dx\na,Pneumonia,0\nb,pneumonia,1\n"],
 )
 def test_column_that_may_say_whether_a_finding_is_present_is_refused(read_table, table):
     with pytest.raises(DataError, match="is ambiguous"):
@@ -477,3 +477,75 @@ def test_png_with_a_wrong_checksum_of_its_pixels_is_refused():
     content[content.rindex(b"IEND") - 5] ^= 1
     with pytest.raises(ImageError, match="checksum"):
         decode_image(bytes(content), 96)
+
+
+def test_findings_column_decides_unless_it_never_names_a_label_with_its_own_column(read_table):
+    table, options = (
+        "file,diagnosis,effusion\na,mass,1\nb,{},1\n",
+        {"findings_column": "diagnosis", "absent": "negative"},
+    )
+    assert read_table(table.format("effusion"), label_names=("effusion",), **options) == [[0], [1]]
+    with pytest.raises(DataError, match="column 'effusion' has '1'"):
+        read_table(table.format("normal"), label_names=("effusion",), **options)
+
+
+def test_label_column_beside_an_empty_cell_of_findings_is_refused(read_table):
+    with pytest.raises(DataError, match="column 'effusion' has '1'"):
+        read_table("file,diagnosis,effusion\na,,1\nb,mass|effusion,1\n", label_names=("mass", "effusion"))
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        "file,finding,finding_present\na,pneumonia,0\nb,mass,1\n",
+        "file,finding,status\na,pneumonia,ruled out\nb,mass,confirmed\n",
+        "file,finding\na,pneumonia; none seen\nb,mass\n",
+    ],
+)
+def test_negation_in_other_words_is_refused(read_table, table):
+    with pytest.raises(DataError, match=r"is ambiguous|may negate"):
+        read_table(table, label_names=("pneumonia",))
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        "file,Labels,LabelsLocalizationsBySentence\na,['nodule'],[]\nb,['normal'],['nodule']\n",
+        "file,labels,findings_text\na,nodule,A nodule.\nb,normal,No mass or nodule.\n",
+    ],
+    ids=["PadChest", "report"],
+)
+def test_text_that_the_findings_were_taken_from_is_ignored(read_table, table):
+    assert read_table(table) == [[1], [0]]
+
+
+@pytest.mark.parametrize("padding", [bytes(1), bytes(16), bytes(16) + b"\xff"])
+def test_padding_is_read_whatever_the_last_codes_of_a_jpeg_stream(padding):
+    for pixels in np.random.default_rng(0).integers(0, 256, (40, 32, 32), np.uint8):
+        Image.fromarray(pixels).save(file := io.BytesIO(), "JPEG")
+        streams = file.getvalue(), file.getvalue()[:-2] + padding + b"\xff\xd9"
+        np.testing.assert_array_equal(*(decode_image(each, 32).pixels for each in streams))
+
+
+@pytest.mark.parametrize("ending", [b"", b"\0\0\0\3tEXta\0b\0\0\0\0\0\0\0\0IEND\xaeB`\x82"], ids=["no end", "bad text"])
+def test_png_with_damage_only_behind_its_pixels_is_read(ending):
+    Image.fromarray(PIXELS).save(file := io.BytesIO(), "PNG")
+    contents = file.getvalue(), file.getvalue()[:-12] + ending
+    np.testing.assert_array_equal(*(decode_image(each, 96).pixels for each in contents))
+
+
+@pytest.mark.parametrize("column", ["has_effusion", "Pleural Effusion"])
+def test_case_in_a_column_that_is_named_after_a_label_is_not_dropped(read_table, column):
+    with pytest.raises(DataError, match="does not name it"):
+        read_table(f"file,diagnosis,{column}\na,mass,1\nb,effusion,1\n", label_names=("mass", "effusion"))
+
+
+def test_dicom_file_with_more_pixels_than_its_header_states_is_refused():
+    dicom = pydicom.dcmread(io.BytesIO(content := encode_dicom(PIXELS)))
+    dicom.PixelData += bytes(512)
+    dicom.save_as(padded_file := io.BytesIO())
+    np.testing.assert_array_equal(*(decode_image(each, 96).pixels for each in (content, padded_file.getvalue())))
+    dicom.Columns -= 1
+    dicom.save_as(file := io.BytesIO())
+    with pytest.raises(ImageError, match="Columns"):
+        decode_image(file.getvalue(), 96)

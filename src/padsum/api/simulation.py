@@ -1,6 +1,7 @@
 """A job on a simulated federation, for tuning on public data."""
 
 import os
+import sys
 import uuid
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -27,7 +28,15 @@ from padsum.learning.plugins.prediction import LOCAL_TIMEOUT_S, create_predictor
 from padsum.learning.plugins.preparation import prepare_job, set_partition_count
 from padsum.learning.progress import JobProgress
 from padsum.learning.simulation import Participation, create_contributors, simulate_rounds
-from padsum.learning.trainer import FloatArray, Plugin, PredictionUnsupportedError, Trainer, create_context
+from padsum.learning.trainer import (
+    FloatArray,
+    Inputs,
+    Plugin,
+    PredictionUnsupportedError,
+    Trainer,
+    TrainerContext,
+    create_context,
+)
 from padsum.learning.weights import Weights, get_tested_weights
 from padsum.masking.policy import create_policy
 from padsum.resources import get_whole_core_count
@@ -110,6 +119,16 @@ class _CopyingTrainer:
         return self.trainer.predict(parameters.copy(), np.array(features))
 
 
+class _SimulatedTrainer(IsolatedTrainer):
+    """Finds modules as the caller does, and lets single scores fail, as a private hospital does."""
+
+    def __init__(self, import_path: str, context: TrainerContext) -> None:
+        super().__init__(import_path, context, LOCAL_TIMEOUT_S, tuple(map(str, sys.path)))
+
+    def predict(self, parameters: FloatArray, features: Inputs, allows_failures: bool = True) -> NDArray[np.floating]:
+        return super().predict(parameters, features, allows_failures)
+
+
 def _open_plugins(job: JobSpec, hospital_count: int, stack: ExitStack) -> list[Plugin]:
     """Load the plug-in in a process per hospital. A module has no state of its own hospital, so all share one."""
     hospital_ids = range(1 if job.has_module else hospital_count)
@@ -118,7 +137,7 @@ def _open_plugins(job: JobSpec, hospital_count: int, stack: ExitStack) -> list[P
         plugins = [load_trainer(job.trainer, context) for context in contexts]
         return plugins if job.has_module else [_CopyingTrainer(cast(Trainer, item)) for item in plugins]
     executor = stack.enter_context(ThreadPoolExecutor(get_whole_core_count()))
-    processes = [stack.enter_context(closing(IsolatedTrainer(job.trainer, item, LOCAL_TIMEOUT_S))) for item in contexts]
+    processes = [stack.enter_context(closing(_SimulatedTrainer(job.trainer, item))) for item in contexts]
     processes[0].load_plugin()  # Alone, since it may fail, or download a file that the others then find.
     list(executor.map(IsolatedTrainer.load_plugin, processes))
     return list(processes)

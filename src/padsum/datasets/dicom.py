@@ -12,6 +12,7 @@ from PIL import Image
 from pydicom.encaps import encapsulate, generate_frames
 from pydicom.pixels.decoders.base import get_decoder
 from pydicom.pixels.processing import apply_color_lut
+from pydicom.pixels.utils import get_expected_length
 from pydicom.uid import JPEG2000TransferSyntaxes, JPEGLSTransferSyntaxes, JPEGTransferSyntaxes
 
 from padsum.datasets.dicom_elements import complete_pixel_description, get_code, get_number, get_table_item
@@ -59,6 +60,9 @@ def decode_dicom(content: bytes) -> tuple[NDArray[Any], GrayTransform, ImageMeta
         )
     if transfer_syntax in (*JPEGTransferSyntaxes, *JPEGLSTransferSyntaxes, *JPEG2000TransferSyntaxes):
         _prepare_stream(dicom)
+    elif not transfer_syntax.is_compressed and dicom.PixelData[get_expected_length(dicom) + 1 :].strip(b"\0"):
+        # pydicom takes the excess for padding, and a wrong width shears the image.
+        raise ImageError(f"the DICOM file has more pixel data than Rows={dicom.Rows} and Columns={dicom.Columns} allow")
     pixels = _read_stored_values(dicom)
     if dicom.PhotometricInterpretation == "PALETTE COLOR":
         pixels = apply_color_lut(pixels, dicom)[..., :3]

@@ -2,6 +2,7 @@
 
 import io
 import os
+import zlib
 from pathlib import Path
 from typing import Any, Final, NamedTuple
 
@@ -31,6 +32,7 @@ _UNSUPPORTED_SUFFIXES: Final = (
 # JPEG, PNG, and a DICOM file without the Part 10 header, whose first element is of group 2 or 8.
 _IMAGE_PREFIXES: Final = (b"\xff\xd8\xff", b"\x89PNG", b"\x02\x00", b"\x08\x00")
 MAX_FILE_BYTES: Final = 256 * 2**20
+_PNG_SIGNATURE_LENGTH: Final = 8
 _PNG_BIT_DEPTH_OFFSET: Final = 24  # In the IHDR chunk, which comes first.
 _MIN_HIGH_BYTE_RANGE: Final = 127
 _DICOM_MAGIC: Final = b"DICM"
@@ -123,11 +125,20 @@ def _decode_png_or_jpeg(content: bytes, image_size: int) -> NDArray[Any]:
         # Pillow keeps only the high bytes of such a file.
         is_truncated = content[_PNG_BIT_DEPTH_OFFSET] == 16 and image.mode in ("RGB", "RGBA", "LA")
         pixels = _convert_image(image)
-    with Image.open(io.BytesIO(content), formats=("PNG",)) as image:
-        image.verify()  # Decoding checks no checksum of the pixels.
+    _check_pixel_chunks(content)
     if is_truncated and np.ptp(pixels) < _MIN_HIGH_BYTE_RANGE:
         raise ImageError("the 16-bit PNG file has color or alpha, and uses under half of its range; save it as gray")
     return pixels
+
+
+def _check_pixel_chunks(content: bytes) -> None:
+    """Pillow's decoder checks no IDAT checksum, and its `verify` also refuses damage that affects no pixel."""
+    offset, view = _PNG_SIGNATURE_LENGTH, memoryview(content)
+    while (kind := content[offset + 4 : offset + 8]) not in (b"", b"IEND"):
+        end = offset + 8 + int.from_bytes(view[offset : offset + 4])
+        if kind == b"IDAT" and zlib.crc32(view[offset + 4 : end]) != int.from_bytes(view[end : end + 4]):
+            raise ImageError(f"the PNG file is damaged: its pixels at offset={offset} have a wrong checksum")
+        offset = end + 4
 
 
 def _decode_jpeg(content: bytes, header: Image.Image, image_size: int) -> Image.Image:

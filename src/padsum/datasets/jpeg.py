@@ -3,6 +3,7 @@
 import re
 import struct
 from collections.abc import Iterator
+from contextlib import suppress
 from typing import Final
 
 import numpy as np
@@ -12,7 +13,8 @@ from numpy.typing import NDArray
 _MARKER_PREFIX: Final = 0xFF
 _START_OF_IMAGE: Final = b"\xff\xd8"
 _END_OF_IMAGE: Final = b"\xff\xd9"
-_FINAL_ZEROS: Final = bytes(2)  # The last codes may end with these. The decoder accepts so few unused bytes.
+_PADDING_BYTES: Final = b"\0\xff"
+_MAX_AMBIGUOUS_BYTES: Final = 4  # So many bytes of the last codes may look like padding.
 _SEGMENT_HEADER: Final = struct.Struct(">BBH")
 _SEGMENT_PATTERN: Final = re.compile(rb"[\0\xff]*\xff([^\0\xff])(..)", re.DOTALL)  # Padding, marker and length.
 _APPLICATION_MARKERS: Final = range(0xE0, 0xF0)
@@ -42,9 +44,11 @@ def decode_jpeg(stream: bytes, color_space: str, min_width: int, min_height: int
         return decode_strictly(stream)
     except ValueError:
         data = stream.rpartition(_END_OF_IMAGE)[0]
-        if not data.endswith(_FINAL_ZEROS):
-            raise
-        return decode_strictly(data.rstrip(b"\0") + _FINAL_ZEROS + _END_OF_IMAGE)
+        length = len(data.rstrip(_PADDING_BYTES))
+        for end in range(length, min(length + _MAX_AMBIGUOUS_BYTES + 1, len(data))):
+            with suppress(ValueError):
+                return decode_strictly(data[:end] + _END_OF_IMAGE)
+        raise
 
 
 def check_entropy_coding(stream: bytes) -> None:

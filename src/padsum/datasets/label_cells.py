@@ -20,6 +20,11 @@ UNREAD_CELLS: Final = (
     *("pending", "unread", "unlabeled", "unlabelled"),
     *("not assessed", "not evaluated", "not labeled", "not labelled", "not read"),
 )
+# A normalized phrase that names no finding, but denies the one beside it.
+NEGATION_PATTERN: Final = re.compile(
+    r"absent|excluded|ruled?_out|resolved|unlikely|none|nil|neg|negative(_for)?|no_evidence(_of)?"
+    r"|no(t|ne)_(seen|present|found|visible|evident|detected|identified|observed|confirmed|assessed|evaluated)"
+)
 _LIST_ITEM_PATTERN: Final = re.compile(r"""'([^']*)'|"([^"]*)"|([^\s,;|][^,;|]*)""")
 
 

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from padsum.datasets.dataset import MAX_LABEL_COUNT, MISSING_LABEL, DataError
 from padsum.datasets.label_cells import (
     BLANK,
+    NEGATION_PATTERN,
     NEGATIVE,
     POSITIVE,
     UNCERTAIN,
@@ -34,9 +35,6 @@ from padsum.formatting import format_names
 NO_FINDING_NAMES: Final = frozenset({"no_finding", "no_findings", "nofinding", "normal", "none"})
 _SIGN_PATTERN: Final = re.compile(r"^[-\u2010-\u2015\u2212!~#]|[-\u2010-\u2015\u2212\u00b1]\)?$")
 _DETACHED_NEGATION_PATTERN: Final = re.compile(r"(?i),\s*(absent|negative|excluded|ruled out|resolved)\b")
-_NEGATION_ITEM_PATTERN: Final = re.compile(
-    r"excluded|ruled_out|resolved|unlikely|none|neg|no_evidence|not_[a-z]+ed|not_(seen|present|found|visible)"
-)
 _MIN_MISSPELLING_SIMILARITY: Final = 0.87  # "pneumonia" scores 0.89 with "pnuemonia" and 0.80 with "pneumonitis".
 _MAX_FINDING_COUNT: Final = 10_000
 _MAX_NAMES_IN_MESSAGE: Final = 30
@@ -170,7 +168,7 @@ def _parse_findings(cell: str, spellings: dict[str, str]) -> tuple[dict[str, int
     ):
         return {}, code
     names = set(map(normalize_name, split_findings(cell)))
-    negations = set(filter(_NEGATION_ITEM_PATTERN.fullmatch, names))
+    negations = set(filter(NEGATION_PATTERN.fullmatch, names))
     if _DETACHED_NEGATION_PATTERN.search(cell) or (negations and names - negations - NO_FINDING_NAMES):
         raise ValueError(f"has the value {cell!r}, which may negate a finding; list only findings that are present")
     codes: dict[str, int] = {}

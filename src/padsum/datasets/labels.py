@@ -5,7 +5,14 @@ from functools import lru_cache
 from typing import Final
 
 from padsum.datasets.dataset import DataError
-from padsum.datasets.label_cells import NEGATIVE, POSITIVE, is_list_literal, parse_code, split_findings
+from padsum.datasets.label_cells import (
+    NEGATION_PATTERN,
+    NEGATIVE,
+    POSITIVE,
+    is_list_literal,
+    parse_code,
+    split_findings,
+)
 from padsum.datasets.label_layouts import (
     NO_FINDING_NAMES,
     Labels,
@@ -50,6 +57,8 @@ _METADATA_COLUMNS: Final = (
     *("follow_up", "date", "study_date", "site", "site_id", "comment", "comments", "notes"),
     *("x", "y", "width", "height", "x_min", "y_min", "x_max", "y_max"),
 )
+_SENTENCE_COLUMN: Final = "labelslocalizationsbysentence"  # PadChest derives its column of findings from this one.
+_ORDINAL_PATTERN: Final = re.compile(r"\d+|primary|secondary|tertiary|second|third|other|additional|further|extra")
 _ANNOTATED_VALUE_PATTERN: Final = re.compile(r"[01]([.,]0*)? +\D+")  # Such as "1 (yes)".
 
 
@@ -65,8 +74,9 @@ def read_labels(table: LabelTable, options: SourceOptions) -> Labels:
     binary_columns, text_columns, empty_columns = _classify_columns(table, options)
     if (finding_index := _choose_finding_column(table, binary_columns, text_columns, bool(names))) is not None:
         labels = _read_findings(table, finding_index, label_map, options)
-        other_columns = [column for column in text_columns if column != table.columns[finding_index]]
+        other_columns = [name for name in text_columns if name not in (table.columns[finding_index], _SENTENCE_COLUMN)]
         _check_other_columns(table, other_columns, labels, label_map)
+        _check_status_columns(table, [name for name in other_columns if _is_value_column(name)], labels)
         return labels
     if len(names) == len(binary_columns) == 1 and binary_columns[0] in (*_FINDING_COLUMNS, "target"):
         table = table.rename_column(binary_columns[0], names[0])  # Its own name says nothing about the finding.
@@ -85,13 +95,14 @@ def read_labels(table: LabelTable, options: SourceOptions) -> Labels:
 
 
 def _read_findings(table: LabelTable, column_index: int, label_map: LabelMap, options: SourceOptions) -> Labels:
-    """Read a column of findings. A label's own column of 1 and 0 is not read, so it must agree with that column."""
+    """Read a column of findings, which must name every case in a selected label's own column of 1 and 0."""
     labels = read_finding_lists(table, column_index, label_map, options)
-    columns_by_key = group_sources([column for column in table.columns if column], label_map)
     pairs = [
-        (label_index, table.columns.index(column))
-        for label_index, name in enumerate(labels.names)
-        for column in columns_by_key.get(get_name_key(name), ())
+        (label_index, index)
+        for label_index, name in enumerate(options.label_names)
+        for index, column in enumerate(table.columns)
+        if any(contains_name(item, name) and not is_negation(item, name) for item in label_map.get_labels(column))
+        if not (options.findings_column and POSITIVE in labels.values[:, label_index])
     ]
     if not pairs:
         return labels
@@ -99,14 +110,13 @@ def _read_findings(table: LabelTable, column_index: int, label_map: LabelMap, op
     rows = list(zip(table.iterate_rows(), labels.values, strict=True))
     for label_index, index in pairs:
         positive_keys = {cells[table.key_index] for (_, cells), values in rows if values[label_index] == POSITIVE}
-        for (line_number, cells), values in rows:
-            is_missed = values[label_index] == NEGATIVE and cells[table.key_index] not in positive_keys
-            if parse_code(cells[index]) == POSITIVE and is_missed:
+        for (line_number, cells), _ in rows:
+            if parse_code(cells[index]) == POSITIVE and cells[table.key_index] not in positive_keys:
                 raise table.create_error(
                     line_number,
                     f"column {table.columns[index]!r} has {cells[index]!r}, but column "
                     f"{table.columns[column_index]!r} does not name it; "
-                    "give each label a column of 1 and 0, or remove one of these columns",
+                    "give each label a column of 1 and 0, or map that column to no label with --label-map",
                 )
     return labels
 
@@ -118,8 +128,8 @@ def _check_other_columns(table: LabelTable, columns: list[str], labels: Labels, 
     }
     column_indices = {column: table.columns.index(column) for column in columns}
 
-    # Other text, such as an indication, may mention a finding without asserting it.
-    finding_columns = {column for column in columns if any(contains_name(column, name) for name in _FINDING_COLUMNS)}
+    # Other text, such as an indication or a report, may mention a finding without asserting it.
+    finding_columns = {column for column in columns if _ORDINAL_PATTERN.sub("", column).strip("_") in _FINDING_COLUMNS}
 
     @lru_cache(maxsize=4096)
     def list_label_indices(cell: str, has_variants: bool) -> list[int]:
@@ -140,6 +150,24 @@ def _check_other_columns(table: LabelTable, columns: list[str], labels: Labels, 
                         f"column {column!r} names {labels.names[index]!r}, but the column of findings does not; "
                         "join the two columns, or select one with --findings-column",
                     )
+
+
+def _check_status_columns(table: LabelTable, columns: list[str], labels: Labels) -> None:
+    for column in columns:
+        index = table.columns.index(column)
+        for (line_number, cells), values in zip(table.iterate_rows(), labels.values, strict=True):
+            if NEGATION_PATTERN.fullmatch(normalize_name(cells[index])) and POSITIVE in values:
+                raise table.create_error(
+                    line_number,
+                    f"column {column!r} has {cells[index]!r}, which may negate the row's finding; "
+                    "list only findings that are present, or pass --findings-column if it does not",
+                )
+
+
+def _is_value_column(column: str) -> bool:
+    """Return whether `column` may say if the row's finding is present, as "is_confirmed" or "finding_status" does."""
+    words = [word for word in column.split("_") if word not in ("is", *_FINDING_COLUMNS)]
+    return column in _VALUE_COLUMNS or "_".join(words) in _VALUE_COLUMNS
 
 
 def _classify_columns(table: LabelTable, options: SourceOptions) -> tuple[list[str], list[str], list[str]]:
@@ -185,18 +213,20 @@ def _choose_finding_column(
         return index
     rows = [(cells[table.key_index], cells[index]) for _, cells in table.iterate_rows()]
     keys, cells = {key for key, _ in rows}, {cell for _, cell in rows}
-    has_values = any(column.removeprefix("is_") in _VALUE_COLUMNS for column in binary_columns)
+    has_values = any(map(_is_value_column, binary_columns))
     if len(candidates) == 1 and not has_values:
         # With several rows per image, or one finding in all rows, a column of 1 and 0 under any name may say whether
         # the row's finding is present.
-        if any(map(is_list_literal, cells)) or (has_label_names and len(keys) == len(rows) and len(cells) > 1):
+        if any(map(is_list_literal, cells)) or (
+            has_label_names and len(keys) == len(rows) and len({*map(get_name_key, cells)}) > 1
+        ):
             return index
         listed_keys = {get_name_key(name) for cell in cells for name in split_findings(cell)}
         if listed_keys.issuperset(map(get_name_key, binary_columns)):
             return None
     raise DataError(
         f"{table.path} is ambiguous: names of findings are in {', '.join(candidates)}, and values of 1 and 0 in "
-        f"{', '.join(binary_columns) or 'no column'}. Select label columns with --label, or with --findings-column a "
-        "column that names only findings that are present. If a row pairs a finding with its value, give each finding "
-        "its own column"
+        f"{', '.join(binary_columns) or 'no column'}. Select only such columns with --label, or with --findings-column "
+        "a column that names only findings that are present. If a row pairs a finding with its value, give each "
+        "finding its own column"
     )

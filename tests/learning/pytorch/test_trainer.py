@@ -336,10 +336,12 @@ def test_spectral_norm_follows_the_trained_weight(spectral_norm):
 
 
 @pytest.mark.parametrize("spectral_norm", [nn.utils.spectral_norm, nn.utils.parametrizations.spectral_norm])
-def test_spectral_norm_in_evaluation_mode_keeps_its_vectors(spectral_norm):
+@pytest.mark.parametrize("dim", [0, 2])
+def test_spectral_norm_in_evaluation_mode_keeps_its_vectors(spectral_norm, dim):
     def create_model(_):
         torch.manual_seed(0)
-        return nn.Sequential(spectral_norm(nn.Linear(FEATURE_COUNT, 3, bias=False))).eval()
+        layer = spectral_norm(nn.Conv1d(2, 3, FEATURE_COUNT // 2, bias=False), dim=dim)
+        return nn.Sequential(nn.Unflatten(1, (2, FEATURE_COUNT // 2)), layer, nn.Flatten()).eval()
 
     trainer, features = ModuleTrainer(create_model, CONTEXT), build_examples(7, 3).features
     module, scale = create_model(None), trainer.describe_model().tensors[1].scale

@@ -55,6 +55,7 @@ from padsum.learning.trainer import (
 MIN_LOAD_TIMEOUT_S: Final = 120.0
 # Otherwise glibc returns each batch's buffers to the kernel, and the page faults double a module's training time.
 _MALLOC_ENVIRONMENT: Final = {"MALLOC_MMAP_THRESHOLD_": str(2**25), "MALLOC_TRIM_THRESHOLD_": str(2**28)}
+_WORKER_MODULE: Final = "padsum.learning.plugins.worker"
 _REPLY_DECODER: Final[msgspec.msgpack.Decoder[Reply]] = msgspec.msgpack.Decoder(Reply)
 
 
@@ -68,7 +69,7 @@ class _TrainerProcess:
         descriptors = (child_connection.fileno(), child_pipe)
         try:
             self._process = subprocess.Popen(
-                [sys.executable, "-u", "-m", "padsum.learning.plugins.worker", *map(str, descriptors)],
+                [sys.executable, "-u", "-m", _WORKER_MODULE, *map(str, descriptors)],
                 stdin=subprocess.DEVNULL,
                 stdout=2,  # What a trainer prints must not mix with the results on standard output.
                 env=_MALLOC_ENVIRONMENT | os.environ,
@@ -100,8 +101,12 @@ class IsolatedTrainer:
     another thread to interrupt a call.
     """
 
-    def __init__(self, import_path: str, context: TrainerContext, timeout_s: float) -> None:
-        self._load_request = LoadRequest(import_path, context, list(map(str, sys.path)))
+    def __init__(
+        self, import_path: str, context: TrainerContext, timeout_s: float, search_paths: tuple[str, ...] = ()
+    ) -> None:
+        if getattr(getattr(sys.modules["__main__"], "__spec__", None), "name", "") == _WORKER_MODULE:
+            raise TrainerError('its import starts a plug-in; put that call under `if __name__ == "__main__":`')
+        self._load_request = LoadRequest(import_path, context, search_paths)
         self._timeout_s = timeout_s
         self._process: _TrainerProcess | None = None
         self._call_lock = threading.Lock()

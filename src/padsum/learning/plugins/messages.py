@@ -85,7 +85,7 @@ def decode_private_array(array: Array) -> NDArray[Any]:
 class LoadRequest(msgspec.Struct, frozen=True, tag=True):
     import_path: str
     context: TrainerContext
-    search_paths: list[str]  # The caller's `sys.path`.
+    search_paths: tuple[str, ...] = ()  # If given, they replace `sys.path`.
     has_cache: bool = True
 
 

@@ -92,7 +92,7 @@ class RequestHandler:
     def _call_trainer(self, request: Request) -> Any:
         match request:
             case LoadRequest(import_path, context, search_paths, has_cache):
-                sys.path[:0] = [path for path in search_paths if path not in sys.path]
+                sys.path[:] = search_paths or sys.path
                 vars(self).pop("_trainer", None)  # An earlier trainer may hold a GPU's memory.
                 clear_cached_arrays()
                 unload_modules(import_path)

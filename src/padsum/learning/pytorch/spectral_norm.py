@@ -37,7 +37,7 @@ def _set_normalized_weight(hook: SpectralNorm, iteration_count: int, layer: nn.M
 def _normalize_weight(
     left: Tensor, right: Tensor, iteration_count: int, dim: int, eps: float, weight: Tensor
 ) -> Tensor:
-    matrix = weight.transpose(0, dim).flatten(1)
+    matrix = weight.movedim(dim, 0).flatten(1)
     constant = matrix.detach()
     for _ in range(iteration_count):
         right = functional.normalize(left @ constant, dim=0, eps=eps)
