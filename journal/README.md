@@ -128,6 +128,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [Pads were used twice after a key device's restore](device-restore-key-reuse.md)
 - [A device that reported no stock never supplied a round](device-without-reported-stock.md)
 - [A DICOM header that contradicted its JPEG stream gave scrambled pixels](dicom-header-against-stream.md)
+- [A DICOM file with a wrong `Columns` was imported sheared](dicom-with-a-wrong-width.md)
 - [`doctor` at the authority hid the sites' expiring certificates](doctor-hid-expiring-certificates.md)
 - [`doctor` passed a data set that the hospital then refused](doctor-passed-unknown-label-policy.md)
 - [A stopping key server kept overdue copies, and its limit on copies could be exceeded](draining-key-server.md)
@@ -199,6 +200,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [An ONNX backbone mixed the images of a batch](onnx-backbone-mixes-images.md)
 - [An old copy of the authority could not revoke an operator of 0.3.0](operator-unknown-to-an-old-copy.md)
 - [After an outage, one hospital's low weight became the round's limit](outage-lowered-the-weight-limit.md)
+- [PadChest's own table was refused](padchest-table-refused.md)
 - [Patients were merged, or counted twice](patient-identity.md)
 - [`--patient-pattern` with two groups took the last](patient-pattern-with-two-groups.md)
 - [A site listed a paused job as stopped](paused-job-listed-as-stopped.md)
@@ -278,8 +280,8 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A slow plug-in spent a job on noise](slow-plugin-sends-noise.md)
 - [In a small federation, every round waited for the slowest site's training](slow-site-sets-the-pace.md)
 - [One slow upload stopped a key-limited job for good](slow-upload-outlasts-key.md)
-- [A model of 0.3.0 with `spectral_norm` gave other probabilities](spectral-norm-in-evaluation-mode.md)
 - [With key devices, overlapping rounds were planned with key that was gone](small-pads-overdrew-buffers.md)
+- [A model of 0.3.0 with `spectral_norm` gave other probabilities](spectral-norm-in-evaluation-mode.md)
 - [A module with `spectral_norm` was refused](spectral-norm-refused.md)
 - [Ledgers that missed uploads](spent-budget.md)
 - [A spoiled centering round lowers the whole job's AUC (open, and small)](spoiled-centering-round.md)
