@@ -95,7 +95,7 @@ class Sums:
         contribution.training_count -= lag
         with patch.object(Quantizer, "quantize", autospec=True) as quantize:
             hospital.encode(contribution, model, model.plan_encoding(HONEST_COUNT, limit), HONEST_COUNT)
-        quantizer, _, _, weight = quantize.call_args.args
+        quantizer, _, _, weight, _ = quantize.call_args.args
         return float(weight / (quantizer.noise_steps * quantizer.step * math.sqrt(HONEST_COUNT)))
 
 
