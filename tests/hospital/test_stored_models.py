@@ -12,7 +12,7 @@ from cryptography import x509
 from msgspec.structs import replace
 
 from padsum.errors import PadsumError
-from padsum.hospital.model_store import list_model_paths
+from padsum.hospital.model_store import list_model_paths, read_model
 from padsum.hospital.site import Site
 from padsum.hospital.status import STATUS_FILE_NAME, DaemonStatus, read_stored_status
 from padsum.learning.model import create_model
@@ -79,6 +79,19 @@ async def test_status_shows_only_a_version_that_is_on_disk(config):
         # This is what a crash would leave.
         with mock.patch("padsum.operations.site.find_daemon_port", return_value=None):
             assert (await read_progress(config)).round_count == model.progress.round_count
+
+
+async def test_last_version_is_stored_although_it_closely_follows_a_store(config, monkeypatch):
+    monkeypatch.setattr("padsum.hospital.site.MAX_STORE_INTERVAL_S", 1e6)
+    monkeypatch.setattr("padsum.hospital.site.MIN_STORE_INTERVAL_S", 0.05)
+    monkeypatch.setattr("padsum.hospital.site.get_monotonic_time", lambda: 0.0)
+    async with run_site(config, model := create_job(1)) as site:
+        await wait_until_async(lambda: read_stored_status(config).job)
+        while not model.progress.round_count:
+            site.observe_model(model := advance_model(model), WELCOME)
+        await wait_until_async(lambda: read_stored_status(config).job.round_count)
+        [path] = list_model_paths(config.data_directory).values()
+        assert read_model(path) == model.serialize()
 
 
 async def test_refusal_names_the_current_job_although_its_model_has_no_room(config):

@@ -193,7 +193,9 @@ class Site:
                 while True:
                     self._is_store_due.clear()
                     await store_files()
-                    await wait_for_event(self._is_store_due, MAX_STORE_INTERVAL_S)
+                    while not await wait_for_event(self._is_store_due, MIN_STORE_INTERVAL_S):
+                        if self._unstored_models or get_monotonic_time() >= self._stored_at + MAX_STORE_INTERVAL_S:
+                            break
         finally:
             self._metrics_port = None
             self._write_files(describe_daemon())
