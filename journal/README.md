@@ -171,6 +171,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [Links whose key arrives in blocks counted as dead](key-in-blocks.md)
 - [A selected label column was ignored beside a column of findings](label-column-beside-findings.md)
 - [A replica that missed a prune deleted its only model](lagging-replica-deleted-its-model.md)
+- [A site stored its last model version after 60 s instead of 10](late-site-model.md)
 - [A restarted coordinator did not know that its last entry was committed](last-commit-forgotten.md)
 - [Suspicions about the replication that showed no bug](leads-without-a-bug-in-replication.md)
 - [Copying an authority's files over a bundle accepted weaker limits](limits-overwritten-by-copy.md)
@@ -275,6 +276,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A simulation's trace depended on earlier tests](simulation-process-state.md)
 - [After a crash, a site went back to an older model than it had shown](site-model-rollback.md)
 - [Restarts of the coordinators spent an absent site's budget](skipped-ids-charged-to-all.md)
+- [Key servers that took over 6 s stopped training](slow-key-server.md)
 - [A slow line counted as failed while its bytes arrived](slow-line-counted-as-failed.md)
 - [Coordinators behind slow or partly dead names](slow-name-resolution.md)
 - [A slow plug-in spent a job on noise](slow-plugin-sends-noise.md)

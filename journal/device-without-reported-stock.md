@@ -10,9 +10,13 @@ count after each delivery and halves it after a refusal, which is not reported a
 
 **Cost.** A dead link gets a refused request, with its retries, at intervals that grow to a minute.
 
-**That server still cannot supply a federation,** by its source: each `enc_keys` call deletes all unfetched keys of that caller, on
-every link, and those of other callers for the same peer. Serving it would take one request at a time across the whole federation. It
-was not run again.
+**That server still cannot supply a federation.** Each `enc_keys` call deletes all unfetched keys of that caller, on every link, and those of other
+callers for the same peer. In a simulation of that, 11 hospitals saved at most one round in 300 s. An attempt in which each hospital had one request outstanding saved 22 to 29.
+
+It was not kept, because it cannot help on the server itself (commit 800efac). An instance holds its lock while it sends keys to the others, which need
+theirs, without a timeout. With two instances, four `enc_keys` calls in turn succeeded. The first two simultaneous calls hung both, and later status calls too. In
+another run, calls in turn hung them as well, probably by meeting an instance's own periodic scan. No client can prevent that.
+`test_rounds_run_on_devices_that_hold_only_the_last_draw_of_each_site` is an expected failure.
 
 **Tests.** `test_device_that_generates_key_on_request_supplies_rounds`, `test_device_that_reports_no_stock_is_judged_by_a_draw`.
 

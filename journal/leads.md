@@ -16,7 +16,6 @@ issue yet. Remove a lead when it has been tried.
 **Key**
 
 - A job of 32 million parameters briefly showed that key expires, before its first training round.
-- Status 429 on the link of a device's start-up test delays its other links once, by up to 90 s.
 
 **Import and models**
 

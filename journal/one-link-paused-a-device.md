@@ -7,6 +7,7 @@
 **Fix.** The pause applies to one call on one link, and a paused request holds no connection. The same script then saved 20 rounds of 20, at most 5 s apart.
 
 **Cost.** A device that limits all requests must refuse each link's calls once per pause. Without `Retry-After` the pause grows with their number, so the rate of retries stays as it was.
-If the link's first call is the start-up test for repeated deliveries, the device's other links still wait for it, once and for up to 90 s.
 
-**Test.** `test_status_429_delays_only_the_same_call_on_the_same_link`.
+**The start-up test** for repeated deliveries runs on one link, and the others waited for it, for up to 90 s. They now run their own after 5 s, for two keys each.
+
+**Tests.** `test_status_429_delays_only_the_same_call_on_the_same_link`, `test_start_up_test_that_hangs_on_one_link_is_repeated_on_another`.

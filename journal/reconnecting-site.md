@@ -18,6 +18,7 @@ hospital fetches its first token. Of all runs from one snapshot only one gets it
 - A second token takes over at each fetch. It is chosen before the request, because two runs from a later snapshot both get the reply.
 - A device may drop unfetched keys, so a token is also replaced after an eighth of `max_key_age_s`, between 2 and 30 s. With a fixed 30 s
   and a device that kept them for 2 to 8 s, the site lost its key and declined a round.
+- A draw for a token postponed the link's next refill by 3 s, and one simulated federation of 36 resumed at 35% of its rate. It now restarts the short intervals.
 - The first token is fetched twice. A device that delivers it again proves nothing, and the buffers are destroyed.
 - Tokens end once a single session has supplied a round's pads. Stable sites never use them, so their buffered key still outlasts a device's outage.
 

@@ -542,6 +542,20 @@ async def test_key_of_an_earlier_session_is_destroyed_unless_its_token_is_delive
     assert (await relay.draw_pad()).requested_at > drawn_at
 
 
+async def test_start_up_test_that_hangs_on_one_link_is_repeated_on_another(monkeypatch):
+    async def find_no_repeat():
+        return False
+
+    monkeypatch.setattr(repeat_guard, "TEST_TIMEOUT_S", 0.01, raising=False)
+    guard, now = repeat_guard.RepeatGuard(0, 900), get_monotonic_time()
+    hung_task = asyncio.create_task(guard.check_call("enc_keys", now, asyncio.Event().wait))
+    await asyncio.sleep(0)
+    assert await asyncio.wait_for(guard.check_call("enc_keys", now, find_no_repeat), 30)
+    monkeypatch.setattr(repeat_guard, "TEST_TIMEOUT_S", 1000)
+    assert await asyncio.wait_for(guard.check_call("enc_keys", now, asyncio.Event().wait), 30)
+    assert hung_task.cancel()
+
+
 async def test_status_429_delays_only_the_same_call_on_the_same_link(device, network, monkeypatch):
     monkeypatch.setattr(endpoint, "MAX_RETRY_AFTER_S", 1000)
     limited_path = "/api/v1/keys/hospital-1/status"
@@ -554,6 +568,26 @@ async def test_status_429_delays_only_the_same_call_on_the_same_link(device, net
     async with asyncio.timeout(30):
         reply = await server.start_task(server.send_request("/api/v1/keys/hospital-2/status", None, 1000))
     assert reply.status == 200 and not any(task.done() for task in tasks)
+
+
+@pytest.mark.parametrize("is_overdue_request_answered", [True, False])
+async def test_server_that_has_replied_late_is_awaited_for_ten_seconds(
+    device, network, monkeypatch, is_overdue_request_answered
+):
+    """The first call cannot tell the server from a hung one. Its late reply can, or else that of a probe."""
+    delays_s = [] if is_overdue_request_answered else [1000]
+
+    async def reply_late(*_):
+        await asyncio.sleep(delays_s.pop() if delays_s else 10)
+        return 200, bytearray()
+
+    monkeypatch.setattr(endpoint, "PROBE_TIMEOUT_S", endpoint.MAX_TIMEOUT_S)
+    server = network.create_client(5, devices=(device.settings,))._sources_by_peer[0].endpoint
+    await server._probe_task
+    monkeypatch.setattr(server, "_transfer_bytes", reply_late)
+    await server.send_request("/api/v1/keys/hospital-0/enc_keys", None, 1000)
+    await wait_until_async(lambda: server.is_reachable)
+    assert await server.send_request("/api/v1/keys/hospital-0/dec_keys", None, 1000) is not None
 
 
 @pytest.mark.xfail(reason="an overloaded server cannot be told from a hung one", strict=True, raises=AssertionError)

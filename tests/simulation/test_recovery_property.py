@@ -2,9 +2,11 @@ from typing import NamedTuple
 
 import pytest
 
+from tests.simulation.devices import DeviceService
 from tests.simulation.loop import ViolationError
 from tests.simulation.recovery import RecoverySimulation
 from tests.simulation.small_federations import MIN_PARTICIPANTS, SmallRecoverySimulation
+from tests.simulation.test_sequences import run_until
 from tests.support.planting import plant_wrappers, return_constant
 
 MAX_SEED_COUNT = 8
@@ -74,6 +76,24 @@ def test_small_federation_recovers_despite_slow_and_hung_parts(seed):
 
 def test_federation_with_devices_keeps_its_rate_when_the_leaders_disk_hangs():
     assert SmallRecoverySimulation(148).run().counts["saved_rounds"] > 10
+
+
+@pytest.mark.xfail(reason="a hospital has several draws outstanding", strict=True, raises=AssertionError)
+def test_rounds_run_on_devices_that_hold_only_the_last_draw_of_each_site(monkeypatch):
+    serve_call = DeviceService.serve_call
+
+    def drop_unfetched_keys(self, machine, peer_id, call, request):
+        if call == "enc_keys":
+            self.copies = {
+                (pool, key_id): key
+                for (pool, key_id), key in self.copies.items()
+                if pool[0] != machine.node_id and pool[1] != peer_id
+            }
+        return serve_call(self, machine, peer_id, call, request)
+
+    monkeypatch.setattr(DeviceService, "serve_call", drop_unfetched_keys)
+    simulation = SmallRecoverySimulation(1, profile="paced", has_devices=True, lasting_kind=None)
+    simulation.run(lambda _: run_until(simulation, lambda: len(simulation.checker.saved_rounds) >= 3, 60.0))
 
 
 @pytest.mark.parametrize("name", STALLS)

@@ -5,12 +5,16 @@ restored device may give old key new IDs. See journal/device-restore-key-reuse.m
 """
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable
 from typing import Literal
 
 from padsum.clock import get_monotonic_time
 
 DeliveryCall = Literal["enc_keys", "dec_keys"]
+
+# A link waits this long for the test on another link, which may be rate-limited, and then runs its own.
+TEST_TIMEOUT_S = 5.0
 
 
 class RepeatGuard:
@@ -47,7 +51,11 @@ class RepeatGuard:
         """Return whether key from `call` is usable. Run `detect_repeat` until it has once given a result, not None."""
         if requested_at >= self._ends_at:
             return True
-        async with self._lock:
+        async with contextlib.AsyncExitStack() as stack:
+            if self.needs_test(call, requested_at):
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(TEST_TIMEOUT_S):
+                        await stack.enter_async_context(self._lock)
             if self.needs_test(call, requested_at):
                 is_repeated = await detect_repeat()
                 if is_repeated:

@@ -307,7 +307,8 @@ class StandardSource:
         missing_bytes = max(target_bytes - link.count_outgoing_bytes(demand.min_lifetime_s + margin_s, now), 0)
         # A buffer that can spare it waits for a whole request, which costs little more than a request for one key.
         request_bytes = self._get_key_bytes(peer) * (peer.status.max_key_per_request if peer.status else 0)
-        return max(0 if missing_bytes < request_bytes <= usage_bytes / 2 else missing_bytes, link.is_token_requested)
+        missing_bytes = 0 if missing_bytes < request_bytes <= usage_bytes / 2 else missing_bytes
+        return missing_bytes + self._get_key_bytes(peer) * link.is_token_requested
 
     async def _refill_buffer(self, peer: _Peer) -> None:
         """Read the status, and draw until the buffer is full or the pool is empty."""
@@ -382,6 +383,9 @@ class StandardSource:
         peer.timer.record_draw(len(drawn.block.material))
         if not await self._admit_blocks(peer, "enc_keys", [drawn.block]):
             return False
+        if peer.link.is_token_requested:
+            # Otherwise this draw would postpone the next refill by a whole interval.
+            peer.timer.restart_ramp(now)
         peer.link.add_drawn_keys(*drawn)
         peer.has_drawn = True
         return True
