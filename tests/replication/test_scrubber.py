@@ -3,7 +3,7 @@ import shutil
 import pytest
 
 from padsum.protocol.log import TermStarted
-from padsum.replication import scrubber
+from padsum.replication import scrubber, segments
 from padsum.replication.segments import split_frames
 from tests.replication.test_generations import force_recovery
 from tests.replication.test_store import invert_bytes
@@ -171,3 +171,35 @@ async def test_status_names_the_damaged_segment_although_the_forked_logs_are_lon
     cluster.start()
 
     await cluster.wait_for_reason(f"{path.name} of coordinator 0 is damaged")
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+async def test_old_disks_supply_the_frame_at_which_the_newest_log_was_cut(cluster, monkeypatch, is_late):
+    """All entries are in one segment. If the newest disk is late, the old ones have elected a leader."""
+    monkeypatch.setattr(segments, "SEGMENT_ENTRY_COUNT", 512)
+    await cluster.stop()
+    for key in range(3):
+        shutil.rmtree(cluster.configs[key].data_directory, ignore_errors=True)
+    cluster.start()
+    await cluster.save_rounds(2)
+    await cluster.wait_until_healthy()
+    restore_disks = [cluster.copy_disk(key) for key in range(3)]
+    await cluster.save_rounds(3)
+    await cluster.wait_until_healthy()
+    await cluster.stop()
+    [path] = (cluster.get_directory(0) / "log").iterdir()
+    invert_bytes(path, 1500, 512)
+    restore_newest_disk = cluster.copy_disk(0)
+    for restore_disk in restore_disks:
+        restore_disk()
+    if is_late:
+        cluster.start()
+        await wait_until_async(lambda: all(item._etcd.voter_id for item in cluster.replicas.values()))
+        await cluster.stop(0)
+    restore_newest_disk()
+
+    cluster.start(*([0] if is_late else []))
+
+    index = cluster.saved_entries[-1].index
+    await wait_until_async(lambda: all(item.state.index > index for item in cluster.replicas.values()))
+    await cluster.assert_no_loss()

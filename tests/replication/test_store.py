@@ -245,3 +245,19 @@ async def test_correction_that_no_hash_confirms_is_discarded(tmp_path, index):
 
     async with RoundStore(tmp_path) as store:
         assert await store.read_records(1, 5) == records[: index - 1]
+
+
+async def test_cut_log_gains_from_a_longer_copy_only_its_own_entries(tmp_path):
+    async with RoundStore(tmp_path) as store:
+        await append_entries(store, 5)
+        own_data, records = (path := store.segments.get_path(1)).read_bytes(), await store.read_records(1, 5)
+        await append_entries(store, 2)
+    peer_data, frame = path.read_bytes(), encode_frame(records[2])
+    path.write_bytes(own_data.replace(frame, bytes(len(frame))) + bytes(4096))
+
+    async with RoundStore(tmp_path) as store:
+        assert (store.head_state.index, store.has_cut_entries) == (2, True)
+        await store.restore_end(own_data[: own_data.index(frame)])
+        assert store.head_state.index == 2
+        await store.restore_end(peer_data)
+        assert (await store.read_records(1, 9), store.has_cut_entries) == (records, False)

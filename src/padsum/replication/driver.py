@@ -1,6 +1,7 @@
 """Runs a ReplicaMachine on the store, the peers' connections and etcd."""
 
 import asyncio
+import contextlib
 import itertools
 import logging
 from abc import ABC, abstractmethod
@@ -26,7 +27,7 @@ from padsum.replication.machine.context import Observation
 from padsum.replication.machine.ordering import is_entry_absent
 from padsum.replication.machine.recovery import Evidence
 from padsum.replication.machine.replica import ReplicaMachine
-from padsum.replication.messages import Health, Heartbeat, Lineage, LocalState, ReplicaStatus
+from padsum.replication.messages import FetchSegment, Health, Heartbeat, Lineage, LocalState, ReplicaStatus
 from padsum.replication.peers import PeerSet
 from padsum.replication.probing import LinkProbe
 from padsum.replication.records import EntryT, LogFormat, StateT
@@ -38,6 +39,8 @@ from padsum.tasks import Notifier
 # A commit that etcd has not answered through any replica for this many failure timeouts ends the term. No successor
 # could take a term meanwhile either, so only a new generation can help, and that is a last resort.
 COMMIT_TIMEOUT_FACTOR = 5
+# A peer whose disk hangs delays a recovery with a damaged log by at most this.
+SEGMENT_FETCH_TIMEOUT_S = 5.0
 
 logger = logging.getLogger(__name__)
 
@@ -238,6 +241,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
         store, parent = self._store, operation.parent
         error: PadsumError = ReplicationError(f"no reachable coordinator has the log up to index={parent.index}")
         async with store.lock:
+            await self._restore_cut_entries()
             if store.damaged_segments and self._is_log_given_up(operation):
                 # No peer can repair a segment of that log.
                 await store.discard_damaged_end()
@@ -263,11 +267,32 @@ class Driver(ABC, Generic[EntryT, StateT]):
     async def _save_promise(self, generation: int) -> None:
         store = self._store
         async with store.lock:
+            await self._restore_cut_entries()
             if index := await find_incomplete_index(store, 0, self._peers.fetch_blob):
                 logger.error("the log now ends before the unconfirmed entry %d, which has lost a blob", index)
                 self._machine.handle_lost_writes()
                 await store.truncate_log(index - 1)
             await store.save_progress(promised_generation=generation)
+
+    async def _restore_cut_entries(self) -> None:
+        """A peer with a shorter log may have the damaged entries at which this one was cut. Raise if it grows."""
+        store, last_index = self._store, self._store.head_state.index
+        request = FetchSegment(store.segments.get_start(last_index + 1))
+        try:
+            for peer in self._peers.get_live_peers():
+                if store.has_cut_entries and store.head_state.index == last_index:
+                    with contextlib.suppress(PadsumError, TimeoutError):
+                        async with asyncio.timeout(SEGMENT_FETCH_TIMEOUT_S):
+                            data = await peer.call(request, bytes)
+                        await store.restore_end(data)
+        finally:
+            if store.head_state.index != last_index:
+                logger.warning("a peer has supplied the damaged entries after index=%d", last_index)
+                self._comparer.reset_answers()
+                self._machine.handle_replaced_log()
+                self._advance_machine()
+        if store.head_state.index != last_index:
+            raise ReplicationError(f"the log now extends past index={last_index}")
 
     def _end_operation(self, operation: effects.Operation, task: asyncio.Task[object]) -> None:
         del self._tasks_by_slot[operation.slot]

@@ -58,6 +58,11 @@ def split_frames(data: bytes) -> list[memoryview]:
     return payloads
 
 
+def has_intact_frame(data: bytes) -> bool:
+    """Search at every offset."""
+    return any(_get_payload(data, offset) for offset in range(len(data)))
+
+
 def _get_payload(data: bytes, offset: int) -> memoryview | None:
     """Return that of the frame at `offset`, if the frame is intact."""
     if (start := offset + FRAME_HEADER.size) > len(data):
@@ -209,6 +214,26 @@ class SegmentFiles(Generic[EntryT, StateT]):
         next_headers = read_frames(self.get_path(first_index + self.entry_count))[:1]
         end_hashes = self.known_hashes.union(self._decode_header(item).state.head_hash for item in next_headers)
         return b"".join(frames if len(frames) > 1 and last_hash in end_hashes else frames[:confirmed_count])
+
+    def restore_end(self, index: int, peer_data: bytes) -> bool:
+        """Take from a peer's segment the damaged frames between the entry `index` and later intact ones.
+
+        Return whether the log has grown. It gains no entry after its own last one, whose blobs it would lack.
+        """
+        first_index = self.get_start(index + 1)
+        try:
+            own_data = self._disk.read_uncached(path := self.get_path(first_index))
+        except OSError:
+            return False
+        data = self.merge_copies(first_index, [own_data, peer_data])
+        payloads = split_frames(data)
+        while len(payloads) > index + 2 - first_index:
+            if own_data.startswith(payloads[-1], (size_bytes := _get_size(payloads)) - len(payloads[-1])):
+                self._end = None
+                self._disk.write_durably(path, data[:size_bytes] + own_data[size_bytes:])
+                return True
+            payloads.pop()
+        return False
 
     def replace_segment(self, first_index: int, last_index: int, last_hash: bytes, data: bytes) -> None:
         """Store a peer's copy of a segment, up to `last_index`. Raise DamagedLogError if it differs from this log."""

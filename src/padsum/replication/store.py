@@ -20,7 +20,14 @@ from padsum.replication.blobs import BlobFiles, has_digest
 from padsum.replication.disk import LOCAL_DISK, Disk
 from padsum.replication.errors import DamagedLogError, DiskWriteError, ReplicationError
 from padsum.replication.records import Ballot, EntryT, LogFormat, LogPosition, Record, Snapshot, StateT
-from padsum.replication.segments import FORMAT_VERSION, SegmentFiles, Versioned, encode_frame, read_frames
+from padsum.replication.segments import (
+    FORMAT_VERSION,
+    SegmentFiles,
+    Versioned,
+    encode_frame,
+    has_intact_frame,
+    read_frames,
+)
 from padsum.storage import remove_temporary_files
 from padsum.tasks import Notifier
 
@@ -95,6 +102,8 @@ class ReplicaStore(Generic[EntryT, StateT]):
         self._refused_bytes, self._refused_at = 0, 0.0
         # What `open` has found after the last readable entry, and the next write removes from the segments.
         self._unreadable_data = b""
+        # Those bytes have intact frames, and the log has not changed since.
+        self.has_cut_entries = False
         self._write_error: str | None = None
         self._write_deadlines: list[float] = []
         self.free_bytes = RESERVED_BYTES
@@ -200,16 +209,15 @@ class ReplicaStore(Generic[EntryT, StateT]):
         # The previous process may have ended between a write and its fsync, or after a failed fsync.
         with contextlib.suppress(DiskWriteError):
             await self.run_write(self.segments.sync_tail)
-        payloads = await self.run_in_thread(lambda: read_frames(self.directory / COMMIT_FILE_NAME))
-        commits = [msgspec.msgpack.decode(payload, type=CommitMarker).position for payload in payloads]
-        self.segments.known_hashes = {position.entry_hash for position in commits}
-        snapshot, records = await self.run_in_thread(self.segments.load_tail)
-        self.snapshots = self._apply_records(snapshot, records)
-        self._records = {item.entry.index: item for item in (*await self.read_records(self.state.index, 1), *records)}
-        self._unreadable_data = await self.run_in_thread(lambda: self.segments.read_remainder(self.head_state.index))
-        await self._load_progress()
-        await self._load_commits(commits)
+        await self._load_log()
         await self.run_in_thread(lambda: remove_temporary_files(self.directory))
+
+    async def restore_end(self, peer_data: bytes) -> None:
+        """Extend the log past its damage, if a peer's copy of that segment can. The caller holds `lock`."""
+        index, outcomes = self.head_state.index, []
+        await self.run_write(lambda: outcomes.append(self.segments.restore_end(index, peer_data)))
+        if any(outcomes):
+            await self._load_log()
 
     async def close(self) -> None:
         """Wait for running operations. Readers that are cancelled later use the event loop's default executor."""
@@ -302,7 +310,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
             await self.truncate_log(parent_index + equal_count)
             if self._unreadable_data:
                 await self._archive_bytes(self._unreadable_data)
-                self._unreadable_data = b""
+                self._unreadable_data, self.has_cut_entries = b"", False
             await self._write_records(snapshots[equal_count:], records[equal_count:])
         self.mark_committed(records[-1].commit_index)
 
@@ -334,6 +342,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
         await self._write_file(self.directory / REPLACED_DIRECTORY_NAME / name, data)
 
     async def _forget_entries(self, index: int) -> None:
+        self.has_cut_entries = False
         if index < max(self.state.index, self._released_index):
             await self.reset_pruning()
         self.damaged_blobs = {digest: entry for digest, entry in self.damaged_blobs.items() if entry.index <= index}
@@ -427,9 +436,28 @@ class ReplicaStore(Generic[EntryT, StateT]):
     def _has_free_bytes(self, reserved_bytes: int) -> bool:
         return self.write_error is None and self.free_bytes >= reserved_bytes + self._refused_bytes
 
-    async def _load_commits(self, positions: Sequence[LogPosition]) -> None:
-        for position in positions:
+    async def _load_log(self) -> None:
+        segments = self.segments
+        payloads = await self.run_in_thread(lambda: read_frames(self.directory / COMMIT_FILE_NAME))
+        commits = [msgspec.msgpack.decode(payload, type=CommitMarker).position for payload in payloads]
+        segments.known_hashes = {position.entry_hash for position in commits}
+        snapshot, records = await self.run_in_thread(segments.load_tail)
+        index = snapshot.state.index
+        earlier = await self.run_in_thread(lambda: segments.read_records(index, min(index, 1)))
+        data = await self.run_in_thread(lambda: segments.read_remainder(index + len(records)))
+        has_cut_entries = bool(data) and await self.run_in_thread(lambda: has_intact_frame(data))
+        # Readers see all of this change at once.
+        self._unreadable_data, self.has_cut_entries = data, has_cut_entries
+        committed, self.snapshots = self.snapshots[0].position, self._apply_records(snapshot, records)
+        self._records = {record.entry.index: record for record in (*earlier, *records)}
+        for position in (committed, *commits):
             self.commit_position(position)
+        await self._load_progress()
+        await self._load_commits(commits)
+
+    async def _load_commits(self, positions: Sequence[LogPosition]) -> None:
+        self._foreign_commits = []
+        for position in positions:
             with contextlib.suppress(DamagedLogError):
                 if position == self.snapshots[0].position:
                     self._saved_commit = position
