@@ -9,7 +9,7 @@ import aiohttp
 import msgspec
 
 from padsum.config.keys import KeyShard
-from padsum.config.nodes import OperatorConfig, load_operator_config
+from padsum.config.nodes import ROSTER_FILE_NAME, OperatorConfig, load_operator_config
 from padsum.coordinator.requests import GetLatestRoster, OfferRoster
 from padsum.errors import ConfigError, PadsumError
 from padsum.keys.wire import ROSTER_PATH
@@ -80,15 +80,24 @@ def publish_roster(directory: Path, report: Callable[[str], object]) -> None:
         authority.restore_key_record()
         config = load_operator_config(directory)
     signed_roster = config.signed_roster if authority is None else authority.read_roster()
+    version = signed_roster.roster.version
     try:
         asyncio.run(_send_roster(config, signed_roster, report))
     except PadsumError as error:
+        advice = f"When the cluster is up, run `padsum member publish {directory}`"
+        if authority is not None:
+            path = authority.directory / ROSTER_FILE_NAME
+            advice += f"; or copy {path} into a valid operator's bundle elsewhere, and publish that bundle"
         raise UnpublishedRosterError(
-            f"{f'{problem}; ' if problem else ''}roster version={signed_roster.roster.version} is signed but not known "
-            f"to be committed: {error}. Run `padsum member publish` with a valid operator's bundle when the cluster "
-            "is up"
+            f"{f'{problem}; ' if problem else ''}roster version={version} is signed but not known to be committed: "
+            f"{error}. {advice}"
         ) from error
-    report(f"The cluster has committed roster version {signed_roster.roster.version}.")
+    report(f"The cluster has committed roster version {version}.")
+    if authority is None:
+        report(
+            f"That is this bundle's own {ROSTER_FILE_NAME}. If the authority has signed a later version, it is NOT "
+            f"published: copy authority/{ROSTER_FILE_NAME} into {directory}, and repeat this command."
+        )
     if problem:
         raise PadsumError(problem)
 
