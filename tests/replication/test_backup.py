@@ -134,6 +134,27 @@ async def test_backup_with_a_wrong_byte_in_each_segment_is_restored_and_repaired
     assert all(read_tree(backup_directory / "log")[name].startswith(data) for name, data in contents.items())
 
 
+@pytest.mark.parametrize("is_needed", [False, True])
+async def test_backup_with_a_damaged_aggregate_can_be_restored(cluster, tmp_path, is_needed):
+    config, backup_directory = cluster.configs[0], tmp_path / "backup"
+    for has_checkpoint in (False, True, False):
+        await cluster.save_rounds(1, has_checkpoint=has_checkpoint)
+    await create_backup(load_operator_config(cluster.directory), backup_directory)
+    name = cluster.saved_entries.pop(2 * is_needed).body.aggregate_digest.hex()
+    invert_bytes(backup_directory / "blobs" / name[:2] / name, 100, 1)
+    await cluster.stop()
+    cluster.wipe_disk(0)
+    if is_needed:
+        with pytest.raises(BackupError, match="--allow-incomplete-model"):
+            await restore_backup(config, backup_directory)
+
+    with pytest.warns(UserWarning, match=f"1 files of the backup are missing or corrupt, such as .*{name}"):
+        await restore_backup(config, backup_directory, allows_incomplete_model=is_needed)
+
+    assert read_tree(cluster.get_directory(0) / "log") == read_tree(backup_directory / "log")
+    assert all(cluster.get_blob_path(0, entry.body.aggregate_digest).exists() for entry in cluster.saved_entries)
+
+
 async def test_directory_that_is_no_backup_keeps_its_temporary_files(cluster, tmp_path):
     await cluster.save_rounds(1)
     paths = [tmp_path / "notes.txt", tmp_path / ".notes.tmp"]

@@ -46,6 +46,9 @@ def back_up_log(
 def restore_log(
     bundle_directory: Annotated[Path, typer.Argument(metavar="BUNDLE", help="The bundle of a stopped coordinator.")],
     backup_directory: Annotated[Path, typer.Argument(metavar="BACKUP", help="A directory from `padsum backup`.")],
+    allows_incomplete_model: Annotated[
+        bool, typer.Option("--allow-incomplete-model", help="Also restore a backup whose last model is damaged.")
+    ] = False,
 ) -> None:
     """Verify a backup and copy it to a coordinator that has no log. A single lost disk needs no restore."""
     import asyncio
@@ -54,7 +57,7 @@ def restore_log(
     from padsum.operations.restore import restore_backup
 
     config = load_coordinator_config(bundle_directory)
-    manifest = asyncio.run(restore_backup(config, backup_directory))
+    manifest = asyncio.run(restore_backup(config, backup_directory, allows_incomplete_model=allows_incomplete_model))
     print(f"{config.name} holds {manifest.saved_round_count} saved rounds, up to round {manifest.round_id}.")
     print("Start it. If the hospitals have seen later rounds that no coordinator holds, `padsum status` says so.")
 

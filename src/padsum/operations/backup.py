@@ -20,10 +20,10 @@ from padsum.operations.backup_files import (
     BackupError,
     BackupLog,
     BackupManifest,
+    describe_damage,
     find_damage,
     list_lost_blobs,
     read_manifest,
-    require_no_damage,
     write_manifest,
 )
 from padsum.operations.client import REQUEST_TIMEOUT_S, OperatorClient
@@ -80,7 +80,8 @@ async def create_backup(config: OperatorConfig, output_directory: Path) -> Backu
                     if store.pruned_index == pruned_index:
                         break
                 lost_entries = list_lost_blobs(store)
-                require_no_damage(store, output_directory, len(lost_entries))
+                if damage := describe_damage(store, output_directory, len(lost_entries)):
+                    raise BackupError(damage)
                 await store.run_write(store.blobs.sync_directories)
                 incomplete_counts = await _count_incomplete_entries(store)
                 incomplete_counts.update({item.index: type(item.body) for item in lost_entries.values()}.values())

@@ -100,13 +100,13 @@ def list_lost_blobs(store: RoundStore) -> dict[bytes, Entry]:
     }
 
 
-def require_no_damage(store: RoundStore, backup_directory: Path, max_lost_count: int) -> None:
+def describe_damage(store: RoundStore, backup_directory: Path, max_lost_count: int) -> str | None:
     lost_digests = list_lost_blobs(store).keys()
     digests = store.damaged_blobs.keys() - (lost_digests if len(lost_digests) <= max_lost_count else ())
-    paths = [*map(store.segments.get_path, store.damaged_segments), *map(store.blobs.get_path, digests)]
-    if paths:
-        example_path = backup_directory / min(paths).relative_to(store.directory)
-        raise BackupError(f"{len(paths)} files of the backup are missing or corrupt, such as {example_path}")
+    if not (paths := [*map(store.segments.get_path, store.damaged_segments), *map(store.blobs.get_path, digests)]):
+        return None
+    example_path = backup_directory / min(paths).relative_to(store.directory)
+    return f"{len(paths)} files of the backup are missing or corrupt, such as {example_path}"
 
 
 def write_manifest(directory: Path, manifest: BackupManifest) -> None:

@@ -2,11 +2,12 @@
 
 import contextlib
 import shutil
+import warnings
 from pathlib import Path
 
 from padsum.config.nodes import CoordinatorConfig, check_bundle_owner
 from padsum.coordinator.round_log import RoundStore
-from padsum.operations.backup_files import BackupError, BackupLog, BackupManifest, find_damage, require_no_damage
+from padsum.operations.backup_files import BackupError, BackupLog, BackupManifest, describe_damage, find_damage
 from padsum.replication.records import LogPosition
 from padsum.replication.store import REPLICA_DIRECTORY_NAME
 from padsum.storage import lock_directory, merge_directory
@@ -14,7 +15,9 @@ from padsum.storage import lock_directory, merge_directory
 STAGING_DIRECTORY_NAME = ".padsum-restore"
 
 
-async def restore_backup(config: CoordinatorConfig, backup_directory: Path) -> BackupManifest:
+async def restore_backup(
+    config: CoordinatorConfig, backup_directory: Path, *, allows_incomplete_model: bool = False
+) -> BackupManifest:
     """Aggregates that the coordinators had pruned stay in the backup alone, which may exceed their disks."""
     check_bundle_owner(config.bundle_directory)
     backup = BackupLog(backup_directory, config)
@@ -30,7 +33,7 @@ async def restore_backup(config: CoordinatorConfig, backup_directory: Path) -> B
             )
         shutil.rmtree(staging_directory, ignore_errors=True)
         try:
-            await _copy_verified(backup, staging_directory)
+            await _copy_verified(backup, staging_directory, allows_incomplete_model)
             async with RoundStore(replica_directory) as store:
                 await store.reset_pruning()
                 await store.save_progress(is_restored=True)
@@ -45,7 +48,7 @@ async def restore_backup(config: CoordinatorConfig, backup_directory: Path) -> B
     return backup.state
 
 
-async def _copy_verified(backup: BackupLog, staging_directory: Path) -> None:
+async def _copy_verified(backup: BackupLog, staging_directory: Path, allows_incomplete_model: bool) -> None:
     store = RoundStore(staging_directory)
     for first_index in range(1, backup.state.index + 1, store.segments.entry_count):
         last_index = min(first_index + store.segments.entry_count - 1, backup.state.index)
@@ -60,4 +63,25 @@ async def _copy_verified(backup: BackupLog, staging_directory: Path) -> None:
                 with contextlib.suppress(BackupError):
                     await store.write_blob(entry, digest, await backup.read_blob(digest))
         await find_damage(store)
-        require_no_damage(store, backup.directory, backup.state.lost_file_count)
+        if damage := describe_damage(store, backup.directory, backup.state.lost_file_count):
+            _report_damage(store, damage, allows_incomplete_model)
+
+
+def _report_damage(store: RoundStore, damage: str, allows_incomplete_model: bool) -> None:
+    """A refusal would cost the whole backup, so only damage to the log or to its last model causes one."""
+    if store.damaged_segments:
+        raise BackupError(damage)
+    checkpoint = store.state.checkpoint
+    results = [entry for entry in store.damaged_blobs.values() if not store.log_format.is_permanent(entry)]
+    if all(entry.index < checkpoint.entry_index for entry in results):
+        advice = (
+            "The last model needs none of them. `padsum backup` fails until they are copied from elsewhere or pruned"
+        )
+    elif allows_incomplete_model:
+        advice = "Unless a coordinator has them, `padsum recover` returns to the last model that remains"
+    else:
+        raise BackupError(
+            f"{damage}, and its last model needs some. Restore another backup, or pass --allow-incomplete-model to "
+            "continue from an earlier model"
+        )
+    warnings.warn(f"{damage}. {advice}", stacklevel=1)
