@@ -218,6 +218,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [An earlier job's lost model made every prune fail](prune-after-a-lost-model.md)
 - [`padsum prune` freed nothing on full disks, or after a restore](prune-freed-nothing.md)
 - [A finished job that an earlier release had pruned was listed as running](pruned-job-listed-as-running.md)
+- [The advised `member publish` did not publish a removal](publish-from-an-outdated-bundle.md)
 - [The ONNX export of a quantized backbone differed from `predict`](quantized-backbone-export.md)
 - [A hospital that spoiled 5% of its rounds was not found](rare-fault-never-found.md)
 - [An import into an existing directory was readable by every user](readable-data-set.md)
@@ -249,6 +250,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A restart loop erased a node's audit log](restart-loop-erased-audit-log.md)
 - [Restarted coordinators waited for one that had just been removed](restart-waited-for-a-removed-coordinator.md)
 - [`padsum restore` deleted a backup in `data/restore`](restore-deleted-its-backup.md)
+- [One damaged aggregate made a whole backup impossible to restore](restore-refused-one-damaged-aggregate.md)
 - [A suspended hospital sent a result after its pads had expired](result-sent-after-pad-expiry.md)
 - [Retention pruned a file that only an absent coordinator held](retention-pruned-an-absent-copy.md)
 - [A removed coordinator kept writing to etcd](revoked-coordinator-in-etcd.md)

@@ -1,6 +1,6 @@
 # Suspicions about the replication that showed no bug
 
-Each came from an independent test by a model.
+Each came from an independent test by a model. The simulation has one job only, so the cases with several ran on real processes.
 
 | Suspicion | Test | Result |
 |---|---|---|

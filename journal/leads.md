@@ -3,11 +3,6 @@
 From independent tests of 0.4.0, by models. Each was reasoned from the code or seen once, without a control, so none is a known
 issue yet. Remove a lead when it has been tried.
 
-**Replication, recovery and backup**
-
-- The simulation has one job only. On real processes, nobody has combined repeated recoveries with restores and prunes, resumed with only a
-  majority after restores, or targeted entries that return from `replaced/`.
-
 **Membership and sites**
 
 - Under 0.2.0, a site's `job list` fails while it holds a model of a later format.
