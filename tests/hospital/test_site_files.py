@@ -13,6 +13,10 @@ from padsum.hospital.consent import find_abstention
 from padsum.hospital.sent_log import SENT_LOG_FILE_NAME, iterate_records, read_totals
 from padsum.hospital.site import Site
 from padsum.hospital.state import write_state
+from padsum.hospital.status import DaemonStatus, build_site_status
+from padsum.hospital.status_text import format_site_status
+from padsum.learning.job import PrivacySettings
+from padsum.learning.model import create_model
 from padsum.operations.doctor import check_bundle
 from padsum.operations.limits import ACCEPTED_FILE_PATTERN, accept_limits, check_limits, pin_limits
 from padsum.protocol.hospital.effects import DurableState
@@ -21,7 +25,7 @@ from padsum.protocol.messages import Beacon, Welcome
 from padsum.protocol.round_messages import Upload
 from padsum.transport.proxy import find_proxy, select_proxy, use_proxy
 from padsum.transport.tls import Address
-from tests.support.learning import build_dataset
+from tests.support.learning import NO_PRIVACY, build_contributor, build_dataset, build_job, upload_update
 from tests.support.sites import iterate_bit_flips
 
 
@@ -186,3 +190,10 @@ def test_doctor_refuses_a_data_set_without_a_label_policy(config):
         item.detail for item in check_bundle(config.bundle_directory, is_offline=True) if item.severity == "failure"
     ]
     assert len(failures) == 1 and "padsum data upgrade" in failures[0]
+
+
+def test_status_shows_no_lifetime_epsilon_after_a_job_without_privacy(config):
+    contributor = build_contributor(config.data_directory, privacy=NO_PRIVACY)
+    for privacy, expected_text in ((PrivacySettings(), "lifetime epsilon 0."), (NO_PRIVACY, "UNBOUNDED after 1 job ")):
+        upload_update(contributor, create_model(build_job(privacy=privacy)))
+        assert expected_text in format_site_status(build_site_status(config, DaemonStatus(), "stopped"))

@@ -14,6 +14,7 @@ from padsum.learning.privacy.budget import HospitalBudget
 from padsum.learning.privacy.hospital_bound import compute_list_weight
 from padsum.learning.privacy.noise import NoiseSource
 from padsum.learning.settings import LearningSettings
+from padsum.protocol.model import RoundSummary
 from tests.support.learning import advance_to, build_contributor, build_dataset, build_job, seed_noise, upload_update
 
 
@@ -93,6 +94,15 @@ def test_repeats_give_no_more_weight_to_a_hospital_that_missed_the_first_attempt
     assert [upload(budget, 0.7) for budget in budgets] == [0.35, 0.35]
     with pytest.raises(PadsumError, match="under half"):
         upload(budgets[1], 1.0)
+
+
+@pytest.mark.parametrize("kind", ["centering", "test"])
+def test_hospital_that_missed_an_attempt_at_a_lower_epsilon_spends_no_more_than_the_model_counts(kind):
+    model = advance_to(create_model(build_job(privacy=PrivacySettings(epsilon=3))), kind)
+    model = model.replace_progress(model.progress.skip_round(RoundSummary(100, 14, 1 + model.round_count), False))
+    progress = model.update_job(build_job()).progress
+    weight = HospitalBudget(LearningSettings(), None, 0).get_weight(progress)
+    assert 0 < weight**2 * progress.max_round_cost <= progress.round_cost * (1 + 1e-9)
 
 
 @pytest.mark.parametrize("kind", ["centering", "test"])

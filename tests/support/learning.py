@@ -84,8 +84,9 @@ def advance_model(model, total=None, closed_count=1):
     return model.apply_aggregate(total, RoundSummary(round_id, 14, round_id))
 
 
-def save_round(model, round_id, participant_ids=(0, 1)):
-    summary = RoundSummary(round_id, 14, model.progress.closed_round_count + 1, b"", participant_ids)
+def save_round(model, round_id, participant_ids=(0, 1), abandoned_round_count=None):
+    closed_round_count = model.progress.closed_round_count + 1
+    summary = RoundSummary(round_id, 14, closed_round_count, b"", participant_ids, abandoned_round_count)
     return model.apply_aggregate(np.zeros(model.task.length, np.int32), summary)
 
 

@@ -71,8 +71,9 @@ def add_member(
         print(f"Added {config.name} in roster version {config.roster.version}. Its bundle is {bundle_directory}.")
         if isinstance(spec, HospitalSpec) and spec.learning and (former_ids := spec.learning.former_hospital_ids):
             print(
-                f"Its lifetime privacy budget is charged for the removed IDs {list(former_ids)}. "
-                "Delete those that were other sites from learning.former_hospital_ids in its node.toml."
+                f"Its lifetime privacy budget is charged for the removed IDs {list(former_ids)}, and with another data "
+                "set than theirs it refuses a job that has read them. Before you hand out the bundle, delete those "
+                "that were other sites from learning.former_hospital_ids in its node.toml."
             )
         _print_fingerprints(config, spec.request)
         if not offline:

@@ -36,7 +36,7 @@ def add_lost_costs(leader: Leader, progress: JobProgress) -> JobProgress:
     Jobs that have started since the last recovery have lost nothing.
     """
     is_earlier_format = progress.format_version < FORMAT_VERSION
-    is_job_included = is_earlier_format or (not leader.rounds and is_recovery_recent(leader.state))
+    is_job_included = is_earlier_format or (not leader.rounds and _is_job_unsettled(leader.state, progress))
     complete_ids = _select_complete_jobs(leader.state, progress)
     reports: dict[str, list[Mapping[str, float]]] = defaultdict(list)
     for summary in collect_summaries(leader).values():
@@ -74,6 +74,13 @@ def is_recovery_recent(state: LogState) -> bool:
     """Return whether no round has been saved since a forced recovery, which gives the model a higher version."""
     last_saved_id = max(state.last_included_round_ids.values(), default=0) if state.forced_recovery_term else None
     return last_saved_id is not None and last_saved_id < state.version.round_id
+
+
+def awaits_lost_costs(leader: Leader) -> bool:
+    """Return whether the next round must wait for a commit of costs, whose reports would be ignored after it."""
+    model = leader.history.model if leader.history is not None else None
+    is_unsettled = isinstance(model, GlobalModel) and _is_job_unsettled(leader.state, model.progress)
+    return is_unsettled and find_raised_model(leader) is not None
 
 
 def find_raised_model(leader: Leader) -> GlobalModel | None:
@@ -115,6 +122,12 @@ def check_revision(leader: Leader, progress: JobProgress, min_participants: int)
             f"hospitals have accepted up to revision={max(revisions)}; first repeat the lost changes, such as a "
             "lowered epsilon, with `padsum job update`"
         )
+
+
+def _is_job_unsettled(state: LogState, progress: JobProgress) -> bool:
+    """Return whether no round has followed a forced recovery, but those of releases that committed no lost costs."""
+    has_only_earlier_rounds = progress.round_count > 0 and progress.abandoned_round_count is None
+    return is_recovery_recent(state) or (bool(state.forced_recovery_term) and has_only_earlier_rounds)
 
 
 def _select_complete_jobs(state: LogState, progress: JobProgress) -> dict[str, int]:

@@ -36,7 +36,8 @@ def _iterate_metrics(status: SiteStatus) -> Iterator[Metric]:
         ("connected", "Whether the site has a session with a leader.", status.leader_id is not None),
         ("problems", "Errors other than those of connections and links.", len(status.problems)),
         ("job_epsilon", "Privacy budget spent on the job.", status.job_epsilon),
-        ("lifetime_epsilon", "Privacy budget spent on all jobs.", status.lifetime_epsilon),
+        ("lifetime_epsilon", "Privacy budget spent on all jobs with privacy.", status.lifetime_epsilon),
+        ("unprotected_jobs", "Jobs without privacy, after which no epsilon holds.", status.unprotected_job_count),
         ("lifetime_epsilon_limit", "Privacy budget for all jobs.", status.lifetime_epsilon_limit),
     ]
     if (job := status.job) is not None:

@@ -83,7 +83,10 @@ class DaemonStatus(VersionedFile, frozen=True):
 
 
 class SiteStatus(DaemonStatus, frozen=True, kw_only=True):
-    """The epsilons include the ledger's reservation for the next uploads. `job_epsilon` needs a job with privacy."""
+    """The epsilons include the ledger's reservation for the next uploads. `job_epsilon` needs a job with privacy.
+
+    `lifetime_epsilon` covers the jobs with privacy, so it is a guarantee only while `unprotected_job_count` is 0.
+    """
 
     name: str
     federation_name: str
@@ -97,6 +100,7 @@ class SiteStatus(DaemonStatus, frozen=True, kw_only=True):
     job_epsilon: float | None
     lifetime_epsilon: float
     lifetime_epsilon_limit: float | None
+    unprotected_job_count: int = 0
 
 
 def read_stored_status(config: HospitalConfig) -> DaemonStatus:
@@ -148,4 +152,5 @@ def build_site_status(config: HospitalConfig, daemon: DaemonStatus, daemon_state
         job_epsilon=job_epsilon,
         lifetime_epsilon=compute_epsilon(ledger.get_lifetime_cost(), privacy.delta),
         lifetime_epsilon_limit=config.learning.lifetime_epsilon if privacy.enabled else None,
+        unprotected_job_count=len(ledger.unprotected_job_ids),
     )

@@ -48,7 +48,10 @@ def _iterate_rows(status: SiteStatus) -> Iterator[tuple[str, str]]:
     yield "Rounds", f"{status.update_count} updates sent, {status.saved_count} in saved rounds{last_round}"
     yield "Sent", f"{format_bytes(status.sent_bytes)}, of which {format_bytes(status.update_bytes)} are masked updates"
     limit = ", unlimited" if status.lifetime_epsilon_limit is None else f" of {status.lifetime_epsilon_limit:g}"
-    yield "Privacy", f"{job_budget}lifetime epsilon {status.lifetime_epsilon:.2f}{limit}"
+    lifetime = f"{status.lifetime_epsilon:.2f}{limit}"
+    if count := status.unprotected_job_count:
+        lifetime = f"UNBOUNDED after {count} job{'s' * (count > 1)} without privacy; the others have spent {lifetime}"
+    yield "Privacy", f"{job_budget}lifetime epsilon {lifetime}"
     if status.metrics_port:
         yield "Metrics", f"http://127.0.0.1:{status.metrics_port}/metrics"
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from padsum.coordinator.ledgers import (
     add_lost_costs,
+    awaits_lost_costs,
     find_raised_model,
     get_reported_progress,
     record_job_start,
@@ -24,7 +25,15 @@ from padsum.learning.settings import LearningSettings
 from padsum.protocol.log import LogState, ModelVersion
 from padsum.protocol.messages import LedgerSummary
 from padsum.protocol.weights import NEGLIGIBLE_LIMIT, choose_weight_limit
-from tests.support.learning import ConstantTrainer, advance_to, build_contributor, build_job, save_round, upload_update
+from tests.support.learning import (
+    ConstantTrainer,
+    advance_to,
+    build_contributor,
+    build_job,
+    convert_to_format,
+    save_round,
+    upload_update,
+)
 
 JOB = create_vector_job(10, rounds=20)
 LOW_JOB = replace(JOB, privacy=PrivacySettings(epsilon=2))
@@ -34,7 +43,7 @@ def run_rounds(model, contributors, count):
     for _ in range(count):
         for contributor in contributors:
             upload_update(contributor, model)
-        model = save_round(model, model.round_count + 1)
+        model = save_round(model, model.round_count + 1, abandoned_round_count=0)
     return model
 
 
@@ -141,6 +150,16 @@ def test_forfeited_reservations_are_not_lost_costs_once_rounds_are_saved_again(t
     leader = create_leader(model, [contributor.summarize_ledger(model)], last_saved_id=1001)
     progress = replace(model.progress, format_version=3) if is_earlier_format else model.progress
     assert (add_lost_costs(leader, progress) != progress) == is_earlier_format
+
+
+def test_converted_job_takes_the_costs_that_an_earlier_releases_recovery_has_lost(witnesses):
+    recovered = run_rounds(create_model(JOB), witnesses, 2)
+    lost = run_rounds(recovered, witnesses, 10)
+    earlier = load_model(convert_to_format(recovered, 3).serialize())
+    converted = earlier.update_job(JOB)
+    leader = create_leader(converted, [item.summarize_ledger(converted) for item in witnesses], last_saved_id=1001)
+    assert awaits_lost_costs(leader)
+    assert find_raised_model(leader).spent_cost == pytest.approx(lost.spent_cost)
 
 
 @pytest.mark.parametrize("later_job_count", [0, 1, 2])

@@ -135,6 +135,21 @@ def test_record_traces_no_import_if_the_job_has_read_the_site_under_a_former_id(
     assert is_accepted(tmp_path, select_dataset(test=range(30, 50)), model, logged_ids * has_uploaded, (8,))
 
 
+def test_refusal_for_a_former_id_names_the_setting(tmp_path, model):
+    with pytest.raises(JobRefusedError, match=r"hospital IDs \[7\].*former_hospital_ids.*--accept"):
+        compute_split_costs(tmp_path, select_dataset(), save_round(model, 9, (7,)), (), (7, 8))
+
+
+@pytest.mark.xfail(reason="a new site cannot be told from a removed one with a new import", strict=True)
+def test_unrelated_site_with_the_default_former_ids_joins_a_running_job(tmp_path):
+    assert is_accepted(tmp_path, FIRST_DATASET, save_round(create_model(build_job()), 1, (7,)), (), (7,))
+
+
+def test_return_to_an_earlier_job_accepts_the_same_rows_under_a_new_revision(tmp_path, model):
+    assert is_accepted(tmp_path, FIRST_DATASET, create_model(build_job(), previous=model.progress))
+    assert is_accepted(tmp_path, select_dataset(), model, (FIRST_DATASET.revision,))
+
+
 def test_return_to_an_earlier_job_accepts_no_import_that_may_move_its_removed_patients(tmp_path, model):
     reduced = select_dataset(range(18))
     logged_ids = FIRST_DATASET.revision, reduced.revision

@@ -131,6 +131,13 @@ class HospitalBudget:
         # Only releases up to 0.3.0 have listed the own ID without its data set, which no later release has imported.
         is_upgraded = not (logged_import_ids or former_ids or dataset.importer_version)
         is_import_read = is_upgraded or dataset.revision in logged_import_ids
+        if former_ids and change == "kept" and not is_import_read:
+            raise JobRefusedError(
+                f"this job has read hospital IDs {sorted(former_ids)}, which learning.former_hospital_ids names as "
+                "this site, so its patients' budget could be spent twice; if they were other sites, delete them there, "
+                "run `padsum limits BUNDLE --accept` and restart the hospital; else restore their data set, or await "
+                "the next job"
+            )
         if change != "kept" or not (is_record_complete or is_import_read):
             raise JobRefusedError(
                 f"learning.data is another import than this job has read, and {_CHANGE_TEXTS[change]}, so their "
@@ -170,6 +177,7 @@ class HospitalBudget:
     def reserve_round(self, progress: JobProgress, upload_count: int = 1) -> None:
         """Durably reserve the cost of the next `upload_count` uploads, and of some later ones in a long job."""
         if not progress.job.privacy.enabled:
+            self.ledger.record_unprotected_job(progress.job_id)
             return
         round_count = int(progress.job.rounds * _RESERVED_ROUND_SHARE) if progress.kind == "training" else 1
         round_count = min(max(round_count, upload_count), _MAX_RESERVED_ROUNDS)
@@ -184,6 +192,9 @@ class HospitalBudget:
         if not progress.job.privacy.enabled:
             return 1.0
         cost = progress.compute_round_cost(self._get_spent_cost(progress))
+        if progress.is_released_once and progress.job_id not in progress.lost_costs:
+            # The model counts a repeat, even for a hospital that missed an attempt under a lower epsilon.
+            cost = min(cost, progress.round_cost)
         weight = math.sqrt(cost / progress.max_round_cost)
         if progress.kind == "centering" or (progress.kind == "test" and progress.job.hospital_level != "off"):
             return weight

@@ -34,6 +34,7 @@ class _StoredLedger(_Versioned, forbid_unknown_fields=True):
     federation_costs: dict[Split, dict[str, Amount]] = {}
     unsigned_costs: dict[str, Amount] = {}
     centering_costs: dict[str, Amount] = {}
+    unprotected_job_ids: tuple[str, ...] = ()
 
 
 class PrivacyLedger:
@@ -43,9 +44,10 @@ class PrivacyLedger:
     recovery it replaces what the log has lost. `unsigned_costs` are this hospital's, by job ID, if no valid signature
     bounds them. They count only while the model claims them, so that no coordinator can spend a lifetime budget.
     `centering_costs` bound the centering rounds' part of the train cost, for each job that has gone on to training.
+    `unprotected_job_ids` are the jobs without privacy that have read this hospital's records, which no cost describes.
 
-    `reserve_cost`, `store_changes` and `flush` write to disk; the other methods do no I/O. With `path=None` nothing is
-    stored, which suits simulations only.
+    `reserve_cost`, `record_unprotected_job`, `store_changes` and `flush` write to disk; the other methods do no I/O.
+    With `path=None` nothing is stored, which suits simulations only.
     """
 
     def __init__(self, path: Path | None) -> None:
@@ -61,13 +63,15 @@ class PrivacyLedger:
         self.revisions = dict(stored.revisions)
         self.unsigned_costs = dict(stored.unsigned_costs)
         self.centering_costs = dict(stored.centering_costs)
+        self.unprotected_job_ids = stored.unprotected_job_ids
 
     @property
     def has_unstored_changes(self) -> bool:
         """Federation costs rise with every round, and are stored only together with another change."""
         stored = self._stored.revisions, self._stored.unsigned_costs, self._stored.centering_costs
         current = self.revisions, self.unsigned_costs, self.centering_costs
-        return bool(self._list_unreserved_costs()) or current != stored
+        has_new_job = self.unprotected_job_ids != self._stored.unprotected_job_ids
+        return bool(self._list_unreserved_costs()) or current != stored or has_new_job
 
     def get_job_cost(self, split: Split, job_id: str) -> float:
         return self._spent.get((split, job_id), 0.0)
@@ -106,6 +110,11 @@ class PrivacyLedger:
         spent_cost = self.get_job_cost(split, job_id)
         is_reserved = spent_cost + required_cost <= self._reserved.get((split, job_id), 0.0)
         self._store_costs({} if is_reserved else {(split, job_id): spent_cost + reserved_cost})
+
+    def record_unprotected_job(self, job_id: str) -> None:
+        if job_id not in self._stored.unprotected_job_ids:
+            self.unprotected_job_ids = (*self._stored.unprotected_job_ids, job_id)
+            self.store_changes()
 
     def charge_cost(self, split: Split, job_id: str, cost: float, federation_cost: float = math.inf) -> bool:
         """Spend `cost` and return True if it is durably reserved. The federation charges `federation_cost` at most."""
@@ -156,6 +165,7 @@ class PrivacyLedger:
             _group_costs(federation_costs),
             dict(self.unsigned_costs),
             dict(self.centering_costs),
+            self.unprotected_job_ids,
         )
         if self._path is not None:
             write_durably(self._path, encode_with_checksum(stored, msgspec.json))

@@ -68,8 +68,9 @@ class PatientRecord:
         """Return the change since `job_id` last read the data. Only the latest job's rows can be compared."""
         if job_id == self._stored.job_id:
             return self._change
-        import_ids = self.get_import_ids(job_id)
-        return "unknown" if import_ids and self._import_id not in import_ids else "kept"
+        import_ids, latest_ids = self.get_import_ids(job_id), self.get_import_ids(self._stored.job_id)
+        is_repeat = len(latest_ids) == 1 and latest_ids[0] in import_ids and self._stored.rows == self._current.rows
+        return "kept" if not import_ids or self._import_id in import_ids or is_repeat else "unknown"
 
     def get_import_ids(self, job_id: str) -> tuple[str, ...]:
         return self._stored.import_ids.get(job_id, ())
