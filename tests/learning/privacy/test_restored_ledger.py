@@ -45,9 +45,8 @@ class HospitalProcess:
         assert self._updates.start_computation(self._model, 0, 0.0)
         self._updates.handle_contribution(self._contributor.compute(self._model), 0.0)
         self._updates.release_contribution(10.0)
-        self._updates.take_update(
-            self._model, SimpleNamespace(round_id=round_id, encoding=b"", policy=create_policy(40))
-        )
+        plan = SimpleNamespace(round_id=round_id, encoding=b"", policy=create_policy(40), plan_hash=b"%d" % round_id)
+        self._updates.take_update(self._model, plan)
 
     def count_charged_rounds(self, model):
         return round(
