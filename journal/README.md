@@ -174,6 +174,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A site stored its last model version after 60 s instead of 10](late-site-model.md)
 - [A restarted coordinator did not know that its last entry was committed](last-commit-forgotten.md)
 - [Suspicions about the replication that showed no bug](leads-without-a-bug-in-replication.md)
+- [A site showed a lifetime epsilon of 0 after a job without privacy](lifetime-epsilon-without-privacy.md)
 - [Copying an authority's files over a bundle accepted weaker limits](limits-overwritten-by-copy.md)
 - [Entries in the page cache counted as stored](log-in-page-cache-only.md)
 - [A recovery undid a lowered epsilon](lost-revision.md)
@@ -192,6 +193,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - ["Non-COVID pneumonia" was a negative for pneumonia](negation-of-another-finding.md)
 - [A running daemon mixed its new TLS key with its old signing key](new-tls-key-with-old-signing-key.md)
 - [After a removal, `join` refused every newcomer](newcomer-refused-after-removal.md)
+- [After a removal, a new site refuses the running job (open in part)](newcomer-refused-the-running-job.md)
 - [An old copy of the authority undid a coordinator's move](old-copy-undid-a-move.md)
 - [An old log replaced intact disks](old-log-replaced-intact-disks.md)
 - [An old disk accepted an import that moved patients](old-record-traced-a-new-import.md)
@@ -268,6 +270,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A secondary diagnosis was dropped](second-column-of-findings.md)
 - [Concatenated tables got swapped labels](second-header-with-other-columns.md)
 - [A second forced recovery ranked below the first, and round IDs could repeat](second-recovery-ranked-below-the-first.md)
+- [A test round after a raised epsilon cost more than the model counted](second-test-round-undercounted.md)
 - [Limits on the accuracy of one job with fresh noise](seeded-accuracy-tests.md)
 - [Shares left before their records were on disk](share-sent-before-its-record.md)
 - [A restored device's short replay masked two updates](shifted-replay.md)
@@ -312,6 +315,8 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [`init` and `doctor` passed federations that could never save a round](unusable-federation-files.md)
 - [An update left the site after a pause, a refusal or a departure](update-sent-after-decision.md)
 - [An updated job lost its best version or its test](updated-job-loses-best.md)
+- [After an upgrade, the status omitted what a recovery of 0.3.0 had lost](upgrade-hid-lost-epsilon.md)
+- [The upgrade's steps excluded a site from the running job](upgrade-steps-excluded-a-site.md)
 - [The upgrade voided every site's approval of the running job](upgrade-voided-approvals.md)
 - [The row `pneumonia,0` was a positive](value-column-beside-findings.md)
 - [A paused site sent updates while its bundle was unavailable](vanished-decisions.md)
