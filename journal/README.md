@@ -224,7 +224,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [The ONNX export of a quantized backbone differed from `predict`](quantized-backbone-export.md)
 - [A hospital that spoiled 5% of its rounds was not found](rare-fault-never-found.md)
 - [An import into an existing directory was readable by every user](readable-data-set.md)
-- [With key devices, a site that kept reconnecting never contributed](reconnecting-site.md)
+- [With key devices, a site that keeps reconnecting never contributes](reconnecting-site.md)
 - [`padsum recover` kept another log than it listed](recover-kept-another-log-than-it-listed.md)
 - [`padsum recover` omitted losses, misdated the log, and acted on a healthy cluster](recover-omitted-and-misdated-losses.md)
 - [A recovery could continue from a log whose model nobody could rebuild](recovered-log-without-model.md)

@@ -26,7 +26,7 @@ session, as after a job change, destroys nothing.
 
 **Cost.** With devices, every reconnection, move between aggregators and change of leader loses the buffer: 1.1 pads and 10 s of use
 per link. With 12 hospitals and full devices, unpaced rounds then pause for about 2 s more.
-Each link message has one more integer. The fix also [kept out a site that kept reconnecting](reconnecting-site.md).
+Each link message has one more integer. The fix also [keeps out a site that keeps reconnecting](reconnecting-site.md).
 
 **Tests.** `test_resumed_memory_snapshot_repeats_no_pad`,
 `test_hospital_with_buffered_key_is_ready_only_after_the_stock_report_of_its_session` and
@@ -48,7 +48,7 @@ A resumed process also has the privacy ledger of its snapshot.
 
 An attempt declined the round whenever a key server did not reply. In 16 simulated federations with cut key servers, it lost 41 of 857 rounds instead of 38 of 842. It was
 not kept: it ends the tested rule that a failed server costs only its links, and the newer model or update would remain. Closing both would take one more call to a key server
-in every round, after the vector and the skips are fixed. With devices, every site would need [tokens](reconnecting-site.md), and lose its buffers in a device's outage.
+in every round, after the vector and the skips are fixed. With devices, that would take [tokens](reconnecting-site.md), which proved unsafe.
 
 **Tests.** `tests/learning/test_upload_noise.py`, and `test_run_from_a_snapshot_after_the_draw_sends_no_other_upload`, whose case with a lost reply is an expected failure.
 

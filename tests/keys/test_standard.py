@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from padsum.clock import get_monotonic_time
 from padsum.coordinator import key_relay
 from padsum.events import KeysDelivered
-from padsum.keys import client, endpoint, refill_timer, repeat_guard, seen_ids, standard, token_chain
+from padsum.keys import client, endpoint, refill_timer, repeat_guard, seen_ids, standard
 from padsum.keys import device as device_module
 from tests.support.key_device import start_mock_device
 from tests.support.keys import read_material
@@ -90,7 +90,7 @@ class Relay:
 @pytest.fixture
 async def relay(monkeypatch):
     relay = Relay()
-    for module in (client, device_module, repeat_guard, standard, token_chain):
+    for module in (client, device_module, repeat_guard, standard):
         monkeypatch.setattr(module, "get_monotonic_time", lambda: get_monotonic_time() + relay.elapsed_s)
     for module, name in (
         (client, "POLL_INTERVAL_S"),
@@ -503,43 +503,6 @@ async def test_link_that_stops_delivering_without_an_error_is_failed(device, rel
     device.intercept, device.status["stored_key_count"] = lambda call, request: None, 20
     await relay.run_round()
     assert not await is_failed()
-
-
-async def start_unstable_site(device, relay):
-    """Let two sessions of hospital 0 lose their key, and return once it has a pad that its tokens cover."""
-    await device.start_clients()
-    chain = relay.clients[0]._sources_by_peer[1]._token_chain
-    for _ in range(token_chain.MIN_LOST_SESSION_COUNT):
-        await relay.wait_for_stock()
-        relay.clients[0].start_session()
-    await wait_until_async(lambda: len(chain._tokens) == token_chain.TOKEN_COUNT)
-    relay.clients[0].start_session()
-    await relay.wait_for_stock()
-    return [token.key_id for token in chain._tokens]
-
-
-async def test_site_that_keeps_reconnecting_uses_the_key_of_an_earlier_session(device, relay):
-    await start_unstable_site(device, relay)
-    session_started_at = get_monotonic_time()
-    relay.clients[0].start_session()
-    await relay.wait_for_stock()
-    pad = await relay.draw_pad()
-    copies = await relay.clients[1].fetch_pads(1, {0: pad.reference}, PAD_BYTES)
-    assert pad.requested_at < session_started_at and read_material(copies[0]) == read_material(pad)
-
-
-@pytest.mark.parametrize("cause", ["fetched_by_another_run", "device_repeats_deliveries"])
-async def test_key_of_an_earlier_session_is_destroyed_unless_its_token_is_delivered_once(device, relay, cause):
-    key_id, _ = await start_unstable_site(device, relay)
-    if cause == "fetched_by_another_run":
-        del device.copies[key_id]
-    else:
-        device.keeps_fetched_keys = True
-    relay.clients[0].start_session()
-    drawn_at = get_monotonic_time()
-    assert await relay.draw_pad() is None
-    await relay.wait_for_stock()
-    assert (await relay.draw_pad()).requested_at > drawn_at
 
 
 async def test_start_up_test_that_hangs_on_one_link_is_repeated_on_another(monkeypatch):

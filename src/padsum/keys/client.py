@@ -132,7 +132,7 @@ class KeyClient:
             await asyncio.sleep(self._get_poll_interval())
 
     def start_session(self) -> None:
-        """Call before the first plan of each session with a leader, so that no pad repeats one of another run.
+        """Call before the first plan of each session with a leader, so that no pad comes from key that predates it.
 
         A process that is resumed from a snapshot cannot continue a session that an earlier run has continued.
         """

@@ -95,10 +95,6 @@ class LinkState(Struct, frozen=True, array_like=True):
     peer_connection_count: int = 0
     # How long this end keeps a key after its request.
     lifetime_s: Annotated[float, Meta(ge=0)] = math.inf
-    # Not 0 while this end asks for a token (`token_chain`).
-    token_request_id: int = 0
-    # The peer's last `token_request_id` that this end has answered, and the ID of a key that it has discarded for it.
-    token: tuple[int, KeyIdText] | None = None
 
 
 class LinkMessage(Struct, frozen=True, array_like=True):
@@ -159,9 +155,7 @@ class BufferedLink:
         self._draw_allowed_at, self._backoff_s = -math.inf, FIRST_BACKOFF_S
         self._peer = LinkState()
         self._peer_usable_index = self._peer_end_index = 0
-        self._heard_at = self._min_requested_at = self._confirmed_at = -math.inf
-        self._token_request_id = 0
-        self._issued_token: tuple[int, str] | None = None
+        self._heard_at = self._session_started_at = self._confirmed_at = -math.inf
         # When the peer first answered in this session, and so had destroyed its copies of this end's earlier key.
         self._known_since = math.inf
         # By first index: the end index of each of the peer's offers, and its receipt once it is fetched.
@@ -231,39 +225,11 @@ class BufferedLink:
         is_usable = self.is_accepting and self._peer.is_accepting
         return self.rate_bytes_per_s + self._peer.rate_bytes_per_s if is_usable else 0.0
 
-    @property
-    def is_awaiting_token(self) -> bool:
-        return bool(self._token_request_id)
-
-    @property
-    def is_token_requested(self) -> bool:
-        """Whether the peer awaits a token, which the next drawn block supplies."""
-        return self._peer.token_request_id not in (0, self._issued_token and self._issued_token[0])
-
-    def can_supply_token(self, now: float) -> bool:
-        return self.is_accepting and self._peer.is_accepting and not self.is_peer_silent(now)
-
-    def set_token_request(self, is_requested: bool) -> None:
-        self._token_request_id = (self._token_request_id or _generate_id()) if is_requested else 0
-
-    def pop_token(self) -> str | None:
-        """Return the key ID that answers this end's request, once."""
-        if self._peer.token is None or not self._token_request_id or self._peer.token[0] != self._token_request_id:
-            return None
-        self._token_request_id = 0
-        return self._peer.token[1]
-
     def add_drawn_keys(self, block: Block, key_id_texts: list[str]) -> None:
         """Give the keys of `block` the next indexes, and offer them to the peer."""
-        if block.requested_at < self._min_requested_at:
+        if block.requested_at < self._session_started_at:
             destroy_blocks([block])
             return
-        if self.is_token_requested:
-            self._issued_token, key_id_texts = (self._peer.token_request_id, key_id_texts[-1]), key_id_texts[:-1]
-            destroy_blocks([block.slice_keys(block.end_index - 1, block.end_index)])
-            if not key_id_texts:
-                return
-            block = block.slice_keys(block.first_index, block.end_index - 1)
         offer = Offer(self._next_index, key_id_texts)
         self._outgoing.add_block(Block(offer.first_index, block.key_ids, block.material, block.requested_at))
         self._pending_offers[offer.first_index] = _PendingOffer(offer, block.requested_at)
@@ -320,29 +286,17 @@ class BufferedLink:
 
     def destroy_keys(self) -> None:
         """Destroy all key of both directions. The next message makes the peer do the same."""
-        self._outgoing.destroy_range(0, INDEX_LIMIT)
-        self._pending_offers.clear()
+        self._destroy_outgoing_keys()
         self._destroy_copies()
 
-    def destroy_drawn_keys(self, min_requested_at: float) -> int:
-        """Destroy the key that this end requested before `min_requested_at`, also if it arrives later.
-
-        Return the bytes that were buffered. The pads of open rounds keep their copies.
-        """
-        self._min_requested_at = max(self._min_requested_at, min_requested_at)
-        self._pending_offers = {
-            index: each for index, each in self._pending_offers.items() if each.requested_at > min_requested_at
-        }
-        return self._outgoing.destroy_older(math.nextafter(min_requested_at, math.inf))
-
-    def start_session(self, min_requested_at: float) -> int:
-        """Call `destroy_drawn_keys`, and return its result.
+    def start_session(self, now: float) -> None:
+        """Destroy the key that this end has requested so far. The pads of open rounds keep their copies.
 
         This process may have been resumed from a snapshot of its memory, and an earlier run may have used that key.
         """
-        self._heard_at, self._known_since = -math.inf, math.inf
+        self._destroy_outgoing_keys()
+        self._session_started_at, self._heard_at, self._known_since = now, -math.inf, math.inf
         self.handle_message_loss()
-        return self.destroy_drawn_keys(min_requested_at)
 
     def expire_keys(self, now: float) -> int:
         """Destroy the expired keys, and return the bytes of those that this end drew."""
@@ -369,8 +323,6 @@ class BufferedLink:
             self._connection_count,
             self._peer.connection_count,
             self._own_lifetime_s,
-            self._token_request_id,
-            self._issued_token if self._peer.token_request_id else None,
         )
         offers, needs_reply = self._poll_offers(now)
         is_state_due = state != self._sent_state or now >= self._sent_at + HEARTBEAT_INTERVAL_S
@@ -496,6 +448,10 @@ class BufferedLink:
 
     def _find_usable_index(self, min_lifetime_s: float, now: float) -> int:
         return self._outgoing.find_first_index(now + min_lifetime_s - self.lifetime_s, self._next_index)
+
+    def _destroy_outgoing_keys(self) -> None:
+        self._outgoing.destroy_range(0, INDEX_LIMIT)
+        self._pending_offers.clear()
 
     def _destroy_copies(self) -> None:
         self._incoming.destroy_range(0, INDEX_LIMIT)

@@ -10,7 +10,6 @@ from collections import deque
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
-from typing import cast
 
 import numpy as np
 
@@ -26,7 +25,6 @@ from padsum.keys.refill_timer import DRAW_INTERVAL_S, HiddenStock, RefillTimer
 from padsum.keys.repeat_guard import DeliveryCall, RepeatGuard
 from padsum.keys.seen_ids import SeenKeyIds, SeenKeyIdsFullError
 from padsum.keys.source import Demand, Stock
-from padsum.keys.token_chain import Token, TokenChain
 from padsum.masking.pad import Pad
 from padsum.protocol.key_messages import KeyProblemCause
 
@@ -92,11 +90,6 @@ class StandardSource:
         self._guard = guard
         self._remaining_lifetime_s = device.lifetime_s - device.max_key_age_s
         self._peers: dict[int, _Peer] = {}
-        self._links: dict[int, BufferedLink] = {}
-        self._token_chain = TokenChain(device, self._links, self._fetch_token)
-        self._renewal_task: asyncio.Task[None] | None = None
-        # Whether the device has refused to deliver a token again.
-        self._has_refused_repeat = False
         # The time and size of each draw within USAGE_WINDOW_S.
         self._recent_draws: deque[tuple[float, int]] = deque()
         self._usage_bytes = 0.0
@@ -107,34 +100,19 @@ class StandardSource:
         """Return the links to `peer_ids`, and destroy the key of all others."""
         for peer_id in self._peers.keys() - set(peer_ids):
             peer = self._peers.pop(peer_id)
-            self._links.pop(peer_id).destroy_keys()
+            peer.link.destroy_keys()
             for task in filter(None, (peer.draw_task, peer.fetch_task)):
                 task.cancel()
         for peer_id in peer_ids:
             if peer_id not in self._peers:
                 link = BufferedLink(self._hospital_id, peer_id, self._remaining_lifetime_s, MIN_BIAS_TEST_BYTES)
-                self._peers[peer_id], self._links[peer_id] = _Peer(peer_id, link), link
+                self._peers[peer_id] = _Peer(peer_id, link)
         if peer_ids:
             self.endpoint.probe_paths = deque(get_call_path(self._device, each, "status") for each in peer_ids)
         self._api.concurrency = -(-MAX_CONNECTIONS // max(2 * len(self._peers), 1))
-        return self._links
+        return {peer_id: peer.link for peer_id, peer in self._peers.items()}
 
     async def draw_pads(
-        self, round_id: int, peer_ids: Sequence[int], size_bytes: int, min_lifetime_s: float, void_after_s: float
-    ) -> dict[int, Pad]:
-        async with self._token_chain.lock:
-            pads, is_usable = self._take_pads(round_id, peer_ids, size_bytes, min_lifetime_s, void_after_s), False
-            try:
-                if pads:
-                    self._token_chain.record_draw(min(cast(float, pad.requested_at) for pad in pads.values()))
-                    is_usable = await self._token_chain.spend_token()
-            finally:
-                if not is_usable:
-                    for pad in pads.values():
-                        pad.destroy()
-            return pads if is_usable else {}
-
-    def _take_pads(
         self, round_id: int, peer_ids: Sequence[int], size_bytes: int, min_lifetime_s: float, void_after_s: float
     ) -> dict[int, Pad]:
         now, pads = get_monotonic_time(), {}
@@ -205,9 +183,6 @@ class StandardSource:
         self._update_usage(now)
         self.is_filling = False
         self._wake_idle_links(now)
-        self._token_chain.collect_tokens(now)
-        if self._token_chain.is_renewal_due(now) and not is_task_running(self._renewal_task):
-            self._renewal_task = self.endpoint.start_task(self._token_chain.renew_token())
         for peer in self._peers.values():
             link = peer.link
             self._expired_bytes += link.expire_keys(now)
@@ -232,8 +207,8 @@ class StandardSource:
 
     def start_session(self) -> None:
         now = get_monotonic_time()
-        self._token_chain.start_session(now)
         for peer in self._peers.values():
+            peer.link.start_session(now)
             peer.timer.restart_ramp(now)
 
     def start_fetch(self, peer_id: int) -> None:
@@ -307,8 +282,7 @@ class StandardSource:
         missing_bytes = max(target_bytes - link.count_outgoing_bytes(demand.min_lifetime_s + margin_s, now), 0)
         # A buffer that can spare it waits for a whole request, which costs little more than a request for one key.
         request_bytes = self._get_key_bytes(peer) * (peer.status.max_key_per_request if peer.status else 0)
-        missing_bytes = 0 if missing_bytes < request_bytes <= usage_bytes / 2 else missing_bytes
-        return missing_bytes + self._get_key_bytes(peer) * link.is_token_requested
+        return 0 if missing_bytes < request_bytes <= usage_bytes / 2 else missing_bytes
 
     async def _refill_buffer(self, peer: _Peer) -> None:
         """Read the status, and draw until the buffer is full or the pool is empty."""
@@ -383,9 +357,6 @@ class StandardSource:
         peer.timer.record_draw(len(drawn.block.material))
         if not await self._admit_blocks(peer, "enc_keys", [drawn.block]):
             return False
-        if peer.link.is_token_requested:
-            # Otherwise this draw would postpone the next refill by a whole interval.
-            peer.timer.restart_ramp(now)
         peer.link.add_drawn_keys(*drawn)
         peer.has_drawn = True
         return True
@@ -408,18 +379,6 @@ class StandardSource:
                     destroy_blocks(blocks)
                     blocks = []
             link.add_copies(received, blocks)
-
-    async def _fetch_token(self, token: Token) -> bool:
-        """A delivery counts only from a device that has refused a second one."""
-        if (peer := self._peers.get(token.peer_id)) is None or (status := peer.status) is None:
-            return False
-        blocks = await self._api.fetch_keys(token.peer_id, 0, [token.key_id], status, token.received_at)
-        destroy_blocks(blocks)
-        if blocks and not self._has_refused_repeat:
-            self._has_refused_repeat = (
-                await self._api.detect_repeated_fetch(peer.peer_id, token.key_id, status) is False
-            )
-        return bool(blocks) and self._has_refused_repeat
 
     async def _admit_blocks(self, peer: _Peer, call: DeliveryCall, blocks: list[Block]) -> bool:
         """Return whether the IDs are new and on disk, and the material is healthy. Otherwise destroy the blocks."""
