@@ -17,7 +17,13 @@ That is what ledgers, statuses and the lifetime budget count. The same run on re
 These were reasoned, not built.
 
 **Earlier releases.** Their uploads had full weight, so such a job has used up its budget when it is half done. The signed statement now marks a job that has had the lower weight from its start. Hospitals refuse any other, and its
-status and their ledgers show the sum. Ledgers still understate such jobs that had ended before the current one, since they do not name a trainer; the upgrade steps say how to allow for those.
+status and their ledgers show the sum.
+
+An independent test of this fix, by a model, exceeded the lifetime epsilon after such a job: the next job's `earlier_costs` had each split alone,
+which was all that a site saw if it upgraded later or lost its ledger. They now have the sums, as do the bounds per hospital.
+
+**Open:** a job that another had followed before the upgrade. Neither a ledger nor `earlier_costs` names its trainer. Adding the splits of every
+such job would nearly double the spent cost of federations that never ran Flower, and stop their running jobs. The upgrade steps say how to allow for it.
 
 **Cost.** Training and statistics have 1.4 times the noise relative to their signal, and training takes steps 0.71 times as long. With `backbone = "none"` nothing changes.
 

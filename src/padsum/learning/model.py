@@ -338,12 +338,13 @@ def _add_earlier_jobs(statement: JobStatement, previous: JobProgress) -> JobStat
     earlier = _get_statement(previous)
     is_signed = previous.signed_job and previous.signed_job.signature
     budget = calibrate_budget((earlier if is_signed else statement).job.privacy)
-    costs = {split: min(previous.get_spent_cost(split), budget) for split in SPLITS}
+    costs = previous.get_patient_costs({split: min(previous.get_spent_cost(split), budget) for split in SPLITS})
+    participation = previous.get_patient_participation()
     job_ids = [earlier.job_id] if any(costs.values()) else []
     return replace(
         statement,
         earlier_costs=earlier.earlier_costs | dict.fromkeys(job_ids, costs),
-        earlier_participation=earlier.earlier_participation | dict.fromkeys(job_ids, previous.participation),
+        earlier_participation=earlier.earlier_participation | dict.fromkeys(job_ids, participation),
     )
 
 

@@ -302,6 +302,14 @@ class JobProgress(msgspec.Struct, frozen=True):
             return costs
         return {split: cost + costs["train"] * (split != "train") for split, cost in costs.items()}
 
+    def get_patient_participation(self) -> dict[Split, ParticipationCosts]:
+        """Return the bounds on each hospital's part of `get_patient_costs`."""
+        if not self.has_additive_splits:
+            return self.participation
+        if (train := self.participation.get("train")) is None:
+            return {}
+        return {split: bounds.add_costs(train) for split, bounds in self.participation.items()} | {"train": train}
+
     def record_closed_count(self, closed_round_count: int) -> "JobProgress":
         """Make `get_job_cost` include the rounds that were closed since this version, for readers without the log."""
         is_known = closed_round_count <= max(self.closed_round_count, self.logged_closed_count)

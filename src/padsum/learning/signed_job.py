@@ -32,6 +32,10 @@ class ParticipationCosts(msgspec.Struct, frozen=True):
         changed_costs = {key: self.listed_costs.get(key, 0.0) + cost for key in sorted(participant_ids)}
         return ParticipationCosts(self.unlisted_cost + unlisted_count * cost, self.listed_costs | changed_costs)
 
+    def add_costs(self, other: "ParticipationCosts") -> "ParticipationCosts":
+        changed_costs = {key: self.listed_costs.get(key, 0.0) + cost for key, cost in other.listed_costs.items()}
+        return ParticipationCosts(self.unlisted_cost + other.unlisted_cost, self.listed_costs | changed_costs)
+
 
 class JobStatement(msgspec.Struct, frozen=True):
     """`parameter_digest` is that of the initial parameters, or empty for a job that started unsigned.
