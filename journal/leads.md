@@ -3,18 +3,32 @@
 From independent tests of 0.4.0, by models. Each was reasoned from the code or seen once, without a control, so none is a known
 issue yet. Remove a lead when it has been tried.
 
+**Replication**
+
+- The status may describe a full disk as damaged files.
+- A `padsum recover` that loses a job's end, or during which a blob's last holder dies.
+- A coordinator exits with 2, and so is not restarted, if its `etcd --version` child is killed.
+
 **Membership and sites**
 
 - Under 0.2.0, a site's `job list` fails while it holds a model of a later format.
 - A 0.1.0 job whose abandoned evaluations have spent the validation budget may not be convertible by `job update`.
+- A `require_approval` that was typed into `node.toml` has no copy with a checksum.
+- A recovery also charges sites that had refused the job, and may understate a Flower job of 0.3.0.
+- The status does not warn of the operator's own expiring certificate. Removing too many hubs is untested.
+- Upgrades of plug-in jobs, and of sites with key devices, are untested.
 
 **Key**
 
 - A job of 32 million parameters briefly showed that key expires, before its first training round.
+- One device per link is untested.
 
 **Import and models**
 
 - A plug-in that is edited during a job.
 - Modules with a bare `squeeze()` or a GRU fail with an error, and so does the ONNX export of an `orthogonal` layer.
+- JPEG 2000 data with a zeroed page was accepted.
+- A Flower client that sorts its tensors by name may export a negative `running_var`.
+- In `simulate_job`, each plug-in process compiles libraries from `pip --target` again, and over 500 hospitals may exhaust the file descriptors.
 
-**Not covered by any recorded history:** key devices, prunes and restores, exhausted inodes, and 100 hospitals or more.
+**Not covered by any recorded history:** power failures, hung reads, clock jumps, large models, the graph scheme, exhausted inodes, and 100 hospitals or more.

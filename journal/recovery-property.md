@@ -57,4 +57,4 @@ Five fail, of 6000 to 6159 with `--recovery` and 100 to 149 with `--small`. No l
 | 6122 | No round | With wrong clocks, coordinators that return after a forced recovery wait for a second `padsum recover`, and the status says so. The other seeds' operator follows that advice, and now this one does too. Rounds resume after 4 s |
 | 6045 | 61% of the rate | The baseline includes a burst of four overlapping rounds in 1.2 s. Otherwise rounds are about 1.5 s apart, before the faults and after |
 | 6105, 6129 | 68% and just under 70% | A burst of overlapping rounds at the window's edge. The next window has 97% and 131%, and ten windows average 94% and 101%. In 6105, three rounds are open when the window ends |
-| 148 | 68% | A leader whose disk hangs resigns 22 s later, within the measurement. With devices that destroys the buffered key, and gave a gap of 5 s. Two rounds also [lacked a pad](small-pads-overdrew-buffers.md); it passes since that fix |
+| 148 | 68% | A leader whose disk hangs resigns 22 s later, within the measurement. With devices that destroys the buffered key, and gave a gap of 5 s. Two rounds also [lacked a pad](small-pads-overdrew-buffers.md). Since that fix, this seed hangs a follower's disk instead, as an independent check by a model noticed. The test now selects the leader: 1 of 22 seeds resumes at 69%, and is an expected failure |

@@ -62,6 +62,7 @@ On the X-rays, 20 simulated jobs had a mean of 0.922, at least 0.899, and `padsu
 
 That loss is the defence's intended cost. To pass reliably, a roster of 15 would need more weight than the first fix gave it. The test now has two limits, each closer to its mean than the old one was (0.042):
 0.715 on the cluster's train AUC (0.736 to 0.759 in four runs), and 0.72 on the test AUC of a simulation of the same job and import, with seeded noise and full weight (0.752 ± 0.004).
+An independent check, by a model, judged that weaker: a train AUC of 0.715 corresponds to a test AUC of about 0.67, and nothing limited the cluster's held-out AUC. That must now also exceed 0.64, four deviations below its mean.
 
 ## Still open
 

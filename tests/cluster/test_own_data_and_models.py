@@ -94,6 +94,7 @@ def test_dicom_and_png_files_with_14_labels_train_on_an_onnx_backbone_and_mismat
     assert len(status.job.evaluations[-1].labels) == 14
     # The daemons' noise has no seed, and moves the large train split's AUC half as much as the test split's.
     assert np.mean(read_test_aucs(model_path, data, column="train_auc")) > 0.715
+    assert np.mean(read_test_aucs(model_path, data)) > 0.64
     assert simulate_test_auc(status.job.job, dataset) > 0.72
     output = run_padsum("predict", model_path, images / "0.png", images / "1.dcm", "--backbone", backbone).stdout
     assert [len(row) for row in csv.reader(output.splitlines())] == [15, 15, 15]

@@ -69,13 +69,28 @@ def test_rounds_resume_soon_and_at_most_of_their_rate(seed, fault_kinds):
     assert counts["saved_rounds"] + counts["forgotten_rounds"] > 20
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", [*range(4), 148])
 def test_small_federation_recovers_despite_slow_and_hung_parts(seed):
     assert SmallRecoverySimulation(seed).run().counts["saved_rounds"] > 10
 
 
-def test_federation_with_devices_keeps_its_rate_when_the_leaders_disk_hangs():
-    assert SmallRecoverySimulation(148).run().counts["saved_rounds"] > 10
+class HungLeaderSimulation(SmallRecoverySimulation):
+    def _start_lasting_fault(self):
+        next(machine for machine in self.coordinators if machine.term).disk.is_hung = True
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        0,
+        pytest.param(
+            13, marks=pytest.mark.xfail(reason="a late change of leader costs the buffered key", raises=ViolationError)
+        ),
+    ],
+)
+def test_federation_with_devices_keeps_its_rate_when_the_leaders_disk_hangs(seed):
+    traits = {"profile": "unpaced", "spare_count": 0, "has_devices": True, "lasting_kind": "hung_coordinator_disk"}
+    assert HungLeaderSimulation(seed, **traits).run().counts["saved_rounds"] > 10
 
 
 @pytest.mark.xfail(reason="a hospital has several draws outstanding", strict=True, raises=AssertionError)
