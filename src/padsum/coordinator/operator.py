@@ -30,6 +30,7 @@ from padsum.protocol.roster import SignedRoster, check_successor, verify_roster
 from padsum.protocol.signing import verify_signature
 from padsum.replication import messages
 from padsum.replication.errors import LeadershipLostError, ReplicationError, StorageUnavailableError
+from padsum.replication.stalls import run_unless_stalled
 from padsum.storage import FileWriter, write_durably
 from padsum.transport.connection import Connection
 from padsum.transport.rpc import AccessDeniedError, NotLeaderError, serve_requests
@@ -67,6 +68,8 @@ ReadRequest = (
     | messages.FetchRecords
     | messages.FetchBlob
 )
+# What may be cancelled at any point, and repeated.
+CancellableRequest = ReadRequest | maintenance_requests.FreeDiskSpace
 RosterRequest = requests.GetLatestRoster | requests.OfferRoster
 # What a coordinator answers before the hospitals can have offered their rosters. It reads no model and changes no log.
 ImmediateRequest = (
@@ -163,7 +166,10 @@ class OperatorService:
                 )
             if is_read_only(certificate) and not isinstance(request, ReadRequest):
                 raise AccessDeniedError(f"{connection.peer} is read-only, so {type(request).__name__} is refused")
-            return await self.handle_request(request, lambda: connection.close_reason is None)
+            reply = self.handle_request(request, lambda: connection.close_reason is None)
+            if isinstance(request, CancellableRequest):
+                return await run_unless_stalled(reply, self._replica.find_read_stall)
+            return await reply
 
         await serve_requests(connection, OperatorRequest, handle_authorized)
 

@@ -23,6 +23,7 @@ from padsum.learning.signed_job import SignedJob
 from padsum.protocol.log import Entry, JobStatus
 from padsum.protocol.messages import LedgerSummary
 from padsum.protocol.roster import Roster, SignedRoster
+from padsum.replication.errors import DiskStalledError
 from padsum.replication.machine.ordering import select_source
 from padsum.replication.machine.recovery import get_majority, list_responsive
 from padsum.replication.messages import FetchRecords, RecordBatch, ReplicationStatus
@@ -38,6 +39,7 @@ GENERATION_TIMEOUT_S = 60.0
 LEADER_RETRY_S = 0.25
 # A change waits for the active round to end.
 REQUEST_TIMEOUT_S = 120.0
+SLOW_REPLY_S = 10.0
 
 Reply = TypeVar("Reply")
 JobRequest = requests.StartJob | requests.UpdateJob | requests.SetJobStatus
@@ -91,6 +93,18 @@ def use_operator_proxy(config: OperatorConfig) -> contextlib.AbstractContextMana
     return use_proxy(read_site_settings(config.bundle_directory).get_proxy())
 
 
+class CoordinatorClient(RpcClient):
+    """Warns of each call that has no reply after SLOW_REPLY_S."""
+
+    async def _call(self, request: object, reply_type: type[Reply], timeout_s: float, is_idle_timeout: bool) -> Reply:
+        message = f"still waiting for {self.peer} to answer {type(request).__name__}; `padsum status` shows its state"
+        timer = asyncio.get_running_loop().call_later(SLOW_REPLY_S, warnings.warn, message)
+        try:
+            return await super()._call(request, reply_type, timeout_s, is_idle_timeout)
+        finally:
+            timer.cancel()
+
+
 class OperatorClient:
     """Use it as an asynchronous context manager, which applies the bundle's proxy or HTTPS_PROXY.
 
@@ -110,7 +124,7 @@ class OperatorClient:
             for endpoint in config.roster.list_endpoints("coordinator")
         }
         self.coordinators = {
-            key: RpcClient(address, context, Identity("coordinator", str(key)), former_addresses.get(key, ()))
+            key: CoordinatorClient(address, context, Identity("coordinator", str(key)), former_addresses.get(key, ()))
             for key, address in get_coordinator_addresses(config, config.roster).items()
         }
 
@@ -203,7 +217,14 @@ class OperatorClient:
         summaries = await self.call_all(requests.GetLogSummary(), requests.LogSummary, timeout_s=REQUEST_TIMEOUT_S)
         positions = {summary.report.local.lineage.work.position for summary in summaries.values()}
         positions |= {build_milestone(entry).position for item in summaries.values() for entry in item.unknown_entries}
-        return {key: await self._add_forked_positions(summary, positions) for key, summary in summaries.items()}
+        for key, summary in list(summaries.items()):
+            try:
+                summaries[key] = await self._add_forked_positions(summary, positions)
+            except DiskStalledError:
+                del summaries[key]
+                if not summaries:
+                    raise
+        return summaries
 
     async def _add_forked_positions(
         self, summary: requests.LogSummary, positions: Collection[LogPosition]

@@ -40,6 +40,7 @@ class RecoveryPlan(Struct, frozen=True):
 
     kept: LogSummary
     summaries: Collection[LogSummary]
+    absent_ids: Collection[int] = ()
 
     @property
     def permit(self) -> ForcePermit:
@@ -60,7 +61,7 @@ async def plan_recovery(client: OperatorClient) -> RecoveryPlan:
             f"no reachable coordinator has an intact model of the last job in the log of coordinator "
             f"{kept.report.replica_id}: start one that has it, or restore a backup there"
         )
-    return RecoveryPlan(kept, list(summaries.values()))
+    return RecoveryPlan(kept, list(summaries.values()), client.coordinators.keys() - summaries.keys())
 
 
 def describe_loss(plan: RecoveryPlan) -> list[str]:
@@ -70,6 +71,8 @@ def describe_loss(plan: RecoveryPlan) -> list[str]:
     if kept.wall_time is not None:
         lines = [f"The remaining log ends at {format_wall_time(kept.wall_time)}, with round {kept.round_id}."]
     lines.append("Lost, if they exist: all later rounds, and every later start, update, pause or stop of a job.")
+    if plan.absent_ids:
+        lines.append(f"- The log of {format_ids('coordinator', plan.absent_ids)} could not be read, and may have some.")
     lines += [*_describe_other_logs(plan), *_describe_witnessed_entries(plan), *_describe_witnessed_jobs(plan)]
     if kept.earlier_round_count is not None:
         job = kept.jobs[-1]

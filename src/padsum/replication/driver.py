@@ -143,6 +143,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
             is_writable=store.write_error is None,
             has_space=store.has_space,
             is_disk_stalled=store.is_stalled,
+            is_disk_failing=store.is_failing,
             degradation=self._faults.degradation,
             can_dial=peers.can_dial_majority(),
             is_etcd_running=self._etcd.is_running,
@@ -334,7 +335,7 @@ class Driver(ABC, Generic[EntryT, StateT]):
     def _get_state_name(self) -> str:
         view = self._machine.view
         if not view.own.local.has_space:
-            return "disk stalled" if view.own.local.is_disk_stalled else "disk full"
+            return f"disk {view.own.local.disk_fault}"
         if view.own.is_leader:
             return "leader"
         if view.own.is_voter and view.own.local.etcd_member_id is not None:

@@ -1,6 +1,7 @@
 """Errors of the replicated log."""
 
 from padsum.errors import PadsumError
+from padsum.transport.rpc import RemoteError
 
 
 class ReplicationError(PadsumError):
@@ -25,6 +26,10 @@ class BlobUnavailableError(ReplicationError):
 
 class DiskWriteError(ReplicationError):
     """This replica's disk is full or failing."""
+
+
+class DiskStalledError(ReplicationError, RemoteError):
+    """A replica cannot answer because its disk hangs. It may still hold what was requested."""
 
 
 class DamagedLogError(ReplicationError):

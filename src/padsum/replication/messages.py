@@ -131,6 +131,8 @@ class LocalState(Struct, frozen=True, kw_only=True):
     has_space: bool = True
     # The disk is not writable because a write has not ended, so more space would not help.
     is_disk_stalled: bool = False
+    # The same, because a write has failed with another error than a lack of space.
+    is_disk_failing: bool = False
     degradation: Degradation = Degradation.NONE
     # Only a leader's own connections carry its entries.
     can_dial: bool = True
@@ -142,6 +144,11 @@ class LocalState(Struct, frozen=True, kw_only=True):
     @property
     def damaged_end(self) -> LogPosition | None:
         return None if self.damaged_end_hash is None else LogPosition(self.damaged_range[1], self.damaged_end_hash)
+
+    @property
+    def disk_fault(self) -> str:
+        """Why the disk refuses blobs, if it does."""
+        return "stalled" if self.is_disk_stalled else "failing" if self.is_disk_failing else "full"
 
     def can_write(self, has_blobs: bool) -> bool:
         return self.has_space if has_blobs else self.is_writable
@@ -163,7 +170,7 @@ class Report(Struct, frozen=True, kw_only=True, omit_defaults=True):
     is_candidate: bool = False
     # It holds a ForcePermit.
     may_force: bool = False
-    # A write of the log has not ended on a stalled disk, so the log may still change.
+    # A write of the log has not ended on a stalled disk, so the log may still change. Or a proposer's read has not.
     is_write_hung: bool = False
     proposal: Proposal | None = None
     promise: Proposal | None = None
@@ -179,6 +186,8 @@ class Report(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # From a leader: the replica to which it hands over, and whether that one should take the next term now.
     successor_id: int | None = None
     is_yielding: bool = False
+    # From a leader: too few voters can write, and a forced recovery would let an excluded replica stand in.
+    lacks_voters: bool = False
     waiting_for: str | None = None
 
     @property
@@ -191,7 +200,8 @@ class Report(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     @property
     def is_usable_leader(self) -> bool:
-        return self.is_leader and self.local.lineage.missing is None and not self.local.lineage.is_blocked
+        lineage = self.local.lineage
+        return self.is_leader and lineage.missing is None and not (lineage.is_blocked or self.lacks_voters)
 
     @property
     def admission_key(self) -> tuple[Incarnation, LogPosition]:
@@ -233,7 +243,7 @@ class Fault(Struct, frozen=True):
 
 
 class ReplicaStatus(Struct, frozen=True, kw_only=True):
-    """`state` is leader, follower, joining, recovering, disk full, disk stalled or unreachable."""
+    """`state` is leader, follower, joining, recovering, disk full, disk failing, disk stalled or unreachable."""
 
     coordinator_id: int
     state: str

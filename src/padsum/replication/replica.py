@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from functools import partial, reduce
 from typing import Any
 
+from padsum.clock import get_monotonic_time
 from padsum.errors import PadsumError
 from padsum.replication import scrubber
 from padsum.replication.driver import Driver
@@ -29,6 +30,7 @@ from padsum.replication.peers import MAX_STALL_TIMEOUT_S, STALL_FACTOR, TRANSFER
 from padsum.replication.probing import ProbeTrigger
 from padsum.replication.pruning import run_pruning
 from padsum.replication.records import EntryT, LogPosition, StateT, bind_entry_type
+from padsum.replication.stalls import run_unless_stalled
 from padsum.replication.transfer import serve_fetch
 from padsum.replication.unconfirmed import find_reinstatable_records
 from padsum.tasks import unwrap_task_errors
@@ -38,6 +40,8 @@ from padsum.transport.rpc import NotLeaderError, serve_requests
 REPAIR_TIMEOUT_S = 5.0
 CONFIRMATION_TIMEOUT_S = 2.0
 REINSTATEMENT_INTERVAL_S = 2.0
+# Replaces TRANSFER_IDLE_TIMEOUT_S as the limit for a read while a write is stalled.
+STALLED_READ_TIMEOUT_S = 5.0
 # A follower that lacks more committed entries than this may have a slow link.
 MAX_FOLLOWER_LAG = 16
 
@@ -156,6 +160,16 @@ class Replica(Driver[EntryT, StateT]):
             raise BlobUnavailableError(f"no reachable coordinator has an intact copy of blob {digest.hex()}")
         return data
 
+    def find_read_stall(self, started_at: float | None = None) -> str | None:
+        """Return why a read that began at `started_at`, by default the oldest in progress, is no longer awaited."""
+        store = self._store
+        age_s = store.pending_read_s if started_at is None else get_monotonic_time() - started_at
+        if store.is_stalled and (age_s > STALLED_READ_TIMEOUT_S or not self._is_running):
+            return f"{self._config.name} has a stalled disk: {store.write_error}"
+        if age_s > TRANSFER_IDLE_TIMEOUT_S:
+            return f"a read at {self._config.name} has not ended in {TRANSFER_IDLE_TIMEOUT_S:g} s"
+        return None
+
     def get_status(self) -> ReplicationStatus:
         view, own = self._machine.view, self._build_heartbeat()
         heartbeats = {report.replica_id: self._peers.heartbeats.get(report.replica_id, own) for report in view.reports}
@@ -209,19 +223,9 @@ class Replica(Driver[EntryT, StateT]):
             case AddEtcdLearner() | PromoteEtcdLearner():
                 return await self._membership.handle_request(peer_id, request)
             case _:
-                return await self._serve_fetch(request)
+                find_stall = partial(self.find_read_stall, get_monotonic_time())
+                return await run_unless_stalled(serve_fetch(self._store, request), find_stall)
         return self._build_heartbeat()
-
-    async def _serve_fetch(self, request: FetchRequest) -> object:
-        """Keepalives would hide a hung read from the caller, which can ask another replica."""
-        task = asyncio.create_task(serve_fetch(self._store, request))
-        try:
-            done, _ = await asyncio.wait([task], timeout=TRANSFER_IDLE_TIMEOUT_S)
-        finally:
-            task.cancel()
-        if not done:
-            raise ReplicationError(f"a read at {self._config.name} has not ended in {TRANSFER_IDLE_TIMEOUT_S:g} s")
-        return task.result()
 
     def _list_missing_positions(self) -> list[LogPosition]:
         lineages = [report.local.lineage for report in self._machine.view.reports]

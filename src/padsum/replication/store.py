@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import errno
 import hashlib
 import logging
+import math
 import operator
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
@@ -45,8 +47,12 @@ RESERVED_BLOB_COUNT = 3
 # A write counts as failed after this long, plus the time for its blob at the minimum rate.
 WRITE_TIMEOUT_S = 20.0
 MIN_WRITE_BYTES_PER_S = 1e6
+# The same for a read, with the largest recent blob. One that hangs while it holds `lock` lets no write start.
+READ_TIMEOUT_S = 45.0
 # A failed write of blobs raises the reserve by their size, until no blob has been refused for this long.
 REFUSAL_TIMEOUT_S = 15.0
+# A probe can succeed while the log's own files fail. Each such failure doubles the delay of the next probe, up to this.
+MAX_PROBE_DELAY_S = 30.0
 
 Result = TypeVar("Result")
 logger = logging.getLogger(__name__)
@@ -105,7 +111,12 @@ class ReplicaStore(Generic[EntryT, StateT]):
         # Those bytes have intact frames, and the log has not changed since.
         self.has_cut_entries = False
         self._write_error: str | None = None
-        self._write_deadlines: list[float] = []
+        # More space would not clear `_write_error`.
+        self.is_failing = False
+        self._probe_delay_s, self._probe_due_at = 0.0, -math.inf
+        # By the function that a thread runs. Those without a deadline only read.
+        self._start_times: dict[object, float] = {}
+        self._write_deadlines: dict[object, float] = {}
         self.free_bytes = RESERVED_BYTES
         # What a reader has found damaged and the scrubber has not yet repaired.
         self.damaged_segments: set[int] = set()
@@ -151,13 +162,17 @@ class ReplicaStore(Generic[EntryT, StateT]):
 
     @property
     def is_stalled(self) -> bool:
-        return bool(self._write_deadlines) and get_monotonic_time() > min(self._write_deadlines)
+        return self._describe_stall() is not None
+
+    @property
+    def pending_read_s(self) -> float:
+        """The age of the oldest read in progress, or 0."""
+        start_times = [time for function, time in self._start_times.items() if function not in self._write_deadlines]
+        return get_monotonic_time() - min(start_times) if start_times else 0.0
 
     @property
     def write_error(self) -> str | None:
-        if self.is_stalled:
-            return f"a write to {self.directory} has not ended in over {WRITE_TIMEOUT_S:g} s"
-        return self._write_error
+        return self._describe_stall() or self._write_error
 
     @property
     def has_space(self) -> bool:
@@ -228,6 +243,7 @@ class ReplicaStore(Generic[EntryT, StateT]):
     async def run_in_thread(self, function: Callable[[], Result]) -> Result:
         """Run `function` in a thread. Cancellation takes effect after it has returned, so writes never overlap."""
         future = asyncio.get_running_loop().run_in_executor(self._executor, function)
+        self._start_times[function] = get_monotonic_time()
         try:
             return await asyncio.shield(future)
         except DamagedLogError as error:
@@ -239,27 +255,31 @@ class ReplicaStore(Generic[EntryT, StateT]):
                     await asyncio.wait([future])
             future.exception()
             raise
+        finally:
+            self._start_times.pop(function, None)
 
     async def run_write(self, function: Callable[[], None], size_bytes: int = 0) -> None:
-        deadline = get_monotonic_time() + WRITE_TIMEOUT_S + size_bytes / MIN_WRITE_BYTES_PER_S
-        self._write_deadlines.append(deadline)
+        self._write_deadlines[function] = get_monotonic_time() + WRITE_TIMEOUT_S + size_bytes / MIN_WRITE_BYTES_PER_S
         try:
             await self.run_in_thread(function)
         except OSError as error:
+            self.is_failing = error.errno not in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
             if self._write_error is None:
                 logger.error("cannot write to %s: %s", self.directory, error)
+                self._schedule_probe()
             self._write_error = f"cannot write to {self.directory}: {error}"
             raise DiskWriteError(self._write_error) from error
         finally:
-            self._write_deadlines.remove(deadline)
+            self._write_deadlines.pop(function, None)
 
     async def probe_disk(self) -> None:
         """Refresh `free_bytes`, and clear `write_error` if a write succeeds again."""
         with contextlib.suppress(DiskWriteError, OSError):
-            if self._write_error is not None or not self.directory.exists():
+            is_due = self._write_error is not None and get_monotonic_time() >= self._probe_due_at
+            if is_due or not self.directory.exists():
                 await self._write_file(self.directory / "probe", bytes(self._disk.probe_bytes))
                 await self.run_write((self.directory / "probe").unlink)
-                self._write_error = None
+                self._write_error, self.is_failing = None, False
             self.free_bytes = await self.run_in_thread(lambda: self._disk.get_free_bytes(self.directory))
         if get_monotonic_time() > self._refused_at + REFUSAL_TIMEOUT_S:
             self._refused_bytes = 0
@@ -432,6 +452,20 @@ class ReplicaStore(Generic[EntryT, StateT]):
         self.damaged_blobs = {
             digest: entry for digest, entry in self.damaged_blobs.items() if self.get_needed_digests(entry)
         }
+
+    def _describe_stall(self) -> str | None:
+        if self._write_deadlines and get_monotonic_time() > min(self._write_deadlines.values()):
+            return f"a write to {self.directory} has not ended in over {WRITE_TIMEOUT_S:g} s"
+        excess_s = self.pending_read_s - READ_TIMEOUT_S
+        if excess_s > 0 and excess_s > max(self.recent_blob_sizes) / MIN_WRITE_BYTES_PER_S:
+            return f"a read from {self.directory} has not ended in over {READ_TIMEOUT_S:g} s"
+        return None
+
+    def _schedule_probe(self) -> None:
+        now = get_monotonic_time()
+        is_repeated = self.is_failing and now < self._probe_due_at + MAX_PROBE_DELAY_S
+        self._probe_delay_s = min(2 * self._probe_delay_s + 1, MAX_PROBE_DELAY_S) if is_repeated else 0.0
+        self._probe_due_at = now + self._probe_delay_s
 
     def _has_free_bytes(self, reserved_bytes: int) -> bool:
         return self.write_error is None and self.free_bytes >= reserved_bytes + self._refused_bytes

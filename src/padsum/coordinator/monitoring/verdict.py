@@ -95,8 +95,8 @@ def _find_coordinator_problems(status: FederationStatus) -> Iterator[Problem]:
     for name, replica in replicas.items():
         if replica.state == "unreachable" and replica.problem:
             yield Problem("warning", "coordinator", f"{name} is unreachable", replica.problem, name)
-        elif replica.state == "disk stalled":
-            summary = f"{name} has a stalled disk: {replica.problem}"
+        elif replica.state in ("disk stalled", "disk failing"):
+            summary = f"{name} has a {replica.state.removeprefix('disk ')} disk: {replica.problem}"
             yield Problem("warning", "coordinator_disk", summary, _COORDINATOR_FAULTS["disk"][1], name)
         elif replica.state not in ("leader", "follower") or replica.problem:
             summary = f"{name} has a full disk" if replica.state == "disk full" else f"{name} is {replica.state}"

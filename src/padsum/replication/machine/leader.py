@@ -3,12 +3,13 @@
 from collections.abc import Iterable, Sequence
 from typing import Any
 
+from padsum.formatting import format_ids
 from padsum.replication.machine import effects
 from padsum.replication.machine.context import Context, View
 from padsum.replication.machine.effects import AdvanceHead, Operation, SendAppend, WriteLog
 from padsum.replication.machine.handover import Handover
 from padsum.replication.machine.ordering import is_outranked, lacks_entry
-from padsum.replication.machine.recovery import describe_disk_wait
+from padsum.replication.machine.recovery import describe_disk_wait, describe_voter_wait
 from padsum.replication.messages import BATCH_BLOB_BYTES, Append, Generation, Incarnation, Report
 from padsum.replication.records import Ballot, LogPosition, Record
 
@@ -33,6 +34,7 @@ class LeaderRole:
         self.head = head
         self.admissions: dict[tuple[Incarnation, LogPosition], LogPosition] = {}
         self.handover = Handover(context)
+        self.lacks_voters = False
         # This replica was the leader at some time after it had reached this probe.
         self.confirmed_probe = self._etcd_probe = context.probe
         self._has_log = False
@@ -94,6 +96,7 @@ class LeaderRole:
             return "no majority of the coordinators answers"
         if not local.can_dial:
             return "it cannot open connections to a majority of the coordinators"
+        self.lacks_voters = self._find_voter_problem(view) is not None
         if not self._has_log:
             source_ids = tuple(report.replica_id for report in view.reports if report is not view.own)
             context.start_operation(WriteLog(self._generation.number, source_ids, self.head))
@@ -122,7 +125,18 @@ class LeaderRole:
     def find_storage_problem(self, view: View, has_blobs: bool) -> str | None:
         voters = self._get_voters(view)
         full = [report for report in voters if not report.local.can_write(has_blobs)]
-        return describe_disk_wait(full, view.majority) if full and len(voters) - len(full) < view.majority else None
+        if not full or len(voters) - len(full) >= view.majority:
+            return None
+        writable_ids = {report.replica_id for report in view.reports if report.local.can_write(has_blobs)}
+        if len(writable_ids) < view.majority:
+            return describe_disk_wait(full, view.majority)
+        joining = format_ids("coordinator", writable_ids - {report.replica_id for report in voters})
+        unwritable = format_ids("coordinator", [report.replica_id for report in full])
+        return self._find_voter_problem(view) or f"waiting for {joining} to catch up, because {unwritable} cannot write"
+
+    def _find_voter_problem(self, view: View) -> str | None:
+        """Return why no entry can be committed although a majority can write: it includes an excluded replica."""
+        return describe_voter_wait(view.replica_ids, self._get_voter_ids(view), view.reports)
 
     def _list_joiners(self, view: View) -> list[Report]:
         return [report for report in view.reports if self._generation not in (report.generation, report.installing)]
@@ -145,11 +159,14 @@ class LeaderRole:
     def _get_ballot(self, sequence: int) -> Ballot:
         return Ballot(self._generation.number, self.term, sequence)
 
-    def _get_voters(self, view: View) -> list[Report]:
-        """Return the live replicas whose writes count, whether or not the uncommitted entries take effect."""
+    def _get_voter_ids(self, view: View) -> frozenset[int]:
+        """Return the replicas whose writes count, whether or not the uncommitted entries take effect."""
         local, generation = view.own.local, self._generation
         is_reset = generation.basis == "forced" and local.committed.index <= generation.base.index
-        voter_ids = view.replica_ids if is_reset else view.replica_ids.difference(*local.excluded_id_sets)
+        return view.replica_ids if is_reset else view.replica_ids.difference(*local.excluded_id_sets)
+
+    def _get_voters(self, view: View) -> list[Report]:
+        voter_ids, generation = self._get_voter_ids(view), self._generation
         return [report for report in view.reports if report.replica_id in voter_ids and report.generation == generation]
 
     def _get_acknowledged_sequence(self, report: Report) -> int:
@@ -258,7 +275,9 @@ class LeaderRole:
             )
         }
         excluded_ids = set(view.own.local.excluded_id_sets[0])
-        returned_ids = (excluded_ids - hung_ids) & {report.replica_id for report in members}
+        # Only the remaining voters can end an exclusion, and one of them may fail while the joiner copies the log.
+        admitted = [item for item in view.reports if item.admission_key in self.admissions and item.local.has_space]
+        returned_ids = (excluded_ids - hung_ids) & {report.replica_id for report in (*members, *admitted)}
         next_ids = excluded_ids - returned_ids if returned_ids else excluded_ids | absent_ids
         is_permitted = view.own.local.committed == self.head and len(view.replica_ids - next_ids) >= view.majority
         return effects.ProposeVoters(tuple(sorted(next_ids))) if is_permitted and next_ids != excluded_ids else None

@@ -44,12 +44,31 @@ def get_majority(replica_count: int) -> int:
 
 def describe_disk_wait(reports: Sequence[Report], majority: int) -> str:
     """`reports` are those of the replicas that cannot write."""
-    full_ids = [report.replica_id for report in reports if not report.local.is_disk_stalled]
+    full_ids = [report.replica_id for report in reports if report.local.disk_fault == "full"]
     names = format_ids("coordinator", full_ids or [report.replica_id for report in reports])
     need = f"{majority} coordinators must be able to write"
     if full_ids:
         return f"waiting for disk space at {names}: {need}; `padsum prune` deletes old aggregates"
-    return f"waiting for the stalled disk of {names}: {need}"
+    faults = " or ".join(sorted({report.local.disk_fault for report in reports}))
+    return f"waiting for the {faults} disk of {names}: {need}"
+
+
+def describe_voter_wait(
+    replica_ids: frozenset[int], voter_ids: frozenset[int], reports: Sequence[Report]
+) -> str | None:
+    """Return which voters are awaited, if a majority can write only together with an excluded replica.
+
+    That one cannot stand in: the awaited disk and one old disk would later pass as a complete log without it.
+    """
+    writable_ids = {report.replica_id for report in reports if report.local.is_writable}
+    if not len(writable_ids & voter_ids) < get_majority(len(replica_ids)) <= len(writable_ids):
+        return None
+    needed = format_ids("coordinator", voter_ids - writable_ids)
+    excluded = format_ids("coordinator", replica_ids - voter_ids)
+    return (
+        f"waiting for {needed}, because rounds were saved without {excluded}: run {needed} on a writable disk, "
+        f"which may be empty; {FORCE_HINT}"
+    )
 
 
 def list_known_entries(reports: Sequence[Report]) -> list[Milestone]:
@@ -118,13 +137,10 @@ def decide_recovery(
         return RecoveryWait(_describe_fork(newest, uncovered[0], reports))
 
     # An uncommitted change of the voters may or may not have taken effect.
-    source, writable_ids = newest.local, {report.replica_id for report in reports if report.local.is_writable}
+    source = newest.local
     voter_id_sets = [replica_ids.difference(excluded_ids) for excluded_ids in source.excluded_id_sets]
-    voter_ids = frozenset.intersection(*voter_id_sets)
-    if len(writable_ids & voter_ids) < majority:
-        needed = format_ids("coordinator", voter_ids - writable_ids)
-        excluded = format_ids("coordinator", replica_ids - voter_ids)
-        return RecoveryWait(f"waiting for {needed}, because rounds were saved without {excluded}; {FORCE_HINT}")
+    if problem := describe_voter_wait(replica_ids, frozenset.intersection(*voter_id_sets), reports):
+        return RecoveryWait(problem)
     if evidence is not None and evidence.conflict:
         return RecoveryWait(evidence.conflict)
     if has_complete_log(replica_ids, frozenset.union(*voter_id_sets), reports):

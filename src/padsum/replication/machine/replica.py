@@ -188,6 +188,7 @@ class ReplicaMachine:
         leader_id = leader.replica_id if leader and leader.generation == self._generation else None
         is_stored = not self._must_save_promise(local)
         is_willing = local.can_dial and not self.is_stopping and "resigned" not in context.timers
+        is_using_disk = WriteLog.slot in context.operations or CollectEvidence.slot in context.operations
         own = Report(
             replica_id=self._replica_id,
             incarnation=self._incarnation,
@@ -198,7 +199,7 @@ class ReplicaMachine:
             leader_id=self._replica_id if self.leader else leader_id,
             is_candidate=is_willing and local.is_writable and local.etcd_member_id is not None,
             may_force=self._permit is not None,
-            is_write_hung=local.is_disk_stalled and WriteLog.slot in context.operations,
+            is_write_hung=local.is_disk_stalled and is_using_disk,
             proposal=self.proposer.proposal if self.proposer else None,
             promise=self._promise,
             promised_generation=max(local.promised_generation, self._min_generation),
@@ -209,6 +210,7 @@ class ReplicaMachine:
             admissions=tuple(self.leader.admissions.items()) if self.leader else (),
             successor_id=self.leader.handover.successor_id if self.leader else None,
             is_yielding=self.leader is not None and self.leader.handover.is_yielding,
+            lacks_voters=self.leader is not None and self.leader.lacks_voters,
             waiting_for=self._waiting_for,
         )
         majority, timeout_s = get_majority(len(self._replica_ids)), observation.failure_timeout_s

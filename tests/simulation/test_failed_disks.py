@@ -1,0 +1,111 @@
+"""A disk fails around the return of an excluded coordinator, or at the start of a generation."""
+
+import asyncio
+import errno
+
+import pytest
+
+from padsum.coordinator.replica import RoundReplica
+from padsum.replication import driver
+from padsum.replication.store import WRITE_TIMEOUT_S
+from tests.simulation.test_handover import run_until_saved
+from tests.simulation.test_sequences import create_simulations, run_until, run_until_healthy
+
+
+def fail_disk(monkeypatch, machine, fault):
+    def fail_write(path, *arguments, write=machine.disk.write):
+        if fault == "failing" or "/log/" in path.text:
+            raise OSError(errno.EIO, "Input/output error")
+        write(path, *arguments)
+
+    name, value = {"stalled": ("is_hung", True), "full": ("free_bytes", 0)}.get(fault, ("write", fail_write))
+    monkeypatch.setattr(machine.disk, name, value)
+    run_until(machine.simulation, lambda: machine.replica_state.startswith("disk"), 2 * WRITE_TIMEOUT_S)
+
+
+def run_until_excluded(simulation):
+    """Return the leader, the other voter, and a stopped coordinator without which rounds have been saved."""
+    leader, voter, excluded = run_until_healthy(simulation)
+    excluded.stop()
+    run_until(simulation, lambda: voter.replica_machine.view.own.local.excluded_id_sets[0])
+    run_until_saved(simulation, 2)
+    return leader, voter, excluded
+
+
+def collect_reasons(machine):
+    return "\n".join(report.waiting_for or "" for report in machine.replica_machine.view.reports)
+
+
+@pytest.mark.parametrize("fault", ["failing", "stalled", "full"])
+def test_returned_coordinator_that_is_still_copying_replaces_the_failed_disk_of_the_leader(monkeypatch, fault):
+    async def copy_when_released(store, *arguments):
+        while any(store is machine.coordinator.replica._store for machine in delayed_machines):
+            await asyncio.sleep(0.5)
+        await copy_log(store, *arguments)
+
+    def run_faults(simulation):
+        leader, voter, returned = run_until_excluded(simulation)
+        returned.start()
+        run_until(simulation, lambda: returned.is_serving)
+        delayed_machines.append(returned)
+        run_until_saved(simulation, 3)
+        fail_disk(monkeypatch, leader, fault)
+        simulation.timeline.run_until(simulation.timeline.now + 10)
+        reasons = collect_reasons(voter)
+        delayed_machines.clear()
+        run_until_saved(simulation, 3)
+        assert f"waiting for coordinator {returned.node_id} to catch up" in reasons
+        assert leader.replica_state == f"disk {fault}"
+        monkeypatch.undo()
+
+    copy_log, delayed_machines = driver.copy_log, []
+    monkeypatch.setattr(driver, "copy_log", copy_when_released)
+    create_simulations("striped", 1)[0].run(run_faults)
+
+
+@pytest.mark.parametrize("remedy", ["recovery", "empty disk"])
+@pytest.mark.parametrize("fault", ["failing", "failing log files", "stalled"])
+def test_advice_works_if_a_voter_cannot_write_before_the_excluded_coordinator_returns(monkeypatch, fault, remedy):
+    def run_faults(simulation):
+        simulation.has_correct_clocks = True
+        leader, voter, excluded = run_until_excluded(simulation)
+        fail_disk(monkeypatch, leader, fault)
+        saved_count = len(simulation.checker.saved_rounds)
+        excluded.start()
+        simulation.timeline.run_until(simulation.timeline.now + 40)
+        assert len(simulation.checker.saved_rounds) == saved_count
+        assert f"waiting for coordinator {leader.node_id}, because rounds were saved without" in collect_reasons(voter)
+        if remedy == "recovery":
+            simulation.faults.request_recovery()
+        else:
+            leader.stop()
+            monkeypatch.undo()
+            leader.disk.restore({})
+            leader.start()
+        run_until_saved(simulation, 2)
+        monkeypatch.undo()
+
+    create_simulations("striped", 1)[0].run(run_faults)
+
+
+def test_others_start_the_generation_if_a_read_of_its_proposer_hangs(monkeypatch):
+    async def hang_first_read(replica, since):
+        if not hung_disks:
+            hung_disks.append(disk := asyncio.get_running_loop().machine.disk)
+            disk.is_hung = True
+            await replica._store.read_blob(bytes(32))
+        return await collect_evidence(replica, since)
+
+    def run_faults(simulation):
+        leader, *_ = machines = run_until_healthy(simulation)
+        leader.hold_rounds()
+        simulation.timeline.run_until(simulation.timeline.now + 10)
+        monkeypatch.setattr(RoundReplica, "_collect_evidence", hang_first_read)
+        saved_count = len(simulation.checker.saved_rounds)
+        for machine in machines:
+            machine.etcd.kill()
+        run_until(simulation, lambda: len(simulation.checker.saved_rounds) > saved_count, 90.0)
+        hung_disks[0].is_hung = False
+
+    collect_evidence, hung_disks = RoundReplica._collect_evidence, []
+    create_simulations("striped", 1)[0].run(run_faults)
