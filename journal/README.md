@@ -281,7 +281,8 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A simulation's trace depended on earlier tests](simulation-process-state.md)
 - [After a crash, a site went back to an older model than it had shown](site-model-rollback.md)
 - [Restarts of the coordinators spent an absent site's budget](skipped-ids-charged-to-all.md)
-- [Key servers that took over 6 s stopped training](slow-key-server.md)
+- [One slow key server of four nearly stopped training](slow-key-server-readmitted.md)
+- [Key servers that all take over 6 s stop training](slow-key-server.md)
 - [A slow line counted as failed while its bytes arrived](slow-line-counted-as-failed.md)
 - [Coordinators behind slow or partly dead names](slow-name-resolution.md)
 - [A slow plug-in spent a job on noise](slow-plugin-sends-noise.md)

@@ -533,24 +533,26 @@ async def test_status_429_delays_only_the_same_call_on_the_same_link(device, net
     assert reply.status == 200 and not any(task.done() for task in tasks)
 
 
-@pytest.mark.parametrize("is_overdue_request_answered", [True, False])
-async def test_server_that_has_replied_late_is_awaited_for_ten_seconds(
-    device, network, monkeypatch, is_overdue_request_answered
-):
-    """The first call cannot tell the server from a hung one. Its late reply can, or else that of a probe."""
-    delays_s = [] if is_overdue_request_answered else [1000]
+async def test_server_that_replies_long_after_each_timeout_stays_omitted_and_reported(device, network, monkeypatch):
+    """Plans would use its links, and every round would wait for it although the other links suffice."""
+    paths = []
 
-    async def reply_late(*_):
-        await asyncio.sleep(delays_s.pop() if delays_s else 10)
+    async def reply_after_ten_probes(path, *_):
+        paths.append(path)
+        reply_at_count = len(paths) + 10
+        await wait_until_async(lambda: len(paths) >= reply_at_count)
         return 200, bytearray()
 
-    monkeypatch.setattr(endpoint, "PROBE_TIMEOUT_S", endpoint.MAX_TIMEOUT_S)
-    server = network.create_client(5, devices=(device.settings,))._sources_by_peer[0].endpoint
+    key_client = network.create_client(5, devices=(device.settings,))
+    server = key_client._sources_by_peer[0].endpoint
     await server._probe_task
-    monkeypatch.setattr(server, "_transfer_bytes", reply_late)
-    await server.send_request("/api/v1/keys/hospital-0/enc_keys", None, 1000)
-    await wait_until_async(lambda: server.is_reachable)
-    assert await server.send_request("/api/v1/keys/hospital-0/dec_keys", None, 1000) is not None
+    for name in ("MAX_TIMEOUT_S", "PROBE_TIMEOUT_S", "LATE_REPLY_TIMEOUT_S"):
+        monkeypatch.setattr(endpoint, name, getattr(endpoint, name) / 200)
+    monkeypatch.setattr(server, "_transfer_bytes", reply_after_ten_probes)
+    assert await server.send_request("/api/v1/keys/hospital-0/enc_keys", None, 1000) is None
+    await wait_until_async(lambda: server.is_reachable or len(paths) >= 30)
+    assert not server.is_reachable
+    assert "unreachable" in [problem.cause for problem in key_client.list_problems()]
 
 
 @pytest.mark.xfail(reason="an overloaded server cannot be told from a hung one", strict=True, raises=AssertionError)

@@ -50,20 +50,6 @@ def test_small_pad_is_debited_with_its_overhead_on_a_split_link():
     assert count_pads(table) == ([0, 4, 3], [4, 4, 3])
 
 
-def test_reports_that_slow_key_servers_delay_stay_fresh_until_the_next_one():
-    table = StockTable()
-
-    def report_at(now):
-        table.record_report(0, [1], LinkStock(np.ones(1), np.ones(1)), now, 0, 3.0, 0)
-
-    report_at(0.0)
-    assert table.select_reporting([0, 1], 6.9) == [1]
-    report_at(7.0)
-    assert table.select_reporting([0, 1], 13.9) == [0, 1]
-    report_at(8.0)
-    assert table.select_reporting([0, 1], 11.1) == [1]
-
-
 def test_successor_gets_the_capacities_but_no_stock_and_no_report():
     table, successor = StockTable(), StockTable()
     for now in range(0, 200, 2):

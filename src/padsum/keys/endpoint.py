@@ -12,7 +12,6 @@ from typing import Any, NamedTuple
 import aiohttp
 
 from padsum.clock import get_monotonic_time
-from padsum.keys.call_timeout import MAX_SLOW_TIMEOUT_S, CallTimeout
 from padsum.keys.problems import ProblemTable
 from padsum.keys.wire import ROSTER_VERSION_HEADER, zero_buffer
 from padsum.protocol.key_messages import KeyProblemCause
@@ -24,13 +23,15 @@ from padsum.transport.tls import Address
 logger = logging.getLogger(__name__)
 
 MAX_CONNECTIONS = 8
-# A caller waits for the CallTimeout, normally up to MAX_TIMEOUT_S, plus the time in which a server prepares the reply.
-# That wait is repeated while bytes of the reply arrive, by default for MAX_TRANSFER_S.
+# A caller waits for MIN_TIMEOUT_S plus twice the recent peak latency, up to MAX_TIMEOUT_S, plus the time in which a
+# server prepares the reply. That wait is repeated while bytes of the reply arrive, by default for MAX_TRANSFER_S.
+MIN_TIMEOUT_S = 1.5
 MAX_TIMEOUT_S = 6.0
 MIN_SERVER_BYTES_PER_S = 2e6
 MAX_TRANSFER_S = 60.0
-# A request outlives its caller's timeout by this long, or by MAX_SLOW_TIMEOUT_S if it is overdue. Cancelling it would
-# close its connection, and new TLS handshakes would add load to a server that is already slow.
+LATENCY_HALF_LIFE_S = 30.0
+# A request outlives its caller's timeout by this long. Cancelling it would close its connection, and new TLS
+# handshakes would add load to a server that is already slow.
 LATE_REPLY_TIMEOUT_S = 5.0
 PROBE_TIMEOUT_S = 2.0
 # After status 429 its path, which names one call on one link, gets no request for Retry-After, within these bounds.
@@ -52,9 +53,7 @@ class Reply(NamedTuple):
 class Transfer:
     """The progress of one reply, on the connection that carries it."""
 
-    def __init__(self, is_overdue: bool = False) -> None:
-        # Whether a timeout has passed in which no byte arrived.
-        self.is_overdue = is_overdue
+    def __init__(self) -> None:
         self._socket: socket.socket | None = None
         self._received_bytes = 0
 
@@ -97,8 +96,8 @@ class Endpoint:
         self._tasks: set[asyncio.Task[Any]] = set()
         self._is_unresponsive = False
         self._probe_task: asyncio.Task[None] | None = None
-        self._long_probe_task: asyncio.Task[Reply | None] | None = None
-        self._call_timeout = CallTimeout(get_monotonic_time())
+        self._peak_latency_s = MIN_TIMEOUT_S
+        self._peak_latency_time = get_monotonic_time()
         # By path: the end of its pause after status 429.
         self._retry_times: dict[str, float] = {}
         self._error_logged_at = -math.inf
@@ -119,9 +118,9 @@ class Endpoint:
             if self._is_unresponsive or self._session.closed:
                 self.start_probe()
                 return None
-            timeout_s = self._call_timeout.get_timeout(path, MAX_TIMEOUT_S, now)
+            timeout_s = min(MIN_TIMEOUT_S + 2 * self._get_peak_latency(now), MAX_TIMEOUT_S)
             timeout_s += max_reply_bytes / MIN_SERVER_BYTES_PER_S
-            transfer, limit_s = Transfer(), max(timeout_s, max_transfer_s) + MAX_SLOW_TIMEOUT_S
+            transfer, limit_s = Transfer(), max(timeout_s, max_transfer_s) + LATE_REPLY_TIMEOUT_S
             task: asyncio.Task[Reply | None] = self.start_task(
                 self._await_reply(path, body, max_reply_bytes, limit_s, transfer)
             )
@@ -141,10 +140,8 @@ class Endpoint:
                 raise
             if not task.done():
                 task.add_done_callback(_discard_reply)
-                transfer.is_overdue = not transfer.poll_progress()
-                delay_s = MAX_SLOW_TIMEOUT_S if transfer.is_overdue else LATE_REPLY_TIMEOUT_S
-                asyncio.get_running_loop().call_later(delay_s, task.cancel)
-                self._handle_timeout(get_monotonic_time() - now, not transfer.is_overdue)
+                asyncio.get_running_loop().call_later(LATE_REPLY_TIMEOUT_S, task.cancel)
+                self._handle_timeout(get_monotonic_time() - now, transfer.poll_progress())
                 return None
             return None if task.cancelled() else task.result()
 
@@ -173,6 +170,9 @@ class Endpoint:
             await asyncio.gather(*tasks, return_exceptions=True)
         await self._session.close()
 
+    def _get_peak_latency(self, now: float) -> float:
+        return self._peak_latency_s * float(0.5 ** ((now - self._peak_latency_time) / LATENCY_HALF_LIFE_S))
+
     def _handle_timeout(self, timeout_s: float, is_arriving: bool) -> None:
         self._is_unresponsive = True
         cause = "the line is too slow for a whole reply" if is_arriving else "no reply"
@@ -184,19 +184,13 @@ class Endpoint:
         self.problems.report_problem(KeyProblemCause.UNREACHABLE, detail)
 
     async def _probe_server(self) -> None:
-        """Short probes find a server that has returned. One long probe beside them finds one that is only slow."""
         timeout_s = PROBE_TIMEOUT_S if self._is_unresponsive else MAX_TIMEOUT_S + LATE_REPLY_TIMEOUT_S
-        while await self._send_probe(timeout_s, Transfer()) is None:
+        while await self._await_reply(self.probe_paths[0], None, MAX_ERROR_BYTES, timeout_s, Transfer()) is None:
             self.probe_paths.rotate(-1)
             if not self._is_unresponsive:
                 return
             # Longer timeouts admit a handshake with an overloaded server.
             timeout_s = min(timeout_s + 0.5, MAX_TIMEOUT_S)
-            if timeout_s == MAX_TIMEOUT_S and not is_task_running(self._long_probe_task):
-                self._long_probe_task = self.start_task(self._send_probe(MAX_SLOW_TIMEOUT_S, Transfer(is_overdue=True)))
-
-    async def _send_probe(self, timeout_s: float, transfer: Transfer) -> Reply | None:
-        return await self._await_reply(self.probe_paths[0], None, MAX_ERROR_BYTES, timeout_s, transfer)
 
     async def _await_reply(
         self, path: str, body: bytes | None, max_reply_bytes: int, timeout_s: float, transfer: Transfer
@@ -218,7 +212,8 @@ class Endpoint:
         now = get_monotonic_time()
         self._is_unresponsive, self.is_reachable = False, True
         self.problems.clear_problem(KeyProblemCause.UNREACHABLE)
-        self._call_timeout.record_reply(path, now - sent_at, transfer.is_overdue, MAX_TIMEOUT_S, now)
+        self._peak_latency_s = min(max(self._get_peak_latency(now), now - sent_at), MAX_TIMEOUT_S)
+        self._peak_latency_time = now
         return Reply(status, reply_body, sent_at)
 
     async def _transfer_bytes(

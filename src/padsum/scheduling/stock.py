@@ -26,8 +26,6 @@ MAX_KEY_BYTES = 1024
 CAPACITY_TOLERANCE = 0.1
 # Beside its size, a buffered pad takes at most this fraction of the required pad size, plus MAX_KEY_BYTES.
 MAX_OVERHEAD_FRACTION = 1 / 64
-# Slow key servers delay every report, so an overdue one stays fresh for that much longer, up to this time.
-MAX_REPORT_DELAY_S = 30.0
 
 
 class LinkStock(NamedTuple):
@@ -148,7 +146,6 @@ class StockTable:
     def __init__(self) -> None:
         self._links_by_reporter: dict[int, _ReportedLinks] = {}
         self._reported_at: dict[int, float] = {}
-        self._fresh_until: dict[int, float] = {}
         self._failed_peer_ids: dict[int, Indexes] = {}
         self._reservations: dict[int, _Reservation] = {}
         self._pruned_round_id = -1
@@ -167,11 +164,9 @@ class StockTable:
         """Replace the hospital's links. A negative or non-finite value counts as zero."""
         self._failed_peer_ids.pop(hospital_id, None)
         self.add_failed_links(hospital_id, stock.failed_peer_ids)
-        interval_s, self._reported_at[hospital_id] = now - self._reported_at.get(hospital_id, now), now
         if drawn_round_id < self._pruned_round_id:
             return
-        delay_s = min(interval_s, MAX_REPORT_DELAY_S) if interval_s > max_age_s else 0.0
-        self._fresh_until[hospital_id], self._max_report_age_s = now + max_age_s + delay_s, max_age_s
+        self._reported_at[hospital_id], self._max_report_age_s = now, max_age_s
         peers = np.asarray(peer_ids, dtype=np.intp)
         if not len(peers) or not (is_higher := peers > hospital_id).any():
             self._links_by_reporter.pop(hospital_id, None)
@@ -230,12 +225,12 @@ class StockTable:
             self._failed_peer_ids.pop(hospital_id, None)
 
     def expire_reports(self) -> None:
-        self._fresh_until.clear()
+        self._reported_at.clear()
 
     def select_reporting(self, hospital_ids: Collection[int], now: float) -> list[int]:
         """Return, sorted, the hospitals whose report is fresh. The highest-numbered one has no link to report."""
-        ordered_ids = sorted(hospital_ids)
-        return [i for i in ordered_ids[:-1] if now <= self._fresh_until.get(i, -math.inf)] + ordered_ids[-1:]
+        ordered_ids, oldest_at = sorted(hospital_ids), now - self._max_report_age_s
+        return [i for i in ordered_ids[:-1] if self._reported_at.get(i, -math.inf) >= oldest_at] + ordered_ids[-1:]
 
     def build_network(
         self, hospital_ids: list[int], ready_ids: Collection[int], blocked_links: Collection[Link], now: float
