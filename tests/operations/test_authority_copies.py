@@ -273,6 +273,25 @@ def test_operator_whose_key_was_replaced_by_request_is_not_chosen(latest, tmp_pa
     assert load_operator_config(latest.directory.parent).operator_name == "admin"
 
 
+@pytest.mark.parametrize("has_authority", [True, False])
+def test_added_operator_does_not_become_the_signer(latest, has_authority):
+    membership.add_operator(latest, OperatorSpec(name="ada"))
+    if not has_authority:
+        shutil.rmtree(latest.directory)
+    assert load_operator_config(latest.directory.parent).operator_name == "admin"
+    assert load_operator_config(latest.directory.parent / "operator-ada").operator_name == "ada"
+
+
+def test_signer_changes_only_when_it_is_removed(latest):
+    for name in ("zoe", "ada"):
+        membership.add_operator(latest, OperatorSpec(name=name))
+    for name, next_name in (("admin", "zoe"), ("zoe", "ada")):
+        membership.replace_key(latest, f"operator-{name}")
+        assert load_operator_config(latest.directory.parent).operator_name == name
+        membership.remove_member(latest, f"operator-{name}")
+        assert load_operator_config(latest.directory.parent).operator_name == next_name
+
+
 def test_addition_needs_a_majority_that_confirms_the_copy(latest, restored, monkeypatch):
     def open_restored(*held_rosters):
         monkeypatch.setattr(rosters, "fetch_rosters", lambda _: held_rosters)

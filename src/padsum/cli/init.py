@@ -18,8 +18,7 @@ def provision_bundles(
     """
     from padsum.config.address import is_loopback
     from padsum.config.federation import load_federation, require_address
-    from padsum.config.nodes import load_operator_config
-    from padsum.operations.authority import AUTHORITY_DIRECTORY_NAME
+    from padsum.config.nodes import AUTHORITY_DIRECTORY_NAME, load_operator_config
     from padsum.operations.enrolment import read_request
     from padsum.operations.joining import get_authority_fingerprint
     from padsum.operations.provision import get_request_paths, provision_federation

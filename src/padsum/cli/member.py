@@ -165,7 +165,8 @@ def replace_key(
 @app.command("publish")
 def publish_members(directory: FederationArgument) -> None:
     """Send the latest signed roster to the key servers and the leader. It is safe to repeat."""
-    from padsum.operations.authority import AUTHORITY_DIRECTORY_NAME, load_authority
+    from padsum.config.nodes import AUTHORITY_DIRECTORY_NAME
+    from padsum.operations.authority import load_authority
     from padsum.operations.rosters import publish_roster
     from padsum.operations.unfinished import finish_addition
 

@@ -33,6 +33,8 @@ ROSTER_FILE_NAME = "roster.json"
 SIGNED_JOB_FILE_NAME = "job.json"
 SIGNING_KEY_FILE_NAME = "signing.key"
 DASHBOARD_TOKEN_FILE_NAME = "dashboard.token"
+AUTHORITY_DIRECTORY_NAME = "authority"
+FEDERATION_FILE_NAME = "federation.toml"
 TLS_DIRECTORY_NAME = "tls"
 ETCD_TLS_DIRECTORY_NAME = "etcd-tls"
 # etcd has its own certificate authority, so that no hospital's or operator's certificate reaches it.
@@ -395,13 +397,13 @@ def load_key_server_config(bundle_directory: Path) -> KeyServerConfig:
 
 
 def load_operator_config(directory: Path) -> OperatorConfig:
-    """`directory` is an operator's bundle, or holds a federation's bundles: then the first with the most access."""
+    """`directory` is an operator's bundle, or holds several: then the earliest operator with the most access."""
     config_paths = sorted(find_federation_directory(directory).glob(f"operator-*/{CONFIG_FILE_NAME}"))
     configs = (load_node_config(path.parent, OperatorConfig) for path in config_paths)
     return max(configs, key=_rank_operator, default=None) or load_node_config(directory, OperatorConfig)
 
 
-def _rank_operator(config: OperatorConfig) -> tuple[bool, ...]:
+def _rank_operator(config: OperatorConfig) -> tuple[int, ...]:
     """After a key replacement by request, the bundle holds the new certificate and the revoked private key."""
     certificate, has_key = read_certificate(config.credentials.certificate_path), False
     with contextlib.suppress(ConfigError):
@@ -411,7 +413,22 @@ def _rank_operator(config: OperatorConfig) -> tuple[bool, ...]:
         not config.signed_roster.refuses_key(config.name, compute_key_digest(certificate)),
         datetime.now(UTC) <= certificate.not_valid_after_utc,
         not is_read_only(certificate),
+        -_find_addition_index(config),
     )
+
+
+def _find_addition_index(config: OperatorConfig) -> int:
+    """Order the federation file's `operators` first, and those whose keys the roster has recorded since then last.
+
+    Index 0 is for the others: an operator that a release up to 0.3.0 has added, or any if the authority is unreadable.
+    """
+    federation_path = config.bundle_directory.parent / AUTHORITY_DIRECTORY_NAME / FEDERATION_FILE_NAME
+    with contextlib.suppress(ConfigError):
+        names = read_table(federation_path).get("operators")
+        if isinstance(names, list) and config.operator_name in names:
+            return names.index(config.operator_name) - len(names)
+    recorded_names = list(config.signed_roster.keys_by_name)
+    return recorded_names.index(config.name) + 1 if config.name in recorded_names else 0
 
 
 def encode_node_config(config: NodeConfig) -> bytes:

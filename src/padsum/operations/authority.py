@@ -15,8 +15,10 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from padsum.config.federation import Federation, HospitalSpec, load_federation
 from padsum.config.nodes import (
+    AUTHORITY_DIRECTORY_NAME,
     DASHBOARD_TOKEN_FILE_NAME,
     ETCD_TLS_DIRECTORY_NAME,
+    FEDERATION_FILE_NAME,
     ROSTER_FILE_NAME,
     SIGNING_KEY_FILE_NAME,
     TLS_DIRECTORY_NAME,
@@ -40,9 +42,7 @@ from padsum.protocol.roster import IssuedKey, Roster, SignedRoster, find_conflic
 from padsum.protocol.signing import Signer, generate_signing_key
 from padsum.transport.pem import read_certificate, read_certificates, read_private_key
 
-AUTHORITY_DIRECTORY_NAME = "authority"
 ADDED_DIRECTORY_NAME = "hospitals"
-FEDERATION_FILE_NAME = "federation.toml"
 # The last roster that had a key record. Releases up to 0.3.0 sign the next one without it, and leave this file alone.
 RECORDED_ROSTER_FILE_NAME = "recorded-roster.json"
 

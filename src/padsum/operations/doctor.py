@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from padsum.config.address import Address, can_listen, is_loopback
 from padsum.config.nodes import (
+    AUTHORITY_DIRECTORY_NAME,
     AggregatorConfig,
     CoordinatorConfig,
     HospitalConfig,
@@ -32,7 +33,6 @@ from padsum.keys.diagnosis import check_key_links
 from padsum.learning.job import BUILTIN_TRAINER
 from padsum.learning.privacy.budget import LEDGER_NAME
 from padsum.learning.privacy.ledger import PrivacyLedger
-from padsum.operations.authority import AUTHORITY_DIRECTORY_NAME
 from padsum.operations.client import OperatorClient
 from padsum.operations.limits import check_limits
 from padsum.operations.probes import DialingConfig, probe_aggregators, probe_coordinators

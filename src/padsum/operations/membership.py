@@ -19,6 +19,7 @@ from padsum.config.key_devices import check_key_devices
 from padsum.config.nodes import (
     CONFIG_FILE_NAME,
     ETCD_TLS_DIRECTORY_NAME,
+    FEDERATION_FILE_NAME,
     TLS_DIRECTORY_NAME,
     HospitalConfig,
     NodeConfig,
@@ -27,7 +28,7 @@ from padsum.config.nodes import (
 )
 from padsum.errors import ConfigError
 from padsum.operations.addresses import resolve_federation, update_endpoints
-from padsum.operations.authority import ADDED_DIRECTORY_NAME, FEDERATION_FILE_NAME, Authority
+from padsum.operations.authority import ADDED_DIRECTORY_NAME, Authority
 from padsum.operations.bundles import (
     NodeKeys,
     build_hospital_config,
