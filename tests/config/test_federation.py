@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from padsum.config.address import Address
-from padsum.config.federation import load_federation, parse_federation
+from padsum.config.federation import check_new_federation, load_federation, parse_federation
 from padsum.config.keys import KeyDevice, KeySettings, KeyShard, compute_shard_boundaries
 from padsum.errors import ConfigError
 from padsum.operations.addresses import resolve_federation
@@ -21,7 +21,8 @@ def resolve_text(tmp_path, content):
     path = tmp_path / "federation.toml"
     path.write_bytes(content.encode() if isinstance(content, str) else content)
     with PortAllocator() as allocator:
-        return resolve_federation(load_federation(path), allocator)
+        check_new_federation(federation := load_federation(path))
+        return resolve_federation(federation, allocator)
 
 
 @pytest.mark.parametrize(

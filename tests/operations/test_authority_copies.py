@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from padsum.config.address import Address
 from padsum.config.federation import AggregatorSpec, Federation, HospitalSpec, OperatorSpec
+from padsum.config.keys import KeyDevice
 from padsum.config.nodes import load_coordinator_config, load_hospital_config, load_operator_config, read_latest_roster
 from padsum.errors import ConfigError, PadsumError
 from padsum.operations import membership, renewal, rosters
@@ -344,3 +345,19 @@ def test_damaged_record_of_a_read_only_operator_grants_no_access(tmp_path, name)
     shutil.copy(certificate_path, path)
     run_command()
     assert is_read_only(read_certificate(certificate_path))
+
+
+@pytest.mark.parametrize("change_name", ["add-aggregator", "move"])
+def test_servers_change_after_a_device_has_named_an_added_hospital(latest, change_name):
+    def build_devices(peer_id):
+        return (KeyDevice(address=Address("127.0.0.1", 9001), peer_ids=(peer_id,)),)
+
+    first, *others = latest.federation.hospitals
+    hospitals = (replace(first, key_devices=build_devices(12)), *others)
+    with latest.open_transaction() as transaction:
+        latest.write_federation(transaction, replace(latest.federation, hospitals=hospitals))
+    membership.add_hospital(latest, HospitalSpec(key_devices=build_devices(0)))
+
+    CHANGES[change_name](latest.reload_federation())
+
+    assert latest.read_roster().roster.version == 3

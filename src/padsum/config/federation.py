@@ -234,8 +234,12 @@ def check_new_federation(federation: Federation) -> None:
             f'rounds.scheme = "graph" with key.hub_count = {hub_count} reaches no min_participants = '
             f'{policy.min_participants}: use "striped", or a rounds.graph_degree from 1 to {hub_count}'
         )
+    listed_devices = dict(enumerate(spec.key_devices for spec in federation.hospitals))
+    devices_by_hospital = {key: listed_devices.get(key, ()) for key in range(federation.get_hospital_count())}
     for hospital_id, hospital in enumerate(federation.hospitals):
-        check_device_lifetimes(hospital_id, hospital, rounds)
+        if hospital.key_devices:
+            check_device_lifetimes(hospital_id, hospital, rounds)
+            check_key_devices(hospital_id, devices_by_hospital, hub_count)
     for index, spec in enumerate(federation.coordinators):
         if spec.etcd_client_address is not None and not is_loopback(spec.etcd_client_address):
             raise ConfigError(
@@ -253,15 +257,10 @@ def check_device_lifetimes(hospital_id: int, hospital: HospitalSpec, rounds: Rou
 
 
 def check_resolved_federation(federation: Federation, aggregator_ids: Collection[int]) -> None:
-    """`aggregator_ids` omits removed aggregators, whose addresses are free again."""
-    _check_addresses(federation, aggregator_ids)
-    devices_by_hospital = dict(enumerate(spec.key_devices for spec in federation.hospitals))
-    for hospital_id in filter(devices_by_hospital.get, devices_by_hospital):
-        check_key_devices(hospital_id, devices_by_hospital, federation.key.hub_count)
+    """Refuse two servers on one port of one host, and a mix of loopback and remote addresses.
 
-
-def _check_addresses(federation: Federation, aggregator_ids: Collection[int]) -> None:
-    """Refuse two servers on one port of one host, and a mix of loopback and remote addresses."""
+    `aggregator_ids` omits removed aggregators, whose addresses are free again.
+    """
     endpoints = [require_address(spec.address) for spec in federation.key_servers]
     host_local_endpoints = []
     for spec in federation.coordinators:
