@@ -7,6 +7,7 @@ from typer.testing import CliRunner
 
 from padsum.cli.member import app
 from padsum.config.federation import Federation
+from padsum.config.keys import KeySupply
 from padsum.errors import ConfigError, PadsumError
 from padsum.operations import rosters
 from padsum.operations.authority import load_authority
@@ -106,3 +107,10 @@ def test_addition_names_an_unusable_operator_bundle_instead_of_the_cluster(publi
     (publisher.directory / "operator-admin/tls/private-key.pem").unlink()
     with pytest.raises(PadsumError, match=r"private-key\.pem does not exist"):
         publisher.run_command("add")
+
+
+def test_removal_says_when_too_few_hubs_remain(tmp_path):
+    provision_federation(Federation(hospital_count=14, key=KeySupply(hub_count=3)), tmp_path)
+    outputs = [CliRunner().invoke(app, ["remove", str(tmp_path), member, "--offline"]).output for member in "501"]
+    assert ["No round can run" in output for output in outputs] == [False, False, True]
+    assert "1 of key.hub_count=3 hubs" in outputs[-1]

@@ -131,10 +131,16 @@ def remove_member(
         hospitals = (item for held in held_rosters for item in held.roster.hospitals)
         if not any(membership.names_hospital(member, item.member_id, item.name) for item in hospitals):
             raise
-    roster, min_participants = authority.read_roster().roster, authority.federation.get_policy().min_participants
+    roster, policy = authority.read_roster().roster, authority.federation.get_policy()
+    min_participants, hub_count = policy.min_participants, authority.federation.key.hub_count
     print(f"Removed {removed_name} in roster version {roster.version}.")
     if len(roster.hospitals) < min_participants:
         print(f"No round can run: {len(roster.hospitals)} hospitals are below min_participants={min_participants}.")
+    if hub_count and (count := sum(key < hub_count for key in roster.hospital_ids)) <= policy.collusion_threshold:
+        print(
+            f"No round can run: the remaining {count} of key.hub_count={hub_count} hubs do not exceed "
+            f"collusion_threshold={policy.collusion_threshold}, and an added hospital does not replace a hub."
+        )
     if not offline:
         publish_roster(directory, print)
 
