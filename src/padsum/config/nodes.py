@@ -3,6 +3,7 @@
 import contextlib
 import logging
 import os
+import warnings
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated, ClassVar, TypeVar
@@ -24,7 +25,7 @@ from padsum.protocol.operators import OperatorSigner, compute_key_digest, is_rea
 from padsum.protocol.roster import Member, Roster, SignedRoster, find_conflict, verify_roster
 from padsum.protocol.signing import Signer
 from padsum.scheduling.settings import RoundSettings
-from padsum.transport.pem import read_certificate, read_private_key
+from padsum.transport.pem import describe_expiry, format_time, read_certificate, read_private_key
 from padsum.transport.tls import Credentials, Identity, Role
 
 BUNDLE_VERSION = 1
@@ -400,7 +401,22 @@ def load_operator_config(directory: Path) -> OperatorConfig:
     """`directory` is an operator's bundle, or holds several: then the earliest operator with the most access."""
     config_paths = sorted(find_federation_directory(directory).glob(f"operator-*/{CONFIG_FILE_NAME}"))
     configs = (load_node_config(path.parent, OperatorConfig) for path in config_paths)
-    return max(configs, key=_rank_operator, default=None) or load_node_config(directory, OperatorConfig)
+    config = max(configs, key=_rank_operator, default=None) or load_node_config(directory, OperatorConfig)
+    _warn_of_expiry(config)
+    return config
+
+
+def _warn_of_expiry(config: OperatorConfig) -> None:
+    """No daemon watches an operator's certificate, and a server refuses an expired one by closing the connection."""
+    expires_at = read_certificate(config.credentials.certificate_path).not_valid_after_utc
+    text = describe_expiry(expires_at)
+    if expires_at < datetime.now(UTC):
+        text = (
+            f"the certificate expired at {format_time(expires_at)}, so no server answers this operator: "
+            "run `padsum certificate renew`"
+        )
+    if text:
+        warnings.warn(f"{config.name}: {text}", stacklevel=1)
 
 
 def _rank_operator(config: OperatorConfig) -> tuple[int, ...]:
