@@ -14,6 +14,7 @@ import safetensors.numpy
 
 from padsum.api import fetch_model
 from padsum.api.calls import call_coordinators, read_results
+from padsum.config.nodes import load_hospital_config
 from padsum.hospital.state import read_state
 from padsum.launcher.cluster import list_daemon_names
 from padsum.learning.privacy.budget import LEDGER_NAME
@@ -253,14 +254,8 @@ def test_coordinators_of_different_releases_name_the_cause(recording, nodes):
     )
 
 
-def test_federation_returns_to_its_backup_without_a_lower_version_or_ledger(recording, nodes):
-    release = recording.release
-    upgrade_all_but_one_site(recording, nodes)
-    run_padsum("job", "pause", nodes.directory)
-    nodes.stop(nodes.names)
-    costs = read_ledger_costs(nodes.directory)
-    round_id = max(read_state(path).version.round_id for path in nodes.directory.glob("hospital-*/data"))
-
+def return_to_backup(release, nodes):
+    """Follow the way back from stopped nodes up to its `job resume`."""
     if release.commit == FIRST_COMMIT:
         shutil.rmtree(release.directory / "dataset")
         shutil.copytree(release.directory / "original/dataset", release.directory / "dataset")
@@ -268,8 +263,8 @@ def test_federation_returns_to_its_backup_without_a_lower_version_or_ledger(reco
         for path in nodes.directory.glob(f"hospital-*/data/{LEDGER_NAME}"):
             ledger = json.loads(path.read_text())
             ledger["costs"].pop("test", None)
+            ledger.pop("checksum", None)
             path.write_text(json.dumps(ledger))
-        costs = {key: cost for key, cost in costs.items() if key[1] != "test"}
     for path in nodes.directory.glob("coordinator-*"):
         (path / "data").rename(path / "data-upgraded")
         release.run_command(f"restore {path} backup")
@@ -278,6 +273,19 @@ def test_federation_returns_to_its_backup_without_a_lower_version_or_ledger(reco
     wait_until(lambda: "`padsum recover`" in json.dumps(release.get_status()), "the coordinators wait for the operator")
     release.run_command("recover federation --yes")
     nodes.start([name for name in nodes.names if name not in majority_names], is_release=True)
+
+
+def test_federation_returns_to_its_backup_without_a_lower_version_or_ledger(recording, nodes):
+    release = recording.release
+    upgrade_all_but_one_site(recording, nodes)
+    run_padsum("job", "pause", nodes.directory)
+    nodes.stop(nodes.names)
+    costs = read_ledger_costs(nodes.directory)
+    round_id = max(read_state(path).version.round_id for path in nodes.directory.glob("hospital-*/data"))
+
+    return_to_backup(release, nodes)
+    if release.commit == FIRST_COMMIT:
+        costs = {key: cost for key, cost in costs.items() if key[1] != "test"}
     release.run_command("job resume federation")
 
     def get_complete_status():
@@ -289,3 +297,71 @@ def test_federation_returns_to_its_backup_without_a_lower_version_or_ledger(reco
         wait_until(get_complete_status, "every site takes part")["job"]["job_id"] == recording.status["job"]["job_id"]
     )
     assert_no_cost_fell(costs, nodes.directory)
+
+
+def upgrade_sites_before_job(release, nodes, *update_options):
+    """Take the changelog's step 4 and then its step 3. Return the status once rounds run."""
+    hospital_names = [name for name in nodes.names if name.startswith("hospital")]
+    nodes.stop(hospital_names)
+    if release.commit == FIRST_COMMIT:
+        for path in {load_hospital_config(nodes.directory / name).learning.data for name in hospital_names}:
+            run_padsum("data", "upgrade", path, *UPGRADE_OPTIONS)
+    nodes.start(hospital_names)
+    status = nodes.wait_for_status(
+        lambda status: sum("`padsum job update`" in (item["problem"] or "") for item in status["hospitals"]) == 12,
+        "every site asks for the job update",
+    )
+    run_padsum("job", "update", nodes.directory, *update_options)
+    run_padsum("job", "resume", nodes.directory)
+    expected_count = status["saved_round_count"] + 3
+    return nodes.wait_for_status(lambda status: status["saved_round_count"] >= expected_count, "rounds run again")
+
+
+def test_second_upgrade_repeats_the_job_changes_of_the_first(recording, nodes):
+    update_options = ("--set", "privacy.epsilon=7.5")
+    upgrade_all_but_one_site(recording, nodes)
+    run_padsum("job", "pause", nodes.directory)
+    run_padsum("job", "update", nodes.directory, *update_options)
+
+    def count_updated_ledgers():
+        ledgers = (json.loads(path.read_text()) for path in nodes.directory.glob(f"hospital-*/data/{LEDGER_NAME}"))
+        return sum(item["revision"] == 2 for ledger in ledgers for item in ledger.get("revisions", {}).values())
+
+    wait_until(lambda: count_updated_ledgers() == 11, "the upgraded sites have stored revision 2")
+    nodes.stop(nodes.names)
+    # Without a round, the earlier release does not rewrite the ledgers, so they keep that revision.
+    return_to_backup(recording.release, nodes)
+    nodes.stop(nodes.names)
+    nodes.start([name for name in nodes.names if not name.startswith("hospital")])
+
+    status = upgrade_sites_before_job(recording.release, nodes, *update_options)
+
+    assert status["job"]["budget"] < recording.status["job"]["budget"]
+
+
+def test_upgraded_sites_confirm_the_log_while_a_coordinator_is_down(recording, nodes):
+    release = recording.release
+    server_names = [name for name in nodes.names if not name.startswith("hospital")]
+    nodes.start([*server_names, "hospital-10", LATE_NAME], is_release=True)
+
+    def count_voters():
+        status = release.get_status()
+        return status.get("is_leader") and sum(item["is_voter"] for item in status["replication"]["replicas"])
+
+    def count_exclusions():
+        field = msgspec.msgpack.encode("excluded_ids") + msgspec.msgpack.encode([2])
+        return sum(
+            path.read_bytes().count(field) for path in nodes.directory.glob("coordinator-0/data/replica/log/*.log")
+        )
+
+    wait_until(lambda: count_voters() == 3, "all coordinators vote")
+    exclusion_count = count_exclusions()
+    nodes.stop(["coordinator-2"])
+    wait_until(lambda: count_exclusions() > exclusion_count, "the release has excluded coordinator-2")
+    release.run_command("job pause federation")
+    nodes.stop(server_names)
+    nodes.start([name for name in server_names if name != "coordinator-2"])
+    expected_text = "waiting for 2 hospitals of this release or for coordinator 2"
+    wait_until(lambda: expected_text in json.dumps(get_status(nodes.directory)), "the log is in doubt")
+
+    upgrade_sites_before_job(release, nodes)

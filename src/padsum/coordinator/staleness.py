@@ -44,7 +44,8 @@ class StalenessCheck:
         )
 
     def describe_wait(self, view: View) -> str:
-        hospitals = f"{self._witnesses.quorum_size} hospitals"
+        # During an upgrade, a running hospital of an earlier release cannot present its entry.
+        hospitals = f"{self._witnesses.quorum_size} hospitals of this release"
         if is_majority_restored(view.replica_ids, view.reports):
             return f"waiting for {hospitals} to compare the restored log with theirs; {FORCE_HINT}"
         absent = format_ids("coordinator", _list_uncompared_ids(view))
