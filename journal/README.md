@@ -89,6 +89,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [`--absent` made a label negative beside a column with a similar name](absent-label-with-similar-column.md)
 - [The replica that missed a recovery overwrote the newest log](absent-replica-and-one-old-disk.md)
 - [Sites that had missed the lost rounds left repeated centering no weight](absent-sites-spoiled-repeated-centering.md)
+- [An added operator became the signer](added-operator-became-the-signer.md)
 - [After a recovery, every hospital counted as left out](all-left-out-after-recovery.md)
 - [A PNG file with several frames was accepted](animated-png.md)
 - [Three commands at the authority misled the operator](authority-commands-misled.md)
@@ -124,6 +125,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [One damaged file excluded a hospital, or hid all of its jobs](damaged-site-files.md)
 - [The dashboard mixed the leader's figures with an older history](dashboard-mixed-sources.md)
 - [Destroyed key was understated after a leader's crash](destroyed-key-understated.md)
+- [A key device for an added hospital blocked changes of the servers](device-of-added-hospital-blocked-moves.md)
 - [A device with a status but no deliveries stopped all rounds](device-refuses-deliveries.md)
 - [Pads were used twice after a key device's restore](device-restore-key-reuse.md)
 - [A device that reported no stock never supplied a round](device-without-reported-stock.md)
@@ -201,6 +203,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [Status 429 on one site's links stopped all rounds](one-link-paused-a-device.md)
 - [One link's short key lifetime limited all links](one-short-key-lifetime.md)
 - [An ONNX backbone mixed the images of a batch](onnx-backbone-mixes-images.md)
+- [An operator's own certificate expired without a warning](operator-certificate-expired-silently.md)
 - [An old copy of the authority could not revoke an operator of 0.3.0](operator-unknown-to-an-old-copy.md)
 - [After an outage, one hospital's low weight became the round's limit](outage-lowered-the-weight-limit.md)
 - [PadChest's own table was refused](padchest-table-refused.md)
@@ -239,6 +242,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A new import moved patients between splits](reimport-moves-patients.md)
 - [A rejected row of `--metadata` was dropped](rejected-metadata-row.md)
 - [An operator's new key cut the authority off from the cluster](rekeyed-operator-blocked-the-authority.md)
+- [`member remove` did not say that too few hubs remain](removal-of-too-many-hubs.md)
 - [Lost centering rounds multiplied every later step](repeated-centering-step.md)
 - [Repeated key offers filled a slow line](repeated-key-offers.md)
 - [Repeating an interrupted `member` command failed or applied twice](repeated-member-commands.md)
@@ -271,6 +275,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [Concatenated tables got swapped labels](second-header-with-other-columns.md)
 - [A second forced recovery ranked below the first, and round IDs could repeat](second-recovery-ranked-below-the-first.md)
 - [A test round after a raised epsilon cost more than the model counted](second-test-round-undercounted.md)
+- [A second upgrade stalled](second-upgrade-stalled.md)
 - [Limits on the accuracy of one job with fresh noise](seeded-accuracy-tests.md)
 - [Shares left before their records were on disk](share-sent-before-its-record.md)
 - [A restored device's short replay masked two updates](shifted-replay.md)
@@ -319,6 +324,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [After an upgrade, the status omitted what a recovery of 0.3.0 had lost](upgrade-hid-lost-epsilon.md)
 - [The upgrade's steps excluded a site from the running job](upgrade-steps-excluded-a-site.md)
 - [The upgrade voided every site's approval of the running job](upgrade-voided-approvals.md)
+- [The upgrade's job update was refused while a coordinator was down](upgrade-without-one-coordinator.md)
 - [The row `pneumonia,0` was a positive](value-column-beside-findings.md)
 - [A paused site sent updates while its bundle was unavailable](vanished-decisions.md)
 - [`padsum verify` reported violations for a correct deployment](verify-false-violations.md)

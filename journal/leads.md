@@ -15,7 +15,7 @@ issue yet. Remove a lead when it has been tried.
 - A 0.1.0 job whose abandoned evaluations have spent the validation budget may not be convertible by `job update`.
 - A `require_approval` that was typed into `node.toml` has no copy with a checksum.
 - A recovery also charges sites that had refused the job, and may understate a Flower job of 0.3.0.
-- The status does not warn of the operator's own expiring certificate. Removing too many hubs is untested.
+- No command replaces a removed hub. Without enough hubs, the status's summary speaks of a key shortage.
 - Upgrades of plug-in jobs, and of sites with key devices, are untested.
 
 **Key**
