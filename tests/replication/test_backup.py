@@ -429,3 +429,15 @@ async def test_backup_gives_up_replaced_last_entries_without_work(cluster, tmp_p
 
     assert (await create_backup(operator, directory)).saved_round_count == 4
     await BackupLog(directory).check_last_entry()
+
+
+async def test_restore_promises_no_earlier_model_if_none_remains(cluster, tmp_path):
+    operator, backup_directory = load_operator_config(cluster.directory), tmp_path / "backup"
+    await cluster.save_rounds(2, has_checkpoint=True)
+    body = cluster.saved_entries[-1].body
+    await prune_rounds(operator, body.round_id)
+    await create_backup(operator, backup_directory)
+    next(backup_directory.glob(f"blobs/*/{body.model_digest.hex()}")).unlink()
+
+    with pytest.raises(BackupError, match="no model of the last job remains"):
+        await restore_backup(replace(cluster.configs[0], data_directory=tmp_path / "restored"), backup_directory)

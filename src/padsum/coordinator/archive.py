@@ -58,7 +58,7 @@ class Archive:
             return StoredModel(round_id, await self._read_round_model(entry.index, round_id))
         job = await self._find_job(job_number)
         if job.archived_digest:
-            return StoredModel(job.last_round_id or 0, await self._log.read_blob(job.archived_digest))
+            return StoredModel(job.last_round_id or 0, await self._read_archived_model(job))
         try:
             return StoredModel(job.last_round_id or 0, await self.rebuild_last_model(job))
         except BlobUnavailableError as error:
@@ -111,6 +111,15 @@ class Archive:
         if found is None or found[1].round_id != round_id:
             raise PadsumError(f"round_id={round_id} is not a saved round")
         return found
+
+    async def _read_archived_model(self, job: JobInfo) -> bytes:
+        """A backup may still hold the blobs that the archived model has replaced."""
+        try:
+            return await self._log.read_blob(job.archived_digest)
+        except BlobUnavailableError:
+            with contextlib.suppress(BlobUnavailableError):
+                return await self.rebuild_last_model(job)
+            raise
 
     async def _read_round_model(self, index: int, round_id: int) -> bytes:
         with contextlib.suppress(PrunedError):

@@ -12,7 +12,7 @@ from padsum.config.nodes import NodeConfig
 from padsum.coordinator.round_log import RoundStore
 from padsum.errors import PadsumError, check_format_version
 from padsum.protocol.log import Entry
-from padsum.replication.errors import DamagedLogError, FormatVersionError
+from padsum.replication.errors import BlobUnavailableError, DamagedLogError, FormatVersionError
 from padsum.replication.scrubber import list_segments, verify_segment
 from padsum.replication.segments import Versioned
 from padsum.storage import decode_with_checksum, encode_with_checksum, write_durably
@@ -22,6 +22,10 @@ MANIFEST_FILE_NAME = "backup.json"
 
 
 class BackupError(PadsumError):
+    pass
+
+
+class BackupBlobError(BackupError, BlobUnavailableError):
     pass
 
 
@@ -78,7 +82,8 @@ class BackupLog:
 
     async def read_blob(self, digest: bytes) -> bytes:
         if (data := await asyncio.to_thread(self._blobs.read_blob, digest)) is None:
-            raise BackupError(f"{self._blobs.get_path(digest)} is corrupt, or was pruned before the backup was made")
+            path = self._blobs.get_path(digest)
+            raise BackupBlobError(f"{path} is corrupt, or was pruned before the backup was made")
         return data
 
 

@@ -6,8 +6,14 @@ import warnings
 from pathlib import Path
 
 from padsum.config.nodes import CoordinatorConfig, check_bundle_owner
+from padsum.coordinator.archive import Archive
+from padsum.coordinator.models import find_remaining_model
 from padsum.coordinator.round_log import RoundStore
+from padsum.errors import PadsumError
+from padsum.learning.model import load_model
 from padsum.operations.backup_files import BackupError, BackupLog, BackupManifest, describe_damage, find_damage
+from padsum.protocol.log import Entry, JobArchived, RoundSaved
+from padsum.replication.blobs import has_digest
 from padsum.replication.records import LogPosition
 from padsum.replication.store import REPLICA_DIRECTORY_NAME
 from padsum.storage import lock_directory, merge_directory
@@ -61,13 +67,40 @@ async def _copy_verified(backup: BackupLog, staging_directory: Path, allows_inco
             for digest in store.get_needed_digests(entry):
                 # `find_damage` counts the blobs that are missing.
                 with contextlib.suppress(BackupError):
-                    await store.write_blob(entry, digest, await backup.read_blob(digest))
+                    await store.write_blob(entry, digest, await _read_or_rebuild_blob(backup, entry, digest))
         await find_damage(store)
         if damage := describe_damage(store, backup.directory, backup.state.lost_file_count):
-            _report_damage(store, damage, allows_incomplete_model)
+            await _report_damage(store, damage, allows_incomplete_model)
 
 
-def _report_damage(store: RoundStore, damage: str, allows_incomplete_model: bool) -> None:
+async def _read_or_rebuild_blob(backup: BackupLog, entry: Entry, digest: bytes) -> bytes:
+    """A damaged checkpoint or archived model follows from earlier blobs, which only the backup may still hold."""
+    try:
+        return await backup.read_blob(digest)
+    except BackupError:
+        body, data = entry.body, b""
+        with contextlib.suppress(PadsumError):
+            if isinstance(body, JobArchived):
+                data = (await Archive(backup, backup.directory).get_model(job_number=body.job_number)).model
+            elif isinstance(body, RoundSaved) and digest == body.model_digest:
+                model = await find_remaining_model(backup, load_model, entry.index)
+                data = b"" if model is None else model.serialize()
+        if not has_digest(data, digest):
+            raise
+        return data
+
+
+async def _has_remaining_model(store: RoundStore) -> bool:
+    """Return whether an intact checkpoint of the last job has been restored."""
+    log_format, has_model = store.log_format, False
+    async for entry in store.iterate_entries(store.pruned_index, store.state.index + 1):
+        if log_format.is_checkpoint(entry):
+            is_intact = log_format.get_result_digest(entry) not in store.damaged_blobs
+            has_model = is_intact or (has_model and not log_format.is_new_series(entry))
+    return has_model
+
+
+async def _report_damage(store: RoundStore, damage: str, allows_incomplete_model: bool) -> None:
     """A refusal would cost the whole backup, so only damage to the log or to its last model causes one."""
     if store.damaged_segments:
         raise BackupError(damage)
@@ -77,11 +110,15 @@ def _report_damage(store: RoundStore, damage: str, allows_incomplete_model: bool
         advice = (
             "The last model needs none of them. `padsum backup` fails until they are copied from elsewhere or pruned"
         )
-    elif allows_incomplete_model:
-        advice = "Unless a coordinator has them, `padsum recover` returns to the last model that remains"
     else:
-        raise BackupError(
-            f"{damage}, and its last model needs some. Restore another backup, or pass --allow-incomplete-model to "
-            "continue from an earlier model"
+        advice = "Unless a coordinator has them, " + (
+            "`padsum recover` returns to the last model that remains"
+            if await _has_remaining_model(store)
+            else "no model of the last job remains, and `padsum recover` refuses"
         )
+        if not allows_incomplete_model:
+            raise BackupError(
+                f"{damage}, and its last model needs some. Restore another backup, or pass --allow-incomplete-model. "
+                + advice
+            )
     warnings.warn(f"{damage}. {advice}", stacklevel=1)
