@@ -142,6 +142,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [An expired operator certificate still signed jobs](expired-operator-signature.md)
 - [`export --best` advised `export --best`](export-advised-itself.md)
 - [A `site resume` that had failed took effect at the next start](failed-command-applied-later.md)
+- [A failed disk beside a returning coordinator stopped the rounds](failed-disk-beside-an-excluded-replica.md)
 - [A site never stored a job's last model once its signer's key was replaced](final-model-after-key-replacement.md)
 - [A revoked operator's finished job could not be signed again](finished-job-could-not-be-signed-again.md)
 - [A site listed a finished job as stopped](finished-job-listed-as-stopped.md)
@@ -230,6 +231,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [With key devices, a site that keeps reconnecting never contributes](reconnecting-site.md)
 - [`padsum recover` kept another log than it listed](recover-kept-another-log-than-it-listed.md)
 - [`padsum recover` omitted losses, misdated the log, and acted on a healthy cluster](recover-omitted-and-misdated-losses.md)
+- [`padsum recover` waited silently for a hung disk](recover-waited-for-a-hung-disk.md)
 - [A recovery could continue from a log whose model nobody could rebuild](recovered-log-without-model.md)
 - [A recovery to before centering degraded the whole job](recovery-before-centering.md)
 - [A recovery hid spent budget and reused job numbers](recovery-hides-spent-budget.md)
@@ -256,6 +258,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A restart loop erased a node's audit log](restart-loop-erased-audit-log.md)
 - [Restarted coordinators waited for one that had just been removed](restart-waited-for-a-removed-coordinator.md)
 - [`padsum restore` deleted a backup in `data/restore`](restore-deleted-its-backup.md)
+- [A restore omitted the rounds from which a damaged model follows](restore-omitted-the-source-of-a-damaged-model.md)
 - [One damaged aggregate made a whole backup impossible to restore](restore-refused-one-damaged-aggregate.md)
 - [A suspended hospital sent a result after its pads had expired](result-sent-after-pad-expiry.md)
 - [Retention pruned a file that only an absent coordinator held](retention-pruned-an-absent-copy.md)

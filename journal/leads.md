@@ -18,6 +18,11 @@ issue yet. Remove a lead when it has been tried.
 - No command replaces a removed hub. Without enough hubs, the status's summary speaks of a key shortage.
 - Upgrades of plug-in jobs, and of sites with key devices, are untested.
 
+**Backups**
+
+- If an archived model is damaged at all coordinators, and no backup holds it or that job's rounds, `padsum backup` may fail permanently.
+- If a backup's checkpoint at the prune and an aggregate before it are both damaged, a restore omits the earlier checkpoint, so `padsum recover` may refuse.
+
 **Key**
 
 - A job of 32 million parameters briefly showed that key expires, before its first training round.
