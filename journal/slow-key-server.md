@@ -24,3 +24,11 @@ One slow server is likelier than all, so this bug stays open.
 slow, all its servers look slow too. So stock reports must mark slow links without waiting for their servers, and the leader must plan without them first. This was not built.
 
 **Test.** `test_reply_of_an_overloaded_server_is_awaited_for_ten_seconds`, an expected failure.
+
+## One server just within its timeout
+
+Found while checking the undo, and older than the attempt. With one server of four at 4.5 s, 16 hospitals saved 29 of 57 due rounds and abandoned 6.
+The status was often `healthy`, or blamed links or a coordinator. By the code, any reply within 6 s keeps a server in the plans, and a hospital's
+stock report and draw wait for its slowest server. This needs the same fix, and stays open: a lower limit would stop training sooner when all servers are slow.
+
+**Test.** `test_shard_that_is_much_slower_than_the_others_is_reported`, an expected failure.

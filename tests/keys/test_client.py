@@ -224,6 +224,23 @@ async def test_silent_shard_gets_one_delivering_request_and_is_used_again_after_
     await wait_until_async(lambda: draw(client, [0]))
 
 
+@pytest.mark.xfail(reason="any reply within the timeout counts as healthy", strict=True, raises=AssertionError)
+async def test_shard_that_is_much_slower_than_the_others_is_reported(network, monkeypatch):
+    for name in ("MIN_TIMEOUT_S", "MAX_TIMEOUT_S"):
+        monkeypatch.setattr(endpoint, name, 1000)
+    client = network.create_client(5)
+    server = client._sources_by_peer[0].endpoint
+    transfer_bytes = server._transfer_bytes
+
+    async def reply_late(*arguments):
+        await asyncio.sleep(4.5)
+        return await transfer_bytes(*arguments)
+
+    monkeypatch.setattr(server, "_transfer_bytes", reply_late)
+    await draw(client, [0, 7])
+    assert [problem.source_name for problem in client.list_problems()] == [server.problems.source_name]
+
+
 async def test_coordinator_cannot_act_as_a_key_server(network, start_silent_server, caplog):
     _, received = await start_silent_server("coordinator-0")
     assert await draw(network.create_client(0), [1]) == {}
