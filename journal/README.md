@@ -139,6 +139,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [One wrong byte in the only newest log cost all later rounds](entries-behind-a-damaged-frame.md)
 - [Error feedback spent budget that a restored ledger missed](error-feedback-undercount.md)
 - [A restarted coordinator could not join etcd while another one was paused](etcd-join-with-absent-member.md)
+- [A killed version check ended a coordinator for good](etcd-version-check-killed.md)
 - [An expired operator certificate still signed jobs](expired-operator-signature.md)
 - [`export --best` advised `export --best`](export-advised-itself.md)
 - [A `site resume` that had failed took effect at the next start](failed-command-applied-later.md)

@@ -6,17 +6,16 @@ issue yet. Remove a lead when it has been tried.
 **Replication**
 
 - The status may describe a full disk as damaged files.
-- A `padsum recover` that loses a job's end, or during which a blob's last holder dies.
-- A coordinator exits with 2, and so is not restarted, if its `etcd --version` child is killed.
+- If a blob's last holder dies during `padsum recover`, `pause_recovered_job` may fall back to an earlier model than was listed.
+- A damaged last frame once cost an entry, which was probably uncommitted.
 
 **Membership and sites**
 
 - Under 0.2.0, a site's `job list` fails while it holds a model of a later format.
 - A 0.1.0 job whose abandoned evaluations have spent the validation budget may not be convertible by `job update`.
-- A `require_approval` that was typed into `node.toml` has no copy with a checksum.
+- `job update` may refuse to sign a stopped job again when `get_min_rounds` raises its round count.
 - A recovery also charges sites that had refused the job, and may understate a Flower job of 0.3.0.
 - No command replaces a removed hub. Without enough hubs, the status's summary speaks of a key shortage.
-- Upgrades of plug-in jobs, and of sites with key devices, are untested.
 
 **Backups**
 

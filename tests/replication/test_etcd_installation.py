@@ -91,3 +91,14 @@ def test_unsupported_and_mixed_versions_are_named():
     unsupported, mixed = describe_version_problems({"a": "3.4.23", "b": "3.7.5"})
     assert "a has etcd 3.4.23, which is not supported" in unsupported
     assert "a has 3.4.23, b has 3.7.5" in mixed
+
+
+def test_only_a_file_that_cannot_be_executed_is_a_configuration_error(tmp_path):
+    """The systemd unit does not restart a daemon after a ConfigError."""
+    write_script(tmp_path / "etcd", "kill -KILL $$")
+    with pytest.raises(PadsumError, match="SIGKILL") as error:
+        read_etcd_version(tmp_path / "etcd")
+    assert error.type is not ConfigError
+    (tmp_path / "etcd").write_bytes(b"no executable")
+    with pytest.raises(ConfigError, match="does not run"):
+        read_etcd_version(tmp_path / "etcd")

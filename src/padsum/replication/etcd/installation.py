@@ -75,7 +75,7 @@ def install_etcd(replaced_version: str = "0") -> Path:
                 versions.append(read_etcd_version(staged_path))
                 staged_path.replace(work_directory / versions[-1])
                 has_conda_package |= source in _CONDA_CLIENTS
-            except (OSError, subprocess.SubprocessError, ConfigError) as error:
+            except (OSError, subprocess.SubprocessError, PadsumError) as error:
                 output_lines = (getattr(error, "stderr", None) or "").strip().splitlines()
                 failures.append(f"{source}: {output_lines[-1] if output_lines else error}")
         best_version = max(versions, key=lambda version: (is_supported(version), parse_version(version)))

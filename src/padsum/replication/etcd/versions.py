@@ -1,11 +1,12 @@
 """The releases of etcd that padsum supports, and the flags in which they differ."""
 
+import errno
 import re
 import subprocess
 from collections.abc import Mapping
 from pathlib import Path
 
-from padsum.errors import ConfigError
+from padsum.errors import ConfigError, PadsumError
 
 # 3.4 runs too, but is past its end of life.
 SUPPORTED_SERIES = ((3, 5), (3, 6), (3, 7))
@@ -17,7 +18,9 @@ def read_etcd_version(path: Path) -> str:
     try:
         output = subprocess.check_output([path, "--version"], stderr=subprocess.STDOUT, timeout=VERSION_TIMEOUT_S)
     except (OSError, subprocess.SubprocessError) as error:
-        raise ConfigError(f"{path} does not run: {error}") from None
+        # A signal, a timeout or a lack of memory may not recur after a restart.
+        is_file_invalid = isinstance(error, OSError) and error.errno in (errno.ENOENT, errno.EACCES, errno.ENOEXEC)
+        raise (ConfigError if is_file_invalid else PadsumError)(f"{path} does not run: {error}") from None
     if (match := re.search(rb"etcd Version: (\d+\.\d+\.\d+)", output)) is None:
         raise ConfigError(f"{path} is not etcd: `--version` printed {output[:80]!r}")
     return match[1].decode()
