@@ -9,6 +9,6 @@ variance of 0.
 **Fix.** Within such a run every fourth vector from the end counts, and zeros are allowed unless all values are 0. Taking every
 non-negative vector was rejected, since it would include scale vectors.
 
-**Cost.** It remains a rule on shapes: adjacent layers without a scale or an offset are still missed.
+**Cost.** It remained a rule on shapes, which also took ordinary parameters, and [was replaced](flower-variances-guessed.md).
 
 **Test.** `test_adjacent_keras_normalizations_get_no_negative_variance`.

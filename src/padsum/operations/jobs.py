@@ -180,6 +180,10 @@ def _load_initial_parameters(job: JobSpec, weights_path: Path | None) -> tuple[J
                 f"job.{name}={getattr(job, name)!r}, but {weights_path} has {getattr(weights.job, name)!r}"
             )
     has_other_size = parameters is not None and parameters.shape != weights.parameters.shape
-    if has_other_size or weights.job.tensors not in ((), job.tensors, remove_fingerprint(job.tensors)):
+    # Releases up to 0.3.0 guessed is_variance.
+    stored_tensors, tensors = (
+        tuple(replace(layout, is_variance=False) for layout in item.tensors) for item in (weights.job, job)
+    )
+    if has_other_size or stored_tensors not in ((), tensors, remove_fingerprint(tensors)):
         raise ConfigError(f"the tensors of job.trainer={job.trainer!r} differ from those in {weights_path}")
     return job, weights.parameters

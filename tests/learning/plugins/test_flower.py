@@ -1,17 +1,21 @@
 from contextlib import closing
 from dataclasses import replace
+from functools import partial
+from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 import pytest
 import safetensors.numpy
 
-from padsum.learning.job import JobSpec
+from padsum.learning.job import JobSpec, TensorLayout
 from padsum.learning.model import create_model
 from padsum.learning.plugins.isolation import IsolatedTrainer
 from padsum.learning.plugins.loading import load_trainer
 from padsum.learning.plugins.preparation import prepare_job
 from padsum.learning.trainer import Examples, PredictionUnsupportedError, TrainerContext, TrainerError
 from padsum.learning.weights import get_weights, serialize_weights
+from padsum.operations import jobs
 
 pytest.importorskip("flwr")
 
@@ -108,13 +112,85 @@ def test_client_without_get_parameters_starts_from_its_module_and_gets_no_negati
     }
 
 
-@pytest.mark.parametrize("first_variance", [1, 0])
-def test_adjacent_keras_normalizations_get_no_negative_variance(context, first_variance):
-    client, layer = FitOnlyClient(), np.float32([[1, 1], [0, 0], [0, 0], [first_variance, 1]])
-    client.get_parameters = lambda config: [np.ones((2, 2), np.float32), np.zeros(2, np.float32), *layer, *layer]
+def list_rectified_indices(client, context):
     trainer = create_flower_trainer(client, context)
     trainer.train(-np.ones_like(trainer.get_initial_parameters()), EXAMPLES, 0)
-    assert [index for index, array in enumerate(client.received_arrays) if (array > 0).any()] == [5, 9]
+    return [index for index, array in enumerate(client.received_arrays) if (array > 0).any()]
+
+
+class BatchNormalization:
+    """The variables of Keras's layer of this name."""
+
+    def __init__(self, first_variance):
+        self.weights = weights = np.float32([[1, 1], [0, 0], [0, 0], [first_variance, 1]])
+        self.moving_variance = SimpleNamespace(numpy=lambda: weights[3], assign=partial(np.copyto, weights[3]))
+
+
+@pytest.mark.parametrize("first_variance", [1, 0])
+def test_adjacent_keras_normalizations_get_no_negative_variance(context, first_variance):
+    client, layers = FitOnlyClient(), [BatchNormalization(first_variance) for _ in range(2)]
+    dense = [np.ones((2, 2), np.float32), np.zeros(2, np.float32)]
+    client.get_parameters = lambda config: [*dense, *np.concatenate([layer.weights for layer in layers])]
+    assert list_rectified_indices(client, context) == [5, 9]
+    assert layers[0].weights[3].tolist() == [first_variance, 1]
+
+
+def test_keras_normalization_on_the_pytorch_backend_gets_no_negative_variance(context):
+    module_class = pytest.importorskip("torch").nn.Module
+    client, layer = FitOnlyClient(), type("Layer", (BatchNormalization, module_class), {})(1)
+    client.get_parameters = lambda config: list(layer.weights.copy())
+    assert list_rectified_indices(client, context) == [3]
+
+
+@pytest.mark.parametrize("order_keys", [list, sorted])
+@pytest.mark.parametrize("is_temporary", [False, True])
+def test_only_running_variances_are_rectified_in_any_order(context, order_keys, is_temporary):
+    nn = pytest.importorskip("torch").nn
+
+    def create_module():
+        return nn.Sequential(nn.BatchNorm1d(2), nn.Linear(2, 3), nn.LayerNorm(3), nn.PReLU(3), nn.Linear(3, 1))
+
+    def get_parameters(config):
+        state = (create_module() if is_temporary else module).state_dict()
+        return [np.array(state[key].numpy(), copy=not is_temporary) for key in keys]
+
+    client, module = FitOnlyClient(), create_module()
+    client.get_parameters, keys = get_parameters, order_keys(module.state_dict())
+    assert list_rectified_indices(client, context) == [keys.index("0.running_var")]
+    assert module[0].running_var.tolist() == [1, 1]
+
+
+def test_hospital_rectifies_the_variances_that_the_operators_file_names(context, tmp_path):
+    np.savez(path := tmp_path / "initial.npz", **{"0.running_var": np.ones(2), "0.weight": np.ones(2)})
+    context = replace(context, options={"initial-parameters": str(path)})
+    tensors = create_flower_trainer(FitOnlyClient, replace(context, hospital_id=None)).describe_model().tensors
+    np.savez(path, np.ones(2), np.ones(2))
+    assert list_rectified_indices(FitOnlyClient(), replace(context, tensors=tensors)) == [0]
+
+
+def test_positive_biases_keep_their_sign_even_if_the_initial_model_marks_them(context):
+    client = FitOnlyClient()
+    client.get_parameters = lambda config: [np.full(2, 0.1)] * 3
+    assert list_rectified_indices(client, context) == []
+    tensors = tuple(TensorLayout(f"arrays.{index}", (2,), is_variance=index == 2) for index in range(3))
+    assert list_rectified_indices(client, replace(context, tensors=tensors, hospital_id=None)) == []
+
+
+def test_new_job_accepts_an_initial_model_with_guessed_variances(context, tmp_path):
+    job = JobSpec(trainer=f"flower:{flower_client.__file__}:client_fn", trainer_options=context.options)
+    (tmp_path / "0.npz").write_bytes((tmp_path / "7.npz").read_bytes())
+    job, parameters = jobs._load_initial_parameters(job, None)
+    tensors = tuple(msgspec.structs.replace(layout, is_variance=True) for layout in job.tensors)
+    model = create_model(msgspec.structs.replace(job, tensors=tensors), parameters)
+    (path := tmp_path / "model.safetensors").write_bytes(serialize_weights(get_weights(model)))
+    assert jobs._load_initial_parameters(job, path)[0].tensors == job.tensors
+
+
+@pytest.mark.xfail(strict=True, reason="neither a layer nor a name identifies the variance")
+def test_client_without_layers_or_names_gets_no_negative_variance(context):
+    client = FitOnlyClient()
+    client.get_parameters = lambda config: [np.ones(2), np.zeros(2), np.zeros(2), np.ones(2)]
+    assert list_rectified_indices(client, context) == [3]
 
 
 @pytest.mark.parametrize("shapes", [[(3, 1), (1,)], [(1,), (2, 1)], [(2, 1)]], ids=["size", "order", "count"])

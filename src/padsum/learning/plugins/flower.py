@@ -1,7 +1,8 @@
 """An unmodified Flower `NumPyClient` as a Trainer."""
 
 import inspect
-from itertools import groupby, zip_longest
+from contextlib import suppress
+from itertools import zip_longest
 from typing import Any, Final
 
 import numpy as np
@@ -11,6 +12,7 @@ from flwr.clientapp import ClientApp
 from numpy.typing import NDArray
 
 from padsum.learning.job import TensorLayout
+from padsum.learning.plugins.variances import find_named_variances, trace_variances
 from padsum.learning.trainer import (
     Examples,
     FloatArray,
@@ -35,13 +37,14 @@ class FlowerTrainer:
         self._client = client
         self._config: dict[str, bool | bytes | float | int | str] = dict(context.options)
         self._predict = getattr(client, "predict", None)
-        self._templates = [np.array(array) for array in _get_initial_arrays(client, context)]
+        names, arrays = _get_initial_arrays(client, context)
+        self._templates = [np.array(array) for array in arrays]
         if not any(map(_is_trained, self._templates)):
             raise TrainerError(
                 "the Flower client has no floating-point parameters; define get_parameters, or set "
                 f"trainer_options.{INITIAL_PARAMETERS_OPTION} to a file from numpy.savez(path, *arrays)"
             )
-        self._variance_indices = _find_variance_indices(self._templates)
+        self._variance_indices = self._find_variance_indices(names, context)
         self._initial_parameters = self._flatten_arrays(self._templates)
         own, expected = (
             [(item.name, item.shape) for item in layouts]
@@ -76,6 +79,16 @@ class FlowerTrainer:
             raise PredictionUnsupportedError("the Flower client has no predict(arrays, features)")
         scores = np.asarray(self._predict(self._restore_arrays(parameters), features), np.float32)
         return scores[:, None] if scores.ndim == 1 else scores
+
+    def _find_variance_indices(self, names: list[str], context: TrainerContext) -> set[int]:
+        """A hospital follows `job.tensors`, as the export does. Jobs of 0.1.0 mark no variance there."""
+        marked_names = {layout.name for layout in context.tensors if layout.is_variance}
+        if marked_names and context.hospital_id is not None:
+            return {index for index in range(len(self._templates)) if f"arrays.{index}" in marked_names}
+        indices = find_named_variances(names)
+        with suppress(Exception):  # With initial parameters from a file, `get_parameters` may fail before `fit`.
+            indices |= trace_variances(lambda: _get_client_arrays(self._client, context), self._templates)
+        return indices
 
     def _flatten_arrays(self, arrays: list[NDArray[Any]]) -> FloatArray:
         shapes, expected_shapes = ([np.shape(array) for array in group] for group in (arrays, self._templates))
@@ -132,14 +145,21 @@ def _call_client_function(function: Any, context: TrainerContext) -> Any:
     )
 
 
-def _get_initial_arrays(client: NumPyClient, context: TrainerContext) -> list[NDArray[Any]]:
-    """Under Flower, `get_parameters` is optional, because the server's strategy can supply the initial parameters."""
+def _get_initial_arrays(client: NumPyClient, context: TrainerContext) -> tuple[list[str], list[NDArray[Any]]]:
+    """Return the names, which only a file has, and the arrays.
+
+    Under Flower, `get_parameters` is optional, because the server's strategy can supply the initial parameters.
+    """
     if path := context.options.get(INITIAL_PARAMETERS_OPTION):
         try:
             with np.load(str(path)) as archive:
-                return list(archive.values())
+                return list(archive), list(archive.values())
         except (OSError, EOFError, TypeError, ValueError) as error:
             raise TrainerError(f"{INITIAL_PARAMETERS_OPTION}={path!r} is not a readable .npz file") from error
+    return [], _get_client_arrays(client, context)
+
+
+def _get_client_arrays(client: NumPyClient, context: TrainerContext) -> list[NDArray[Any]]:
     if arrays := client.get_parameters(dict(context.options)):
         return arrays
     models = [arrays for attribute in vars(client).values() if (arrays := _get_model_arrays(attribute))]
@@ -151,22 +171,6 @@ def _get_model_arrays(model: Any) -> list[NDArray[Any]]:
     if hasattr(model, "state_dict") and hasattr(model, "parameters") and list(model.parameters()):
         return [tensor.detach().cpu().numpy() for tensor in model.state_dict().values()]
     return list(model.get_weights()) if hasattr(model, "get_weights") else []
-
-
-def _find_variance_indices(arrays: list[NDArray[Any]]) -> list[int]:
-    """Find the running variances of batch normalization, which Flower passes without names.
-
-    Each is a vector without negative values that follows its mean. It either precedes a batch counter, or ends a run of
-    at least three equal shapes. Keras may put several layers of four vectors each into one run.
-    """
-    shapes = [*(array.shape for array in arrays), None]
-    indices: list[int] = []
-    end = 0
-    for shape, group in groupby(shapes[:-1]):
-        start, end = end, end + len(list(group))
-        if len(shape or ()) == 1 and end - start >= 3 - (shapes[end] == ()):
-            indices += [end - 1] if shapes[end] == () else [end - 1, *range(end - 5, start + 2, -4)]
-    return sorted(index for index in indices if (arrays[index] >= 0).all() and arrays[index].any())
 
 
 def _is_trained(array: NDArray[Any]) -> bool:
