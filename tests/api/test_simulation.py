@@ -226,3 +226,17 @@ def test_failed_score_of_a_simulated_plugin_ends_no_private_job(simulate_plugin,
     (tmp_path / "stateful_plugin.py").write_text(f"{STATEFUL_SOURCE}\n{statement}\n")
     job = api.build_job(data, rounds=3, trainer="stateful_plugin:StatefulTrainer")
     assert api.simulate_job(job, data, hospital_count=12).history.is_finished
+
+
+@pytest.mark.parametrize("score", ["np.nan", "-3.0"])
+@pytest.mark.parametrize("module_name", ["stateful_plugin", "__main__"])
+def test_invalid_scores_give_no_exact_metrics(simulate_plugin, tmp_path, data, monkeypatch, score, module_name):
+    statement = f"OverwritingTrainer.predict = lambda self, _, rows: np.where(rows[:, :1] > 0, {score}, 0.5)"
+    (tmp_path / "stateful_plugin.py").write_text(f"{STATEFUL_SOURCE}\n{statement}\n")
+    factory = importlib.import_module("stateful_plugin").OverwritingTrainer
+    monkeypatch.setattr(sys.modules["__main__"], "OverwritingTrainer", factory, raising=False)
+    options = {"rounds": 3, "trainer": f"{module_name}:OverwritingTrainer"}
+    result = api.simulate_job(api.build_job(data, **options), data, hospital_count=12)
+    assert list(result.exact_metrics.values()) == [None]
+    with pytest.raises(PadsumError, match=r"NaN|expected probabilities"):
+        api.simulate_job(api.build_job(data, privacy={"enabled": False}, **options), data, hospital_count=12)

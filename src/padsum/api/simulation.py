@@ -1,5 +1,6 @@
 """A job on a simulated federation, for tuning on public data."""
 
+import logging
 import os
 import sys
 import uuid
@@ -21,7 +22,7 @@ from padsum.datasets.partition import partition_dataset
 from padsum.errors import ConfigError, check_range
 from padsum.learning.job import JobSpec
 from padsum.learning.model import create_model
-from padsum.learning.plugins.isolation import IsolatedTrainer
+from padsum.learning.plugins.isolation import InvalidValuesError, IsolatedTrainer
 from padsum.learning.plugins.loading import get_module_name, load_trainer
 from padsum.learning.plugins.messages import get_mapped_path
 from padsum.learning.plugins.prediction import LOCAL_TIMEOUT_S, create_predictor
@@ -43,6 +44,8 @@ from padsum.resources import get_whole_core_count
 
 if TYPE_CHECKING:
     from padsum.learning.final.metrics import LabelMetrics
+
+logger = logging.getLogger(__name__)
 
 DEFAULT_HOSPITAL_COUNT = 40
 _MAX_COPIED_BYTES = 2**26
@@ -100,6 +103,11 @@ def simulate_job(
             exact_metrics = compute_local_metrics(weights, dataset, predict) if job.has_data else {}
         except PredictionUnsupportedError:
             exact_metrics = {}
+        except InvalidValuesError as error:
+            if not job.privacy.enabled:  # Only a private hospital tolerates invalid scores.
+                raise InvalidValuesError(f"predict of trainer={job.trainer!r} failed: {error}") from None
+            logger.warning("exact_metrics are None, since predict failed on the test split: %s", error)
+            exact_metrics = dict.fromkeys(job.labels)
     return SimulationResult(weights, model.progress, compute_test_metrics(model.progress), exact_metrics)
 
 

@@ -93,6 +93,10 @@ class _TrainerProcess:
         return self._process.wait()
 
 
+class InvalidValuesError(TrainerError):
+    """A plug-in's result is not finite, or its scores are outside of [0, 1]."""
+
+
 class IsolatedTrainer:
     """A Trainer whose calls return a finite array of the right shape within `timeout_s`, or raise TrainerError.
 
@@ -205,7 +209,7 @@ class IsolatedTrainer:
                 result = _exchange_messages(process, request, timeout_s)
                 _check_shape(result, expected_shape)
                 if checks_values:
-                    _check_values(result, is_probability=isinstance(request, PredictRequest))
+                    check_values(result, is_probability=isinstance(request, PredictRequest))
                 return result
             except PredictionUnsupportedError:
                 raise
@@ -263,8 +267,8 @@ def _check_shape(result: FloatArray, expected_shape: tuple[int, ...] | None) -> 
         raise TrainerError(f"the result has shape {result.shape}; expected {expected_shape or '(parameter_count,)'}")
 
 
-def _check_values(result: FloatArray, is_probability: bool) -> None:
+def check_values(result: NDArray[np.floating], is_probability: bool) -> None:
     if not np.isfinite(result).all():
-        raise TrainerError("the result contains NaN or infinity")
+        raise InvalidValuesError("the result contains NaN or infinity")
     if is_probability and ((result < 0) | (result > 1)).any():
-        raise TrainerError("the result has values outside of [0, 1]; expected probabilities")
+        raise InvalidValuesError("the result has values outside of [0, 1]; expected probabilities")

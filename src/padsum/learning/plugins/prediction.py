@@ -14,7 +14,7 @@ from padsum.learning.admission import get_data_fields
 from padsum.learning.calibration import convert_to_logits
 from padsum.learning.head import BuiltinHead
 from padsum.learning.job import JobSpec
-from padsum.learning.plugins.isolation import IsolatedTrainer
+from padsum.learning.plugins.isolation import IsolatedTrainer, check_values
 from padsum.learning.trainer import GradientTrainer, Inputs, Plugin, create_context
 from padsum.learning.weights import Weights
 
@@ -41,9 +41,15 @@ def create_predictor(weights: Weights, plugin: Plugin | None) -> Predictor:
     """`plugin` is None for the built-in head. Only that and a module give logits; others give probabilities."""
     if plugin is None:
         return partial(BuiltinHead(weights.job).compute_logits, weights.parameters)
-    if weights.job.has_module:
-        return partial(cast(GradientTrainer, plugin).compute_logits, weights.parameters)
-    return lambda inputs: convert_to_logits(plugin.predict(weights.parameters, inputs))
+    has_module = weights.job.has_module
+    predict = cast(GradientTrainer, plugin).compute_logits if has_module else plugin.predict
+
+    def compute_logits(inputs: Inputs) -> NDArray[np.floating]:
+        values = predict(weights.parameters, inputs)
+        check_values(values, is_probability=not has_module)
+        return values if has_module else convert_to_logits(values)
+
+    return compute_logits
 
 
 def open_plugin(job: JobSpec, trainer_path: str | None) -> closing[IsolatedTrainer]:
