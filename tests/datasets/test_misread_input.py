@@ -12,7 +12,7 @@ import pytest
 from PIL import Image
 from pydicom.data import get_testdata_file
 from pydicom.encaps import encapsulate, generate_frames
-from pydicom.uid import JPEG2000Lossless, JPEGBaseline8Bit, JPEGExtended12Bit, JPEGLosslessSV1
+from pydicom.uid import JPEG2000Lossless, JPEGBaseline8Bit, JPEGExtended12Bit, JPEGLosslessSV1, RLELossless
 
 from padsum.api.prediction import find_files
 from padsum.datasets.backbones.backbone import BackboneError
@@ -549,3 +549,82 @@ def test_dicom_file_with_more_pixels_than_its_header_states_is_refused():
     dicom.save_as(file := io.BytesIO())
     with pytest.raises(ImageError, match="Columns"):
         decode_image(file.getvalue(), 96)
+
+
+def rewrite_dicom(pixels, is_rle, padding=b"", **elements):
+    dicom = pydicom.dcmread(io.BytesIO(encode_dicom(pixels)))
+    if is_rle:
+        dicom.compress(RLELossless, encoding_plugin="pydicom")
+        dicom.PixelData = encapsulate([next(generate_frames(dicom.PixelData, number_of_frames=1)) + padding])
+    else:
+        dicom.PixelData += padding
+    dicom.update(elements)
+    dicom.save_as(file := io.BytesIO())
+    return file.getvalue()
+
+
+@pytest.mark.parametrize("is_rle", [False, True])
+@pytest.mark.parametrize("elements", [{"Columns": 319}, {"Columns": 317}, {"Rows": 300}])
+def test_wrong_dicom_size_is_refused_despite_a_black_border(is_rle, elements):
+    with pytest.raises(ImageError, match="more pixel data than Rows"):
+        decode_image(rewrite_dicom(np.pad(PIXELS, ((0, 12), (0, 0))), is_rle, **elements), 96)
+
+
+@pytest.mark.xfail(strict=True, reason="with padding, the length of the pixel data gives no width to compare")
+def test_wrong_dicom_width_is_refused_despite_a_black_border_and_padding():
+    with pytest.raises(ImageError):
+        decode_image(rewrite_dicom(np.pad(PIXELS, ((0, 12), (0, 0))), False, bytes(100), Columns=317), 96)
+
+
+@pytest.mark.parametrize("is_rle", [False, True])
+@pytest.mark.parametrize("byte_count", [2, 400, 800, 2400])
+def test_dicom_padding_of_the_size_of_whole_columns_changes_nothing(is_rle, byte_count):
+    contents = encode_dicom(PIXELS), rewrite_dicom(PIXELS, is_rle, bytes(byte_count))
+    np.testing.assert_array_equal(*(decode_image(each, 96).pixels for each in contents))
+
+
+@pytest.mark.parametrize("encode_file", [bytes, encode_compressed_dicom])
+@pytest.mark.parametrize("gap", [b"ab", b"vendor\xff\0 text\xff"])
+def test_bytes_between_jpeg_segments_change_nothing(encode_file, gap):
+    stream = encode_image(PIXELS, "JPEG")
+    actual = decode_image(encode_file(stream.replace(b"\xff\xdb", gap + b"\xff\xdb", 1)), 96)
+    np.testing.assert_array_equal(actual.pixels, decode_image(encode_file(stream), 96).pixels)
+
+
+@pytest.mark.parametrize(
+    "edit", [(b"\xff\xe1", b"\x7f\xe1"), (b"\xe0\0\x10", b"\xe0\0\x18"), (b"\xe1\0\x22", b"\xe1\0\x02")]
+)
+def test_jpeg_orientation_behind_a_damaged_marker_or_length_is_not_skipped(edit):
+    exif = Image.Exif()
+    exif[274] = 6
+    Image.fromarray(PIXELS).save(file := io.BytesIO(), "JPEG", exif=exif)
+    with pytest.raises(ImageError):
+        decode_image(file.getvalue().replace(*edit, 1), 96)
+
+
+@pytest.mark.parametrize("cells", ['"old" film', '"old" film,x', '"old, dark" film,x'])
+def test_note_that_starts_with_a_quotation_is_accepted(read_table, cells):
+    assert read_table(f"file,mass,notes,comment\na,1,{cells}\nb,0,,\n") == [[1], [0]]
+
+
+def test_stray_quotes_do_not_swallow_a_label_of_their_row(read_table):
+    with pytest.raises(DataError, match="quotes"):
+        read_table('file,notes,mass,comment\na,"2 cm,1,"old\nb,,0,\n')
+
+
+@pytest.mark.parametrize(
+    ("column", "cell"), [("pneumonia_vaccine", "1"), ("History of pneumonia", "1"), ("indication", "pneumonia?")]
+)
+def test_clinical_context_beside_the_findings_is_ignored(read_table, column, cell):
+    table = f"file,diagnosis,{column}\na,pneumonia,\nb,normal,{cell}\n"
+    assert read_table(table, label_names=("pneumonia",)) == [[1], [0]]
+
+
+@pytest.mark.parametrize(
+    ("column", "cell"), [("current_or_prior_pneumonia", "1"), ("outcome", "resolved"), ("impression", "pneumonia")]
+)
+def test_error_for_an_ambiguous_column_names_the_option_that_resolves_it(read_table, column, cell):
+    table = f"file,diagnosis,{column}\na,pneumonia,{cell}\nb,normal,{cell}\n"
+    with pytest.raises(DataError, match="--findings-column"):
+        read_table(table, label_names=("pneumonia",))
+    assert read_table(table, label_names=("pneumonia",), findings_column="diagnosis") == [[1], [0]]

@@ -12,10 +12,10 @@ from PIL import Image
 from pydicom.encaps import encapsulate, generate_frames
 from pydicom.pixels.decoders.base import get_decoder
 from pydicom.pixels.processing import apply_color_lut
-from pydicom.pixels.utils import get_expected_length
-from pydicom.uid import JPEG2000TransferSyntaxes, JPEGLSTransferSyntaxes, JPEGTransferSyntaxes
+from pydicom.uid import JPEG2000TransferSyntaxes, JPEGLSTransferSyntaxes, JPEGTransferSyntaxes, RLELossless
 
 from padsum.datasets.dicom_elements import complete_pixel_description, get_code, get_number, get_table_item
+from padsum.datasets.dicom_size import check_pixel_data_size
 from padsum.datasets.jpeg import check_entropy_coding, read_frame_shape, reset_unused_fields
 from padsum.datasets.pixels import (
     GrayTransform,
@@ -60,9 +60,8 @@ def decode_dicom(content: bytes) -> tuple[NDArray[Any], GrayTransform, ImageMeta
         )
     if transfer_syntax in (*JPEGTransferSyntaxes, *JPEGLSTransferSyntaxes, *JPEG2000TransferSyntaxes):
         _prepare_stream(dicom)
-    elif not transfer_syntax.is_compressed and dicom.PixelData[get_expected_length(dicom) + 1 :].strip(b"\0"):
-        # pydicom takes the excess for padding, and a wrong width shears the image.
-        raise ImageError(f"the DICOM file has more pixel data than Rows={dicom.Rows} and Columns={dicom.Columns} allow")
+    elif transfer_syntax == RLELossless or not transfer_syntax.is_compressed:
+        check_pixel_data_size(dicom)
     pixels = _read_stored_values(dicom)
     if dicom.PhotometricInterpretation == "PALETTE COLOR":
         pixels = apply_color_lut(pixels, dicom)[..., :3]

@@ -1,0 +1,58 @@
+"""The size check for uncompressed and RLE pixel data, whose excess pydicom takes for padding."""
+
+import struct
+from typing import Final
+
+import numpy as np
+import pydicom
+from pydicom.encaps import generate_frames
+from pydicom.pixels.utils import get_expected_length, pixel_array
+from pydicom.uid import RLELossless
+
+from padsum.datasets.pixels import ImageError, check_pixel_count
+
+_RLE_HEADER: Final = struct.Struct("<3I")  # The segment count and the first two offsets.
+_RLE_NO_OPERATION: Final = 128
+_MAX_SAMPLE_COUNT: Final = 2**20
+
+
+def check_pixel_data_size(dicom: pydicom.Dataset) -> None:
+    """Refuse excess data that belongs to the image. A wrong Columns shears the image, and a wrong Rows crops it."""
+    rows, columns = dicom.Rows, dicom.Columns
+    if dicom.file_meta.TransferSyntaxUID == RLELossless:
+        pixel_count = _count_rle_pixels(next(generate_frames(dicom.PixelData, number_of_frames=1)))
+        check_pixel_count(columns, row_count := pixel_count // columns)
+        has_excess = row_count > rows and bool(pixel_array(dicom, raw=True, rows=row_count)[rows:].any())
+    else:
+        expected_length = get_expected_length(dicom)
+        pixel_count = len(dicom.PixelData) * rows * columns // expected_length
+        has_excess = bool(dicom.PixelData[expected_length + 1 :].strip(b"\0"))
+    width, remainder = divmod(pixel_count, rows)  # One byte may pad the data to an even length.
+    if has_excess or (width > columns and remainder <= 1 and _is_smoother_at_width(dicom, width)):
+        raise ImageError(f"the DICOM file has more pixel data than Rows={rows} and Columns={columns} allow")
+
+
+def _is_smoother_at_width(dicom: pydicom.Dataset, width: int) -> bool:
+    """Trailing zeros may be padding or a black border. Adjacent rows differ least at the true width."""
+    values = pixel_array(dicom, raw=True, columns=width).reshape(dicom.Rows * width, -1)
+    indices = np.arange(0, dicom.Rows * dicom.Columns - width, len(values) // _MAX_SAMPLE_COUNT + 1)
+    samples = values[indices].astype(np.float64)
+    wide_sum, stated_sum = (np.abs(values[indices + offset] - samples).sum() for offset in (width, dicom.Columns))
+    return bool(wide_sum < stated_sum)
+
+
+def _count_rle_pixels(frame: bytes) -> int:
+    """Return the decoded length of the first segment, which has one byte per pixel."""
+    segment_count, start, end = _RLE_HEADER.unpack_from(frame)
+    segment = frame[start : end if segment_count > 1 else None]
+    offset, pixel_count, last_offset = 0, 0, len(segment) - 1
+    while offset < last_offset:
+        code = segment[offset]
+        if code < _RLE_NO_OPERATION:
+            pixel_count += min(code + 1, last_offset - offset)
+            offset += code + 1
+        elif code > _RLE_NO_OPERATION:
+            pixel_count += 257 - code
+            offset += 1
+        offset += 1
+    return pixel_count
