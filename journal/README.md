@@ -130,6 +130,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [Pads were used twice after a key device's restore](device-restore-key-reuse.md)
 - [A device that reported no stock never supplied a round](device-without-reported-stock.md)
 - [A DICOM header that contradicted its JPEG stream gave scrambled pixels](dicom-header-against-stream.md)
+- [A wrong `Columns` still passed with RLE or a black border](dicom-width-with-rle-or-border.md)
 - [A DICOM file with a wrong `Columns` was imported sheared](dicom-with-a-wrong-width.md)
 - [`doctor` at the authority hid the sites' expiring certificates](doctor-hid-expiring-certificates.md)
 - [`doctor` passed a data set that the hospital then refused](doctor-passed-unknown-label-policy.md)
@@ -140,6 +141,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [Error feedback spent budget that a restored ledger missed](error-feedback-undercount.md)
 - [A restarted coordinator could not join etcd while another one was paused](etcd-join-with-absent-member.md)
 - [A killed version check ended a coordinator for good](etcd-version-check-killed.md)
+- [`simulate_job` computed exact metrics from invalid scores](exact-metrics-of-invalid-scores.md)
 - [An expired operator certificate still signed jobs](expired-operator-signature.md)
 - [`export --best` advised `export --best`](export-advised-itself.md)
 - [A `site resume` that had failed took effect at the next start](failed-command-applied-later.md)
@@ -151,6 +153,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [After an upgrade between jobs, every hospital reported a problem](finished-job-reported-as-problem.md)
 - [Flower exports held negative variances](flower-negative-variances.md)
 - [A Flower client's patients spent two budgets](flower-patients-in-two-splits.md)
+- [A Flower client's variances were guessed by position](flower-variances-guessed.md)
 - [A follower that could not dial the leader never caught up](follower-could-not-dial-its-leader.md)
 - [One site's crashes spent every hospital's budget](forfeited-reservations-charged-to-all.md)
 - [Longer forked logs hid the advice for a damaged segment](forked-log-hid-a-damaged-segment.md)
@@ -160,6 +163,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [One hospital's random bytes were applied to the model](garbage-within-the-norm.md)
 - [The wait for absent hospitals grew while others dropped out](growing-wait-for-absent-sites.md)
 - [`padsum handover` waited 120 s for a leader that had lost power](handover-waited-for-a-dead-leader.md)
+- [A column of history beside the findings was refused](history-column-refused.md)
 - [SIGTERM during a paced round crashed a hospital](hospital-crash-on-sigterm.md)
 - [An import hung after a worker's death, or after Ctrl-C](import-hang.md)
 - [A mistyped option of `api.import_data` destroyed the previous data set](import-option-destroyed-data-set.md)
@@ -170,6 +174,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [The report's 95% intervals covered less](intervals-covered-too-little.md)
 - [The job index kept its own account of a job](job-index-own-account.md)
 - [`padsum join` restored a replaced token and an earlier certificate](join-restored-stale-files.md)
+- [JPEG data with bytes between its header segments was refused](jpeg-header-gap-refused.md)
 - [JPEG data with padding before its end marker was refused](jpeg-padding-refused.md)
 - [An ONNX export's recipe for preprocessing was wrong for large JPEG files](jpeg-preprocessing-recipe.md)
 - [Links whose key arrives in blocks counted as dead](key-in-blocks.md)
@@ -227,6 +232,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A finished job that an earlier release had pruned was listed as running](pruned-job-listed-as-running.md)
 - [The advised `member publish` did not publish a removal](publish-from-an-outdated-bundle.md)
 - [The ONNX export of a quantized backbone differed from `predict`](quantized-backbone-export.md)
+- [A note that starts with a quoted word was refused](quoted-word-refused.md)
 - [A hospital that spoiled 5% of its rounds was not found](rare-fault-never-found.md)
 - [An import into an existing directory was readable by every user](readable-data-set.md)
 - [With key devices, a site that keeps reconnecting never contributes](reconnecting-site.md)
