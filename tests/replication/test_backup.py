@@ -23,7 +23,7 @@ from padsum.operations.maintenance import prune_aggregates, restart_coordinators
 from padsum.operations.ports import PortAllocator
 from padsum.operations.provision import provision_federation
 from padsum.operations.restore import STAGING_DIRECTORY_NAME, restore_backup
-from padsum.protocol.log import JobChanged, TermStarted
+from padsum.protocol.log import JobChanged, RoundAbandoned, TermStarted
 from padsum.replication.errors import DiskWriteError, FormatVersionError, ReplicationError
 from padsum.replication.messages import FetchRecords
 from padsum.replication.records import Ballot, Record
@@ -441,3 +441,53 @@ async def test_restore_promises_no_earlier_model_if_none_remains(cluster, tmp_pa
 
     with pytest.raises(BackupError, match="no model of the last job remains"):
         await restore_backup(replace(cluster.configs[0], data_directory=tmp_path / "restored"), backup_directory)
+
+
+@pytest.mark.parametrize("segment_index", [1, -1])
+@pytest.mark.parametrize("is_missing", [False, True])
+async def test_restore_gives_up_only_the_accepted_entries_from_a_damaged_one_on(
+    cluster, tmp_path, segment_index, is_missing
+):
+    config, backup_directory = cluster.configs[0], tmp_path / "backup"
+    await cluster.save_rounds(10)
+    await create_backup(load_operator_config(cluster.directory), backup_directory)
+    await cluster.stop()
+    backup, path = BackupLog(backup_directory), sorted(backup_directory.glob("log/*"))[segment_index]
+    lost_index = int(path.stem)
+    if is_missing:
+        path.unlink()
+    else:
+        lost_index = min(lost_index + backup.segments.entry_count - 1, backup.state.index)
+        invert_bytes(path, path.stat().st_size - 100, 2)
+    files = read_tree(backup_directory)
+    cluster.saved_entries[:] = [entry for entry in cluster.saved_entries if entry.index < lost_index]
+    kept_count = backup.segments.read_state(lost_index - 1).state.saved_round_count
+    loss = f"{path.name}.* {backup.state.saved_round_count - kept_count} of {backup.state.saved_round_count} saved"
+    for key in range(3):
+        cluster.wipe_disk(key)
+
+    for index in (None, lost_index + 1):
+        with pytest.raises(BackupError, match=f"{loss}.*--accept-loss-from {lost_index}$"):
+            await restore_backup(config, backup_directory, allows_incomplete_model=True, accepted_loss_index=index)
+    assert not cluster.get_directory(0).exists()
+    for config in cluster.configs:
+        with pytest.warns(UserWarning, match=loss):
+            manifest = await restore_backup(config, backup_directory, accepted_loss_index=lost_index)
+
+    assert (manifest.index, manifest.saved_round_count) == (lost_index - 1, kept_count)
+    assert read_tree(backup_directory) == files
+    cluster.start()
+    leader_id, leadership = await cluster.find_leader()
+    if (closed_entry := cluster.replicas[leader_id].state.closed_entry) is not None:
+        await leadership.commit(RoundAbandoned(closed_entry.body.round_id, "a backup holds no masked sum"))
+    await cluster.assert_no_loss()
+
+
+async def test_restore_refuses_a_log_without_a_readable_first_entry(cluster, tmp_path):
+    await cluster.save_rounds(5)
+    await create_backup(load_operator_config(cluster.directory), tmp_path / "backup")
+    min(tmp_path.glob("backup/log/*")).unlink()
+    config = replace(cluster.configs[0], data_directory=tmp_path / "restored")
+
+    with pytest.raises(BackupError, match="no entry can be restored"):
+        await restore_backup(config, tmp_path / "backup", accepted_loss_index=1)

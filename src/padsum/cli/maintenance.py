@@ -49,6 +49,12 @@ def restore_log(
     allows_incomplete_model: Annotated[
         bool, typer.Option("--allow-incomplete-model", help="Also restore a backup whose last model is damaged.")
     ] = False,
+    accepted_loss_index: Annotated[
+        int | None,
+        typer.Option(
+            "--accept-loss-from", metavar="ENTRY", help="Give up the log from the damaged entry that a refusal names."
+        ),
+    ] = None,
 ) -> None:
     """Verify a backup and copy it to a coordinator that has no log. A single lost disk needs no restore."""
     import asyncio
@@ -57,7 +63,14 @@ def restore_log(
     from padsum.operations.restore import restore_backup
 
     config = load_coordinator_config(bundle_directory)
-    manifest = asyncio.run(restore_backup(config, backup_directory, allows_incomplete_model=allows_incomplete_model))
+    manifest = asyncio.run(
+        restore_backup(
+            config,
+            backup_directory,
+            allows_incomplete_model=allows_incomplete_model,
+            accepted_loss_index=accepted_loss_index,
+        )
+    )
     print(f"{config.name} holds {manifest.saved_round_count} saved rounds, up to round {manifest.round_id}.")
     print("Start it. If the hospitals have seen later rounds that no coordinator holds, `padsum status` says so.")
 

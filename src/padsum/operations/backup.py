@@ -86,12 +86,8 @@ async def create_backup(config: OperatorConfig, output_directory: Path) -> Backu
                 incomplete_counts = await _count_incomplete_entries(store)
                 incomplete_counts.update({item.index: type(item.body) for item in lost_entries.values()}.values())
                 manifest = replace(
-                    manifest,
+                    manifest.replace_end(store.head_state),
                     format_version=FORMAT_VERSION,
-                    index=store.head_state.index,
-                    entry_hash=store.head_state.head_hash,
-                    round_id=store.head_state.version.round_id,
-                    saved_round_count=store.head_state.saved_round_count,
                     missing_round_count=incomplete_counts[RoundSaved],
                     missing_model_count=incomplete_counts[JobChanged],
                     lost_file_count=len(lost_entries),

@@ -4,14 +4,16 @@ Entries after that one are left by a run that failed. Every reader ignores them.
 """
 
 import asyncio
+from bisect import bisect_left
 from pathlib import Path
+from typing import Self
 
 import msgspec
 
 from padsum.config.nodes import NodeConfig
 from padsum.coordinator.round_log import RoundStore
 from padsum.errors import PadsumError, check_format_version
-from padsum.protocol.log import Entry
+from padsum.protocol.log import Entry, LogState
 from padsum.replication.errors import BlobUnavailableError, DamagedLogError, FormatVersionError
 from padsum.replication.scrubber import list_segments, verify_segment
 from padsum.replication.segments import Versioned
@@ -54,6 +56,16 @@ class BackupManifest(Versioned, frozen=True, kw_only=True):
         """A backup deletes nothing."""
         return 0
 
+    def replace_end(self, state: LogState) -> Self:
+        """Return the manifest of a log that ends with `state`."""
+        return msgspec.structs.replace(
+            self,
+            index=state.index,
+            entry_hash=state.head_hash,
+            round_id=state.version.round_id,
+            saved_round_count=state.saved_round_count,
+        )
+
 
 class BackupLog:
     """A LogReader. It writes nothing and takes no lock, so it works on read-only media and during a backup."""
@@ -72,6 +84,27 @@ class BackupLog:
             entries = []
         if [entry.entry_hash for entry in entries] != [self.state.entry_hash]:
             raise BackupError(f"{self.directory} is incomplete: its log does not reach index={self.state.index}")
+
+    def find_unreadable_index(self) -> int | None:
+        """Return the index of the first entry that is missing or uncorrectable. This blocks."""
+
+        def is_unreadable(index: int) -> bool:
+            """A read fails for every entry from the first damaged one to the end of its segment."""
+            try:
+                self.segments.read_records(index, 1)
+            except DamagedLogError:
+                return True
+            return False
+
+        for first_index in range(1, self.state.index + 1, self.segments.entry_count):
+            indexes = range(first_index, self.state.index + 1)[: self.segments.entry_count]
+            if is_unreadable(indexes[-1]):
+                return first_index + bisect_left(indexes[:-1], True, key=is_unreadable)
+        return None
+
+    def set_last_index(self, index: int) -> None:
+        """Ignore the entries after `index`, as if the backup had been made then. This blocks, and changes no file."""
+        self.state = self.state.replace_end(self.segments.read_state(index).state)
 
     async def read_entries(self, first_index: int, count: int) -> list[Entry]:
         count = min(count, self.state.index + 1 - first_index)

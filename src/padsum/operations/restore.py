@@ -1,5 +1,6 @@
 """Copies a backup to a stopped coordinator. No file that the coordinator holds is deleted."""
 
+import asyncio
 import contextlib
 import shutil
 import warnings
@@ -10,6 +11,7 @@ from padsum.coordinator.archive import Archive
 from padsum.coordinator.models import find_remaining_model
 from padsum.coordinator.round_log import RoundStore
 from padsum.errors import PadsumError
+from padsum.formatting import format_wall_time
 from padsum.learning.model import load_model
 from padsum.operations.backup_files import BackupError, BackupLog, BackupManifest, describe_damage, find_damage
 from padsum.protocol.log import Entry, JobArchived, RoundSaved
@@ -22,11 +24,20 @@ STAGING_DIRECTORY_NAME = ".padsum-restore"
 
 
 async def restore_backup(
-    config: CoordinatorConfig, backup_directory: Path, *, allows_incomplete_model: bool = False
+    config: CoordinatorConfig,
+    backup_directory: Path,
+    *,
+    allows_incomplete_model: bool = False,
+    accepted_loss_index: int | None = None,
 ) -> BackupManifest:
-    """Aggregates that the coordinators had pruned stay in the backup alone, which may exceed their disks."""
+    """Aggregates that the coordinators had pruned stay in the backup alone, which may exceed their disks.
+
+    A log with an unreadable entry is restored up to that entry, and only if `accepted_loss_index` is its index.
+    """
     check_bundle_owner(config.bundle_directory)
     backup = BackupLog(backup_directory, config)
+    if (lost_index := await asyncio.to_thread(backup.find_unreadable_index)) is not None:
+        await _omit_lost_entries(backup, lost_index, accepted_loss_index)
     await backup.check_last_entry()
     replica_directory = config.data_directory / REPLICA_DIRECTORY_NAME
     staging_directory = config.data_directory / STAGING_DIRECTORY_NAME
@@ -52,6 +63,25 @@ async def restore_backup(
         finally:
             shutil.rmtree(staging_directory, ignore_errors=True)
     return backup.state
+
+
+async def _omit_lost_entries(backup: BackupLog, lost_index: int, accepted_loss_index: int | None) -> None:
+    """A replica needs an unbroken hash chain, so the intact entries after `lost_index` cannot be restored either."""
+    path, manifest = backup.segments.get_path(backup.segments.get_start(lost_index)), backup.state
+    damage = f"{backup.directory} is incomplete: entry {lost_index} of {manifest.index} in {path} is missing or corrupt"
+    if lost_index == 1:
+        raise BackupError(f"{damage}, so no entry can be restored")
+    await asyncio.to_thread(backup.set_last_index, lost_index - 1)
+    (last_entry,) = await backup.read_entries(backup.state.index, 1)
+    loss = (
+        f"{damage}. The log before it ends at {format_wall_time(last_entry.wall_time)}, with round "
+        f"{backup.state.round_id}. A restore loses {manifest.saved_round_count - backup.state.saved_round_count} of "
+        f"{manifest.saved_round_count} saved rounds, and every later change of a job or of the roster. "
+        "Keep the backup: `padsum export` may still read later models from it"
+    )
+    if accepted_loss_index != lost_index:
+        raise BackupError(f"{loss}. Restore another backup, or pass --accept-loss-from {lost_index}")
+    warnings.warn(loss, stacklevel=1)
 
 
 async def _copy_verified(backup: BackupLog, staging_directory: Path, allows_incomplete_model: bool) -> None:
