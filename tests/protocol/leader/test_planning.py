@@ -5,7 +5,9 @@ import numpy as np
 import pytest
 
 from padsum.events import HospitalSuspended
+from padsum.masking.task import Task
 from padsum.protocol import log
+from padsum.protocol.leader.widths import WidthController
 from padsum.protocol.messages import Status
 from padsum.protocol.weights import PROBE_LIMIT
 from padsum.scheduling.stock import LinkStock
@@ -158,3 +160,21 @@ def test_outage_does_not_make_one_low_weight_the_limit_of_the_next_round(is_key_
         script.connect_hospital(hospital_id)
     weight_limit, participant_ids = script.save_rounds(1)
     assert weight_limit == 1.0 and 3 not in participant_ids
+
+
+def test_paced_round_is_previewed_in_its_own_field_while_the_hospitals_compute():
+    script = Script(interval_s=180.0)
+    script.run_until(lambda: script.state.saved_round_count == 1)
+    widths, task = WidthController(), Task("training", 150_000, 127)
+    widths.record_sum(task, np.ones(task.length, np.int64), HOSPITAL_COUNT)
+    # The scripted model has too few values for its field to affect the size of a pad.
+    script.leader.planner.widths.narrow_task = lambda _, *arguments: widths.narrow_task(task, *arguments)
+    script.run_for(10)
+    expected_pad_bytes = script.leader.scheduler.required_pad_bytes
+
+    for hospital_id in range(HOSPITAL_COUNT):
+        status = msgspec.structs.replace(script.leader.sessions.get_session(hospital_id).status, is_ready=False)
+        script.leader.handle_message(hospital_id, status, script.now)
+    script.run_for(10)
+
+    assert script.leader.scheduler.required_pad_bytes == expected_pad_bytes

@@ -72,8 +72,7 @@ class RoundPlanner:
         suspended_ids = self._health.get_suspended_ids(now)
         uninvited_ids = self._choose_uninvited(round_id, model, suspended_ids)
         scheduler = self._scheduler
-        ready_count = int(np.count_nonzero(scheduler.availability.rows["state"] == HospitalState.READY))
-        task = self._narrow_task(model, ready_count)
+        task = self._narrow_task(model, self._count_contributors())
         scheduler.report_interval_s = sessions.report_interval_s
         lifetimes = sessions.get_key_lifetimes()
         scheduler.usable_lifetime_s = np.maximum(lifetimes.by_hospital_s - sessions.stock_lifetime_s, 0)
@@ -139,7 +138,16 @@ class RoundPlanner:
         )
         return uninvited_ids if self.draw is None else uninvited_ids | self.draw.excluded_ids
 
-    def _narrow_task(self, model: Model, ready_count: int) -> Task:
+    def _count_contributors(self) -> int:
+        """If too few are ready for a round, the scheduler can only preview one, in which every holder contributes."""
+        states = self._scheduler.availability.rows["state"]
+        if (ready_count := int(np.count_nonzero(states == HospitalState.READY))) >= self._min_participants:
+            return ready_count
+        return int(np.count_nonzero(states >= HospitalState.ABSTAINING))
+
+    def _narrow_task(self, model: Model, contributor_count: int) -> Task:
         """The step follows the plan's minimum, so the noise in steps is nearly the same under the last plan's."""
         encoding = model.plan_encoding(self._policy.min_honest_participants)
-        return self.widths.narrow_task(model.task, ready_count, model.predict_deviation(encoding, ready_count))
+        return self.widths.narrow_task(
+            model.task, contributor_count, model.predict_deviation(encoding, contributor_count)
+        )
