@@ -143,3 +143,10 @@ def test_cadence_whose_key_expires_before_the_rounds_timeout_is_not_approved():
 def test_links_that_never_hold_a_centering_round_are_not_approved():
     output = run_plan("--hospitals", 12, "--hubs", 6, "--rate", 8, "--coordinate-fraction", 0.02)
     assert "The links sustain a round" not in output
+
+
+@pytest.mark.parametrize(("rate", "cadence_s", "lifetime_s"), [(33, 780, 900), (182, 115, 160)])
+def test_links_that_never_hold_a_leaders_first_training_round_are_not_approved(rate, cadence_s, lifetime_s):
+    arguments = "--hospitals", 12, "--cadence", cadence_s, "--lifetime", lifetime_s
+    assert "The links sustain a round" not in run_plan(*arguments, "--rate", rate)
+    assert "The links sustain a round" in run_plan(*arguments, "--rate", round(1.2 * rate))

@@ -22,6 +22,7 @@ from padsum.masking.policy import Policy
 from padsum.masking.task import Task
 from padsum.masking.width import narrow_for_deviation
 from padsum.protocol.leader.timing import Timing
+from padsum.protocol.leader.widths import WidthController
 from padsum.scheduling.availability import AvailabilityTable
 from padsum.scheduling.budget import Budget, Conditions, choose_sparse_degree, compute_budget
 from padsum.scheduling.decisions import PadSizer
@@ -100,17 +101,22 @@ class PlanReport(msgspec.Struct, frozen=True):
     has_standard_devices: bool
 
 
-def create_sizer(job: JobSpec, policy: Policy, is_buffered: bool = False) -> PadSizer:
-    """Return the pad sizes in the narrow field for exactly `job.parameter_count` values, whatever the head."""
+def create_sizer(job: JobSpec, policy: Policy, is_buffered: bool = False, *, is_first_round: bool = False) -> PadSizer:
+    """Return the pad sizes in the narrow field for exactly `job.parameter_count` values, whatever the head.
+
+    With `is_first_round`, the field is the wider one of a leader that has not yet saved a sum of the job.
+    """
     vector_job = create_vector_job(job.parameter_count, job.rounds)
     vector_job = replace(vector_job, bits=job.bits, coordinate_fraction=job.coordinate_fraction, privacy=job.privacy)
-    progress = _create_progress(vector_job)
+    progress, task = _create_progress(vector_job), get_training_task(vector_job)
 
     @cache
     def narrow_task(contributor_count: int) -> Task:
         encoding = plan_encoding(progress, contributor_count - policy.collusion_threshold)
         deviation = build_quantizer(progress, encoding).get_sum_deviation(contributor_count)
-        return narrow_for_deviation(get_training_task(vector_job), deviation)
+        if is_first_round:
+            return WidthController().narrow_task(task, contributor_count, deviation)
+        return narrow_for_deviation(task, deviation)
 
     return _create_task_sizer(narrow_task, is_buffered)
 
@@ -219,13 +225,17 @@ def build_report(
         statistic_period_s = simulate_statistic_round(settings) if is_statistic_larger else 0.0
         if math.isinf(statistic_period_s):
             return None
+        # Only a saved sum narrows the field, so the links must hold the key of a leader's first round too.
+        first_sizer = create_sizer(compressed_job, policy, conditions.has_split_pools, is_first_round=True)
+        first_round_factor = max(first_sizer(count, 0, 1) / sizer(count, 0, 1), 1)
         paced_lifetime_s, unpaced_lifetime_s = (
             _compute_usable_lifetime(compressed_job, policy, interval_s, lifetime_s) for interval_s in (cadence_s, 0)
         )
-        rate_factor = max(paced_period_s / cadence_s, max(paced_period_s, statistic_period_s) / paced_lifetime_s)
-        return _describe_budget(
-            budget, links, rate_factor, max(budget.period_s, statistic_period_s) > unpaced_lifetime_s
+        longest_paced_s, longest_unpaced_s = (
+            max(first_round_factor * period_s, statistic_period_s) for period_s in (paced_period_s, budget.period_s)
         )
+        rate_factor = max(paced_period_s / cadence_s, longest_paced_s / paced_lifetime_s)
+        return _describe_budget(budget, links, rate_factor, longest_unpaced_s > unpaced_lifetime_s)
 
     count = len(links.names)
     degree = choose_sparse_degree(count, policy)
