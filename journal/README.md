@@ -218,11 +218,13 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [`--patient-pattern` with two groups took the last](patient-pattern-with-two-groups.md)
 - [A site listed a paused job as stopped](paused-job-listed-as-stopped.md)
 - [`padsum plan` approved links on which no round was ever saved](plan-approved-unusable-links.md)
+- [`padsum plan` approved links on which the first training round never opened](plan-omitted-the-first-field.md)
 - [A running hospital's plug-in after its files changed](plugin-after-site-changes.md)
 - [A plug-in's global variables outlived its object](plugin-global-variables.md)
 - [A site whose Flower client had other tensors than the job was not refused](plugin-tensors-differed.md)
 - [A plug-in that wrote to its examples sent only noise](plugin-that-overwrites-its-arrays.md)
 - [`predict` skipped TIFF files silently](predict-skips-other-formats.md)
+- [The verdict was critical between rounds that were saved on schedule](preview-in-the-worst-case-field.md)
 - [One site's failed device made every device count as unreachable](probe-of-a-failed-peer.md)
 - [A promise hid an empty disk from `padsum recover`](promise-hid-an-empty-disk.md)
 - [Where the documents weakened a promise, or disagreed](promises-against-documents.md)
@@ -267,6 +269,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [`padsum restore` deleted a backup in `data/restore`](restore-deleted-its-backup.md)
 - [A restore omitted the rounds from which a damaged model follows](restore-omitted-the-source-of-a-damaged-model.md)
 - [One damaged aggregate made a whole backup impossible to restore](restore-refused-one-damaged-aggregate.md)
+- [One damaged log entry made a whole backup impossible to restore](restore-refused-one-damaged-entry.md)
 - [A suspended hospital sent a result after its pads had expired](result-sent-after-pad-expiry.md)
 - [Retention pruned a file that only an absent coordinator held](retention-pruned-an-absent-copy.md)
 - [A removed coordinator kept writing to etcd](revoked-coordinator-in-etcd.md)
