@@ -63,7 +63,7 @@ class Dataset:
     test: Examples
     label_policy: LabelPolicy | None = field(default_factory=LabelPolicy)  # None if format 1 has not recorded it.
     selection: Selection = field(default_factory=Selection)
-    # The validation and test fractions, if they and each patient's ID alone have decided the splits.
+    # The validation and test fractions, if they and the canonical form of each patient's ID give these splits.
     split_fractions: tuple[float, float] | None = None
     # Those of the manifest.
     revision: str = field(default="", compare=False)

@@ -125,7 +125,8 @@ def import_dataset(
             identity, source.label_names, no_examples, no_examples, no_examples, source.label_policy, selection
         )
         template = replace(template, importer_version=version("padsum"))
-        if (source.split_indices == UNASSIGNED_SPLIT).all() and not options.one_image_per_patient:
+        is_split_by_id = (source.split_indices == UNASSIGNED_SPLIT).all() and not options.one_image_per_patient
+        if is_split_by_id and report.has_canonical_splits:
             template = replace(template, split_fractions=(options.validation_fraction, options.test_fraction))
         write_datasets([DatasetStream(output_directory, template, batches_by_split)])
         return ImportReport(load_dataset(output_directory), report)

@@ -22,6 +22,7 @@ from padsum.datasets.splits import (
     choose_patient_keys,
     find_split_conflicts,
     hash_patient_id,
+    list_canonical_keys,
     number_patients,
 )
 
@@ -48,6 +49,8 @@ class SourceReport:
     embedded_count: int
     problems: list[str]
     notes: list[str]
+    # Whether every patient has the split of their ID's canonical form. Another spelling may have another split.
+    has_canonical_splits: bool
 
 
 def build_report(
@@ -87,11 +90,14 @@ def build_report(
     content_keys = _convert_to_keys(digests)
     patient_keys = choose_patient_keys(patient_digests)
     has_patient = np.array(list(map(bool, patient_keys)), bool)
-    padded_keys = bytearray().join(key.ljust(DIGEST_SIZE) for key in patient_keys)
     # Without a patient ID, the content decides, which keeps identical images in one split.
-    group_keys = np.where(has_patient, _convert_to_keys(padded_keys), content_keys)
-    splits = assign_splits(
-        group_keys, source.split_indices[indices], options.validation_fraction, options.test_fraction
+    group_keys, canonical_keys = (
+        np.where(has_patient, _convert_to_keys(bytearray().join(key.ljust(DIGEST_SIZE) for key in keys)), content_keys)
+        for keys in (patient_keys, list_canonical_keys(patient_digests))
+    )
+    splits, canonical_splits = (
+        assign_splits(keys, source.split_indices[indices], options.validation_fraction, options.test_fraction)
+        for keys in (group_keys, canonical_keys)
     )
     is_kept = has_patient | options.one_image_per_patient
     problems += [
@@ -123,6 +129,7 @@ def build_report(
         embedded_count=embedded_count,
         problems=problems,
         notes=notes,
+        has_canonical_splits=np.array_equal(splits, canonical_splits),
     )
 
 

@@ -58,25 +58,29 @@ def hash_patient_id(patient_id: str) -> bytes:
     return b"".join(hashlib.sha256(form.encode()).digest()[:_KEY_SIZE] for form in forms)
 
 
-def choose_patient_keys(patient_digests: Sequence[tuple[bytes, bytes]]) -> list[bytes]:
-    """Return the key of each pair of digests from the tables and from the file, or b"" for an unknown patient.
+def list_canonical_keys(patient_digests: Sequence[tuple[bytes, bytes]]) -> list[bytes]:
+    """Return the canonical key of each pair of digests from the tables and the file, or b"" for an unknown patient.
 
     The tables' ID comes first. An image without one takes that of the other images with its DICOM ID, unless they have
-    several. An ID with a single spelling keeps the key of that spelling, and so its split of earlier releases.
+    several.
     """
+    canonical_pairs = [(in_table[_KEY_SIZE:], in_file[_KEY_SIZE:]) for in_table, in_file in patient_digests]
+    table_keys: dict[bytes, bytes] = {}
+    for in_table, in_file in canonical_pairs:
+        if in_table and in_file and table_keys.setdefault(in_file, in_table) != in_table:
+            table_keys[in_file] = b""
+    return [in_table or table_keys.get(in_file, in_file) for in_table, in_file in canonical_pairs]
+
+
+def choose_patient_keys(patient_digests: Sequence[tuple[bytes, bytes]]) -> list[bytes]:
+    """Return the canonical keys, but an ID with one spelling keeps that one's key and its split of earlier releases."""
     keys: dict[bytes, bytes] = {}  # By canonical key.
-    table_keys: dict[bytes, bytes] = {}  # Both are canonical.
     for in_table, in_file in patient_digests:
         digest = in_table or in_file
         key, canonical_key = digest[:_KEY_SIZE], digest[_KEY_SIZE:]
         if keys.setdefault(canonical_key, key) != key:
             keys[canonical_key] = canonical_key
-        if in_table and in_file and table_keys.setdefault(in_file[_KEY_SIZE:], canonical_key) != canonical_key:
-            table_keys[in_file[_KEY_SIZE:]] = b""
-    return [
-        keys.get(in_table[_KEY_SIZE:] or table_keys.get(in_file[_KEY_SIZE:], in_file[_KEY_SIZE:]), b"")
-        for in_table, in_file in patient_digests
-    ]
+    return [keys.get(key, b"") for key in list_canonical_keys(patient_digests)]
 
 
 def convert_patient_ids(values: NDArray[Any], name: str) -> list[str]:

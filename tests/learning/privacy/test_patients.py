@@ -11,7 +11,7 @@ from padsum.datasets.source import SourceOptions
 from padsum.learning.admission import JobRefusedError
 from padsum.learning.model import create_model
 from padsum.learning.privacy.budget import LEDGER_NAME
-from padsum.learning.privacy.patients import PATIENTS_NAME
+from padsum.learning.privacy.patients import PATIENTS_NAME, PatientRecord
 from padsum.learning.progress import SPLITS
 from tests.support.learning import (
     advance_model,
@@ -236,3 +236,38 @@ def test_import_records_the_fractions_only_if_patient_ids_decide_the_splits(tmp_
     assert dataset.split_fractions == ((0.1, 0.1) if has_ids and not prefix else None)
     assert dataset.revision
     assert dataset.importer_version
+
+
+def import_with_new_images(directory, seed, spellings):
+    """Return eight fixed patients and one with an image per ID in `spellings`, and the split of that patient."""
+    images = [np.random.default_rng(key).integers(0, 256, (8, 32, 32), np.uint8) for key in (0, seed)]
+    patient_ids = [*(f"fixed-{index}" for index in range(8)), *spellings]
+    labels = (np.arange(len(patient_ids)) >= 8).astype(int)
+    source = directory / "mass.npz"
+    np.savez(source, images=np.concatenate(images)[: len(labels)], labels=labels, patient_ids=patient_ids)
+    options = SourceOptions(validation_fraction=0.3, test_fraction=0.3)
+    dataset = import_dataset(source, directory / f"dataset-{seed}", options=options, worker_count=1).dataset
+    return dataset, next(name for name, examples in dataset.splits.items() if examples.labels.any())
+
+
+@pytest.mark.parametrize("is_reversed", [False, True])
+@pytest.mark.parametrize(
+    ("canonical_id", "spellings", "keeps_split"),
+    [
+        ("m\u00fcller-10", ["mu\u0308ller-10"], False),
+        ("p10", ["\uff5010"], False),
+        ("p10", ["p\u200b10"], False),
+        ("10", ["1.0e+01"], False),
+        ("m\u00fcller-10", ["m\u00fcller-10", "mu\u0308ller-10"], True),
+        ("m\u00fcller-12", ["mu\u0308ller-12"], True),
+    ],
+)
+def test_record_detects_that_another_spelling_of_an_id_has_moved_its_patient(
+    tmp_path, canonical_id, spellings, keeps_split, is_reversed
+):
+    imports = [import_with_new_images(tmp_path, 1, [canonical_id]), import_with_new_images(tmp_path, 2, spellings)]
+    (first, first_split), (second, second_split) = reversed(imports) if is_reversed else imports
+    assert (first_split == second_split) == keeps_split
+    PatientRecord(tmp_path / PATIENTS_NAME, first).store_rows("a")
+    assert PatientRecord(tmp_path / PATIENTS_NAME, second).get_change("a") == ("kept" if keeps_split else "unknown")
+    assert (first.split_fractions == second.split_fractions == (0.3, 0.3)) == keeps_split
