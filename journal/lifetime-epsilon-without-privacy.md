@@ -8,6 +8,6 @@
 
 **Rejected.** An infinite cost would make the site refuse every later job, also on other patients, and JSON has no infinite number.
 
-**Cost.** One write per such job. The model has no list of its participants, so a lost ledger forgets it, and earlier releases recorded none.
+**Cost.** One write per such job. The model has no list of its participants, so a lost ledger needs [the site's other files](job-without-privacy-forgotten.md).
 
 **Test.** `test_status_shows_no_lifetime_epsilon_after_a_job_without_privacy`.

@@ -46,7 +46,7 @@ def read_model(model_path: Path) -> bytes:
     return content
 
 
-def _read_progress(model_path: Path) -> JobProgress | None:
+def read_progress(model_path: Path) -> JobProgress | None:
     """Return None if the file is missing or damaged."""
     with contextlib.suppress(FileNotFoundError, PadsumError):
         return load_model(read_model(model_path)).progress
@@ -55,11 +55,11 @@ def _read_progress(model_path: Path) -> JobProgress | None:
 
 def _keep_replaced_version(model_path: Path, successor: JobProgress) -> None:
     """Copy the stored version if `successor` cannot descend from it. The coordinators may have lost it."""
-    if (stored := _read_progress(model_path)) is None:
+    if (stored := read_progress(model_path)) is None:
         return
     is_other_result = stored.is_finished and stored.last_round_id != successor.last_round_id
     if successor.round_count < stored.round_count + is_other_result:
-        kept = _read_progress(replaced_path := get_replaced_path(model_path))
+        kept = read_progress(replaced_path := get_replaced_path(model_path))
         if kept is None or kept.round_count < stored.round_count:
             write_durably(replaced_path, model_path.read_bytes())
 

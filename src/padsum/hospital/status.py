@@ -17,6 +17,7 @@ from padsum.config.site import (
 from padsum.errors import ConfigError
 from padsum.hospital.consent import describe_unreadable_decisions, find_abstention
 from padsum.hospital.sent_log import read_totals
+from padsum.hospital.unprotected_jobs import restore_unprotected_jobs
 from padsum.learning.job import JobSpec
 from padsum.learning.privacy.accounting import compute_epsilon
 from padsum.learning.privacy.budget import LEDGER_NAME
@@ -127,6 +128,8 @@ def build_site_status(config: HospitalConfig, daemon: DaemonStatus, daemon_state
     if daemon_state == "running" and daemon.has_unreadable_decisions:
         consent = Consent("paused")
     totals, ledger = read_totals(config.data_directory), PrivacyLedger(config.data_directory / LEDGER_NAME)
+    if daemon_state != "running":
+        restore_unprotected_jobs(ledger, config.data_directory)
     job, job_epsilon, privacy = daemon.job, None, config.learning.privacy
     if job is not None and job.settings.privacy.enabled:
         job_cost = ledger.list_highest_costs().get(job.job_id, 0.0)

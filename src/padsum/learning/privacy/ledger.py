@@ -113,7 +113,7 @@ class PrivacyLedger:
 
     def record_unprotected_job(self, job_id: str) -> None:
         if job_id not in self._stored.unprotected_job_ids:
-            self.unprotected_job_ids = (*self._stored.unprotected_job_ids, job_id)
+            self.unprotected_job_ids = tuple(dict.fromkeys((*self.unprotected_job_ids, job_id)))
             self.store_changes()
 
     def charge_cost(self, split: Split, job_id: str, cost: float, federation_cost: float = math.inf) -> bool:

@@ -1,0 +1,67 @@
+"""A site's ledger lacks a job without privacy, as after its loss or an upgrade."""
+
+import shutil
+from unittest import mock
+
+import pytest
+
+from padsum.hospital.daemon import run_hospital
+from padsum.hospital.model_store import list_model_paths, write_model
+from padsum.hospital.sent_log import FORMAT_VERSION, SentRecord, SentTotals, append_record
+from padsum.hospital.status import DaemonStatus, build_site_status
+from padsum.hospital.unprotected_jobs import restore_unprotected_jobs
+from padsum.learning.job import PrivacySettings
+from padsum.learning.model import create_model
+from padsum.learning.privacy.budget import LEDGER_NAME
+from padsum.learning.privacy.ledger import PrivacyLedger
+from tests.support.learning import NO_PRIVACY, build_contributor, build_job, save_round
+
+
+def store_job(config, privacy=NO_PRIVACY, kind="update"):
+    write_model(config.data_directory, model := create_model(build_job(privacy=privacy)))
+    for round_id in (1, 2):
+        record = SentRecord(FORMAT_VERSION, 0.0, kind, round_id, model.progress.job_id, 0, 0, 1, "", SentTotals())
+        append_record(config.data_directory, record)
+    return model
+
+
+def count_unprotected_jobs(config, daemon_state):
+    return build_site_status(config, DaemonStatus(), daemon_state).unprotected_job_count
+
+
+def test_stopped_site_counts_only_the_jobs_without_privacy_that_have_its_updates(config):
+    store_job(config, PrivacySettings())
+    store_job(config, kind="share")
+    damaged = store_job(config, PrivacySettings())
+    list_model_paths(config.data_directory)[damaged.progress.job_id].write_bytes(b"damaged")
+    for expected_count in range(3):
+        assert count_unprotected_jobs(config, "stopped") == expected_count
+        store_job(config)
+
+
+async def test_daemon_restores_the_job_to_its_ledger_once(config):
+    store_job(config)
+    for _ in range(2):
+        with mock.patch("padsum.hospital.daemon.HospitalDaemon", return_value=mock.AsyncMock()):
+            await run_hospital(config, observer=mock.Mock(), contributor=build_contributor(config.data_directory))
+        assert count_unprotected_jobs(config, "running") == 1
+
+
+def test_next_job_without_privacy_keeps_a_restored_one_that_is_not_yet_stored(config):
+    store_job(config)
+    restore_unprotected_jobs(ledger := PrivacyLedger(config.data_directory / LEDGER_NAME), config.data_directory)
+    ledger.record_unprotected_job("a")
+    assert count_unprotected_jobs(config, "running") == 2
+
+
+@pytest.mark.xfail(
+    reason="no model lists the participants of a job without privacy", strict=True, raises=AssertionError
+)
+def test_site_with_an_empty_disk_counts_an_earlier_job_without_privacy(config):
+    model = save_round(store_job(config), 1, (0,))
+    shutil.rmtree(config.data_directory)
+    config.data_directory.mkdir()
+    contributor = build_contributor(config.data_directory)
+    contributor.check_job(create_model(build_job(), previous=model.progress), 0)
+    contributor.close()
+    assert count_unprotected_jobs(config, "stopped") == 1
