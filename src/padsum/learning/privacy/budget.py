@@ -129,14 +129,15 @@ class HospitalBudget:
         untraced_hospital_ids = former_ids if recorded_ids else listed_ids
         is_record_complete = recorded_ids.issuperset(logged_import_ids) and not untraced_hospital_ids
         # Only releases up to 0.3.0 have listed the own ID without its data set, which no later release has imported.
-        is_upgraded = not (logged_import_ids or former_ids or dataset.importer_version)
+        # The rounds of former IDs precede those of the own ID, so they too have run under such a release.
+        is_upgraded = self._hospital_id in listed_ids and not (logged_import_ids or dataset.importer_version)
         is_import_read = is_upgraded or dataset.revision in logged_import_ids
         if former_ids and change == "kept" and not is_import_read:
             raise JobRefusedError(
                 f"this job has read hospital IDs {sorted(former_ids)}, which learning.former_hospital_ids names as "
                 "this site, so its patients' budget could be spent twice; if they were other sites, delete them there, "
-                "run `padsum limits BUNDLE --accept` and restart the hospital; else restore their data set, or await "
-                "the next job"
+                "run `padsum limits BUNDLE --accept` and restart the hospital; else restore their data set (only "
+                "rounds of releases after 0.3.0 record it), or await the next job"
             )
         if change != "kept" or not (is_record_complete or is_import_read):
             raise JobRefusedError(
