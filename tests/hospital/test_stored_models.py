@@ -15,9 +15,17 @@ from padsum.errors import PadsumError
 from padsum.hospital.model_store import list_model_paths, read_model
 from padsum.hospital.site import Site
 from padsum.hospital.status import STATUS_FILE_NAME, DaemonStatus, read_stored_status
-from padsum.learning.model import create_model
+from padsum.learning.model import create_model, sign_update
 from padsum.operations.results import find_job_number
-from padsum.operations.site import decide_job, describe_job_settings, flush_daemon, read_site_status, set_state
+from padsum.operations.site import (
+    change_settings,
+    decide_job,
+    describe_job_settings,
+    flush_daemon,
+    read_job,
+    read_site_status,
+    set_state,
+)
 from padsum.operations.site_results import SiteResults
 from padsum.protocol.log import ModelVersion
 from padsum.protocol.messages import Welcome
@@ -228,3 +236,26 @@ async def test_views_are_reviewed_but_not_stored_where_an_earlier_release_would_
         job = await asyncio.to_thread(decide_job, config, None)
     assert 'views = ["pa"]' in describe_job_settings(config, job)
     assert not any(key in (config.bundle_directory / "consent.json").read_text() for key in ("views", "label_map"))
+
+
+@pytest.mark.parametrize(
+    ("old_fields", "new_fields", "expected_keys"),
+    [
+        ({}, {"views": ("pa",), "label_map": {"a": ("b",)}}, ["label_map.a", "views"]),
+        ({"views": ("pa",), "label_map": {"a": ("b",)}}, {}, ["label_map.a", "views"]),
+        ({"views": ("pa",), "label_map": {"a": ("b",)}}, {"views": ("ap",), "label_map": {"a": ("b",)}}, ["views"]),
+        ({"views": ()}, {"views": ()}, []),
+    ],
+)
+async def test_review_marks_changed_views_and_label_maps(config, old_fields, new_fields, expected_keys):
+    model = create_model(build_job(**old_fields), signer=SIGNER)
+    async with run_site(config, model) as site:
+        job = await asyncio.to_thread(read_job, config)
+        assert "CHANGED" not in describe_job_settings(config, job)
+        await asyncio.to_thread(decide_job, config, job.approval_code)
+        site.observe_model(model.update_job(sign_update(model.progress, build_job(**new_fields), SIGNER)), WELCOME)
+        job = await asyncio.to_thread(decide_job, config, None)
+    set_state(config, "paused")
+    change_settings(config.bundle_directory, require_approval=True)
+    lines = describe_job_settings(config, job).splitlines()
+    assert sorted(line.split()[0] for line in lines if "CHANGED" in line) == expected_keys

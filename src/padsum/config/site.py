@@ -7,6 +7,7 @@ from typing import Annotated, Literal, TypeVar
 import msgspec
 
 from padsum.config.toml import convert_table, read_table
+from padsum.datasets.policy import Selection
 from padsum.errors import ConfigError, check_format_version
 from padsum.learning.job import JobSpec
 from padsum.storage import decode_with_checksum
@@ -68,10 +69,14 @@ class Consent(VersionedFile, frozen=True, forbid_unknown_fields=True):
 
 
 class Decisions(VersionedFile, frozen=True, forbid_unknown_fields=True):
-    """A copy of consent.json and `require_approval`, with a checksum. Release 0.3.0 refuses one in consent.json."""
+    """A copy of consent.json and `require_approval`, with a checksum. Release 0.3.0 refuses one in consent.json.
+
+    `selections` has the views and label map of each decided job that has any, by approval code.
+    """
 
     consent: Consent = Consent()
     requires_approval: bool = False
+    selections: dict[str, Selection] = {}
 
 
 File = TypeVar("File", bound=VersionedFile)

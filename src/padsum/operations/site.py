@@ -29,6 +29,7 @@ from padsum.config.site import (
     read_versioned_file,
 )
 from padsum.config.toml import build_table, encode_table, flatten_table, format_value
+from padsum.datasets.policy import Selection
 from padsum.errors import ConfigError, PadsumError
 from padsum.formatting import replace_control_characters
 from padsum.hospital.daemon_port import find_daemon_port
@@ -85,7 +86,7 @@ def write_settings(transaction: Transaction, bundle_directory: Path, changes: di
         settings = SiteSettings(**msgspec.structs.asdict(read_site_settings(bundle_directory)) | changes)
         transaction.write_file(bundle_directory / SETTINGS_FILE_NAME, encode_table(build_table(settings)))
         if "require_approval" in changes:
-            decisions = Decisions(read_consent(bundle_directory), settings.require_approval)
+            decisions = replace(_collect_decisions(bundle_directory), requires_approval=settings.require_approval)
             _write_decisions(transaction, bundle_directory, decisions)
 
 
@@ -94,11 +95,18 @@ def change_settings(bundle_directory: Path, **changes: Any) -> None:
         write_settings(transaction, bundle_directory, changes)
 
 
-def write_consent(transaction: Transaction, bundle_directory: Path, change: Callable[[Consent], Consent]) -> None:
+def write_consent(
+    transaction: Transaction,
+    bundle_directory: Path,
+    change: Callable[[Consent], Consent],
+    decided_job: SiteJob | None = None,
+) -> None:
     try:
         decisions = _collect_decisions(bundle_directory)
     except VanishedDecisionsError:
         decisions = Decisions(Consent("paused"), read_site_settings(bundle_directory).require_approval)
+    if decided_job is not None and (selection := decided_job.settings.selection) != Selection():
+        decisions = replace(decisions, selections=decisions.selections | {decided_job.approval_code: selection})
     _write_decisions(transaction, bundle_directory, replace(decisions, consent=change(decisions.consent)))
 
 
@@ -110,7 +118,12 @@ def pin_decisions(bundle_directory: Path) -> None:
 
 
 def _collect_decisions(bundle_directory: Path) -> Decisions:
-    return Decisions(read_consent(bundle_directory), read_site_settings(bundle_directory).require_approval)
+    consent, settings = read_consent(bundle_directory), read_site_settings(bundle_directory)
+    return Decisions(consent, settings.require_approval, _read_selections(bundle_directory))
+
+
+def _read_selections(bundle_directory: Path) -> dict[str, Selection]:
+    return (read_decisions(bundle_directory) or Decisions()).selections
 
 
 def _write_decisions(transaction: Transaction, bundle_directory: Path, decisions: Decisions) -> None:
@@ -152,13 +165,18 @@ def _get_decided_settings(job: SiteJob) -> JobSpec:
     return replace(job.settings, tensors=remove_fingerprint(job.settings.tensors), views=UNSET, label_map=UNSET)
 
 
+def _flatten_settings(settings: JobSpec, selection: Selection) -> dict[str, Any]:
+    settings = replace(settings, views=selection.views or UNSET, label_map=selection.label_map or UNSET)
+    return flatten_table(build_table(settings))
+
+
 def describe_job_settings(config: HospitalConfig, job: SiteJob) -> str:
     """List every setting, and mark those that differ from the last approved revision."""
     decisions = read_consent(config.bundle_directory).decisions
-    settings = _get_decided_settings(job)
-    approved_jobs = [settings, *(item.job for item in decisions if item.is_approved and item.job_id == job.job_id)]
-    selection = {"views": job.settings.views, "label_map": job.settings.label_map}
-    new, old = (flatten_table(build_table(replace(item, **selection))) for item in (settings, approved_jobs[-1]))
+    new = old = _flatten_settings(_get_decided_settings(job), job.settings.selection)
+    if approvals := [item for item in decisions if item.is_approved and item.job_id == job.job_id]:
+        selection = _read_selections(config.bundle_directory).get(approvals[-1].approval_code, Selection())
+        old = _flatten_settings(approvals[-1].job, selection)
     lines = [f"Job {format_job(job)}"]
     for key in new | old:
         change = "" if new.get(key) == old.get(key) else f"  # CHANGED from {format_value(old.get(key))}"
@@ -182,6 +200,6 @@ def decide_job(config: HospitalConfig, approval_code: str | None) -> SiteJob:
     )
     with open_transaction(config.bundle_directory) as transaction:
         write_consent(
-            transaction, config.bundle_directory, lambda old: replace(old, decisions=(*old.decisions, decision))
+            transaction, config.bundle_directory, lambda old: replace(old, decisions=(*old.decisions, decision)), job
         )
     return job
