@@ -4,10 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from padsum.coordinator import job_changes, operator, requests
+from padsum.learning.job import PrivacySettings, create_vector_job
 from padsum.learning.model import create_model, sign_update
 from padsum.protocol.log import Entry, JobChanged, LogRecovered, LogState, ModelVersion
+from padsum.protocol.messages import LedgerSummary
 from padsum.replication.errors import BlobUnavailableError
-from tests.support.learning import build_job
+from tests.support.learning import build_job, save_round
 
 
 @pytest.mark.parametrize("status", ["paused", "stopped"])
@@ -40,3 +42,49 @@ async def test_stopped_job_can_be_signed_again_but_not_changed(monkeypatch):
 
     body, updated = term.commit_change.call_args.args
     assert (body.status, updated.progress.revision) == ("stopped", 1)
+
+
+def save_rounds(model, round_count):
+    while model.round_count < round_count:
+        model = save_round(model, model.progress.closed_round_count + 1, abandoned_round_count=0)
+    return model
+
+
+async def resume_recovered_job(model, lost_model):
+    """Resume `model` after a forced recovery, while two hospitals report the costs of `lost_model`."""
+    state = LogState(job_status="paused", version=ModelVersion(100_000), forced_recovery_term=1)
+    leader = mock.Mock(state=state, rounds={}, history=mock.Mock(model=model))
+    summary = LedgerSummary(model.progress.job_id, lost_model.progress.spent_costs)
+    leader.sessions.member_ids, leader.sessions.get_session.return_value.status.ledger = range(2), summary
+    term, service = mock.AsyncMock(leader=leader), mock.Mock(**{"_config.policy.min_participants": 2})
+    await operator.OperatorService._change_job(service, term, requests.SetJobStatus("running"))
+    assert term.commit_change.call_args.args[0].status == "running"
+
+
+@pytest.mark.parametrize("job", [build_job(rounds=50), create_vector_job(10, rounds=50)], ids=["head", "vector"])
+@pytest.mark.parametrize(("kept_count", "lost_count"), [(0, 50), (14, 50), (14, 45)])
+async def test_recovered_job_without_training_budget_resumes_only_after_an_update(job, kept_count, lost_count):
+    lost = save_rounds(model := save_rounds(create_model(job), kept_count), lost_count)
+    with pytest.raises(requests.JobStateError, match=rf"remaining {50 - kept_count} rounds.*\.replaced"):
+        await resume_recovered_job(model, lost)
+    await resume_recovered_job(model.update_job(replace(job, privacy=PrivacySettings(epsilon=12))), lost)
+
+
+@pytest.mark.parametrize(("kept_count", "rounds"), [(14, 15), (30, 33)])
+async def test_recovered_job_without_training_budget_can_be_shortened_to_its_evaluation(kept_count, rounds):
+    lost = save_rounds(model := save_rounds(create_model(build_job(rounds=50)), kept_count), 50)
+    await resume_recovered_job(model.update_job(replace(model.job, rounds=rounds)), lost)
+
+
+@pytest.mark.parametrize(("kept_count", "lost_count"), [(0, 5), (14, 14), (14, 35), (48, 50)])
+async def test_recovered_job_resumes_if_its_training_keeps_half_of_its_weight(kept_count, lost_count):
+    model = save_rounds(create_model(build_job(rounds=50)), kept_count)
+    await resume_recovered_job(model, save_rounds(model, lost_count))
+
+
+async def test_recovered_job_resumes_if_its_extension_has_caused_the_low_weight():
+    finished = save_rounds(create_model(job := create_vector_job(10, rounds=20)), 20)
+    model = finished.update_job(replace(job, rounds=200))
+    assert model.progress.remaining_training_weight < 0.5
+    for kept_count in (20, 100):
+        await resume_recovered_job(save_rounds(model, kept_count), save_rounds(model, kept_count + 5))

@@ -1,6 +1,7 @@
 """What the hospitals' privacy ledgers know of the rounds, revisions and jobs that a forced recovery has lost."""
 
 import asyncio
+import math
 from collections import defaultdict
 from collections.abc import Mapping
 
@@ -14,6 +15,7 @@ from padsum.learning.signed_job import JobId, Split
 from padsum.protocol.leader.machine import Leader
 from padsum.protocol.log import LogState
 from padsum.protocol.messages import LedgerSummary
+from padsum.protocol.weights import can_afford_limit
 
 # Hospitals dial a coordinator that was down every 2 s.
 REPORT_TIMEOUT_S = 8.0
@@ -121,6 +123,26 @@ def check_revision(leader: Leader, progress: JobProgress, min_participants: int)
             f"a recovery has returned job {progress.job.name!r} to revision={progress.revision}, but {later_count} "
             f"hospitals have accepted up to revision={max(revisions)}; first repeat the lost changes, such as a "
             "lowered epsilon, with `padsum job update`"
+        )
+
+
+def check_remaining_budget(state: LogState, progress: JobProgress) -> None:
+    """Raise JobStateError if the rounds that a recovery has lost leave the job's training under half of its weight."""
+    if not is_recovery_recent(state) or "train" not in progress.lost_costs.get(progress.job_id, {}):
+        return
+    # An extended job may have had a low weight before. Lost rounds list no hospital.
+    bounds = progress.participation.get("train")
+    logged_remainder = progress.budget - max(bounds.listed_costs.values() if bounds else (), default=0.0)
+    if logged_remainder <= 0:
+        return
+    weight_ratio = math.sqrt((progress.budget - progress.get_spent_cost("train")) / logged_remainder)
+    if not can_afford_limit(max(weight := progress.remaining_training_weight, weight_ratio), 1.0):
+        raise JobStateError(
+            f"the rounds that the recovery has lost have spent most of the privacy budget of job "
+            f"{progress.job.name!r}, so its remaining {progress.remaining_round_count} rounds would train at "
+            f"weight={weight:.2f}; a hospital can export the later model with `padsum export BUNDLE --job "
+            f"{progress.job_id}.replaced`, from which `padsum job start --initial-model` continues after "
+            "`padsum job stop`; or lower `rounds` or raise `privacy.epsilon` with `padsum job update`"
         )
 
 

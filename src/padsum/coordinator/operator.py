@@ -352,6 +352,8 @@ class OperatorService:
             ledgers.check_revision(term.leader, model.progress, self._config.policy.min_participants)
         closed_round_count = term.leader.state.job_closed_round_count
         progress = ledgers.add_lost_costs(term.leader, model.progress).record_closed_count(closed_round_count)
+        if status == "paused" and request == requests.SetJobStatus("running"):
+            ledgers.check_remaining_budget(term.leader.state, progress)
         model = model.replace_progress(progress)
         if isinstance(request, requests.UpdateJob):
             model = await asyncio.to_thread(model.update_job, request.signed_job, closed_round_count)

@@ -236,6 +236,15 @@ class JobProgress(msgspec.Struct, frozen=True):
         """The deviation of the noise in the next sum, over its sensitivity at `round_cost`. It is 0 without privacy."""
         return 1 / math.sqrt(max(self.round_cost, 1e-18)) if self.job.privacy.enabled else 0.0
 
+    @property
+    def remaining_training_weight(self) -> float:
+        """The weight that the budget affords for the remaining training rounds. It is 1 if there are none."""
+        remaining_count = self._count_releases(self.remaining_round_count)["train"]
+        if not remaining_count or not self.budget:
+            return 1.0
+        remaining_share = (remaining_count + 1) / (self._count_releases(self.job.rounds)["train"] + 1)
+        return math.sqrt(min((1 - self.get_spent_cost("train") / self.budget) / remaining_share, 1.0))
+
     def compute_round_cost(self, spent_cost: float) -> float:
         """Return the next round's cost after `spent_cost`: the rest, spread over the remaining rounds and one more.
 
@@ -394,19 +403,22 @@ class JobProgress(msgspec.Struct, frozen=True):
             spent_costs=self.spent_costs | {self.split: spent_cost},
         )
 
-    def _share_budget(self, budget: float, round_count: int) -> float:
-        """Return the next round's part of a split's `budget` for the job's last `round_count` rounds and one more."""
+    def _count_releases(self, round_count: int) -> dict[Split, int]:
+        """Return the number of shares of each split's budget that the job's last `round_count` rounds spend."""
         interval, earlier_count = self.evaluation_interval, max(round_count - self.final_round_count, 0)
         evaluation_count = math.ceil(earlier_count / interval) if interval else 0
-        release_counts = {
+        return {
             "train": earlier_count - evaluation_count,
             "validation": evaluation_count + (_CALIBRATION_RELEASE_COUNT if self.final_round_count else 0),
             "test": 1,
         }
+
+    def _share_budget(self, budget: float, round_count: int) -> float:
+        """Return the next round's part of a split's `budget` for the job's last `round_count` rounds and one more."""
         own_count = _CALIBRATION_RELEASE_COUNT if self.kind == "calibration" else 1
         if self.kind == "test" and self.is_released_once and self.format_version > 3:
             return budget * _TEST_SHARE
-        return budget * own_count / (max(release_counts[self.split], 1) + 1)
+        return budget * own_count / (max(self._count_releases(round_count)[self.split], 1) + 1)
 
     def _needs_centering(self) -> bool:
         if not self.job.has_center or self.training_count:
