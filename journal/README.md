@@ -173,6 +173,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A new leader ignored the interval](interval-after-leader-change.md)
 - [The report's 95% intervals covered less](intervals-covered-too-little.md)
 - [The job index kept its own account of a job](job-index-own-account.md)
+- [An upgrade or a lost ledger hid a job without privacy](job-without-privacy-forgotten.md)
 - [`padsum join` restored a replaced token and an earlier certificate](join-restored-stale-files.md)
 - [JPEG data with bytes between its header segments was refused](jpeg-header-gap-refused.md)
 - [JPEG data with padding before its end marker was refused](jpeg-padding-refused.md)
@@ -216,6 +217,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [PadChest's own table was refused](padchest-table-refused.md)
 - [Patients were merged, or counted twice](patient-identity.md)
 - [`--patient-pattern` with two groups took the last](patient-pattern-with-two-groups.md)
+- [Another spelling of a patient ID spent a second budget](patient-spelling-changes-split.md)
 - [A site listed a paused job as stopped](paused-job-listed-as-stopped.md)
 - [`padsum plan` approved links on which no round was ever saved](plan-approved-unusable-links.md)
 - [`padsum plan` approved links on which the first training round never opened](plan-omitted-the-first-field.md)
@@ -252,6 +254,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A refused job change was committed later, and a committed one was reported as failed](refused-job-change-was-committed.md)
 - [A new import moved patients between splits](reimport-moves-patients.md)
 - [A rejected row of `--metadata` was dropped](rejected-metadata-row.md)
+- [A site that had joined again refused the running job after an upgrade](rejoined-site-refused-after-upgrade.md)
 - [An operator's new key cut the authority off from the cluster](rekeyed-operator-blocked-the-authority.md)
 - [`member remove` did not say that too few hubs remain](removal-of-too-many-hubs.md)
 - [Lost centering rounds multiplied every later step](repeated-centering-step.md)
@@ -271,7 +274,9 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [One damaged aggregate made a whole backup impossible to restore](restore-refused-one-damaged-aggregate.md)
 - [One damaged log entry made a whole backup impossible to restore](restore-refused-one-damaged-entry.md)
 - [A suspended hospital sent a result after its pads had expired](result-sent-after-pad-expiry.md)
+- [A recovered job resumed without a privacy budget](resumed-job-without-budget.md)
 - [Retention pruned a file that only an absent coordinator held](retention-pruned-an-absent-copy.md)
+- [`site review` did not mark changed `views` or `label_map`](review-omitted-changed-views.md)
 - [A removed coordinator kept writing to etcd](revoked-coordinator-in-etcd.md)
 - [A revoked hospital key got a session through a follower](revoked-key-through-a-follower.md)
 - [A revoked operator had full access after a restore](revoked-operator-after-restore.md)
