@@ -340,6 +340,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [An update left the site after a pause, a refusal or a departure](update-sent-after-decision.md)
 - [An updated job lost its best version or its test](updated-job-loses-best.md)
 - [After an upgrade, the status omitted what a recovery of 0.3.0 had lost](upgrade-hid-lost-epsilon.md)
+- [An upgraded job resumed without the sites that knew its lost rounds](upgrade-resumed-without-witnesses.md)
 - [The upgrade's steps excluded a site from the running job](upgrade-steps-excluded-a-site.md)
 - [The upgrade voided every site's approval of the running job](upgrade-voided-approvals.md)
 - [The upgrade's job update was refused while a coordinator was down](upgrade-without-one-coordinator.md)

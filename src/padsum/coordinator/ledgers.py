@@ -100,7 +100,8 @@ async def wait_for_summaries(leader: Leader, progress: JobProgress, min_particip
     One of them may have lost its ledger. A later report could not be told from the costs of the new rounds.
     """
     required_count = len(leader.sessions.member_ids) - min_participants + 2
-    if required_count <= min_participants or not progress.job.privacy.enabled or not is_recovery_recent(leader.state):
+    needs_summaries = progress.job.privacy.enabled and _is_job_unsettled(leader.state, progress)
+    if required_count <= min_participants or not needs_summaries:
         return
     deadline = get_monotonic_time() + REPORT_TIMEOUT_S
     while (count := len(collect_summaries(leader))) < required_count:

@@ -235,6 +235,14 @@ async def test_job_resumes_only_if_its_rounds_cannot_avoid_every_witness(
         await wait_for_summaries(leader, model.progress, min_participants=14)
 
 
+async def test_converted_job_also_awaits_the_witnesses_of_an_earlier_releases_recovery(monkeypatch):
+    monkeypatch.setattr("padsum.coordinator.ledgers.REPORT_TIMEOUT_S", 0.0)
+    converted = load_model(convert_to_format(run_rounds(create_model(JOB), [], 2), 3).serialize()).update_job(JOB)
+    leader = create_leader(converted, [LedgerSummary()] * 27 + [None] * 13, last_saved_id=1001)
+    with pytest.raises(JobStateError, match="27 of the required 28"):
+        await wait_for_summaries(leader, converted.progress, min_participants=14)
+
+
 def test_one_hospital_invents_no_job_and_no_cost_above_the_budget():
     model = create_model(JOB)
     job_id, costs = model.progress.job_id, {"train": 1e6}
