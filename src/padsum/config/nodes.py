@@ -400,8 +400,11 @@ def load_key_server_config(bundle_directory: Path) -> KeyServerConfig:
 def load_operator_config(directory: Path) -> OperatorConfig:
     """`directory` is an operator's bundle, or holds several: then the earliest operator with the most access."""
     config_paths = sorted(find_federation_directory(directory).glob(f"operator-*/{CONFIG_FILE_NAME}"))
-    configs = (load_node_config(path.parent, OperatorConfig) for path in config_paths)
+    configs = [load_node_config(path.parent, OperatorConfig) for path in config_paths]
     config = max(configs, key=_rank_operator, default=None) or load_node_config(directory, OperatorConfig)
+    preferred_config = max(configs, key=lambda item: _rank_operator(item, ignore_expiry=True), default=config)
+    if preferred_config is not config:
+        _warn_of_expiry(preferred_config)
     _warn_of_expiry(config)
     return config
 
@@ -419,7 +422,7 @@ def _warn_of_expiry(config: OperatorConfig) -> None:
         warnings.warn(f"{config.name}: {text}", stacklevel=1)
 
 
-def _rank_operator(config: OperatorConfig) -> tuple[int, ...]:
+def _rank_operator(config: OperatorConfig, *, ignore_expiry: bool = False) -> tuple[int, ...]:
     """After a key replacement by request, the bundle holds the new certificate and the revoked private key."""
     certificate, has_key = read_certificate(config.credentials.certificate_path), False
     with contextlib.suppress(ConfigError):
@@ -427,7 +430,7 @@ def _rank_operator(config: OperatorConfig) -> tuple[int, ...]:
     return (
         has_key,
         not config.signed_roster.refuses_key(config.name, compute_key_digest(certificate)),
-        datetime.now(UTC) <= certificate.not_valid_after_utc,
+        ignore_expiry or datetime.now(UTC) <= certificate.not_valid_after_utc,
         not is_read_only(certificate),
         -_find_addition_index(config),
     )
