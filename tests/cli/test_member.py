@@ -7,13 +7,14 @@ from typer.testing import CliRunner
 
 from padsum.cli.member import app
 from padsum.config.federation import Federation
-from padsum.config.keys import KeySupply
+from padsum.config.keys import KeySupply, has_link
 from padsum.errors import ConfigError, PadsumError
 from padsum.operations import rosters
 from padsum.operations.authority import load_authority
 from padsum.operations.enrolment import create_request
 from padsum.operations.provision import provision_federation
 from padsum.protocol.roster import check_successor, sign_roster
+from padsum.scheduling.settings import RoundSettings
 
 
 class Publisher:
@@ -114,3 +115,23 @@ def test_removal_says_when_too_few_hubs_remain(tmp_path):
     outputs = [CliRunner().invoke(app, ["remove", str(tmp_path), member, "--offline"]).output for member in "501"]
     assert ["No round can run" in output for output in outputs] == [False, False, True]
     assert "1 of key.hub_count=3 hubs" in outputs[-1]
+
+
+@pytest.mark.parametrize(("hub_count", "graph_degree"), [(4, 3), (11, 0)])
+def test_removal_says_when_too_few_hubs_remain_for_the_graph_scheme(tmp_path, hub_count, graph_degree):
+    rounds = RoundSettings(scheme="graph", graph_degree=graph_degree)
+    provision_federation(Federation(hospital_count=14, key=KeySupply(hub_count=hub_count), rounds=rounds), tmp_path)
+    first, second = (CliRunner().invoke(app, ["remove", str(tmp_path), hub, "--offline"]).output for hub in "01")
+    assert "No round can run" not in first
+    assert f"No round can run: the remaining {hub_count - 2} of key.hub_count={hub_count} hubs" in second
+
+
+@pytest.mark.xfail(reason="only the IDs below key.hub_count are hubs", strict=True, raises=AssertionError)
+def test_added_hospital_can_replace_a_removed_hub(tmp_path):
+    provision_federation(Federation(hospital_count=14, key=KeySupply(hub_count=2)), tmp_path)
+    for command, *arguments in (["remove", "0"], ["add"]):
+        CliRunner().invoke(app, [command, str(tmp_path), *arguments, "--offline"], catch_exceptions=False)
+    federation = (authority := load_authority(tmp_path)).federation
+    peer_ids = authority.read_roster().roster.hospital_ids
+    link_count = sum(has_link(5, peer_id, federation.key.hub_count) for peer_id in peer_ids)
+    assert link_count > federation.get_policy().collusion_threshold

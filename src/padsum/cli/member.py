@@ -119,6 +119,7 @@ def remove_member(
     ] = False,
 ) -> None:
     """Remove a hospital, or revoke a server or operator, and send the roster to the cluster."""
+    from padsum.config.federation import compute_min_hub_count
     from padsum.operations import membership
     from padsum.operations.rosters import fetch_rosters, open_latest_authority, publish_roster
 
@@ -136,9 +137,11 @@ def remove_member(
     print(f"Removed {removed_name} in roster version {roster.version}.")
     if len(roster.hospitals) < min_participants:
         print(f"No round can run: {len(roster.hospitals)} hospitals are below min_participants={min_participants}.")
-    if hub_count and (count := sum(key < hub_count for key in roster.hospital_ids)) <= policy.collusion_threshold:
+    min_hub_count = compute_min_hub_count(authority.federation)
+    if hub_count and (count := sum(key < hub_count for key in roster.hospital_ids)) < min_hub_count:
         print(
-            f"No round can run: the remaining {count} of key.hub_count={hub_count} hubs do not exceed "
+            f"No round can run: the remaining {count} of key.hub_count={hub_count} hubs are below the {min_hub_count} "
+            f"that rounds.scheme={authority.federation.rounds.scheme} needs with "
             f"collusion_threshold={policy.collusion_threshold}, and an added hospital does not replace a hub."
         )
     if not offline:
