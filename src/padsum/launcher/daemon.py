@@ -31,6 +31,7 @@ from padsum.operations.renewal import ValidityPeriodError, check_credentials
 from padsum.operations.site import pin_decisions
 from padsum.transport.pem import describe_expiry
 from padsum.transport.sessions import revoke_keys
+from padsum.transport.tls import pin_public_key
 
 OPEN_FILE_LIMIT = 65536
 MAINTENANCE_INTERVAL_S = 3600.0
@@ -121,6 +122,9 @@ def run_node(config: NodeConfig, serve: Callable[[], Coroutine[Any, Any, object]
         pin_limits(config)
     revoke_keys(read_latest_roster(config).roster.revoked_keys or ())
     signing_key = _read_signing_key(config)
+    if signing_key is not None:
+        # Connections with a new TLS key would carry signatures and MACs of the revoked `signing_key`.
+        pin_public_key(config.credentials.certificate_path)
 
     async def serve_and_watch() -> None:
         if limits_warning:
@@ -152,10 +156,7 @@ def _is_key_replaced(config: NodeConfig, signing_key: bytes | None) -> bool:
 
 
 async def _watch_bundle(config: NodeConfig, signing_key: bytes | None, stop: Callable[[], object]) -> None:
-    """Copy an edited `require_approval`, and call `stop` after a key replacement.
-
-    New connections load the new TLS key, and would then carry signatures and MACs of the revoked `signing_key`.
-    """
+    """Copy an edited `require_approval`, and call `stop` after a key replacement."""
     while not await asyncio.to_thread(_is_key_replaced, config, signing_key):
         if isinstance(config, HospitalConfig):
             # The site reports unreadable decisions itself, and a failed write is repeated.

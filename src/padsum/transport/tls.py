@@ -7,8 +7,10 @@ from pathlib import Path
 from typing import Any, Literal, cast, get_args
 
 import msgspec
+from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
 
 from padsum.errors import ConfigError, PadsumError
+from padsum.transport.pem import read_certificate
 from padsum.transport.sessions import Session
 
 Role = Literal["hospital", "coordinator", "aggregator", "key-server", "operator"]
@@ -18,6 +20,8 @@ IDENTITY_PATTERN = re.compile(
 )
 
 logger = logging.getLogger(__name__)
+
+_pinned_keys: dict[Path, CertificatePublicKeyTypes] = {}
 
 
 class IdentityError(PadsumError):
@@ -84,6 +88,17 @@ def load_credentials(context: ssl.SSLContext, credentials: Credentials) -> None:
         ) from None
 
 
+def pin_public_key(certificate_path: Path) -> None:
+    """Make this process's contexts reload `certificate_path` only if it still certifies its present key."""
+    _pinned_keys[certificate_path] = read_certificate(certificate_path).public_key()
+
+
+def _check_pinned_key(certificate_path: Path) -> None:
+    pinned_key = _pinned_keys.get(certificate_path)
+    if pinned_key is not None and read_certificate(certificate_path).public_key() != pinned_key:
+        raise ConfigError(f"certificate={certificate_path} certifies a new key, which needs a restart")
+
+
 class _RenewingContext(ssl.SSLContext):
     """Reloads its credentials before a handshake if the certificate file has changed. Open connections go on."""
 
@@ -103,6 +118,7 @@ class _RenewingContext(ssl.SSLContext):
             try:
                 # A failed load can leave a context without a usable key, so another context tries the files first.
                 load_credentials(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), self._credentials)
+                _check_pinned_key(self._credentials.certificate_path)
                 self.set_credentials(self._credentials)
                 logger.info("loaded the renewed certificate=%s", self._credentials.certificate_path)
             except ConfigError as error:
