@@ -142,6 +142,7 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A restarted coordinator could not join etcd while another one was paused](etcd-join-with-absent-member.md)
 - [A killed version check ended a coordinator for good](etcd-version-check-killed.md)
 - [`simulate_job` computed exact metrics from invalid scores](exact-metrics-of-invalid-scores.md)
+- [A valid read-only operator hid another's expired certificate](expired-operator-beside-read-only.md)
 - [An expired operator certificate still signed jobs](expired-operator-signature.md)
 - [`export --best` advised `export --best`](export-advised-itself.md)
 - [A `site resume` that had failed took effect at the next start](failed-command-applied-later.md)
@@ -161,10 +162,13 @@ One file per bug, and per bug that a fix caused. The README lists those that are
 - [A site that joined again with an import of 0.3.0 spent a budget twice](former-id-with-earlier-import.md)
 - [Sites with different frozen tensors trained different networks](frozen-tensors-differed.md)
 - [One hospital's random bytes were applied to the model](garbage-within-the-norm.md)
+- [With the graph scheme, a hub's removal stopped rounds without a notice](graph-hub-removal.md)
 - [The wait for absent hospitals grew while others dropped out](growing-wait-for-absent-sites.md)
 - [`padsum handover` waited 120 s for a leader that had lost power](handover-waited-for-a-dead-leader.md)
 - [A column of history beside the findings was refused](history-column-refused.md)
 - [SIGTERM during a paced round crashed a hospital](hospital-crash-on-sigterm.md)
+- [Removing too many hubs stops all rounds, and no command replaces a hub](hub-cannot-be-replaced.md)
+- [A running hub took part with its replaced TLS key before it exited](hub-used-replaced-tls-key.md)
 - [An import hung after a worker's death, or after Ctrl-C](import-hang.md)
 - [A mistyped option of `api.import_data` destroyed the previous data set](import-option-destroyed-data-set.md)
 - [An infinite trainer option disabled a site's controls](infinite-option-disabled-site-controls.md)
