@@ -10,6 +10,7 @@ Refusing every such length was rejected: 512 bytes of padding behind 512 rows ar
 **Cost.** One more pass over an RLE segment's codes.
 
 **Still open.** A file with a wrong width, a black border and padding as well passes. Comparing every possible width could refuse valid noisy images.
+A file with [`Rows` and `Columns` swapped](dicom-rows-and-columns-swapped.md) passes too.
 
 **JPEG 2000** data with a zeroed page of 4,096 bytes is decoded without a warning by both GDCM and Pillow. The manual now says so.
 

@@ -4,8 +4,11 @@
 
 **Cause.** Any column that named a label counted as a [second source of findings](label-column-beside-findings.md).
 
-**Fix.** A column is ignored if its name speaks of history, vaccination or the indication. Accepting all other words was rejected, since `effusion_left` holds cases.
+**Undone attempt.** A column was ignored if its name had a word for history, vaccination or the indication. That [turned positives into negatives](finding-column-taken-for-history.md).
+Accepting all other words was rejected, since `effusion_left` holds cases.
 
-**Cost.** It is a list of words. Other tables, and an `outcome` of `resolved`, which may deny the finding, need the option that the error names.
+**Decision.** The refusal stays, since a name does not show whether a column describes this image.
 
-**Tests.** `test_clinical_context_beside_the_findings_is_ignored` and `test_error_for_an_ambiguous_column_names_the_option_that_resolves_it`.
+**Cost.** Such tables, and an `outcome` of `resolved`, which may deny the finding, need the option that the error names.
+
+**Tests.** `test_error_for_an_ambiguous_column_names_the_option_that_resolves_it` and `test_unrelated_column_of_an_absent_label_needs_the_label_map`.

@@ -583,6 +583,14 @@ def test_dicom_padding_of_the_size_of_whole_columns_changes_nothing(is_rle, byte
     np.testing.assert_array_equal(*(decode_image(each, 96).pixels for each in contents))
 
 
+@pytest.mark.xfail(strict=True, reason="swapping Rows and Columns keeps the length of the pixel data")
+@pytest.mark.parametrize("is_rle", [False, True])
+def test_dicom_file_with_swapped_rows_and_columns_is_refused(is_rle):
+    with pytest.raises(ImageError):
+        decode_image(rewrite_dicom(PIXELS, is_rle, Rows=320, Columns=400), 96)
+
+
+@pytest.mark.xfail(strict=True, raises=ImageError, reason="a gap may be a damaged segment that holds the orientation")
 @pytest.mark.parametrize("encode_file", [bytes, encode_compressed_dicom])
 @pytest.mark.parametrize("gap", [b"ab", b"vendor\xff\0 text\xff"])
 def test_bytes_between_jpeg_segments_change_nothing(encode_file, gap):
@@ -602,9 +610,36 @@ def test_jpeg_orientation_behind_a_damaged_marker_or_length_is_not_skipped(edit)
         decode_image(file.getvalue().replace(*edit, 1), 96)
 
 
-@pytest.mark.parametrize("cells", ['"old" film', '"old" film,x', '"old, dark" film,x'])
-def test_note_that_starts_with_a_quotation_is_accepted(read_table, cells):
-    assert read_table(f"file,mass,notes,comment\na,1,{cells}\nb,0,,\n") == [[1], [0]]
+@pytest.mark.parametrize(("offset", "value"), [(20, 0x7F), (20, 0xFE), (5, 0x18), (23, 0x18)])
+def test_xmp_orientation_behind_a_damaged_marker_or_length_is_not_skipped(offset, value):
+    Image.fromarray(PIXELS).save(file := io.BytesIO(), "JPEG", xmp=b'<x tiff:Orientation="6"/>')
+    content = bytearray(file.getvalue())
+    content[offset] = value
+    with pytest.raises(ImageError):
+        decode_image(bytes(content), 96)
+
+
+@pytest.mark.parametrize(
+    ("columns", "cells"),
+    [
+        ("findings,notes", '"["effusion", "mass"]",'),
+        ("findings,notes", r'"[\"effusion\",\"mass\"]",'),
+        ("findings,notes", '""bat wing" edema, mass",'),
+        ("findings", '"effusion"|"mass"'),
+        ("notes,findings,comment", r'"14\" plate, portable",mass,'),
+        ("notes,findings", '"old" film,mass'),
+        ("notes,mass,comment", '"2 cm,1,"old,,'),
+        ("notes,comment,mass,effusion", '"2 cm,"old,1,0,'),
+    ],
+)
+def test_stray_quotes_are_refused_at_any_cell_count(read_table, columns, cells):
+    with pytest.raises(DataError, match=r"line 2: .* double each quote"):
+        read_table(f"file,{columns}\na,{cells}\nb,{cells}\n", label_names=("mass",))
+
+
+@pytest.mark.parametrize("cells", [',"[""effusion"", ""mass""]"', '"14"" plate, portable",mass', '"""old"" film",mass'])
+def test_doubled_quotes_in_a_quoted_cell_are_accepted(read_table, cells):
+    assert read_table(f"file,notes,findings\na,{cells}\nb,,normal\n", label_names=("mass",)) == [[1], [0]]
 
 
 def test_stray_quotes_do_not_swallow_a_label_of_their_row(read_table):
@@ -613,15 +648,32 @@ def test_stray_quotes_do_not_swallow_a_label_of_their_row(read_table):
 
 
 @pytest.mark.parametrize(
-    ("column", "cell"), [("pneumonia_vaccine", "1"), ("History of pneumonia", "1"), ("indication", "pneumonia?")]
+    ("column", "cell"),
+    [("Effusion (compared to prior)", "1"), ("findings_not_on_prior", "effusion"), ("indication_of_effusion", "1")],
 )
-def test_clinical_context_beside_the_findings_is_ignored(read_table, column, cell):
-    table = f"file,diagnosis,{column}\na,pneumonia,\nb,normal,{cell}\n"
-    assert read_table(table, label_names=("pneumonia",)) == [[1], [0]]
+def test_finding_in_another_column_is_refused_whatever_the_column_name(read_table, column, cell):
+    with pytest.raises(DataError, match="does not"):
+        read_table(f"file,findings,{column}\na,mass,{cell}\nb,effusion,\n", label_names=("effusion",))
+
+
+def test_unrelated_column_of_an_absent_label_needs_the_label_map(read_table):
+    table = "file,findings,history_of_effusion\na,mass,1\nb,normal,0\n"
+    options = {"label_names": ("effusion",), "absent": "negative"}
+    with pytest.raises(DataError, match="--label-map"):
+        read_table(table, **options)
+    assert read_table(table, "history_of_effusion,", **options) == [[0], [0]]
 
 
 @pytest.mark.parametrize(
-    ("column", "cell"), [("current_or_prior_pneumonia", "1"), ("outcome", "resolved"), ("impression", "pneumonia")]
+    ("column", "cell"),
+    [
+        ("current_or_prior_pneumonia", "1"),
+        ("outcome", "resolved"),
+        ("impression", "pneumonia"),
+        ("pneumonia_vaccine", "1"),
+        ("History of pneumonia", "1"),
+        ("indication", "pneumonia?"),
+    ],
 )
 def test_error_for_an_ambiguous_column_names_the_option_that_resolves_it(read_table, column, cell):
     table = f"file,diagnosis,{column}\na,pneumonia,{cell}\nb,normal,{cell}\n"

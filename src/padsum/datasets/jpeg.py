@@ -16,11 +16,7 @@ _END_OF_IMAGE: Final = b"\xff\xd9"
 _PADDING_BYTES: Final = b"\0\xff"
 _MAX_AMBIGUOUS_BYTES: Final = 4  # So many bytes of the last codes may look like padding.
 _SEGMENT_HEADER: Final = struct.Struct(">BBH")
-# Padding, marker and length.
-_SEGMENT_PATTERN: Final = re.compile(rb"(?:[^\xff]++|\xff++\0)*+\xff++(.)(..)", re.DOTALL)
-# The start of an Exif orientation or of Adobe's color transform. Without either, a stream decodes to other pixels.
-_DISPLAY_FIELD_PATTERN: Final = re.compile(rb"\x01\x12\0\x03|\x12\x01\x03\0|Adobe")
-_DISPLAY_FIELD_BYTES: Final = 12
+_SEGMENT_PATTERN: Final = re.compile(rb"[\0\xff]*\xff([^\0\xff])(..)", re.DOTALL)  # Padding, marker and length.
 _APPLICATION_MARKERS: Final = range(0xE0, 0xF0)
 _APP0_MARKER: Final = 0xE0
 _ICC_PROFILE_MARKER: Final = 0xE2
@@ -109,9 +105,6 @@ def _iterate_segments(stream: bytes) -> Iterator[tuple[int, int, int]]:
     """Yield the marker and the range of the parameters of each complete segment, up to the first scan's header."""
     offset, marker = len(_START_OF_IMAGE), 0
     while marker != _SCAN_MARKER and (match := _SEGMENT_PATTERN.match(stream, offset)):
-        has_gap = bool(stream[offset : match.start(1)].strip(_PADDING_BYTES))
-        if has_gap and _DISPLAY_FIELD_PATTERN.search(stream, offset - _DISPLAY_FIELD_BYTES + 1, match.start(1)):
-            return  # The gap is part of a segment with a damaged marker or length, which strict decoding refuses.
         marker, offset = ord(match[1]), match.start(2) + int.from_bytes(match[2])
         if offset <= len(stream):
             yield marker, match.end(), offset

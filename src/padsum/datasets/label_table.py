@@ -133,8 +133,8 @@ def _find_column(columns: Sequence[str], names: Sequence[str]) -> int | None:
 def iterate_csv_rows(
     path: Path, separator: str, header_line_number: float = math.inf
 ) -> Iterator[tuple[int, list[str]]]:
-    """Below `header_line_number`, a stray quote that may join lines or cells is an error."""
-    line_number = column_count = 0
+    """Below `header_line_number`, a stray quote is an error. Elsewhere it joins the following lines into its cell."""
+    line_number = 0
     parse_lines = partial(csv.reader, delimiter=separator, skipinitialspace=True)
     try:
         with path.open(encoding="utf-8-sig", newline="") as file:
@@ -142,9 +142,7 @@ def iterate_csv_rows(
             reader = parse_lines(lines)
             for row in reader:
                 row_lines = list(itertools.islice(checked_lines, reader.line_num - line_number))
-                if reader.line_num <= header_line_number:
-                    column_count = len(row)
-                elif len(row_lines) > 1 or (len(row) != column_count and separator in "".join(row)):
+                if reader.line_num > header_line_number and '"' in row_lines[0]:
                     # Strict mode also refuses spaces after a closing quote, which join nothing.
                     list(parse_lines((re.sub('" +', '"', line) for line in row_lines), strict=True))
                 line_number, cells = reader.line_num, [cell.strip() for cell in row]
@@ -155,7 +153,7 @@ def iterate_csv_rows(
     except csv.Error as error:
         raise DataError(
             f"cannot read {path} from line {line_number + 1}: {error}; "
-            "remove stray quotes, or double them and put their cell in quotes"
+            "put the cell in quotes and double each quote inside it, without backslashes"
         ) from error
     except OSError as error:
         raise DataError(f"cannot read {path}: {error}") from error

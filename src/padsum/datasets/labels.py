@@ -57,9 +57,6 @@ _METADATA_COLUMNS: Final = (
     *("follow_up", "date", "study_date", "site", "site_id", "comment", "comments", "notes"),
     *("x", "y", "width", "height", "x_min", "y_min", "x_max", "y_max"),
 )
-_CONTEXT_WORDS: Final = frozenset(
-    {"indication", "indications", "referral", "history", "prior", "previous", "vaccine", "vaccinated", "vaccination"}
-)
 _SENTENCE_COLUMN: Final = "labelslocalizationsbysentence"  # PadChest derives its column of findings from this one.
 _ORDINAL_PATTERN: Final = re.compile(r"\d+|primary|secondary|tertiary|second|third|other|additional|further|extra")
 _ANNOTATED_VALUE_PATTERN: Final = re.compile(r"[01]([.,]0*)? +\D+")  # Such as "1 (yes)".
@@ -104,10 +101,7 @@ def _read_findings(table: LabelTable, column_index: int, label_map: LabelMap, op
         (label_index, index)
         for label_index, name in enumerate(options.label_names)
         for index, column in enumerate(table.columns)
-        if any(
-            contains_name(item, name) and not is_negation(item, name) and not _is_context_column(item, name)
-            for item in label_map.get_labels(column)
-        )
+        if any(contains_name(item, name) and not is_negation(item, name) for item in label_map.get_labels(column))
         if not (options.findings_column and POSITIVE in labels.values[:, label_index])
     ]
     if not pairs:
@@ -137,9 +131,9 @@ def _check_other_columns(table: LabelTable, columns: list[str], labels: Labels, 
     label_indices = {
         get_name_key(name): index for index, name in enumerate(labels.names) if name not in NO_FINDING_NAMES
     }
-    column_indices = {column: table.columns.index(column) for column in columns if not _is_context_column(column)}
+    column_indices = {column: table.columns.index(column) for column in columns}
 
-    # Other text, such as a report, may mention a finding without asserting it.
+    # Other text, such as an indication or a report, may mention a finding without asserting it.
     finding_columns = {column for column in columns if _ORDINAL_PATTERN.sub("", column).strip("_") in _FINDING_COLUMNS}
 
     @lru_cache(maxsize=4096)
@@ -173,13 +167,6 @@ def _check_status_columns(table: LabelTable, columns: list[str], labels: Labels)
                     f"column {column!r} has {cells[index]!r}, which may negate the row's finding; "
                     "list only findings that are present, or pass --findings-column if it does not",
                 )
-
-
-def _is_context_column(column: str, label_name: str = "") -> bool:
-    """Return whether the words of `column` beside `label_name` refer to the patient's history, not to the image."""
-    words = set(column.split("_")) - set(label_name.split("_"))
-    is_label_column = get_name_key(column) == get_name_key(label_name)
-    return bool(words & _CONTEXT_WORDS) and not words & {"and", "or", "since", "vs", "new"} and not is_label_column
 
 
 def _is_value_column(column: str) -> bool:
