@@ -144,7 +144,8 @@ def test_keras_normalization_on_the_pytorch_backend_gets_no_negative_variance(co
 
 @pytest.mark.parametrize("order_keys", [list, sorted])
 @pytest.mark.parametrize("is_temporary", [False, True])
-def test_only_running_variances_are_rectified_in_any_order(context, order_keys, is_temporary):
+@pytest.mark.parametrize("convert_array", [np.asarray, np.copy, np.float16])
+def test_only_running_variances_are_rectified_in_any_order(context, order_keys, is_temporary, convert_array):
     nn = pytest.importorskip("torch").nn
 
     def create_module():
@@ -152,7 +153,7 @@ def test_only_running_variances_are_rectified_in_any_order(context, order_keys, 
 
     def get_parameters(config):
         state = (create_module() if is_temporary else module).state_dict()
-        return [np.array(state[key].numpy(), copy=not is_temporary) for key in keys]
+        return [convert_array(state[key].numpy()) for key in keys]
 
     client, module = FitOnlyClient(), create_module()
     client.get_parameters, keys = get_parameters, order_keys(module.state_dict())
@@ -160,8 +161,59 @@ def test_only_running_variances_are_rectified_in_any_order(context, order_keys, 
     assert module[0].running_var.tolist() == [1, 1]
 
 
-def test_hospital_rectifies_the_variances_that_the_operators_file_names(context, tmp_path):
-    np.savez(path := tmp_path / "initial.npz", **{"0.running_var": np.ones(2), "0.weight": np.ones(2)})
+def test_modules_that_get_parameters_builds_and_loads_are_traced_and_restored(context):
+    torch = pytest.importorskip("torch")
+    client, modules, original_method = FitOnlyClient(), [], torch.nn.Module.state_dict
+
+    def get_parameters(config):
+        modules.append(module := torch.nn.Sequential(torch.nn.BatchNorm1d(2)))
+        module.load_state_dict({"0.running_var": torch.tensor([0.25, 0.5])}, strict=False)
+        return [tensor.numpy().copy() for tensor in module.state_dict().values()]
+
+    client.get_parameters = get_parameters
+    assert list_rectified_indices(client, context) == [3]
+    assert all(module.state_dict()["0.running_var"].tolist() == [0.25, 0.5] for module in modules)
+    assert torch.nn.Module.state_dict is original_method
+
+
+def list_saved_variances(context, returned_key, failing_call_number=None):
+    """Return the variance that a client saves in each call of `get_parameters`, as FedBN clients do."""
+    client, module, saved_variances = FitOnlyClient(), pytest.importorskip("torch").nn.BatchNorm1d(2), []
+
+    def get_parameters(config):
+        saved_variances.append(module.state_dict()["running_var"].tolist())
+        if len(saved_variances) == failing_call_number:
+            raise OSError("disk full")
+        return [module.state_dict()[returned_key].numpy()]
+
+    client.get_parameters = get_parameters
+    create_flower_trainer(client, context)
+    return saved_variances
+
+
+def test_variance_that_the_client_does_not_return_is_never_overwritten(context):
+    assert np.unique(list_saved_variances(context, "bias")).tolist() == [1]
+
+
+def test_hospital_does_not_trace_if_the_job_has_tensors_without_variances(context):
+    context = replace(context, tensors=(TensorLayout("arrays.0", (2,)),))
+    assert list_saved_variances(context, "weight") == [[1, 1]]
+
+
+@pytest.mark.parametrize("returned_key", ["weight", "running_var"])
+@pytest.mark.parametrize("failing_call_number", [None, 3])
+def test_last_saved_state_has_no_sentinel(context, returned_key, failing_call_number):
+    assert list_saved_variances(context, returned_key, failing_call_number)[-1] == [1, 1]
+
+
+@pytest.mark.xfail(strict=True, reason="one call of get_parameters must see the sentinel")
+def test_history_of_saved_states_has_no_sentinel(context):
+    assert np.unique(list_saved_variances(context, "running_var")).tolist() == [1]
+
+
+@pytest.mark.parametrize("name", ["0.running_var", "bn1_running_var", "bn/moving_variance:0", "bn_moving_variance"])
+def test_hospital_rectifies_the_variances_that_the_operators_file_names(context, tmp_path, name):
+    np.savez(path := tmp_path / "initial.npz", **{name: np.ones(2), "0.weight": np.ones(2)})
     context = replace(context, options={"initial-parameters": str(path)})
     tensors = create_flower_trainer(FitOnlyClient, replace(context, hospital_id=None)).describe_model().tensors
     np.savez(path, np.ones(2), np.ones(2))

@@ -42,7 +42,8 @@ class FlowerTrainer:
         if not any(map(_is_trained, self._templates)):
             raise TrainerError(
                 "the Flower client has no floating-point parameters; define get_parameters, or set "
-                f"trainer_options.{INITIAL_PARAMETERS_OPTION} to a file from numpy.savez(path, *arrays)"
+                f"trainer_options.{INITIAL_PARAMETERS_OPTION} to a file from numpy.savez(path, **arrays_by_name), "
+                "in which each variance's name ends in running_var or moving_variance"
             )
         self._variance_indices = self._find_variance_indices(names, context)
         self._initial_parameters = self._flatten_arrays(self._templates)
@@ -81,9 +82,9 @@ class FlowerTrainer:
         return scores[:, None] if scores.ndim == 1 else scores
 
     def _find_variance_indices(self, names: list[str], context: TrainerContext) -> set[int]:
-        """A hospital follows `job.tensors`, as the export does. Jobs of 0.1.0 mark no variance there."""
-        marked_names = {layout.name for layout in context.tensors if layout.is_variance}
-        if marked_names and context.hospital_id is not None:
+        """A hospital follows `job.tensors`, as the export does. Jobs of 0.1.0 have no tensors."""
+        if context.tensors and context.hospital_id is not None:
+            marked_names = {layout.name for layout in context.tensors if layout.is_variance}
             return {index for index in range(len(self._templates)) if f"arrays.{index}" in marked_names}
         indices = find_named_variances(names)
         with suppress(Exception):  # With initial parameters from a file, `get_parameters` may fail before `fit`.

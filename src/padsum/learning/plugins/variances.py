@@ -10,8 +10,9 @@ from typing import Any, Final
 import numpy as np
 from numpy.typing import NDArray
 
-_NAME_PATTERN: Final = re.compile(r"\b(running_var|moving_variance)(:0)?$")
+_NAME_PATTERN: Final = re.compile(r"(running_var|moving_variance)(:0)?$")
 _SENTINEL_VALUE: Final = 233.0  # Exact in float16 and bfloat16.
+_NO_VARIANCE_ERRORS: Final = (AttributeError, RuntimeError, ValueError)  # The layer has none, or is not built.
 
 
 def find_named_variances(names: Iterable[str]) -> set[int]:
@@ -24,18 +25,16 @@ def trace_variances(get_arrays: Callable[[], list[NDArray[Any]]], templates: lis
     All layers of the process are searched, since a client may keep its model in a global variable or a closure.
     """
     with ExitStack() as stack:
+        stack.callback(get_arrays)  # Runs last, so that a client that saves its state there saves the restored values.
         modules = []  # Keeps alive a model that `get_arrays` creates and discards.
         if torch_module := sys.modules.get("torch.nn.modules.module"):
             stack.enter_context(
                 torch_module.register_module_buffer_registration_hook(lambda module, *_: modules.append(module))
             )
         views = get_arrays()
-        objects = gc.get_objects()
-        writers = {kind: _select_sentinel_writers(kind) for kind in set(map(type, objects))}
-        for item in objects:
-            for write_sentinel in writers[type(item)]:
-                with suppress(AttributeError, RuntimeError, ValueError):  # The layer has no variance, or is not built.
-                    write_sentinel(item, stack)
+        writer = _SentinelWriter(views, stack)
+        writer.write_existing_layers()
+        writer.patch_state_getters()
         return {
             index
             for arrays in (views, get_arrays())
@@ -45,24 +44,70 @@ def trace_variances(get_arrays: Callable[[], list[NDArray[Any]]], templates: lis
         }
 
 
-def _select_sentinel_writers(kind: type) -> list[Callable[[Any, ExitStack], None]]:
-    """Keras has several module names, and its layers may also be PyTorch modules."""
-    writers: list[Callable[[Any, ExitStack], None]] = []
-    if (torch := sys.modules.get("torch")) and issubclass(kind, torch.nn.Module):
-        writers.append(_write_torch_sentinel)
-    if any(base.__name__ == "BatchNormalization" for base in kind.__mro__):
-        writers.append(_write_keras_sentinel)
-    return writers
+class _SentinelWriter:
+    """Overwrites each variance that equals one of `arrays`, until `stack` closes. Others are local state."""
 
+    def __init__(self, arrays: list[NDArray[Any]], stack: ExitStack) -> None:
+        self._arrays = [np.asarray(array).flatten() for array in arrays]
+        self._stack = stack
 
-def _write_torch_sentinel(layer: Any, stack: ExitStack) -> None:
-    tensor = layer.running_var.data
-    original = tensor.clone()
-    tensor.fill_(_SENTINEL_VALUE)
-    stack.callback(tensor.copy_, original)
+    def write_existing_layers(self) -> None:
+        objects = gc.get_objects()
+        writers = {kind: self._select_writers(kind) for kind in set(map(type, objects))}
+        for item in objects:
+            for write_sentinel in writers[type(item)]:
+                with suppress(*_NO_VARIANCE_ERRORS):
+                    write_sentinel(item)
 
+    def patch_state_getters(self) -> None:
+        """A model that is built later gets the sentinel when it is read, since loading weights would overwrite it."""
+        if torch := sys.modules.get("torch"):
+            self._patch_method(torch.nn.Module, "state_dict", self._write_torch_layer)
+        for name in ("keras", "tf_keras"):
+            with suppress(KeyError, AttributeError):
+                self._patch_method(sys.modules[name].layers.Layer, "get_weights", self._write_keras_model)
 
-def _write_keras_sentinel(layer: Any, stack: ExitStack) -> None:
-    original = np.array(layer.moving_variance.numpy())
-    layer.moving_variance.assign(np.full_like(original, _SENTINEL_VALUE))
-    stack.callback(layer.moving_variance.assign, original)
+    def _patch_method(self, kind: type, name: str, write_sentinel: Callable[[Any], None]) -> None:
+        method = getattr(kind, name)
+
+        def call_method(layer: Any, *args: Any, **kwargs: Any) -> Any:
+            with suppress(*_NO_VARIANCE_ERRORS):
+                write_sentinel(layer)
+            return method(layer, *args, **kwargs)
+
+        setattr(kind, name, call_method)
+        self._stack.callback(setattr, kind, name, method)
+        self._stack.callback(self._arrays.clear)  # Disables `call_method` if the client keeps a reference to it.
+
+    def _select_writers(self, kind: type) -> list[Callable[[Any], None]]:
+        """Keras has several module names, and its layers may also be PyTorch modules."""
+        writers: list[Callable[[Any], None]] = []
+        if (torch := sys.modules.get("torch")) and issubclass(kind, torch.nn.Module):
+            writers.append(self._write_torch_layer)
+        if any(base.__name__ == "BatchNormalization" for base in kind.__mro__):
+            writers.append(lambda layer: self._write_keras_variable(layer.moving_variance))
+        return writers
+
+    def _write_torch_layer(self, layer: Any) -> None:
+        tensor = layer.running_var.data
+        if self._is_returned(np.ravel(tensor.tolist())):
+            original = tensor.clone()
+            tensor.fill_(_SENTINEL_VALUE)
+            self._stack.callback(tensor.copy_, original)
+
+    def _write_keras_model(self, model: Any) -> None:
+        for variable in model.weights:
+            if _NAME_PATTERN.search(variable.name):
+                self._write_keras_variable(variable)
+
+    def _write_keras_variable(self, variable: Any) -> None:
+        original = np.array(variable.numpy())
+        if self._is_returned(original.ravel()):
+            variable.assign(np.full_like(original, _SENTINEL_VALUE))
+            self._stack.callback(variable.assign, original)
+
+    def _is_returned(self, variance: NDArray[Any]) -> bool:
+        """The tolerances allow for a conversion to float16 or bfloat16."""
+        return any(
+            array.size == variance.size and np.allclose(array, variance, rtol=0.01, atol=1e-7) for array in self._arrays
+        )
